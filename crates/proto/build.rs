@@ -1,0 +1,11 @@
+//! Generates messages, clients and servers. `protox` parses the declarations, so the build needs
+//! no `protoc`.
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    println!("cargo:rerun-if-changed=proto");
+    let files = protox::compile(["etcd.proto", "tidemark.proto"], ["proto"])?;
+    tonic_prost_build::configure()
+        .bytes(".")
+        .compile_fds(files)?;
+    Ok(())
+}

@@ -1,0 +1,26 @@
+//! Messages, clients and servers for the part of etcd v3 that Tidemark serves, and for Tidemark's
+//! own refill protocol. Generated from the declarations in `proto/`.
+//!
+//! Every `bytes` field is a `Bytes`. A decoded one shares the connection's receive buffer, so copy
+//! whatever is kept for long.
+
+/// Keys, values and events.
+#[allow(missing_docs, clippy::all)]
+pub mod mvccpb {
+    tonic::include_proto!("mvccpb");
+}
+
+/// etcd's KV, Watch, Lease, Cluster and Maintenance services.
+#[allow(missing_docs, clippy::all)]
+pub mod etcdserverpb {
+    tonic::include_proto!("etcdserverpb");
+}
+
+/// Tidemark's extensions. Plain etcd answers them with `Unimplemented`.
+pub mod tidemark {
+    /// The fast refill.
+    #[allow(missing_docs, clippy::all)]
+    pub mod v1 {
+        tonic::include_proto!("tidemark.v1");
+    }
+}
