@@ -1,0 +1,44 @@
+//! What a replicated state machine must provide.
+
+use std::io;
+
+use bytes::Bytes;
+
+/// A frozen state, cut into chunks. Each chunk is checksummed, stored and handed back whole.
+///
+/// The iterator runs on a background thread, which may pause between chunks. Aim for 256 KiB to
+/// 4 MiB a chunk; the limit is [`MAX_CHUNK_BYTES`].
+pub type Chunks = Box<dyn Iterator<Item = Bytes> + Send>;
+
+/// The largest chunk that a snapshot can hold.
+pub const MAX_CHUNK_BYTES: usize = 64 << 20;
+
+/// State that every member derives from the same commands in the same order.
+///
+/// All methods run on one thread of their own, so a slow one delays replies but never Raft.
+pub trait StateMachine: Send + 'static {
+    /// What the member that proposed a command gets back.
+    type Reply: Send + 'static;
+
+    /// Applies one committed command, which the leader of `term` put in the log.
+    ///
+    /// `command` is a slice of a larger buffer: copy what is kept for long.
+    fn apply(&mut self, command: Bytes, term: u64) -> Self::Reply;
+
+    /// Makes everything applied so far visible. Replies and read barriers are released only after
+    /// it, and nothing may become visible before it.
+    fn publish(&mut self);
+
+    /// Names the history that the state belongs to, from the next [`publish`](Self::publish) on.
+    ///
+    /// Called before the first command and before each [`restore`](Self::restore), often with the
+    /// same value. The value is never zero. It changes only through an operator's overrule.
+    fn set_history(&mut self, history: u64);
+
+    /// Captures the current state in O(1).
+    fn freeze(&mut self) -> Chunks;
+
+    /// Replaces the state with a frozen one. Must read `chunks` to its end, and must leave the
+    /// state as it was if it returns an error.
+    fn restore(&mut self, chunks: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()>;
+}

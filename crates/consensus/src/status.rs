@@ -1,0 +1,82 @@
+//! What a member knows of itself and its cluster.
+
+use std::fmt;
+
+/// Identifies a member for as long as it belongs to the cluster. Never zero.
+pub type MemberId = u64;
+
+/// One member of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Member {
+    /// Its id.
+    pub id: MemberId,
+    /// Its name; empty if it was added without one and has not started yet.
+    pub name: String,
+    /// Where it listens.
+    pub url: String,
+    /// Whether it receives the log without voting.
+    pub is_learner: bool,
+}
+
+/// How far a member has come since it started.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Phase {
+    /// Reading its snapshot and log.
+    #[default]
+    Loading,
+    /// Cannot yet rule out that its disk is old, for the reason given.
+    Waiting(String),
+    /// Knows what it must hold, and is fetching or applying it.
+    CatchingUp,
+    /// May answer. This proves no freshness: only a read barrier does.
+    Serving,
+    /// Has stopped.
+    Stopped,
+}
+
+impl fmt::Display for Phase {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Loading => "loading its snapshot and log",
+            Self::Waiting(reason) => reason,
+            Self::CatchingUp => "catching up with the other members",
+            Self::Serving => "serving",
+            Self::Stopped => "stopped",
+        })
+    }
+}
+
+/// The part of a member's state that changes rarely.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    /// This member's id; zero until it is known.
+    pub id: MemberId,
+    /// The identity of the cluster's history; zero until it is known.
+    pub history: u64,
+    /// Whether this member may answer, and if not, why.
+    pub phase: Phase,
+    /// The current Raft term.
+    pub term: u64,
+    /// The member last known to lead. It may have been replaced since.
+    pub leader: Option<MemberId>,
+    /// All members, in order of id.
+    pub members: Vec<Member>,
+}
+
+impl Status {
+    /// Whether this member believes that it leads.
+    pub fn is_leader(&self) -> bool {
+        self.leader == Some(self.id)
+    }
+}
+
+/// The part of a member's state that changes with every write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// The last log index known to be committed.
+    pub committed: u64,
+    /// The last log index applied and published.
+    pub applied: u64,
+    /// The size of the log and the snapshot.
+    pub disk_bytes: u64,
+}
