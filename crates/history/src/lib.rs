@@ -1,1 +1,24 @@
 //! The versioned key space and event window shared by the store and the cache.
+//!
+//! One writer owns a [`History`] and publishes immutable [`View`]s of it. Any number of
+//! [`Reader`]s take the latest view in O(1), or follow its events with a [`Cursor`]. Nothing here
+//! touches a socket, a disk or a clock.
+
+mod cursor;
+mod history;
+mod key_range;
+mod record;
+mod snapshot;
+mod subscriptions;
+mod topic;
+mod tree;
+mod view;
+
+pub use cursor::{Cursor, Flow, Reader};
+pub use history::History;
+pub use key_range::KeyRange;
+pub use record::{Event, HistoryId, Indexes, Key, Record, Revision};
+pub use snapshot::Snapshot;
+pub use topic::Topic;
+pub use tree::{Iter, Tree};
+pub use view::{TooOld, Unreachable, View};

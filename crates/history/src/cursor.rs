@@ -1,0 +1,149 @@
+//! Reading a history: its latest view, or its events from a position.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::{Context, Poll};
+
+use crate::subscriptions::{Hub, Subscription};
+use crate::{Event, HistoryId, Indexes, Revision, TooOld, Topic, View};
+
+/// A handle on what a [`crate::History`] publishes.
+#[derive(Clone)]
+pub struct Reader<I: Indexes = ()> {
+    pub(crate) hub: Arc<Hub<I>>,
+}
+
+impl<I: Indexes> Reader<I> {
+    /// The latest published view.
+    pub fn view(&self) -> Arc<View<I>> {
+        self.hub.view.load_full()
+    }
+
+    /// Waits for a view that satisfies `ready`. Every publication wakes every such waiter, so this
+    /// suits a few tasks; a crowd shares one.
+    pub async fn wait_until(&self, mut ready: impl FnMut(&View<I>) -> bool) -> Arc<View<I>> {
+        loop {
+            let published = self.hub.published.notified();
+            if let Some(view) = Some(self.view()).filter(|view| ready(view)) {
+                return view;
+            }
+            published.await;
+        }
+    }
+
+    /// Follows the events on `topic` after revision `after` of the history `identity`. The
+    /// revision may be in the future. If it is too old, the first read says so.
+    pub fn watch(&self, identity: HistoryId, topic: Topic, after: Revision) -> Cursor<I> {
+        let (serial, subscription) = self
+            .hub
+            .subscribe(topic, after, |view| view.identity == identity);
+        Cursor {
+            hub: self.hub.clone(),
+            topic,
+            serial,
+            subscription,
+            position: after,
+        }
+    }
+
+    /// How many cursors exist.
+    pub fn cursors(&self) -> usize {
+        self.hub.subscribers()
+    }
+}
+
+/// A visitor's answer to an event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flow {
+    /// Keep reading.
+    More,
+    /// Stop once this revision is complete.
+    Enough,
+}
+
+/// A watcher's position in the shared window. It holds no events, so a slow one costs nothing.
+pub struct Cursor<I: Indexes = ()> {
+    hub: Arc<Hub<I>>,
+    topic: Topic,
+    serial: u64,
+    subscription: Arc<Subscription>,
+    position: Revision,
+}
+
+impl<I: Indexes> Cursor<I> {
+    /// Every event on the topic up to this revision has been visited, and none after it. It never
+    /// falls, and is above the head only while a watch from the future waits.
+    pub fn position(&self) -> Revision {
+        self.position
+    }
+
+    /// How many cursors shared this topic at its latest event.
+    pub fn audience(&self) -> usize {
+        self.subscription.audience.load(Ordering::Relaxed)
+    }
+
+    /// Ready when [`Cursor::read`] may have events or an error to give.
+    pub fn poll_ready(&self, cx: &mut Context<'_>) -> Poll<()> {
+        let mut mailbox = self.subscription.mailbox.lock();
+        let published = |(first, _)| first <= self.hub.view.load().revision();
+        if mailbox.orphaned || mailbox.unread.is_some_and(published) {
+            return Poll::Ready(());
+        }
+        mailbox.waker = Some(cx.waker().clone());
+        Poll::Pending
+    }
+
+    /// The future of [`Cursor::poll_ready`].
+    pub async fn ready(&self) {
+        std::future::poll_fn(|cx| self.poll_ready(cx)).await;
+    }
+
+    /// Visits the unread events in order and in whole revisions, and moves past them. It visits
+    /// every event on the topic and a few others, so the visitor tests each one itself.
+    ///
+    /// With nothing unread it moves straight to the head, however old its position was. Returns
+    /// the head's revision, which the position is below only after [`Flow::Enough`].
+    pub fn read(
+        &mut self,
+        mut visit: impl FnMut(&Event<I::Note>) -> Flow,
+    ) -> Result<Revision, TooOld> {
+        // The view comes first: see `Mailbox::unread`.
+        let view = self.hub.view.load();
+        let too_old = TooOld { floor: view.floor };
+        let unread = {
+            let mailbox = self.subscription.mailbox.lock();
+            if mailbox.orphaned {
+                return Err(too_old);
+            }
+            mailbox.unread
+        };
+        let mut through = view.revision();
+        let Some((first, last)) = unread else {
+            self.position = self.position.max(through);
+            return Ok(through);
+        };
+        let after = self.position.max(first - 1);
+        if after < view.floor && after < last {
+            return Err(too_old);
+        }
+        for event in view.events(after, last) {
+            if event.revision > through {
+                break;
+            }
+            if event.may_concern(self.topic) && visit(event) == Flow::Enough {
+                through = event.revision;
+            }
+        }
+        self.position = self.position.max(through);
+        let mut mailbox = self.subscription.mailbox.lock();
+        let remaining = mailbox.unread.filter(|&(_, last)| last > self.position);
+        mailbox.unread = remaining.map(|(first, last)| (first.max(self.position + 1), last));
+        Ok(view.revision())
+    }
+}
+
+impl<I: Indexes> Drop for Cursor<I> {
+    fn drop(&mut self) {
+        self.hub.unsubscribe(self.topic, self.serial);
+    }
+}

@@ -1,0 +1,151 @@
+//! The vocabulary: revisions, versions of keys, and the changes between them.
+
+use std::fmt;
+use std::ops::{Add, Sub};
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::topic::{Topic, TopicFilter};
+
+/// A point in the store's history. Every transaction that changes something adds one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Revision(pub i64);
+
+impl Add<i64> for Revision {
+    type Output = Self;
+    fn add(self, steps: i64) -> Self {
+        Self(self.0.saturating_add(steps))
+    }
+}
+
+impl Sub<i64> for Revision {
+    type Output = Self;
+    fn sub(self, steps: i64) -> Self {
+        Self(self.0.saturating_sub(steps))
+    }
+}
+
+impl fmt::Display for Revision {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Names one line of revisions (etcd's `cluster_id`). Revisions of two histories do not compare.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct HistoryId(pub u64);
+
+/// A key. It is allocated apart from its value, so that an index can keep one without the other.
+pub type Key = Arc<[u8]>;
+
+/// What a history derives from its records and publishes with each view. The store uses `()`.
+pub trait Indexes: Clone + Send + Sync + 'static {
+    /// Whatever was learnt from a value when it arrived.
+    type Note: Send + Sync + 'static;
+
+    /// Accounts for one change.
+    fn update(&mut self, event: &Event<Self::Note>);
+
+    /// Reports the topics of a live record, beyond those that follow from its key.
+    fn topics(record: &Record<Self::Note>, found: impl FnMut(Topic));
+}
+
+impl Indexes for () {
+    type Note = ();
+    fn update(&mut self, _: &Event<()>) {}
+    fn topics(_: &Record<()>, _: impl FnMut(Topic)) {}
+}
+
+/// One version of a key, or the tombstone of its deletion.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record<N = ()> {
+    /// The key.
+    pub key: Key,
+    /// The value; empty in a tombstone.
+    pub value: Bytes,
+    /// When the key was last created; zero in a tombstone.
+    pub create_revision: Revision,
+    /// When this version was written.
+    pub mod_revision: Revision,
+    /// Counts the writes since the key was created; zero in a tombstone.
+    pub version: i64,
+    /// The lease that the key is attached to, or zero.
+    pub lease: i64,
+    /// See [`Indexes::Note`].
+    pub note: N,
+}
+
+impl<N> Record<N> {
+    /// Records the deletion of `key`.
+    pub fn tombstone(key: Key, revision: Revision) -> Self
+    where
+        N: Default,
+    {
+        Self {
+            key,
+            value: Bytes::new(),
+            create_revision: Revision(0),
+            mod_revision: revision,
+            version: 0,
+            lease: 0,
+            note: N::default(),
+        }
+    }
+
+    /// Whether this records a deletion.
+    pub fn is_tombstone(&self) -> bool {
+        self.version == 0
+    }
+
+    /// Roughly the memory that this record holds.
+    pub fn bytes(&self) -> usize {
+        const ALLOCATION_OVERHEAD: usize = 64;
+        self.key.len() + self.value.len() + size_of::<Self>() + ALLOCATION_OVERHEAD
+    }
+}
+
+/// One key's change in one revision.
+#[derive(Debug)]
+pub struct Event<N = ()> {
+    /// The new version, or a tombstone.
+    pub record: Arc<Record<N>>,
+    /// The version that it replaced; `None` when the key was created.
+    pub previous: Option<Arc<Record<N>>>,
+    /// Copied from the record, as is the filter, so that a scan reads no other memory.
+    pub revision: Revision,
+    pub(crate) topics: TopicFilter,
+}
+
+impl<N> Clone for Event<N> {
+    fn clone(&self) -> Self {
+        Self {
+            record: self.record.clone(),
+            previous: self.previous.clone(),
+            ..*self
+        }
+    }
+}
+
+impl<N> Event<N> {
+    /// The key's version after the event; `None` when it was deleted.
+    pub fn current(&self) -> Option<&Arc<Record<N>>> {
+        Some(&self.record).filter(|record| !record.is_tombstone())
+    }
+
+    /// False only if the event is certainly not on this topic.
+    #[inline]
+    pub fn may_concern(&self, topic: Topic) -> bool {
+        self.topics.may_contain(topic)
+    }
+
+    /// The memory that keeping this event adds to the live data.
+    pub fn bytes(&self) -> usize {
+        let tombstone = if self.record.is_tombstone() {
+            self.record.bytes()
+        } else {
+            0
+        };
+        size_of::<Self>() + tombstone + self.previous.as_ref().map_or(0, |old| old.bytes())
+    }
+}

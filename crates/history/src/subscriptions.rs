@@ -1,0 +1,148 @@
+//! The index from topics to cursors, and the publication of views to them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::task::Waker;
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::{Indexes, Revision, Topic, View};
+
+/// All that the writer keeps for one cursor, however far behind it is.
+#[derive(Default)]
+pub(crate) struct Mailbox {
+    /// Encloses every unread event on the cursor's topic: the first and the last revision. It is
+    /// widened before those events are published, so a reader that loads a view and then finds
+    /// this empty has missed nothing in that view.
+    pub unread: Option<(Revision, Revision)>,
+    /// The history was swapped for another, so the revisions above mean nothing.
+    pub orphaned: bool,
+    pub waker: Option<Waker>,
+}
+
+impl Mailbox {
+    fn widen(&mut self, first: Revision, last: Revision) {
+        let (old_first, old_last) = self.unread.unwrap_or((first, last));
+        self.unread = Some((first.min(old_first), last.max(old_last)));
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Subscription {
+    pub mailbox: Mutex<Mailbox>,
+    /// How many cursors shared the topic at its latest event.
+    pub audience: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Registry {
+    by_topic: BTreeMap<(Topic, u64), Arc<Subscription>>,
+    next_serial: u64,
+}
+
+/// What the writer and its readers share.
+pub(crate) struct Hub<I: Indexes> {
+    pub view: ArcSwap<View<I>>,
+    pub published: Notify,
+    /// Held across a publication, so that a new cursor sees a view or is told of its events.
+    registry: Mutex<Registry>,
+}
+
+impl<I: Indexes> Hub<I> {
+    pub fn new(view: View<I>) -> Self {
+        let view = ArcSwap::from_pointee(view);
+        Self {
+            view,
+            published: Notify::new(),
+            registry: Mutex::default(),
+        }
+    }
+
+    pub fn subscribe(
+        &self,
+        topic: Topic,
+        after: Revision,
+        belongs: impl FnOnce(&View<I>) -> bool,
+    ) -> (u64, Arc<Subscription>) {
+        let subscription = Arc::<Subscription>::default();
+        let mut registry = self.registry.lock();
+        let view = self.view.load();
+        *subscription.mailbox.lock() = Mailbox {
+            unread: (after < view.revision()).then(|| (after + 1, view.revision())),
+            orphaned: !belongs(&view),
+            waker: None,
+        };
+        registry.next_serial += 1;
+        let serial = registry.next_serial;
+        registry
+            .by_topic
+            .insert((topic, serial), subscription.clone());
+        (serial, subscription)
+    }
+
+    pub fn unsubscribe(&self, topic: Topic, serial: u64) {
+        self.registry.lock().by_topic.remove(&(topic, serial));
+    }
+
+    pub fn subscribers(&self) -> usize {
+        self.registry.lock().by_topic.len()
+    }
+
+    /// Publishes a view that adds events on these topics.
+    pub fn publish(&self, view: View<I>, touched: &mut [(Topic, Revision)]) {
+        touched.sort_unstable();
+        self.publish_after_marking(view, |registry, marked| {
+            for run in touched.chunk_by(|a, b| a.0 == b.0) {
+                let ((topic, first), (_, last)) = (run[0], run[run.len() - 1]);
+                let start = marked.len();
+                let subscribers = registry.by_topic.range((topic, 0)..=(topic, u64::MAX));
+                marked.extend(subscribers.map(|(_, subscription)| subscription.clone()));
+                for subscription in &marked[start..] {
+                    subscription.mailbox.lock().widen(first, last);
+                    subscription
+                        .audience
+                        .store(marked.len() - start, Ordering::Relaxed);
+                }
+            }
+        });
+    }
+
+    /// Publishes a view that was not built on the last one, so anything may have happened.
+    pub fn publish_replacement(&self, view: View<I>) {
+        let old = self.view.load_full();
+        let (identity, head) = (view.identity, view.revision());
+        self.publish_after_marking(view, |registry, marked| {
+            for subscription in registry.by_topic.values() {
+                let mut mailbox = subscription.mailbox.lock();
+                mailbox.orphaned |= identity != old.identity || head < old.revision();
+                if head > old.revision() {
+                    mailbox.widen(old.revision() + 1, head);
+                }
+                marked.push(subscription.clone());
+            }
+        });
+    }
+
+    fn publish_after_marking(
+        &self,
+        view: View<I>,
+        mark: impl FnOnce(&Registry, &mut Vec<Arc<Subscription>>),
+    ) {
+        let mut marked = Vec::new();
+        let registry = self.registry.lock();
+        mark(&registry, &mut marked);
+        // Freeing what only the old view held can take long, so it waits until all are woken.
+        let _old = self.view.swap(Arc::new(view));
+        drop(registry);
+        self.published.notify_waiters();
+        for subscription in marked {
+            let waker = subscription.mailbox.lock().waker.take();
+            if let Some(waker) = waker {
+                waker.wake();
+            }
+        }
+    }
+}

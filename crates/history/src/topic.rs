@@ -1,0 +1,73 @@
+//! Topics: how an event finds its watchers without trying each one.
+
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::KeyRange;
+
+/// Deeper directories share their ancestor's topic, which bounds the topics of one key.
+const MAX_DIRECTORY_DEPTH: usize = 8;
+
+/// The hash of something that all of a watcher's events have in common: a key, a directory of
+/// keys, or a term such as a label. A collision costs a needless wake, since watchers still test
+/// each event themselves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Topic(pub u64);
+
+impl Topic {
+    /// The narrowest topic that every key of `range` is on.
+    pub fn of_range(range: &KeyRange) -> Self {
+        let name = range.single_key().or_else(|| {
+            directories(&range.start)
+                .filter(|name| KeyRange::prefix(name).covers(range))
+                .last()
+        });
+        Self(xxh3_64(name.unwrap_or_default()))
+    }
+
+    /// A topic within this one, named by `part`.
+    #[must_use]
+    pub fn and(self, part: &[u8]) -> Self {
+        Self(xxh3_64_with_seed(part, self.0))
+    }
+
+    pub(crate) fn of_key(key: &[u8]) -> impl Iterator<Item = Self> {
+        directories(key)
+            .chain([key])
+            .map(|name| Self(xxh3_64(name)))
+    }
+}
+
+/// The empty prefix, then each prefix of `key` that ends in a slash.
+fn directories(key: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let ends = (0..key.len())
+        .filter(|&at| key[at] == b'/')
+        .take(MAX_DIRECTORY_DEPTH);
+    [&key[..0]].into_iter().chain(ends.map(|at| &key[..=at]))
+}
+
+/// A Bloom filter of one event's topics. With a dozen topics, one test in a thousand is a false
+/// positive.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct TopicFilter([u64; 4]);
+
+impl TopicFilter {
+    pub(crate) fn insert(&mut self, topic: Topic) {
+        for (word, bit) in self.0.iter_mut().zip(Self::bits(topic)) {
+            *word |= bit;
+        }
+    }
+
+    #[inline]
+    pub(crate) fn may_contain(&self, topic: Topic) -> bool {
+        self.0
+            .iter()
+            .zip(Self::bits(topic))
+            .fold(0, |missing, (word, bit)| missing | bit & !word)
+            == 0
+    }
+
+    #[inline]
+    fn bits(topic: Topic) -> [u64; 4] {
+        [0, 6, 12, 18].map(|shift| 1 << (topic.0 >> shift & 63))
+    }
+}

@@ -1,0 +1,336 @@
+//! A persistent sequence: O(1) clones, O(log n) edits and ranks, O(n) bulk loading.
+//!
+//! An ordinary persistent map offers neither ranks (etcd's `count`, even splits of a refill) nor
+//! bulk loading (a refill arrives sorted), and both sit on the main path.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+/// Items in a leaf and children in a branch. An edit after a clone copies one node per level.
+const MAX_WIDTH: usize = 32;
+/// Leaves room in bulk-loaded nodes, so that the first inserts do not split them all.
+const LOADED_WIDTH: usize = 28;
+const MIN_WIDTH: usize = MAX_WIDTH / 4;
+
+/// A sequence addressed by position. Callers that keep it sorted find positions with
+/// [`Tree::partition_point`].
+pub struct Tree<T> {
+    root: Option<Child<T>>,
+}
+
+#[derive(Clone)]
+struct Child<T> {
+    /// A copy of the first item below, so that a search need not descend to compare.
+    first: T,
+    len: usize,
+    node: Arc<Node<T>>,
+}
+
+/// Never empty, and every leaf is at the same depth.
+#[derive(Clone)]
+enum Node<T> {
+    Leaf(Vec<T>),
+    Branch(Vec<Child<T>>),
+}
+
+impl<T> Default for Tree<T> {
+    fn default() -> Self {
+        Self { root: None }
+    }
+}
+
+impl<T: Clone> Clone for Tree<T> {
+    fn clone(&self) -> Self {
+        Self {
+            root: self.root.clone(),
+        }
+    }
+}
+
+impl<T: Clone> Tree<T> {
+    /// The number of items.
+    pub fn len(&self) -> usize {
+        self.root.as_ref().map_or(0, |root| root.len)
+    }
+
+    /// Whether there are no items.
+    pub fn is_empty(&self) -> bool {
+        self.root.is_none()
+    }
+
+    /// The first position whose item is not `before`, and that item.
+    pub fn search(&self, mut before: impl FnMut(&T) -> bool) -> (usize, Option<&T>) {
+        let Some(mut child) = self.root.as_ref() else {
+            return (0, None);
+        };
+        let (mut position, mut successor) = (0, None);
+        loop {
+            match &*child.node {
+                Node::Leaf(items) => {
+                    let index = items.partition_point(&mut before);
+                    return (position + index, items.get(index).or(successor));
+                }
+                Node::Branch(children) => {
+                    let index = children[1..].partition_point(|next| before(&next.first));
+                    position += children[..index]
+                        .iter()
+                        .map(|passed| passed.len)
+                        .sum::<usize>();
+                    successor = children
+                        .get(index + 1)
+                        .map(|next| &next.first)
+                        .or(successor);
+                    child = &children[index];
+                }
+            }
+        }
+    }
+
+    /// The first position whose item is not `before`.
+    pub fn partition_point(&self, before: impl FnMut(&T) -> bool) -> usize {
+        self.search(before).0
+    }
+
+    /// The item at a position.
+    pub fn get(&self, position: usize) -> Option<&T> {
+        self.run_at(position).first()
+    }
+
+    /// The items at these positions, in order.
+    pub fn slice(&self, positions: Range<usize>) -> Iter<'_, T> {
+        Iter {
+            tree: self,
+            run: [].iter(),
+            rest: positions.start..positions.end.min(self.len()),
+        }
+    }
+
+    /// Every item, in order.
+    pub fn iter(&self) -> Iter<'_, T> {
+        self.slice(0..self.len())
+    }
+
+    /// Inserts before `position`, which may be the length.
+    pub fn insert(&mut self, position: usize, item: T) {
+        if self.root.is_none() {
+            self.root = Some(Child::new(Node::Leaf(vec![item])));
+        } else {
+            self.edit(position, |items, index| items.insert(index, item));
+        }
+    }
+
+    /// Appends an item.
+    pub fn push(&mut self, item: T) {
+        self.insert(self.len(), item);
+    }
+
+    /// Swaps the item at `position` for another.
+    pub fn replace(&mut self, position: usize, item: T) -> T {
+        self.edit(position, |items, index| {
+            std::mem::replace(&mut items[index], item)
+        })
+    }
+
+    /// Takes out the item at `position`.
+    pub fn remove(&mut self, position: usize) -> T {
+        self.edit(position, Vec::remove)
+    }
+
+    fn edit<R>(&mut self, position: usize, change: impl FnOnce(&mut Vec<T>, usize) -> R) -> R {
+        let mut root = self.root.take().expect("an edit needs an item");
+        let result = root.edit(position, change);
+        if root.node.width() > MAX_WIDTH {
+            let right = root.split();
+            root = Child::new(Node::Branch(vec![root, right]));
+        }
+        while let Node::Branch(children) = &*root.node
+            && let [only] = &children[..]
+        {
+            root = only.clone();
+        }
+        self.root = (root.len > 0).then_some(root);
+        result
+    }
+
+    /// The items from `position` to the end of its leaf.
+    fn run_at(&self, mut position: usize) -> &[T] {
+        let Some(mut child) = self.root.as_ref().filter(|root| position < root.len) else {
+            return &[];
+        };
+        loop {
+            match &*child.node {
+                Node::Leaf(items) => return &items[position..],
+                Node::Branch(children) => child = &children[descend(children, &mut position)],
+            }
+        }
+    }
+}
+
+/// Picks the child that holds `position`, and makes the position relative to it.
+fn descend<T>(children: &[Child<T>], position: &mut usize) -> usize {
+    let mut index = 0;
+    while index + 1 < children.len() && *position >= children[index].len {
+        *position -= children[index].len;
+        index += 1;
+    }
+    index
+}
+
+impl<T: Clone> Node<T> {
+    fn width(&self) -> usize {
+        match self {
+            Node::Leaf(items) => items.len(),
+            Node::Branch(children) => children.len(),
+        }
+    }
+
+    fn first(&self) -> Option<&T> {
+        match self {
+            Node::Leaf(items) => items.first(),
+            Node::Branch(children) => children.first().map(|child| &child.first),
+        }
+    }
+
+    fn len(&self) -> usize {
+        match self {
+            Node::Leaf(items) => items.len(),
+            Node::Branch(children) => children.iter().map(|child| child.len).sum(),
+        }
+    }
+}
+
+impl<T: Clone> Child<T> {
+    fn new(node: Node<T>) -> Self {
+        let first = node.first().expect("nodes are never empty").clone();
+        Self {
+            first,
+            len: node.len(),
+            node: Arc::new(node),
+        }
+    }
+
+    /// May leave this node empty or too wide, for its parent to mend.
+    fn edit<R>(&mut self, position: usize, change: impl FnOnce(&mut Vec<T>, usize) -> R) -> R {
+        let node = Arc::make_mut(&mut self.node);
+        let result = match node {
+            Node::Leaf(items) => change(items, position),
+            Node::Branch(children) => {
+                let mut relative = position;
+                let index = descend(children, &mut relative);
+                let result = children[index].edit(relative, change);
+                rebalance(children, index);
+                result
+            }
+        };
+        self.len = node.len();
+        if position == 0
+            && let Some(first) = node.first()
+        {
+            self.first = first.clone();
+        }
+        result
+    }
+
+    /// Gives away the upper half.
+    fn split(&mut self) -> Self {
+        fn upper_half<E>(entries: &mut Vec<E>) -> Vec<E> {
+            let upper = entries.split_off(entries.len() / 2);
+            entries.shrink_to_fit();
+            upper
+        }
+        let right = Child::new(match Arc::make_mut(&mut self.node) {
+            Node::Leaf(items) => Node::Leaf(upper_half(items)),
+            Node::Branch(children) => Node::Branch(upper_half(children)),
+        });
+        self.len -= right.len;
+        right
+    }
+
+    fn absorb(&mut self, right: Self) {
+        self.len += right.len;
+        match (
+            Arc::make_mut(&mut self.node),
+            Arc::unwrap_or_clone(right.node),
+        ) {
+            (Node::Leaf(items), Node::Leaf(more)) => items.extend(more),
+            (Node::Branch(children), Node::Branch(more)) => children.extend(more),
+            _ => unreachable!("siblings are at the same depth"),
+        }
+    }
+}
+
+fn rebalance<T: Clone>(children: &mut Vec<Child<T>>, mut index: usize) {
+    let width = children[index].node.width();
+    if width == 0 {
+        children.remove(index);
+        return;
+    }
+    if width < MIN_WIDTH && children.len() > 1 {
+        index = index.saturating_sub(1);
+        let right = children.remove(index + 1);
+        children[index].absorb(right);
+    }
+    if children[index].node.width() > MAX_WIDTH {
+        let right = children[index].split();
+        children.insert(index + 1, right);
+    }
+}
+
+impl<T: Clone> FromIterator<T> for Tree<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
+        fn pack<T: Clone, E>(
+            mut entries: impl Iterator<Item = E>,
+            node: fn(Vec<E>) -> Node<T>,
+        ) -> Vec<Child<T>> {
+            std::iter::from_fn(|| {
+                let mut group = Vec::with_capacity(LOADED_WIDTH);
+                group.extend(entries.by_ref().take(LOADED_WIDTH));
+                (!group.is_empty()).then(|| Child::new(node(group)))
+            })
+            .collect()
+        }
+        let mut level = pack(items.into_iter().fuse(), Node::Leaf);
+        while level.len() > 1 {
+            level = pack(level.into_iter(), Node::Branch);
+        }
+        Self { root: level.pop() }
+    }
+}
+
+/// Walks part of a [`Tree`]; cheap forwards, O(log n) an item backwards.
+#[derive(Clone)]
+pub struct Iter<'a, T> {
+    tree: &'a Tree<T>,
+    run: std::slice::Iter<'a, T>,
+    rest: Range<usize>,
+}
+
+impl<'a, T: Clone> Iterator for Iter<'a, T> {
+    type Item = &'a T;
+
+    #[inline]
+    fn next(&mut self) -> Option<&'a T> {
+        if self.run.len() == 0 && !self.rest.is_empty() {
+            let run = self.tree.run_at(self.rest.start);
+            self.run = run[..run.len().min(self.rest.len())].iter();
+            self.rest.start += self.run.len();
+        }
+        self.run.next()
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        let len = self.run.len() + self.rest.len();
+        (len, Some(len))
+    }
+}
+
+impl<T: Clone> ExactSizeIterator for Iter<'_, T> {}
+
+impl<T: Clone> DoubleEndedIterator for Iter<'_, T> {
+    fn next_back(&mut self) -> Option<Self::Item> {
+        match self.rest.next_back() {
+            Some(position) => self.tree.get(position),
+            None => self.run.next_back(),
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! An immutable picture of a history: its head, its window, and every state between them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::{Event, HistoryId, Indexes, Iter, Revision, Snapshot, Tree};
+
+/// Past states kept for readers that come back page after page.
+const REWOUND_KEPT: usize = 64;
+
+/// The events that were asked for have left the window, or belong to a replaced history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the history starts after revision {floor}")]
+pub struct TooOld {
+    /// The oldest revision that a reader can still start from.
+    pub floor: Revision,
+}
+
+/// Why there is no snapshot at a revision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unreachable {
+    /// It is before the window.
+    #[error(transparent)]
+    TooOld(#[from] TooOld),
+    /// It is after the head.
+    #[error("the revision has not been reached")]
+    Future,
+}
+
+/// A history as it stood after some whole revision. Holding one keeps its whole window in memory,
+/// so a slow reader keeps a [`Snapshot`] or a [`crate::Cursor`] instead.
+pub struct View<I: Indexes = ()> {
+    /// The line of revisions that this belongs to.
+    pub identity: HistoryId,
+    /// The newest state.
+    pub head: Snapshot<I::Note>,
+    /// Derived from `head`.
+    pub indexes: I,
+    /// The window holds every event after this revision.
+    pub floor: Revision,
+    /// etcd's compaction revision, for the front end to enforce. It does not move `floor`.
+    pub compacted: Revision,
+    /// The memory that the window adds to the live data.
+    pub window_bytes: usize,
+    /// In revision order, and within a revision in the order of the changes.
+    pub(crate) window: Tree<Event<I::Note>>,
+    /// States within the window, in revision order, which bound the cost of rewinding.
+    pub(crate) checkpoints: Tree<Snapshot<I::Note>>,
+    /// Shared by all views of one history.
+    pub(crate) rewound: Arc<Mutex<VecDeque<Snapshot<I::Note>>>>,
+}
+
+impl<I: Indexes> Clone for View<I> {
+    fn clone(&self) -> Self {
+        Self {
+            head: self.head.clone(),
+            indexes: self.indexes.clone(),
+            window: self.window.clone(),
+            checkpoints: self.checkpoints.clone(),
+            rewound: self.rewound.clone(),
+            ..*self
+        }
+    }
+}
+
+impl<I: Indexes> View<I> {
+    /// The revision of the head.
+    pub fn revision(&self) -> Revision {
+        self.head.revision
+    }
+
+    /// The window's events with revisions above `after` and up to `through`.
+    pub fn events(&self, after: Revision, through: Revision) -> Iter<'_, Event<I::Note>> {
+        let end_of = |revision| match revision >= self.revision() {
+            true => self.window.len(),
+            false => self
+                .window
+                .partition_point(|event| event.revision <= revision),
+        };
+        self.window.slice(end_of(after)..end_of(through))
+    }
+
+    /// The state at any revision from the floor to the head.
+    pub fn snapshot_at(&self, revision: Revision) -> Result<Snapshot<I::Note>, Unreachable> {
+        if revision > self.revision() {
+            return Err(Unreachable::Future);
+        }
+        if revision < self.floor {
+            return Err(TooOld { floor: self.floor }.into());
+        }
+        if revision == self.revision() {
+            return Ok(self.head.clone());
+        }
+        let mut state = self.nearest_state_from(revision);
+        if state.revision > revision {
+            for event in self.events(revision, state.revision).rev() {
+                state.set(&event.record.key, event.previous.clone());
+            }
+            state.revision = revision;
+            let mut rewound = self.rewound.lock();
+            rewound.push_front(state.clone());
+            rewound.truncate(REWOUND_KEPT);
+        }
+        Ok(state)
+    }
+
+    fn nearest_state_from(&self, revision: Revision) -> Snapshot<I::Note> {
+        let checkpoint = self.checkpoints.search(|state| state.revision < revision).1;
+        let rewound = self.rewound.lock();
+        let known = rewound
+            .iter()
+            .filter(|state| state.revision >= revision)
+            .chain(checkpoint);
+        known
+            .chain([&self.head])
+            .min_by_key(|state| state.revision)
+            .unwrap_or(&self.head)
+            .clone()
+    }
+}
