@@ -1,0 +1,100 @@
+//! Shares the process's file descriptors, so that clients can never take those that the log, the
+//! upstream connections or a refusal need.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::{Request, Response, StatusCode, header};
+use http_body_util::Full;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+/// The most that Linux grants by default, and more than one process should carry.
+const MOST_DESCRIPTORS: u64 = 1 << 20;
+/// Descriptors kept from clients: half for files and outgoing connections, half for refusals.
+const RESERVED: usize = 384;
+/// How long a connection over the limit waits for its turn to be told why.
+const REFUSAL_QUEUE_WAIT: Duration = Duration::from_millis(2);
+const REFUSAL_MESSAGE: &str = "too many connections: the server is out of file descriptors";
+
+/// Raises the soft limit on open files to the hard one, and grows the descriptor table to match.
+///
+/// Call it before starting threads. After that, Linux waits out an RCU grace period each time the
+/// table doubles, and the doublings would all fall inside the first storm.
+pub fn raise_open_file_limit() -> std::io::Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let current = maximum.unwrap_or(MOST_DESCRIPTORS).min(MOST_DESCRIPTORS);
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: Some(current),
+            maximum,
+        },
+    )?;
+    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), current.min(1 << 17) as i32 - 1)?;
+    Ok(())
+}
+
+pub(crate) struct Capacity {
+    pub limit: usize,
+    served: Semaphore,
+    refused: Semaphore,
+}
+
+pub(crate) static CAPACITY: LazyLock<Capacity> = LazyLock::new(|| {
+    let descriptors = getrlimit(Resource::Nofile)
+        .current
+        .unwrap_or(MOST_DESCRIPTORS) as usize;
+    let reserved = RESERVED.min(descriptors / 2);
+    let limit = descriptors - reserved;
+    Capacity {
+        limit,
+        served: Semaphore::new(limit),
+        refused: Semaphore::new(reserved / 2),
+    }
+});
+
+/// The right to hold a descriptor, given back on drop.
+pub(crate) struct Slot {
+    pub refused: bool,
+    _permit: SemaphorePermit<'static>,
+}
+
+impl Capacity {
+    pub fn open(&self) -> usize {
+        self.limit - self.served.available_permits()
+    }
+
+    /// `None` means that even the refusals are full, and the connection can only be closed.
+    pub async fn admit(&'static self) -> Option<Slot> {
+        if let Ok(permit) = self.served.try_acquire() {
+            return Some(Slot {
+                refused: false,
+                _permit: permit,
+            });
+        }
+        let permit = tokio::time::timeout(REFUSAL_QUEUE_WAIT, self.refused.acquire()).await;
+        Some(Slot {
+            refused: true,
+            _permit: permit.ok()?.ok()?,
+        })
+    }
+}
+
+/// The answer on a connection over the limit, in the form that makes each kind of client retry.
+pub(crate) fn refusal<B>(request: &Request<B>, retry_after_seconds: u16) -> Response<Full<Bytes>> {
+    let content_type = request.headers().get(header::CONTENT_TYPE);
+    if content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc")) {
+        return tonic::Status::unavailable(REFUSAL_MESSAGE).into_http();
+    }
+    let status = format!(
+        r#"{{"kind":"Status","apiVersion":"v1","metadata":{{}},"status":"Failure","message":"{REFUSAL_MESSAGE}","reason":"TooManyRequests","details":{{"retryAfterSeconds":{retry_after_seconds}}},"code":429}}"#
+    );
+    Response::builder()
+        .status(StatusCode::TOO_MANY_REQUESTS)
+        .header(header::CONTENT_TYPE, "application/json")
+        .header(header::RETRY_AFTER, retry_after_seconds)
+        .body(Full::from(status))
+        .expect("the headers are valid")
+}

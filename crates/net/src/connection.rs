@@ -1,0 +1,69 @@
+//! What a service knows about the connection behind a request.
+
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use tokio_util::sync::CancellationToken;
+
+use crate::Identity;
+
+/// The other end of a connection. [`serve`](crate::serve) puts one in every request's extensions.
+#[derive(Clone, Debug)]
+pub struct Peer {
+    /// Who the client certificate says it is.
+    pub identity: Identity,
+    /// Where it connected from.
+    pub address: SocketAddr,
+    /// The connection that carried the request.
+    pub connection: Connection,
+}
+
+impl Peer {
+    /// A peer with no socket behind it, for calling a service directly.
+    pub fn detached(identity: Identity) -> Self {
+        Self {
+            identity,
+            address: SocketAddr::from(([127, 0, 0, 1], 0)),
+            connection: Connection::new(&CancellationToken::new(), &CancellationToken::new()),
+        }
+    }
+}
+
+/// A handle that ends a connection, along with every stream on it.
+#[derive(Clone, Debug)]
+pub struct Connection {
+    id: u64,
+    pub(crate) closing: CancellationToken,
+    pub(crate) aborted: CancellationToken,
+}
+
+impl Connection {
+    pub(crate) fn new(shutdown: &CancellationToken, cut_off: &CancellationToken) -> Self {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(1);
+        Self {
+            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
+            closing: shutdown.child_token(),
+            aborted: cut_off.child_token(),
+        }
+    }
+
+    /// A number that no other connection of this process has.
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    /// Resets the connection now, discarding whatever the peer has not read.
+    pub fn abort(&self) {
+        self.aborted.cancel();
+    }
+
+    /// Takes no more requests (GOAWAY, or the end of keep-alive) and closes after the open ones.
+    pub fn close_gracefully(&self) {
+        self.closing.cancel();
+    }
+
+    /// Completes once the connection has been asked to close, or the server to shut down.
+    pub async fn closing(&self) {
+        self.closing.cancelled().await;
+    }
+}

@@ -1,0 +1,187 @@
+//! Who is calling, read from a client certificate the way Kubernetes reads it: the common name is
+//! the user, and each organization is a group.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use x509_parser::prelude::{FromDer, X509Certificate};
+
+pub(crate) const NODE_PREFIX: &str = "system:node:";
+
+/// A grant that a certificate carries as one of its organizations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Role {
+    /// Reads everything except secrets
+    Reader,
+    /// Reads and changes everything except secrets
+    Writer,
+    /// Extends a reader or a writer to secrets
+    Secrets,
+    /// Everything, including membership and backups, except joining Raft
+    Admin,
+    /// A store: joins Raft, and so holds all the data
+    Member,
+}
+
+impl Role {
+    const ALL: [Self; 5] = [
+        Self::Reader,
+        Self::Writer,
+        Self::Secrets,
+        Self::Admin,
+        Self::Member,
+    ];
+
+    /// The organization that grants this role.
+    pub fn group(self) -> &'static str {
+        match self {
+            Self::Reader => "tidemark:readers",
+            Self::Writer => "tidemark:writers",
+            Self::Secrets => "tidemark:secrets",
+            Self::Admin => "system:masters",
+            Self::Member => "tidemark:members",
+        }
+    }
+
+    fn bit(self) -> u8 {
+        1 << self as u8
+    }
+}
+
+/// A caller's name and rights. Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Identity {
+    /// `None` without TLS, where nobody can be told apart.
+    name: Option<Arc<str>>,
+    roles: u8,
+}
+
+impl Identity {
+    /// An authenticated caller. A node holds no role, whatever its certificate lists.
+    pub fn new(name: &str, roles: impl IntoIterator<Item = Role>) -> Self {
+        let granted = roles.into_iter().fold(0, |bits, role| bits | role.bit());
+        let roles = if name.starts_with(NODE_PREFIX) {
+            0
+        } else {
+            granted
+        };
+        Self {
+            name: Some(name.into()),
+            roles,
+        }
+    }
+
+    /// The caller on a port without TLS, who may do anything.
+    pub fn anonymous() -> Self {
+        Self {
+            name: None,
+            roles: Role::Admin.bit() | Role::Member.bit(),
+        }
+    }
+
+    pub(crate) fn from_certificate(der: &[u8]) -> anyhow::Result<Self> {
+        let (_, certificate) = X509Certificate::from_der(der)?;
+        let subject = certificate.subject();
+        let name = subject.iter_common_name().last();
+        let name = name
+            .context("the certificate has no common name")?
+            .as_str()?;
+        let granted = |role: &Role| {
+            subject
+                .iter_organization()
+                .any(|group| group.as_str().is_ok_and(|group| group == role.group()))
+        };
+        Ok(Self::new(name, Role::ALL.into_iter().filter(granted)))
+    }
+
+    /// The certificate's common name, or `system:anonymous`.
+    pub fn name(&self) -> &str {
+        self.name.as_deref().unwrap_or("system:anonymous")
+    }
+
+    /// Whether the port has no TLS, so that this name is shared by every caller.
+    pub fn is_anonymous(&self) -> bool {
+        self.name.is_none()
+    }
+
+    /// `NAME` of `system:node:NAME`. Every other question about a node is answered with false.
+    pub fn node(&self) -> Option<&str> {
+        // The empty name is the owner of everything unassigned, which is no node's to read.
+        self.name()
+            .strip_prefix(NODE_PREFIX)
+            .filter(|node| !node.is_empty())
+    }
+
+    /// May read every key except secrets.
+    pub fn may_read(&self) -> bool {
+        self.has(Role::Reader) || self.may_write()
+    }
+
+    /// May change keys, hold leases and compact.
+    pub fn may_write(&self) -> bool {
+        self.has(Role::Writer) || self.is_admin() || self.is_member()
+    }
+
+    /// May read secrets too.
+    pub fn may_read_secrets(&self) -> bool {
+        (self.has(Role::Secrets) && self.may_read()) || self.is_admin() || self.is_member()
+    }
+
+    /// May change membership and take backups.
+    pub fn is_admin(&self) -> bool {
+        self.has(Role::Admin)
+    }
+
+    /// May take part in Raft.
+    pub fn is_member(&self) -> bool {
+        self.has(Role::Member)
+    }
+
+    fn has(&self, role: Role) -> bool {
+        self.roles & role.bit() != 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn rights(who: &Identity) -> [bool; 5] {
+        [
+            who.may_read(),
+            who.may_write(),
+            who.may_read_secrets(),
+            who.is_admin(),
+            who.is_member(),
+        ]
+    }
+
+    #[test]
+    fn each_role_grants_only_what_it_names() {
+        let of = |roles: &[Role]| rights(&Identity::new("someone", roles.iter().copied()));
+        assert_eq!(of(&[]), [false; 5]);
+        assert_eq!(of(&[Role::Secrets]), [false; 5]);
+        assert_eq!(of(&[Role::Reader]), [true, false, false, false, false]);
+        assert_eq!(
+            of(&[Role::Reader, Role::Secrets]),
+            [true, false, true, false, false]
+        );
+        assert_eq!(of(&[Role::Writer]), [true, true, false, false, false]);
+        assert_eq!(of(&[Role::Admin]), [true, true, true, true, false]);
+        assert_eq!(of(&[Role::Member]), [true, true, true, false, true]);
+    }
+
+    #[test]
+    fn a_node_gains_nothing_from_its_groups() {
+        let node = Identity::new("system:node:n1", Role::ALL);
+        assert_eq!(node.node(), Some("n1"));
+        assert_eq!(rights(&node), [false; 5]);
+    }
+
+    #[test]
+    fn a_node_without_a_name_is_nobody() {
+        let nameless = Identity::new("system:node:", Role::ALL);
+        assert_eq!(nameless.node(), None);
+        assert_eq!(rights(&nameless), [false; 5]);
+    }
+}

@@ -1,0 +1,29 @@
+//! How Tidemark's processes listen, dial and know who is calling.
+//!
+//! [`SecurityArgs`] loads a [`Security`], which binds a [`Listener`] and makes a [`Dialer`].
+//! [`serve`] speaks HTTP/1.1, HTTP/2 and gRPC on that one port, and hands every request a [`Peer`].
+//! What an [`Identity`] may do is decided here; refusing a request is up to the service.
+
+mod accept;
+mod capacity;
+mod connection;
+mod dialer;
+mod identity;
+pub mod monitoring;
+pub mod pki;
+mod preface;
+mod security;
+mod server;
+mod socket;
+mod tls;
+
+pub use accept::Listener;
+pub use capacity::raise_open_file_limit;
+pub use connection::{Connection, Peer};
+pub use dialer::{Dialer, is_loopback, parse_url};
+pub use identity::{Identity, Role};
+pub use security::{Security, SecurityArgs};
+pub use server::{Service, serve};
+pub use socket::Io;
+
+type BoxError = Box<dyn std::error::Error + Send + Sync>;

@@ -1,0 +1,140 @@
+//! The `/metrics`, `/livez` and `/readyz` routes that both servers answer.
+
+use std::sync::{Arc, LazyLock};
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
+
+use axum::Router;
+use axum::routing::get;
+use http::{StatusCode, header};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::capacity::CAPACITY;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+static STARTED: LazyLock<(SystemTime, Instant)> =
+    LazyLock::new(|| (SystemTime::now(), Instant::now()));
+
+/// Notes the present as `process_start_time_seconds`. Call it first thing in `main`.
+pub fn mark_process_start() {
+    LazyLock::force(&STARTED);
+}
+
+/// Counted over every port of the process, as descriptors are.
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub accepted: Counter,
+    pub refused: Counter,
+    pub failed_handshakes: Counter,
+}
+
+pub(crate) static COUNTERS: LazyLock<Counters> = LazyLock::new(Counters::default);
+
+/// Serves `registry`, with the process's start time and connection counts added, and a readiness
+/// check whose error is the reason why not.
+pub fn routes<F>(
+    mut registry: Registry,
+    ready: impl Fn() -> F + Clone + Send + Sync + 'static,
+) -> Router
+where
+    F: Future<Output = Result<(), String>> + Send + 'static,
+{
+    mark_process_start();
+    registry.register_collector(Box::new(Process));
+    let registry = Arc::new(registry);
+    let metrics = move || async move {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry)
+            .expect("a string takes any write");
+        ([(header::CONTENT_TYPE, OPEN_METRICS)], text)
+    };
+    let readiness = move || async move {
+        match ready().await {
+            Ok(()) => (StatusCode::OK, "ok\n".to_owned()),
+            Err(reason) => (
+                StatusCode::SERVICE_UNAVAILABLE,
+                format!("not ready: {reason}\n"),
+            ),
+        }
+    };
+    Router::new()
+        .route("/metrics", get(metrics))
+        .route("/livez", get(async || "ok\n"))
+        .route("/readyz", get(readiness))
+}
+
+#[derive(Debug)]
+struct Process;
+
+impl Collector for Process {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        let mut emit = |name, help, metric: &dyn EncodeMetric| {
+            metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
+        };
+        let started = STARTED
+            .0
+            .duration_since(UNIX_EPOCH)
+            .unwrap_or_default()
+            .as_secs_f64();
+        emit(
+            "process_start_time_seconds",
+            "When the process started, in Unix time.",
+            &ConstGauge::new(started),
+        )?;
+        emit(
+            "tidemark_uptime_seconds",
+            "Time since the process started.",
+            &ConstGauge::new(STARTED.1.elapsed().as_secs_f64()),
+        )?;
+        let cpu = clock_gettime(ClockId::ProcessCPUTime);
+        let cpu_seconds = cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9;
+        emit(
+            "process_cpu_seconds",
+            "User and system CPU time.",
+            &ConstCounter::new(cpu_seconds),
+        )?;
+        if let Some(bytes) = resident_bytes() {
+            emit(
+                "process_resident_memory_bytes",
+                "Resident memory.",
+                &ConstGauge::new(bytes),
+            )?;
+        }
+        emit(
+            "tidemark_connections",
+            "Connections being served.",
+            &ConstGauge::new(CAPACITY.open() as u64),
+        )?;
+        emit(
+            "tidemark_connections_limit",
+            "Connections that the limit on open files allows.",
+            &ConstGauge::new(CAPACITY.limit as u64),
+        )?;
+        emit(
+            "tidemark_connections_accepted",
+            "Connections accepted.",
+            &COUNTERS.accepted,
+        )?;
+        emit(
+            "tidemark_connections_refused",
+            "Connections refused for want of descriptors.",
+            &COUNTERS.refused,
+        )?;
+        emit(
+            "tidemark_tls_handshake_failures",
+            "TLS handshakes that failed.",
+            &COUNTERS.failed_handshakes,
+        )
+    }
+}
+
+fn resident_bytes() -> Option<u64> {
+    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let pages: u64 = sizes.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size() as u64)
+}

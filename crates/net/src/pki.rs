@@ -1,0 +1,181 @@
+//! A certificate authority kept in a directory, and the certificates that it issues.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, ensure};
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose,
+};
+
+use crate::identity::NODE_PREFIX;
+use crate::{Role, SecurityArgs};
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+const AUTHORITY_DAYS: u32 = 3650;
+/// Certificates start this much in the past, for machines whose clocks lag.
+const CLOCK_SKEW: Duration = Duration::from_secs(60 * 60);
+
+/// Whom a certificate is for.
+#[derive(Clone, Debug)]
+pub struct Subject {
+    /// The common name.
+    pub name: String,
+    /// What it may do.
+    pub roles: Vec<Role>,
+    /// The names and addresses that it may serve as. A client has none, so cannot pose as a server.
+    pub hosts: Vec<String>,
+    /// How long it lasts.
+    pub valid_days: u32,
+}
+
+impl Subject {
+    /// A client with the given roles, valid for a year.
+    pub fn client(name: &str, roles: &[Role]) -> Self {
+        Self {
+            name: name.to_owned(),
+            roles: roles.to_vec(),
+            hosts: Vec::new(),
+            valid_days: 365,
+        }
+    }
+
+    /// The agent of one node.
+    pub fn node(name: &str) -> Self {
+        Self::client(&format!("{NODE_PREFIX}{name}"), &[])
+    }
+
+    /// A member of the store.
+    pub fn store(name: &str, hosts: &[String]) -> Self {
+        Self {
+            hosts: hosts.to_vec(),
+            ..Self::client(name, &[Role::Member])
+        }
+    }
+
+    /// A cache, which copies every key and passes on its clients' writes.
+    pub fn cache(name: &str, hosts: &[String]) -> Self {
+        Self {
+            hosts: hosts.to_vec(),
+            ..Self::client(name, &[Role::Writer, Role::Secrets])
+        }
+    }
+}
+
+/// The authority in `ca.crt` and `ca.key` of one directory. Its keys are ECDSA P-256.
+pub struct Authority {
+    directory: PathBuf,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    /// Opens the directory's authority, creating one if it has none.
+    pub fn open_or_create(directory: &Path) -> anyhow::Result<Self> {
+        let (cert, key) = (directory.join("ca.crt"), directory.join("ca.key"));
+        if !cert.exists() {
+            fs::create_dir_all(directory)
+                .with_context(|| format!("cannot create {}", directory.display()))?;
+            let mut params = parameters("Tidemark CA", Vec::new(), AUTHORITY_DAYS)?;
+            params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+            params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+            let pair = KeyPair::generate()?;
+            write_private(&key, &pair.serialize_pem())?;
+            write_public(&cert, &params.self_signed(&pair)?.pem())?;
+        }
+        let read = |path: &Path| {
+            fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        let issuer = Issuer::from_ca_cert_pem(&read(&cert)?, KeyPair::from_pem(&read(&key)?)?)?;
+        Ok(Self {
+            directory: directory.to_owned(),
+            issuer,
+        })
+    }
+
+    /// Writes `NAME.crt` and `NAME.key`, replacing any before them, and returns the flags that use
+    /// them. A node's files are called `node-NAME`.
+    pub fn issue(&self, subject: &Subject) -> anyhow::Result<SecurityArgs> {
+        let stem = subject.name.replace(NODE_PREFIX, "node-");
+        ensure!(
+            !stem.is_empty() && stem != "ca" && !stem.contains('/'),
+            "{:?} cannot name a certificate",
+            subject.name
+        );
+        let mut params = parameters(&subject.name, subject.hosts.clone(), subject.valid_days)?;
+        // rcgen keeps one value for each attribute, so a second organization goes by its number.
+        let organizations = [
+            DnType::OrganizationName,
+            DnType::CustomDnType(vec![2, 5, 4, 10]),
+        ];
+        ensure!(
+            subject.roles.len() <= organizations.len(),
+            "a certificate takes at most two roles"
+        );
+        for (organization, role) in organizations.into_iter().zip(&subject.roles) {
+            params.distinguished_name.push(organization, role.group());
+        }
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.use_authority_key_identifier_extension = true;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        if !subject.hosts.is_empty() {
+            params
+                .extended_key_usages
+                .push(ExtendedKeyUsagePurpose::ServerAuth);
+        }
+        let pair = KeyPair::generate()?;
+        let (cert, key) = (
+            self.directory.join(format!("{stem}.crt")),
+            self.directory.join(format!("{stem}.key")),
+        );
+        write_private(&key, &pair.serialize_pem())?;
+        write_public(&cert, &params.signed_by(&pair, &self.issuer)?.pem())?;
+        Ok(SecurityArgs {
+            ca: Some(self.directory.join("ca.crt")),
+            cert: Some(cert),
+            key: Some(key),
+            insecure: false,
+        })
+    }
+}
+
+fn parameters(
+    name: &str,
+    hosts: Vec<String>,
+    valid_days: u32,
+) -> anyhow::Result<CertificateParams> {
+    let mut params = CertificateParams::new(hosts)?;
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.not_before = (SystemTime::now() - CLOCK_SKEW).into();
+    params.not_after = (SystemTime::now() + DAY * valid_days).into();
+    Ok(params)
+}
+
+fn write_private(path: &Path, pem: &str) -> anyhow::Result<()> {
+    replace(path, pem, 0o600)
+}
+
+fn write_public(path: &Path, pem: &str) -> anyhow::Result<()> {
+    replace(path, pem, 0o644)
+}
+
+/// Renames into place, because running servers read these files at any moment.
+fn replace(path: &Path, contents: &str, mode: u32) -> anyhow::Result<()> {
+    let temporary = path.with_added_extension("new");
+    let write = || {
+        let mut file = fs::File::options()
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .mode(mode)
+            .open(&temporary)?;
+        file.write_all(contents.as_bytes())?;
+        fs::rename(&temporary, path)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,78 @@
+//! The rule that a port is on loopback, behind client certificates, or declared insecure.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+
+use crate::tls::{Files, Tls};
+use crate::{Dialer, Listener};
+
+/// The flags that every server and client shares.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Security", about = None, long_about = None)]
+pub struct SecurityArgs {
+    /// PEM bundle of the authorities that sign both servers and clients
+    #[arg(long, value_name = "FILE")]
+    pub ca: Option<PathBuf>,
+    /// PEM certificate to present; the three files are reloaded when they change
+    #[arg(long, value_name = "FILE")]
+    pub cert: Option<PathBuf>,
+    /// PEM private key of that certificate
+    #[arg(long, value_name = "FILE")]
+    pub key: Option<PathBuf>,
+    /// Allow plain text beyond loopback, where anyone who can connect is an administrator
+    #[arg(long)]
+    pub insecure: bool,
+}
+
+impl SecurityArgs {
+    /// Reads the certificates, if any, and keeps following their files.
+    pub fn load(&self) -> anyhow::Result<Security> {
+        let tls = match (self.ca.clone(), self.cert.clone(), self.key.clone()) {
+            (None, None, None) => None,
+            (Some(ca), Some(cert), Some(key)) => Some(Tls::follow(Files { ca, cert, key })?),
+            _ => bail!("TLS needs all three of --ca, --cert and --key"),
+        };
+        Ok(Security {
+            tls,
+            insecure: self.insecure,
+        })
+    }
+}
+
+/// A process's credentials. The default is plain text on loopback.
+#[derive(Clone, Default)]
+pub struct Security {
+    pub(crate) tls: Option<Arc<Tls>>,
+    pub(crate) insecure: bool,
+}
+
+impl Security {
+    /// Starts listening. Connections queue from now on, even before [`serve`](crate::serve) runs.
+    pub fn bind(&self, address: impl ToSocketAddrs) -> anyhow::Result<Listener> {
+        let mut resolved = address
+            .to_socket_addrs()
+            .context("cannot resolve the address to listen on")?;
+        let address: SocketAddr = resolved
+            .next()
+            .context("the name to listen on has no address")?;
+        ensure!(
+            address.ip().is_loopback() || self.tls.is_some() || self.insecure,
+            "refusing to listen on {address} without TLS: give --ca, --cert and --key (see `tidemark certs`), or --insecure"
+        );
+        Listener::bind(address, self.tls.clone())
+            .with_context(|| format!("cannot listen on {address}"))
+    }
+
+    /// Makes connections that present these credentials.
+    pub fn dialer(&self) -> Dialer {
+        Dialer::over_tcp(self.clone())
+    }
+
+    /// The scheme of this process's own URLs: `https` or `http`.
+    pub fn scheme(&self) -> &'static str {
+        if self.tls.is_some() { "https" } else { "http" }
+    }
+}

@@ -1,0 +1,267 @@
+//! Serves one port: the handshake, the choice of protocol, its limits, and the drain.
+
+use std::convert::Infallible;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use http::{Request, Response};
+use hyper::body::Incoming;
+use hyper::server::conn::{http1, http2};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use tokio::io::AsyncWriteExt;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use tower::ServiceExt;
+
+use crate::accept::Accepted;
+use crate::monitoring::COUNTERS;
+use crate::preface::Sniffed;
+use crate::socket::{Io, Socket};
+use crate::tls::Tls;
+use crate::{BoxError, Connection, Identity, Listener, Peer, capacity};
+
+/// The time allowed for a handshake, and then for each HTTP/1.1 request's head.
+const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time that open requests get to finish after a shutdown begins.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// The whole life of a connection that is over the limit.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds a request's head, and what is queued for a reader beyond the body's current chunk.
+const BUFFER_BYTES: usize = 128 << 10;
+const STREAMS_PER_CONNECTION: u32 = 10_000;
+const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+/// Large enough to make framing free, small enough to hold up other streams for only 1 ms at 2 Gbit/s.
+pub(crate) const FRAME_BYTES: u32 = 256 << 10;
+const PING_INTERVAL: Duration = Duration::from_secs(5);
+/// Generous, because the answer queues behind everything that a slow reader has yet to read.
+const PING_TIMEOUT: Duration = Duration::from_secs(20);
+
+const REQUEST_TIMEOUT: &[u8] =
+    b"HTTP/1.1 408 Request Timeout\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
+
+/// What [`serve`] can serve: an axum `Router`, tonic's `Routes`, or any tower service like them.
+pub trait Service: Clone + Send + Sync + 'static {
+    /// The body of a response.
+    type Body: http_body::Body<Data: Send, Error: Into<BoxError>> + Send + 'static;
+
+    /// Answers one request.
+    fn respond(
+        self,
+        request: Request<Incoming>,
+    ) -> impl Future<Output = Result<Response<Self::Body>, BoxError>> + Send + 'static;
+}
+
+impl<S, B> Service for S
+where
+    S: tower::Service<
+            Request<Incoming>,
+            Response = Response<B>,
+            Error: Into<BoxError>,
+            Future: Send,
+        > + Clone
+        + Send
+        + Sync
+        + 'static,
+    B: http_body::Body<Data: Send, Error: Into<BoxError>> + Send + 'static,
+{
+    type Body = B;
+
+    async fn respond(self, request: Request<Incoming>) -> Result<Response<B>, BoxError> {
+        self.oneshot(request).await.map_err(Into::into)
+    }
+}
+
+/// Serves HTTP/1.1, HTTP/2 and gRPC until `shutdown`, with a [`Peer`] in every request.
+///
+/// A shutdown closes the port and asks every connection to close. The service should end its own
+/// long streams then: what is still open five seconds later is cut off.
+pub async fn serve(
+    listener: Listener,
+    service: impl Service,
+    shutdown: CancellationToken,
+) -> anyhow::Result<()> {
+    let stop = shutdown.child_token();
+    let cut_off = CancellationToken::new();
+    // Dropping this future ends the accepting thread and the connections too.
+    let _guards = (stop.drop_guard_ref(), cut_off.drop_guard_ref());
+    let connections = TaskTracker::new();
+    let port = Arc::new(Port {
+        service,
+        tls: listener.tls.clone(),
+        stop: stop.clone(),
+        cut_off: cut_off.clone(),
+    });
+
+    let (tracker, runtime) = (connections.clone(), tokio::runtime::Handle::current());
+    let admit = move |accepted| drop(tracker.spawn_on(port.clone().run(accepted), &runtime));
+    listener
+        .accept_until(stop.clone(), admit)
+        .await
+        .context("cannot accept connections")?;
+
+    connections.close();
+    if timeout(DRAIN_TIMEOUT, connections.wait()).await.is_err() {
+        tracing::info!(
+            connections = connections.len(),
+            "cutting off the connections that did not drain"
+        );
+    }
+    Ok(())
+}
+
+struct Port<S> {
+    service: S,
+    tls: Option<Arc<Tls>>,
+    stop: CancellationToken,
+    cut_off: CancellationToken,
+}
+
+impl<S: Service> Port<S> {
+    async fn run(self: Arc<Self>, accepted: Accepted) {
+        let address = accepted.address;
+        let connection = Connection::new(&self.stop, &self.cut_off);
+        let outcome = tokio::select! {
+            biased;
+            () = connection.aborted.cancelled() => Ok(()),
+            outcome = self.converse(accepted, &connection) => outcome,
+        };
+        if let Err(error) = outcome {
+            tracing::debug!(%address, error = format!("{error:#}"), "connection ended");
+        }
+    }
+
+    async fn converse(&self, accepted: Accepted, connection: &Connection) -> anyhow::Result<()> {
+        let Accepted {
+            stream,
+            address,
+            slot,
+        } = accepted;
+        let socket =
+            Socket::new(stream.try_into()?, address.port())?.reset_when(connection.aborted.clone());
+        // Each phase is boxed apart, so that an idle watcher holds only the one that it is in.
+        let greeting = Box::pin(timeout(
+            if slot.refused {
+                REFUSAL_TIMEOUT
+            } else {
+                HEAD_TIMEOUT
+            },
+            self.greet(socket),
+        ));
+        let (io, is_http2, identity) = greeting.await.context("no request in time")??;
+        let peer = Peer {
+            identity,
+            address,
+            connection: connection.clone(),
+        };
+        if slot.refused {
+            let refuse = tower::service_fn(|request: Request<Incoming>| async move {
+                let peer: &Peer = request
+                    .extensions()
+                    .get()
+                    .expect("every request has a peer");
+                peer.connection.close_gracefully();
+                Ok::<_, Infallible>(capacity::refusal(&request, 1 + peer.address.port() % 5))
+            });
+            return Box::pin(timeout(REFUSAL_TIMEOUT, speak(io, is_http2, refuse, peer))).await?;
+        }
+        speak(io, is_http2, self.service.clone(), peer).await
+    }
+
+    async fn greet(&self, socket: Socket) -> anyhow::Result<(Sniffed, bool, Identity)> {
+        let (io, identity) = match &self.tls {
+            None => (Box::new(socket) as Box<dyn Io>, Identity::anonymous()),
+            Some(tls) => handshake(tls, socket).await.inspect_err(|error| {
+                // Logged ever more rarely, so that a fleet with bad certificates cannot fill the disk.
+                let failures = COUNTERS.failed_handshakes.inc() + 1;
+                if failures.is_power_of_two() {
+                    tracing::warn!(%error, failures, "a TLS handshake failed");
+                }
+            })?,
+        };
+        let mut io = Sniffed::new(io);
+        let is_http2 = io.is_http2().await?;
+        Ok((io, is_http2, identity))
+    }
+}
+
+async fn handshake(tls: &Tls, socket: Socket) -> anyhow::Result<(Box<dyn Io>, Identity)> {
+    let stream = tls.acceptor().accept(socket).await?;
+    let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+    let identity = Identity::from_certificate(chain.first().context("no client certificate")?)?;
+    Ok((Box::new(stream), identity))
+}
+
+async fn speak<S: Service>(
+    io: Sniffed,
+    is_http2: bool,
+    service: S,
+    peer: Peer,
+) -> anyhow::Result<()> {
+    let closing = peer.connection.closing.clone();
+    let service = hyper::service::service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(peer.clone());
+        service.clone().respond(request)
+    });
+    if is_http2 {
+        let mut http = Box::new(http2_settings().serve_connection(TokioIo::new(io), service));
+        return Ok(finish(&mut *http, &closing, http2::Connection::graceful_shutdown).await?);
+    }
+    let mut http = Box::new(http1_settings().serve_connection(TokioIo::new(io), service));
+    let outcome = finish(&mut *http, &closing, http1::Connection::graceful_shutdown).await;
+    if outcome.as_ref().is_err_and(hyper::Error::is_timeout) {
+        let http1::Parts {
+            io,
+            read_buf: unread,
+            ..
+        } = http.into_parts();
+        // With nothing read, it was only an idle connection.
+        if !unread.is_empty() {
+            timeout(REFUSAL_TIMEOUT, io.into_inner().write_all(REQUEST_TIMEOUT)).await??;
+        }
+    }
+    Ok(outcome?)
+}
+
+/// Drives a connection to its end, calling `wind_down` on the way if it is asked to close.
+async fn finish<C: Future + Unpin>(
+    http: &mut C,
+    closing: &CancellationToken,
+    wind_down: fn(Pin<&mut C>),
+) -> C::Output {
+    tokio::select! {
+        biased;
+        outcome = &mut *http => return outcome,
+        () = closing.cancelled() => wind_down(Pin::new(http)),
+    }
+    http.await
+}
+
+fn http1_settings() -> http1::Builder {
+    let mut settings = http1::Builder::new();
+    settings
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEAD_TIMEOUT)
+        .max_buf_size(BUFFER_BYTES);
+    settings
+}
+
+fn http2_settings() -> http2::Builder<TokioExecutor> {
+    let mut settings = http2::Builder::new(TokioExecutor::new());
+    settings
+        .timer(TokioTimer::new())
+        .max_concurrent_streams(STREAMS_PER_CONNECTION)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(FRAME_BYTES)
+        .max_send_buf_size(BUFFER_BYTES)
+        .max_header_list_size(BUFFER_BYTES as u32)
+        // A client that cancels all of its calls at once is within its rights.
+        .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION as usize)
+        .keep_alive_interval(PING_INTERVAL)
+        .keep_alive_timeout(PING_TIMEOUT);
+    settings
+}

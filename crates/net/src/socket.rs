@@ -1,0 +1,188 @@
+//! A TCP stream that holds little kernel memory and tells a dead peer from a slow one.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, Sleep};
+use tokio_util::sync::CancellationToken;
+
+/// How often each connection asks the kernel whether its peer still acknowledges anything.
+const CHECK_INTERVAL: Duration = Duration::from_secs(4);
+
+/// Any byte stream that HTTP can run on.
+pub trait Io: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send + 'static> Io for T {}
+
+pub(crate) struct Socket {
+    stream: TcpStream,
+    next_check: Pin<Box<Sleep>>,
+    aborted: Option<CancellationToken>,
+}
+
+impl Socket {
+    /// `port` is the client's, and only spreads the timers: a fleet connects in the same instant,
+    /// and its probes would otherwise leave in bursts that overflow the device's queue.
+    pub fn new(stream: TcpStream, port: u16) -> io::Result<Self> {
+        let idle = Duration::from_secs(3 + u64::from(port / 2 % 5));
+        let keepalive = TcpKeepalive::new()
+            .with_time(idle)
+            .with_interval(Duration::from_secs(1));
+        let options = SockRef::from(&stream);
+        options.set_tcp_nodelay(true)?;
+        options.set_tcp_keepalive(&keepalive)?;
+        kernel::bound_backlog(&options)?;
+        let first_check = CHECK_INTERVAL + Duration::from_millis(u64::from(port % 4000));
+        Ok(Self {
+            stream,
+            next_check: Box::pin(tokio::time::sleep(first_check)),
+            aborted: None,
+        })
+    }
+
+    /// Makes closing a reset once `aborted` is cancelled. An orderly close would leave the unsent
+    /// bytes in the kernel for as long as a stalled reader stays alive.
+    pub fn reset_when(mut self, aborted: CancellationToken) -> Self {
+        self.aborted = Some(aborted);
+        self
+    }
+
+    /// Turns waiting on a dead peer into an error.
+    fn unless_dead<T>(
+        &mut self,
+        cx: &mut Context<'_>,
+        poll: Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
+        while poll.is_pending() && self.next_check.as_mut().poll(cx).is_ready() {
+            if kernel::peer_is_silent(&self.stream)? {
+                self.stream.set_zero_linger()?;
+                return Poll::Ready(Err(io::Error::new(
+                    io::ErrorKind::TimedOut,
+                    "the peer acknowledges nothing",
+                )));
+            }
+            self.next_check
+                .as_mut()
+                .reset(Instant::now() + CHECK_INTERVAL);
+        }
+        poll
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        if self
+            .aborted
+            .as_ref()
+            .is_some_and(CancellationToken::is_cancelled)
+        {
+            // Fails only if the connection is already gone.
+            let _ = self.stream.set_zero_linger();
+        }
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let poll = Pin::new(&mut self.stream).poll_read(cx, buffer);
+        self.unless_dead(cx, poll)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let poll = Pin::new(&mut self.stream).poll_write(cx, bytes);
+        self.unless_dead(cx, poll)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let poll = Pin::new(&mut self.stream).poll_write_vectored(cx, slices);
+        self.unless_dead(cx, poll)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
+
+#[cfg(target_os = "linux")]
+mod kernel {
+    use std::os::fd::AsRawFd;
+
+    use super::{Duration, SockRef, TcpStream, io};
+
+    /// Unsent bytes that the kernel queues for one connection; its default is 4 MiB. Bytes in
+    /// flight do not count, so this does not limit throughput.
+    const UNSENT_BYTES: u32 = 128 << 10;
+    /// A live peer that takes no byte for this long is dropped.
+    const STALL_LIMIT: Duration = Duration::from_secs(50);
+    const SILENCE_LIMIT_MS: u32 = 6_000;
+    const UNANSWERED_LIMIT: u8 = 4;
+
+    pub fn bound_backlog(socket: &SockRef<'_>) -> io::Result<()> {
+        socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
+        socket.set_tcp_user_timeout(Some(STALL_LIMIT))
+    }
+
+    /// Whether retransmissions or probes have gone unanswered for seconds. A short user timeout
+    /// would be simpler, but it also fires on a slow reader whose kernel answers every probe.
+    #[allow(unsafe_code, reason = "no dependency wraps TCP_INFO")]
+    pub fn peer_is_silent(stream: &TcpStream) -> io::Result<bool> {
+        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: `tcp_info` is plain integers, and the kernel writes at most `length` bytes of it.
+        let (status, info) = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let status = libc::getsockopt(
+                stream.as_raw_fd(),
+                libc::IPPROTO_TCP,
+                libc::TCP_INFO,
+                (&raw mut info).cast(),
+                &raw mut length,
+            );
+            (status, info)
+        };
+        if status != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        let unanswered = info.tcpi_retransmits.max(info.tcpi_probes);
+        Ok(unanswered >= UNANSWERED_LIMIT && info.tcpi_last_ack_recv >= SILENCE_LIMIT_MS)
+    }
+}
+
+/// Elsewhere, keepalive and HTTP/2 pings have to do.
+#[cfg(not(target_os = "linux"))]
+mod kernel {
+    use super::{SockRef, TcpStream, io};
+
+    pub fn bound_backlog(_: &SockRef<'_>) -> io::Result<()> {
+        Ok(())
+    }
+
+    pub fn peer_is_silent(_: &TcpStream) -> io::Result<bool> {
+        Ok(false)
+    }
+}
