@@ -1,0 +1,135 @@
+//! What the front end needs from the process behind it.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use tidemark_history::{Indexes, Reader, Revision};
+use tidemark_proto::etcdserverpb as pb;
+use tokio::sync::watch;
+use tonic::Status;
+use tonic::transport::Channel;
+
+/// A copy of the history that the front end can answer reads and watches from.
+#[async_trait]
+pub trait Backend: Send + Sync + 'static {
+    /// What the history keeps beside its keys.
+    type Indexes: Indexes;
+
+    /// The history. Its identity is the `cluster_id` of every response, and revisions below its
+    /// `compacted` are refused even while the window still holds them.
+    fn history(&self) -> &Reader<Self::Indexes>;
+
+    /// Who is answering, for response headers.
+    fn responder(&self) -> Responder;
+
+    /// Returns once the history holds a real state, however stale. Fails if that takes too long.
+    /// Called before every read or watch that passes no barrier.
+    async fn ready(&self) -> Result<(), Status>;
+
+    /// Returns once the published history includes every write acknowledged before this call.
+    /// Fails if that takes too long.
+    async fn barrier(&self) -> Result<(), Status>;
+
+    /// Whether a leader is known to stand behind this process. Turns false only after an election
+    /// has had time to finish, because that ends every stream that asked for `hasleader`.
+    fn has_leader(&self) -> watch::Receiver<bool>;
+
+    /// Extends the history backwards, if it can, until it holds every event after `revision`.
+    async fn reach_back(&self, _revision: Revision) {}
+
+    /// Who decides writes.
+    fn authority(&self) -> Authority;
+}
+
+/// The parts of a response header that name the server.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Responder {
+    /// This process's member id.
+    pub member_id: u64,
+    /// The latest Raft term that it knows of.
+    pub raft_term: u64,
+}
+
+/// Where writes, leases and administration go.
+#[derive(Clone)]
+pub enum Authority {
+    /// This process is a member of the store, and its history holds every key.
+    Local(Arc<dyn Store>),
+    /// This process is a cache. What it cannot answer is passed on.
+    Upstream(Arc<dyn Upstream>),
+}
+
+/// The server behind a cache.
+pub trait Upstream: Send + Sync + 'static {
+    /// The cache's history holds the keys with this prefix, and no others.
+    fn prefix(&self) -> &[u8];
+
+    /// A connection to the upstream server that is currently believed healthy.
+    fn channel(&self) -> Channel;
+}
+
+/// A member of the store.
+///
+/// Requests arrive validated and authorized. The front end sets `cluster_id`, `member_id` and
+/// `raft_term` in each top-level header, and the current revision if the header is missing.
+#[allow(missing_docs)] // Each method is the etcd call of the same name.
+#[async_trait]
+pub trait Store: Send + Sync + 'static {
+    /// Runs a transaction that may write. A Put or DeleteRange arrives as a transaction of one.
+    async fn txn(&self, request: pb::TxnRequest) -> Result<pb::TxnResponse, Status>;
+    async fn compact(
+        &self,
+        request: pb::CompactionRequest,
+    ) -> Result<pb::CompactionResponse, Status>;
+
+    async fn lease_grant(
+        &self,
+        request: pb::LeaseGrantRequest,
+    ) -> Result<pb::LeaseGrantResponse, Status>;
+    async fn lease_revoke(
+        &self,
+        request: pb::LeaseRevokeRequest,
+    ) -> Result<pb::LeaseRevokeResponse, Status>;
+    /// One renewal. An unknown lease is answered with a TTL of 0, not an error.
+    async fn lease_keep_alive(
+        &self,
+        request: pb::LeaseKeepAliveRequest,
+    ) -> Result<pb::LeaseKeepAliveResponse, Status>;
+    /// An unknown lease is answered with a TTL of -1, not an error.
+    async fn lease_time_to_live(
+        &self,
+        request: pb::LeaseTimeToLiveRequest,
+    ) -> Result<pb::LeaseTimeToLiveResponse, Status>;
+    async fn lease_leases(
+        &self,
+        request: pb::LeaseLeasesRequest,
+    ) -> Result<pb::LeaseLeasesResponse, Status>;
+
+    async fn member_list(
+        &self,
+        request: pb::MemberListRequest,
+    ) -> Result<pb::MemberListResponse, Status>;
+    async fn member_add(
+        &self,
+        request: pb::MemberAddRequest,
+    ) -> Result<pb::MemberAddResponse, Status>;
+    async fn member_remove(
+        &self,
+        request: pb::MemberRemoveRequest,
+    ) -> Result<pb::MemberRemoveResponse, Status>;
+    async fn member_promote(
+        &self,
+        request: pb::MemberPromoteRequest,
+    ) -> Result<pb::MemberPromoteResponse, Status>;
+    async fn move_leader(
+        &self,
+        request: pb::MoveLeaderRequest,
+    ) -> Result<pb::MoveLeaderResponse, Status>;
+
+    /// Answers even with no leader. The front end sets `version` and keeps `db_size` above zero.
+    async fn status(&self, request: pb::StatusRequest) -> Result<pb::StatusResponse, Status>;
+    /// The bytes of a backup, in pieces of about a megabyte.
+    async fn snapshot(&self) -> Result<BoxStream<'static, Result<Bytes, Status>>, Status>;
+}

@@ -1,0 +1,187 @@
+//! Packs many records into one buffer that can be read back without copying.
+//!
+//! A block is a run of entries, each a fixed little-endian head and then its bytes:
+//!
+//! ```text
+//! key length u32 | value length u32 | create revision i64 | mod revision i64
+//! version i64 | lease i64 | key | value
+//! ```
+//!
+//! The layout carries no version or checksum. Whatever holds a block supplies them: the package
+//! name `tidemark.v1` on the network, the file header on disk.
+
+use std::cell::RefCell;
+
+use bytes::{BufMut, Bytes};
+use tidemark_history::{Record, Revision};
+use tidemark_proto::tidemark::v1::Block;
+use zstd::bulk::{Compressor, Decompressor};
+
+/// Close a block once it holds this much: enough for zstd to find the repeats between objects,
+/// and little enough to stay in a core's cache while it does.
+pub const TARGET_BYTES: usize = 512 << 10;
+
+/// The most that a block may claim to unpack to. Far above the target plus the largest record.
+pub const MAX_BYTES: usize = 64 << 20;
+
+const HEAD_BYTES: usize = 40;
+const ZSTD_LEVEL: i32 = 1;
+
+/// One version of one key, borrowed from a block or about to be written to one.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Entry<'a> {
+    /// The key.
+    pub key: &'a [u8],
+    /// The value; empty in a tombstone.
+    pub value: &'a [u8],
+    /// The revision that created the key.
+    pub create_revision: i64,
+    /// The revision that wrote this version.
+    pub mod_revision: i64,
+    /// Counts from 1 at creation. Zero marks a tombstone.
+    pub version: i64,
+    /// The attached lease, or 0.
+    pub lease: i64,
+}
+
+/// Why a block cannot be read.
+#[derive(Debug, thiserror::Error)]
+pub enum Malformed {
+    /// An entry runs past the end of the block.
+    #[error("a block ends inside an entry")]
+    Truncated,
+    /// The block does not unpack to the length it claims, or claims too much.
+    #[error("a block does not hold the {0} bytes it claims")]
+    WrongLength(usize),
+    /// The payload is not a zstd frame that fits the claimed length.
+    #[error("a block cannot be decompressed: {0}")]
+    Compression(#[from] std::io::Error),
+}
+
+impl<'a, N> From<&'a Record<N>> for Entry<'a> {
+    fn from(record: &'a Record<N>) -> Self {
+        Self {
+            key: &record.key,
+            value: &record.value,
+            create_revision: record.create_revision.0,
+            mod_revision: record.mod_revision.0,
+            version: record.version,
+            lease: record.lease,
+        }
+    }
+}
+
+impl Entry<'_> {
+    /// Copies this entry out of its block.
+    pub fn to_record<N>(&self, note: N) -> Record<N> {
+        Record {
+            key: self.key.into(),
+            value: Bytes::copy_from_slice(self.value),
+            create_revision: Revision(self.create_revision),
+            mod_revision: Revision(self.mod_revision),
+            version: self.version,
+            lease: self.lease,
+            note,
+        }
+    }
+
+    /// How many bytes [`Entry::encode`] appends.
+    pub fn encoded_len(&self) -> usize {
+        HEAD_BYTES + self.key.len() + self.value.len()
+    }
+
+    /// Appends this entry to a block.
+    pub fn encode(&self, block: &mut Vec<u8>) {
+        block.reserve(self.encoded_len());
+        for bytes in [self.key, self.value] {
+            block.put_u32_le(u32::try_from(bytes.len()).expect("requests are far below 4 GiB"));
+        }
+        for number in [
+            self.create_revision,
+            self.mod_revision,
+            self.version,
+            self.lease,
+        ] {
+            block.put_i64_le(number);
+        }
+        block.extend_from_slice(self.key);
+        block.extend_from_slice(self.value);
+    }
+}
+
+/// Reads an uncompressed block's entries in order. Ends after the first error.
+pub fn entries(mut block: &[u8]) -> impl Iterator<Item = Result<Entry<'_>, Malformed>> {
+    std::iter::from_fn(move || {
+        if block.is_empty() {
+            return None;
+        }
+        let entry = take_entry(&mut block);
+        if entry.is_none() {
+            block = &[];
+        }
+        Some(entry.ok_or(Malformed::Truncated))
+    })
+}
+
+fn take_entry<'a>(block: &mut &'a [u8]) -> Option<Entry<'a>> {
+    let key_length = u32::from_le_bytes(take_array(block)?) as usize;
+    let value_length = u32::from_le_bytes(take_array(block)?) as usize;
+    Some(Entry {
+        create_revision: i64::from_le_bytes(take_array(block)?),
+        mod_revision: i64::from_le_bytes(take_array(block)?),
+        version: i64::from_le_bytes(take_array(block)?),
+        lease: i64::from_le_bytes(take_array(block)?),
+        key: block.split_off(..key_length)?,
+        value: block.split_off(..value_length)?,
+    })
+}
+
+fn take_array<const N: usize>(block: &mut &[u8]) -> Option<[u8; N]> {
+    block.split_off(..N)?.try_into().ok()
+}
+
+thread_local! {
+    // Setting up a context costs about as much as using it once, so each thread keeps its own.
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+/// Compresses a block into one zstd frame.
+pub fn compress(block: &[u8]) -> Vec<u8> {
+    let mut frame = COMPRESSOR
+        .with_borrow_mut(|compressor| compressor.compress(block))
+        .expect("the buffer is sized for the worst case");
+    frame.shrink_to_fit();
+    frame
+}
+
+/// Replaces the contents of `block` with the `raw_length` bytes that `frame` holds.
+pub fn decompress(frame: &[u8], raw_length: usize, block: &mut Vec<u8>) -> Result<(), Malformed> {
+    if raw_length > MAX_BYTES {
+        return Err(Malformed::WrongLength(raw_length));
+    }
+    block.clear();
+    block.reserve(raw_length);
+    let length = DECOMPRESSOR
+        .with_borrow_mut(|decompressor| decompressor.decompress_to_buffer(frame, block))?;
+    if length == raw_length {
+        Ok(())
+    } else {
+        Err(Malformed::WrongLength(raw_length))
+    }
+}
+
+/// The uncompressed payload of a block received from `Scan`, ready for [`entries`].
+pub fn unpack(block: &Block) -> Result<Bytes, Malformed> {
+    let raw_length = block.raw_length as usize;
+    if block.compressed {
+        let mut raw = Vec::new();
+        decompress(&block.payload, raw_length, &mut raw)?;
+        Ok(raw.into())
+    } else if block.payload.len() == raw_length {
+        Ok(block.payload.clone())
+    } else {
+        Err(Malformed::WrongLength(raw_length))
+    }
+}

@@ -1,0 +1,258 @@
+//! What a Range returns and whether a compare holds, as pure functions of a snapshot.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use bytes::Bytes;
+use tidemark_history::{Indexes, KeyRange, Record, Revision, Snapshot, Unreachable, View};
+use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget, TargetUnion};
+use tidemark_proto::etcdserverpb::range_request::{SortOrder, SortTarget};
+use tidemark_proto::etcdserverpb::{Compare, RangeRequest, RangeResponse, ResponseHeader};
+use tidemark_proto::mvccpb::KeyValue;
+
+use crate::Error;
+
+/// A record as etcd shows it. Shares the value.
+pub fn key_value<N>(record: &Record<N>) -> KeyValue {
+    KeyValue {
+        key: Bytes::copy_from_slice(&record.key),
+        create_revision: record.create_revision.0,
+        mod_revision: record.mod_revision.0,
+        version: record.version,
+        value: record.value.clone(),
+        lease: record.lease,
+    }
+}
+
+/// A header that states only a revision.
+pub fn header(revision: Revision) -> Option<ResponseHeader> {
+    Some(ResponseHeader {
+        revision: revision.0,
+        ..ResponseHeader::default()
+    })
+}
+
+/// The state that a request's `revision` field names. Zero or less names the head.
+pub fn snapshot_at<I: Indexes>(view: &View<I>, revision: i64) -> Result<Snapshot<I::Note>, Error> {
+    if revision <= 0 {
+        return Ok(view.head.clone());
+    }
+    if Revision(revision) < view.compacted {
+        return Err(Error::Compacted);
+    }
+    view.snapshot_at(Revision(revision))
+        .map_err(|unreachable| match unreachable {
+            Unreachable::TooOld(_) => Error::Compacted,
+            Unreachable::Future => Error::FutureRevision,
+        })
+}
+
+/// Answers a Range in memory. The header states the view's revision, even for a read of the past.
+pub fn range<I: Indexes>(view: &View<I>, request: &RangeRequest) -> Result<RangeResponse, Error> {
+    let selection = Selection::new(snapshot_at(view, request.revision)?, request);
+    Ok(selection.to_response(view.revision()))
+}
+
+/// Whether a compare holds for every key in its range. A missing key has zeros and no value.
+pub fn compare<N>(snapshot: &Snapshot<N>, compare: &Compare) -> bool {
+    use {CompareTarget as Target, TargetUnion as Operand};
+    let target = compare.target();
+    // An operand of another kind than the target reads as zero, or as empty.
+    let (number, value) = match (target, &compare.target_union) {
+        (Target::Version, Some(Operand::Version(number)))
+        | (Target::Create, Some(Operand::CreateRevision(number)))
+        | (Target::Mod, Some(Operand::ModRevision(number)))
+        | (Target::Lease, Some(Operand::Lease(number))) => (*number, &[][..]),
+        (Target::Value, Some(Operand::Value(value))) => (0, &value[..]),
+        _ => (0, &[][..]),
+    };
+    let holds = |ordering: Ordering| match compare.result() {
+        CompareResult::Equal => ordering.is_eq(),
+        CompareResult::NotEqual => ordering.is_ne(),
+        CompareResult::Greater => ordering.is_gt(),
+        CompareResult::Less => ordering.is_lt(),
+    };
+    let positions = snapshot.positions(&KeyRange::from_etcd(&compare.key, &compare.range_end));
+    if positions.is_empty() {
+        return target != Target::Value && holds(0.cmp(&number));
+    }
+    snapshot.records().slice(positions).all(|record| {
+        holds(match target {
+            Target::Version => record.version.cmp(&number),
+            Target::Create => record.create_revision.0.cmp(&number),
+            Target::Mod => record.mod_revision.0.cmp(&number),
+            Target::Lease => record.lease.cmp(&number),
+            Target::Value => record.value[..].cmp(value),
+        })
+    })
+}
+
+/// Whether the request wants some order other than ascending keys.
+pub(crate) fn sorts(request: &RangeRequest) -> bool {
+    request.sort_target() != SortTarget::Key || request.sort_order() == SortOrder::Descend
+}
+
+/// Whether the request leaves out keys by their revisions.
+pub(crate) fn filters(request: &RangeRequest) -> bool {
+    [
+        request.min_mod_revision,
+        request.max_mod_revision,
+        request.min_create_revision,
+        request.max_create_revision,
+    ] != [0; 4]
+}
+
+/// The records that answer a Range, chosen but not copied.
+pub struct Selection<N> {
+    snapshot: Snapshot<N>,
+    rows: Rows,
+    /// The keys in the range, before any filter or limit.
+    pub count: usize,
+    /// Whether the limit cut something off.
+    pub more: bool,
+    /// Whether values are to be left out.
+    pub keys_only: bool,
+}
+
+/// Positions in the snapshot, in the order of the answer.
+enum Rows {
+    Ascending(Range<usize>),
+    Descending(Range<usize>),
+    Picked(Vec<usize>),
+}
+
+impl<N> Selection<N> {
+    /// Applies everything in the request but its revision. Takes O(log n), unless the request
+    /// filters by revision or sorts by something other than the key.
+    pub fn new(snapshot: Snapshot<N>, request: &RangeRequest) -> Self {
+        let all = snapshot.positions(&KeyRange::from_etcd(&request.key, &request.range_end));
+        let count = all.len();
+        let limit = usize::try_from(request.limit)
+            .ok()
+            .filter(|&limit| limit > 0)
+            .unwrap_or(count);
+        let (rows, matched) = if request.count_only {
+            (Rows::Ascending(0..0), 0)
+        } else if filters(request) || request.sort_target() != SortTarget::Key {
+            pick(&snapshot, all, request, limit)
+        } else if request.sort_order() == SortOrder::Descend {
+            (Rows::Descending(all.end - limit.min(count)..all.end), count)
+        } else {
+            (
+                Rows::Ascending(all.start..all.start + limit.min(count)),
+                count,
+            )
+        };
+        Self {
+            snapshot,
+            rows,
+            count,
+            more: matched > limit,
+            keys_only: request.keys_only,
+        }
+    }
+
+    /// The chosen records, in the order of the answer.
+    pub fn records(&self) -> Box<dyn ExactSizeIterator<Item = &Record<N>> + Send + '_>
+    where
+        N: Send + Sync,
+    {
+        let tree = self.snapshot.records();
+        match &self.rows {
+            Rows::Ascending(positions) => {
+                Box::new(tree.slice(positions.clone()).map(|record| &**record))
+            }
+            Rows::Descending(positions) => {
+                Box::new(tree.slice(positions.clone()).rev().map(|record| &**record))
+            }
+            Rows::Picked(positions) => Box::new(
+                positions
+                    .iter()
+                    .map(|&position| &**tree.get(position).expect("picked from this tree")),
+            ),
+        }
+    }
+
+    /// The whole answer, with `revision` in its header.
+    pub fn to_response(&self, revision: Revision) -> RangeResponse
+    where
+        N: Send + Sync,
+    {
+        let shown = |record| match self.keys_only {
+            true => KeyValue {
+                value: Bytes::new(),
+                ..key_value(record)
+            },
+            false => key_value(record),
+        };
+        RangeResponse {
+            kvs: self.records().map(shown).collect(),
+            ..self.summary(revision)
+        }
+    }
+
+    /// The answer without its records.
+    pub(crate) fn summary(&self, revision: Revision) -> RangeResponse {
+        RangeResponse {
+            header: header(revision),
+            kvs: Vec::new(),
+            more: self.more,
+            count: self.count as i64,
+        }
+    }
+}
+
+/// Filters and sorts. Returns the first `limit` rows and how many passed the filters.
+fn pick<N>(
+    snapshot: &Snapshot<N>,
+    all: Range<usize>,
+    request: &RangeRequest,
+    limit: usize,
+) -> (Rows, usize) {
+    let within = |revision: Revision, min: i64, max: i64| {
+        revision.0 >= min && (max == 0 || revision.0 <= max)
+    };
+    let mut rows: Vec<(usize, &Record<N>)> = (all.start..)
+        .zip(snapshot.records().slice(all).map(|record| &**record))
+        .filter(|(_, record)| {
+            within(
+                record.mod_revision,
+                request.min_mod_revision,
+                request.max_mod_revision,
+            ) && within(
+                record.create_revision,
+                request.min_create_revision,
+                request.max_create_revision,
+            )
+        })
+        .collect();
+    let matched = rows.len();
+    let (target, descending) = (
+        request.sort_target(),
+        request.sort_order() == SortOrder::Descend,
+    );
+    let order = |(a_position, a): &(usize, &Record<N>), (b_position, b): &(usize, &Record<N>)| {
+        let ascending = match target {
+            SortTarget::Key => a_position.cmp(b_position),
+            SortTarget::Version => a.version.cmp(&b.version),
+            SortTarget::Create => a.create_revision.cmp(&b.create_revision),
+            SortTarget::Mod => a.mod_revision.cmp(&b.mod_revision),
+            SortTarget::Value => a.value.cmp(&b.value),
+        };
+        if descending {
+            ascending.reverse()
+        } else {
+            ascending
+        }
+        .then(a_position.cmp(b_position))
+    };
+    if limit < matched {
+        rows.select_nth_unstable_by(limit, order);
+        rows.truncate(limit);
+    }
+    rows.sort_unstable_by(order);
+    (
+        Rows::Picked(rows.iter().map(|&(position, _)| position).collect()),
+        matched,
+    )
+}

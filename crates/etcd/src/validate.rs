@@ -1,0 +1,160 @@
+//! Checks on a request that need no state. Where etcd has the same check, errors come in its order.
+
+use std::collections::BTreeSet;
+
+use prost::Message;
+use tidemark_history::KeyRange;
+use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget};
+use tidemark_proto::etcdserverpb::range_request::{SortOrder, SortTarget};
+use tidemark_proto::etcdserverpb::request_op::Request;
+use tidemark_proto::etcdserverpb::{
+    Compare, DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest,
+};
+use tonic::Status;
+
+use crate::Error;
+
+/// The largest value.
+pub const MAX_VALUE_BYTES: usize = 3 << 19;
+/// The largest key that may be written. Kubernetes' longest are under 1 KiB.
+pub const MAX_KEY_BYTES: usize = 64 << 10;
+/// The largest request, which bounds a transaction.
+pub const MAX_REQUEST_BYTES: usize = 8 << 20;
+/// The most compares, or operations in one branch, of a transaction. Nested transactions share
+/// what their parents leave.
+pub const MAX_OPERATIONS: usize = 128;
+
+fn key(key: &[u8]) -> Result<(), Error> {
+    if key.is_empty() {
+        Err(Error::EmptyKey)
+    } else {
+        Ok(())
+    }
+}
+
+/// Checks a Range request.
+pub fn range(request: &RangeRequest) -> Result<(), Error> {
+    key(&request.key)?;
+    SortOrder::try_from(request.sort_order).or(Err(Error::InvalidSortOption))?;
+    SortTarget::try_from(request.sort_target).or(Err(Error::InvalidSortOption))?;
+    Ok(())
+}
+
+/// Checks a Put request.
+pub fn put(request: &PutRequest) -> Result<(), Error> {
+    key(&request.key)?;
+    if request.ignore_value && !request.value.is_empty() {
+        Err(Error::ValueProvided)
+    } else if request.ignore_lease && request.lease != 0 {
+        Err(Error::LeaseProvided)
+    } else if request.value.len() > MAX_VALUE_BYTES || request.key.len() > MAX_KEY_BYTES {
+        Err(Error::RequestTooLarge)
+    } else {
+        Ok(())
+    }
+}
+
+/// Checks a DeleteRange request.
+pub fn delete_range(request: &DeleteRangeRequest) -> Result<(), Error> {
+    key(&request.key)
+}
+
+/// Checks a transaction, nested ones included. One that passes writes no key twice.
+pub fn txn(request: &TxnRequest) -> Result<(), Status> {
+    shape(request, MAX_OPERATIONS)?;
+    Writes::of_either_branch(request)?;
+    if request.encoded_len() > MAX_REQUEST_BYTES {
+        return Err(Error::RequestTooLarge.into());
+    }
+    Ok(())
+}
+
+fn shape(request: &TxnRequest, allowed: usize) -> Result<(), Status> {
+    let used = request
+        .compare
+        .len()
+        .max(request.success.len())
+        .max(request.failure.len());
+    let left = allowed.checked_sub(used).ok_or(Error::TooManyOperations)?;
+    request.compare.iter().try_for_each(compare)?;
+    for operation in request.success.iter().chain(&request.failure) {
+        match operation.request.as_ref().ok_or(Error::KeyNotFound)? {
+            Request::RequestRange(request) => range(request)?,
+            Request::RequestPut(request) => put(request)?,
+            Request::RequestDeleteRange(request) => delete_range(request)?,
+            Request::RequestTxn(request) => shape(request, left)?,
+        }
+    }
+    Ok(())
+}
+
+fn compare(compare: &Compare) -> Result<(), Status> {
+    key(&compare.key)?;
+    // etcd lets a compare that it does not understand succeed, which would unguard the write.
+    if CompareResult::try_from(compare.result).is_err()
+        || CompareTarget::try_from(compare.target).is_err()
+    {
+        return Err(Status::invalid_argument(
+            "tidemark: unknown compare result or target",
+        ));
+    }
+    Ok(())
+}
+
+/// Everything that some run of a list of operations may write.
+#[derive(Default)]
+struct Writes<'a> {
+    puts: BTreeSet<&'a [u8]>,
+    deletes: Vec<KeyRange>,
+}
+
+impl<'a> Writes<'a> {
+    /// Only one branch runs, so the two may write the same keys.
+    fn of_either_branch(request: &'a TxnRequest) -> Result<Self, Error> {
+        let mut writes = Self::of_all(&request.success)?;
+        writes.add(Self::of_all(&request.failure)?);
+        Ok(writes)
+    }
+
+    fn of_all(operations: &'a [RequestOp]) -> Result<Self, Error> {
+        let mut all = Self::default();
+        for request in operations
+            .iter()
+            .filter_map(|operation| operation.request.as_ref())
+        {
+            let mut next = Self::default();
+            match request {
+                Request::RequestRange(_) => continue,
+                Request::RequestPut(put) => _ = next.puts.insert(&put.key),
+                Request::RequestDeleteRange(delete) => {
+                    next.deletes
+                        .push(KeyRange::from_etcd(&delete.key, &delete.range_end));
+                }
+                Request::RequestTxn(nested) => next = Self::of_either_branch(nested)?,
+            }
+            if !all.puts.is_disjoint(&next.puts)
+                || all.deletes_a_put_of(&next)
+                || next.deletes_a_put_of(&all)
+            {
+                return Err(Error::DuplicateKey);
+            }
+            all.add(next);
+        }
+        Ok(all)
+    }
+
+    fn deletes_a_put_of(&self, other: &Self) -> bool {
+        self.deletes.iter().any(|keys| {
+            other
+                .puts
+                .range(&keys.start[..]..)
+                .next()
+                .is_some_and(|key| keys.contains(key))
+        })
+    }
+
+    fn add(&mut self, other: Self) {
+        self.puts.extend(other.puts);
+        self.deletes.extend(other.deletes);
+    }
+}
