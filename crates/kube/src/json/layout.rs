@@ -1,0 +1,180 @@
+//! Writes a stored object out as a few copies around the revision.
+
+use std::ops::Range;
+
+use super::paths::Required;
+use crate::collection::Collection;
+use crate::render::Stored;
+
+/// A part of a value. Offsets fit, as no value comes near 4 GiB.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Span {
+    start: u32,
+    end: u32,
+}
+
+impl From<Range<usize>> for Span {
+    fn from(range: Range<usize>) -> Self {
+        Self {
+            start: range.start as u32,
+            end: range.end as u32,
+        }
+    }
+}
+
+impl Span {
+    pub fn of(self, bytes: &[u8]) -> &[u8] {
+        &bytes[self.start as usize..self.end as usize]
+    }
+
+    /// What follows the opening brace of the object at this span, up to `end`.
+    fn inside_until(self, end: u32) -> Self {
+        Self {
+            start: self.start + 1,
+            end,
+        }
+    }
+}
+
+/// Where the parts of an object lie that are changed on the way out.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Layout {
+    /// The object without the white space around it.
+    pub(super) body: Span,
+    pub(super) metadata: Option<Span>,
+    /// The value of the object's own `resourceVersion`, to be replaced.
+    pub(super) resource_version: Option<Span>,
+    pub(super) multiline: bool,
+    /// One bit for each [`Required`] member that the object has.
+    present: u8,
+    /// Stands in for the stored value, which the spans then do not refer to.
+    #[expect(
+        clippy::box_collection,
+        reason = "nearly always absent, so only its inline size counts"
+    )]
+    pub(super) repaired: Option<Box<Vec<u8>>>,
+}
+
+impl Layout {
+    pub(super) fn mark_present(&mut self, member: Required) {
+        self.present |= 1 << member as u8;
+    }
+
+    fn lacks(&self, member: Required) -> bool {
+        self.present & 1 << member as u8 == 0
+    }
+
+    pub(crate) fn heap_bytes(&self) -> usize {
+        self.repaired.as_ref().map_or(0, |bytes| bytes.capacity())
+    }
+
+    fn bytes<'a>(&'a self, stored: Stored<'a>) -> &'a [u8] {
+        self.repaired
+            .as_ref()
+            .map_or(stored.value, |repaired| repaired)
+    }
+
+    /// Appends the whole object, on one line.
+    pub(crate) fn write_object(&self, out: &mut Vec<u8>, collection: &Collection, stored: Stored) {
+        let bytes = self.bytes(stored);
+        out.push(b'{');
+        if self.lacks(Required::Kind) {
+            write_member(out, "kind", collection.kind.as_bytes());
+        }
+        if self.lacks(Required::ApiVersion) {
+            write_member(out, "apiVersion", collection.api_version.as_bytes());
+        }
+        if let Some(metadata) = self.metadata {
+            self.copy(out, self.body.inside_until(metadata.start).of(bytes));
+            self.write_metadata(out, collection, stored);
+            self.copy(
+                out,
+                Span {
+                    start: metadata.end,
+                    ..self.body
+                }
+                .of(bytes),
+            );
+        } else {
+            out.extend_from_slice(b"\"metadata\":");
+            self.write_metadata(out, collection, stored);
+            self.copy_further_members(out, self.body.of(bytes));
+        }
+    }
+
+    /// Appends the value of the object's `metadata`.
+    pub(crate) fn write_metadata(
+        &self,
+        out: &mut Vec<u8>,
+        collection: &Collection,
+        stored: Stored,
+    ) {
+        let bytes = self.bytes(stored);
+        out.push(b'{');
+        if self.lacks(Required::Name) {
+            write_member(out, "name", collection.name_of(stored.key).name);
+        }
+        if self.lacks(Required::Namespace) && collection.namespaced {
+            write_member(out, "namespace", collection.name_of(stored.key).namespace);
+        }
+        if let (Some(metadata), Some(own)) = (self.metadata, self.resource_version) {
+            self.copy(out, metadata.inside_until(own.start).of(bytes));
+            write_revision(out, stored.revision);
+            self.copy(
+                out,
+                Span {
+                    start: own.end,
+                    ..metadata
+                }
+                .of(bytes),
+            );
+        } else {
+            out.extend_from_slice(b"\"resourceVersion\":");
+            write_revision(out, stored.revision);
+            self.copy_further_members(out, self.metadata.map_or(b"{}", |span| span.of(bytes)));
+        }
+    }
+
+    /// Continues an object that has been begun with the members and closing brace of `object`.
+    fn copy_further_members(&self, out: &mut Vec<u8>, object: &[u8]) {
+        let members = object[1..].trim_ascii_start();
+        if members != b"}" {
+            out.push(b',');
+        }
+        self.copy(out, members);
+    }
+
+    fn copy(&self, out: &mut Vec<u8>, mut json: &[u8]) {
+        // Valid JSON has line breaks only between tokens, so dropping them needs no parsing.
+        while self.multiline
+            && let Some(line_end) = memchr::memchr2(b'\n', b'\r', json)
+        {
+            out.extend_from_slice(&json[..line_end]);
+            json = json[line_end..].trim_ascii_start();
+        }
+        out.extend_from_slice(json);
+    }
+}
+
+/// Appends a string member and the comma after it.
+fn write_member(out: &mut Vec<u8>, name: &str, value: &[u8]) {
+    super::write(out, name);
+    out.push(b':');
+    super::write(out, &String::from_utf8_lossy(value));
+    out.push(b',');
+}
+
+/// Opens an object with its `kind` and `apiVersion`, up to the value of its `metadata`.
+pub(crate) fn write_type(out: &mut Vec<u8>, kind: &str, api_version: &str) {
+    out.push(b'{');
+    write_member(out, "kind", kind.as_bytes());
+    write_member(out, "apiVersion", api_version.as_bytes());
+    out.extend_from_slice(b"\"metadata\":");
+}
+
+/// Appends a revision as the string that Kubernetes has it as.
+pub(crate) fn write_revision(out: &mut Vec<u8>, revision: i64) {
+    out.push(b'"');
+    out.extend_from_slice(itoa::Buffer::new().format(revision).as_bytes());
+    out.push(b'"');
+}

@@ -1,0 +1,115 @@
+//! The members that decoding looks at, as a tree to follow while scanning.
+
+/// One member of interest, and those inside it.
+#[derive(Debug, Default)]
+pub(crate) struct PathTree {
+    name: String,
+    /// Numbers the tree's nodes from 0, so that a scan can tell when it meets one twice.
+    pub(super) id: usize,
+    pub(super) role: Role,
+    /// Which of the collection's fields this is.
+    pub(super) field: Option<usize>,
+    pub(super) children: Vec<PathTree>,
+}
+
+/// What a member means in every Kubernetes object.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) enum Role {
+    #[default]
+    None,
+    Metadata,
+    Labels,
+    ResourceVersion,
+    Required(Required),
+}
+
+/// Members that clients cannot do without. They are added to an object that lacks them.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Required {
+    Kind,
+    ApiVersion,
+    Name,
+    Namespace,
+}
+
+const ROLES: [(&str, Role); 7] = [
+    ("kind", Role::Required(Required::Kind)),
+    ("apiVersion", Role::Required(Required::ApiVersion)),
+    ("metadata", Role::Metadata),
+    ("metadata.name", Role::Required(Required::Name)),
+    ("metadata.namespace", Role::Required(Required::Namespace)),
+    ("metadata.labels", Role::Labels),
+    ("metadata.resourceVersion", Role::ResourceVersion),
+];
+
+/// The members met so far are bits of one `u128`.
+const MAX_NODES: usize = 128;
+
+impl PathTree {
+    /// The tree for a collection whose fields have these dotted paths.
+    pub(crate) fn new<'a>(fields: impl Iterator<Item = &'a str>) -> Result<Self, String> {
+        let mut root = Self::default();
+        let mut count = 0;
+        for (path, role) in ROLES {
+            root.insert(path, &mut count).role = role;
+        }
+        for (position, path) in fields.enumerate() {
+            if path
+                .split('.')
+                .any(|name| name.is_empty() || name.contains(['[', ',', '=', '!', ' ']))
+            {
+                return Err(format!(
+                    "field {path:?} must be member names joined by dots, like spec.nodeName"
+                ));
+            }
+            let node = root.insert(path, &mut count);
+            if node.role != Role::None
+                || path.starts_with("metadata.labels.")
+                || path.starts_with("metadata.resourceVersion.")
+            {
+                return Err(format!("{path:?} cannot be a field"));
+            }
+            node.field = Some(position);
+        }
+        if count > MAX_NODES {
+            return Err(format!(
+                "its fields' paths name more than {MAX_NODES} members"
+            ));
+        }
+        Ok(root)
+    }
+
+    fn insert(&mut self, path: &str, count: &mut usize) -> &mut Self {
+        path.split('.').fold(self, |node, name| {
+            let position = node
+                .children
+                .iter()
+                .position(|child| child.name == name)
+                .unwrap_or_else(|| {
+                    node.children.push(Self {
+                        name: name.into(),
+                        id: *count,
+                        ..Self::default()
+                    });
+                    *count += 1;
+                    node.children.len() - 1
+                });
+            &mut node.children[position]
+        })
+    }
+
+    pub(super) fn child(&self, name: &[u8]) -> Option<&Self> {
+        self.children
+            .iter()
+            .find(|child| child.name.as_bytes() == name)
+    }
+
+    /// Whether this member counts as absent when it is written as `raw`.
+    pub(super) fn is_blank(&self, raw: &[u8]) -> bool {
+        match self.role {
+            Role::Metadata => raw == b"null",
+            Role::Required(_) => raw == b"null" || raw == b"\"\"",
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! The read side of the Kubernetes API as pure functions: no sockets, no clock, no store.
+//!
+//! A [`Catalog`] says which keys form which [`Collection`]. Each stored value passes through
+//! [`decode`] once. [`Request::parse`] turns an HTTP request into a [`Read`], whose [`Selector`]
+//! picks objects and whose [`Renderer`] writes them out. Every failure is a [`Status`].
+//!
+//! ```
+//! use tidemark_kube::{Catalog, Request, Stored, decode};
+//!
+//! let catalog = Catalog::new("/registry/", "")?;
+//! let key = b"/registry/pods/shop/web";
+//! let value = br#"{"spec":{"nodeName":"n1"}}"#;
+//! let decoded = decode(catalog.collection_of(key).unwrap(), value);
+//!
+//! let query = "fieldSelector=spec.nodeName=n1";
+//! let Request::Read(read) = Request::parse(&catalog, "GET", "/api/v1/pods", query, "")? else {
+//!     panic!("not a read");
+//! };
+//! assert!(read.selector.matches(key, &decoded));
+//!
+//! let mut body = Vec::new();
+//! let stored = Stored { key, value, decoded: &decoded, revision: 7 };
+//! read.renderer().object(&mut body, stored, 0)?;
+//! assert!(String::from_utf8(body)?.contains(r#""resourceVersion":"7""#));
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod catalog;
+mod collection;
+mod decoded;
+mod discovery;
+mod json;
+mod render;
+mod request;
+mod selector;
+mod status;
+mod table;
+mod token;
+
+pub use catalog::{Catalog, CatalogError};
+pub use collection::{Collection, ObjectName};
+pub use decoded::{Decoded, Defect, Encoding, Object, Term, TermKind, decode};
+pub use json::MAX_NESTING;
+pub use render::{EventType, ListMeta, Renderer, Stored};
+pub use request::{Format, Freshness, IncludeObject, Read, Request, Verb, WatchStart};
+pub use selector::{KeyRange, MAX_SELECTOR_BYTES, Selector};
+pub use status::Status;
+pub use token::Continue;

@@ -1,0 +1,229 @@
+//! Turns the head of an HTTP request into what it asks for, or into its refusal.
+
+mod accept;
+mod options;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use percent_encoding::percent_decode_str;
+
+pub use self::accept::{Format, IncludeObject};
+use self::options::Options;
+use crate::catalog::Catalog;
+use crate::collection::{Collection, FieldId};
+use crate::discovery;
+use crate::render::Renderer;
+use crate::selector::{KeyRange, Selector};
+use crate::status::Status;
+
+/// A valid request.
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Discovery or `/version`, already answered: this is the JSON body.
+    Document(Vec<u8>),
+    /// A get, list or watch.
+    Read(Read),
+}
+
+/// A request for objects.
+#[derive(Clone, Debug)]
+pub struct Read {
+    /// What to do.
+    pub verb: Verb,
+    /// Which objects, the path's namespace and name included.
+    pub selector: Selector,
+    /// Where they lie: the selector's range, less what earlier pages covered.
+    pub keys: KeyRange,
+    /// How to write them.
+    pub format: Format,
+    /// When the client wants the answer to end, if it said.
+    pub timeout: Option<Duration>,
+}
+
+/// The three ways to read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verb {
+    /// The object at `keys.start`.
+    Get(Freshness),
+    /// The matches in one snapshot.
+    List {
+        /// Which snapshot.
+        freshness: Freshness,
+        /// The most objects in this page; never 0.
+        limit: Option<u64>,
+        /// For a later page, the history that the first was cut from. In another it has expired.
+        identity: Option<u64>,
+    },
+    /// A stream of changes.
+    Watch {
+        /// Where it begins.
+        start: WatchStart,
+        /// Whether the client takes ordinary bookmarks.
+        bookmarks: bool,
+    },
+}
+
+/// Which snapshot a get or list may be answered from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Freshness {
+    /// One that holds every write acknowledged before the request arrived.
+    Consistent,
+    /// Whichever is at hand.
+    Any,
+    /// One at or past this revision.
+    NotOlderThan(i64),
+    /// The one at this revision.
+    Exact(i64),
+}
+
+/// Where a watch begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WatchStart {
+    /// With a consistent snapshot as ADDED events, whatever older one the client would accept.
+    State {
+        /// The snapshot must also be at or past this revision; 0 if the client named none.
+        not_older_than: i64,
+        /// Whether the `k8s.io/initial-events-end` bookmark follows the snapshot.
+        end_bookmark: bool,
+    },
+    /// After the store's current revision.
+    Now,
+    /// After this revision.
+    After(i64),
+}
+
+impl Request {
+    /// Parses a request. `path` and `query` are still percent-encoded; `query` and `accept` are
+    /// empty if absent.
+    pub fn parse(
+        catalog: &Catalog,
+        method: &str,
+        path: &str,
+        query: &str,
+        accept: &str,
+    ) -> Result<Self, Status> {
+        if method != "GET" {
+            return Err(Status::method_not_allowed(format!(
+                "{method} is not supported: this API only reads, and writes go to the store over etcd v3"
+            )));
+        }
+        let segments = path
+            .split_terminator('/')
+            .skip(1)
+            .map(|segment| percent_decode_str(segment).decode_utf8())
+            .collect::<Result<Vec<_>, _>>()
+            .map_err(|_| Status::bad_request("the path is not valid UTF-8"))?;
+        let segments: Vec<&str> = segments.iter().map(AsRef::as_ref).collect();
+        if segments.contains(&"") {
+            return Err(Status::unknown_path());
+        }
+        if let Some(document) = discovery::document(catalog, &segments) {
+            Options::parse(query)?;
+            accept::require_json(accept)?;
+            return Ok(Self::Document(format!("{document}\n").into_bytes()));
+        }
+        Target::find(catalog, &segments)?
+            .read(&Options::parse(query)?, accept)
+            .map(Self::Read)
+    }
+}
+
+impl Read {
+    /// The collection that is read.
+    pub fn collection(&self) -> &Arc<Collection> {
+        self.selector.collection()
+    }
+
+    /// A renderer for the response.
+    pub fn renderer(&self) -> Renderer {
+        Renderer::new(self.collection().clone(), self.format)
+    }
+}
+
+/// What a path names.
+struct Target<'a> {
+    collection: &'a Arc<Collection>,
+    namespace: Option<&'a str>,
+    name: Option<&'a str>,
+    /// Whether it is one of the older `/watch/` paths.
+    watch: bool,
+}
+
+impl<'a> Target<'a> {
+    fn find(catalog: &'a Catalog, segments: &[&'a str]) -> Result<Self, Status> {
+        let (group, version, rest) = match segments {
+            ["api", version, rest @ ..] => ("", *version, rest),
+            ["apis", group, version, rest @ ..] => (*group, *version, rest),
+            _ => return Err(Status::unknown_path()),
+        };
+        let watch = rest.first() == Some(&"watch");
+        let (namespace, plural, name) = match rest[usize::from(watch)..] {
+            [plural] => (None, plural, None),
+            [plural, name] => (None, plural, Some(name)),
+            ["namespaces", namespace, plural] => (Some(namespace), plural, None),
+            ["namespaces", namespace, plural, name] => (Some(namespace), plural, Some(name)),
+            _ => return Err(Status::unknown_path()),
+        };
+        let Some(collection) = catalog.find(group, version, plural) else {
+            // After a 404 kubectl asks for the namespace, and on a second 404 reports that the
+            // namespace does not exist, which we cannot know.
+            return Err(if (group, plural) == ("", "namespaces") && name.is_some() {
+                Status::method_not_allowed("namespaces are not among the served collections".into())
+            } else {
+                Status::unknown_path()
+            });
+        };
+        if (namespace.is_some() || name.is_some()) && namespace.is_some() != collection.namespaced {
+            return Err(Status::unknown_path());
+        }
+        let unusable = |part: &&str| matches!(*part, "." | "..") || part.contains(['/', '%']);
+        if let Some(part) = namespace.into_iter().chain(name).find(unusable) {
+            return Err(Status::bad_request(format!(
+                "the name {part:?} may not be '.' or '..', nor contain '/' or '%'"
+            )));
+        }
+        Ok(Self {
+            collection,
+            namespace,
+            name,
+            watch,
+        })
+    }
+
+    fn read(self, options: &Options, accept: &str) -> Result<Read, Status> {
+        let mut selector = Selector::parse(
+            self.collection.clone(),
+            options.get("labelSelector"),
+            options.get("fieldSelector"),
+        )?;
+        for (field, value) in [
+            (FieldId::Namespace, self.namespace),
+            (FieldId::Name, self.name),
+        ] {
+            if let Some(value) = value {
+                selector = selector.pin(field, value);
+            }
+        }
+        let mut keys = selector.keys();
+        let verb = if self.watch || options.flag("watch") == Some(true) {
+            options.watch()?
+        } else if self.name.is_some() {
+            options.get_one()?
+        } else {
+            options.list(&mut keys)?
+        };
+        let format = accept::negotiate(
+            accept,
+            matches!(verb, Verb::List { .. }),
+            options.get("includeObject"),
+        )?;
+        Ok(Read {
+            verb,
+            selector,
+            keys,
+            format,
+            timeout: options.timeout()?,
+        })
+    }
+}

@@ -1,0 +1,250 @@
+//! The query string: which options exist, which go together, and what they mean together.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use super::{Freshness, Verb, WatchStart};
+use crate::selector::KeyRange;
+use crate::status::Status;
+use crate::token::Continue;
+
+const MATCH: &str = "resourceVersionMatch";
+const SEND_INITIAL_EVENTS: &str = "sendInitialEvents";
+
+const KNOWN: [&str; 13] = [
+    "allowWatchBookmarks",
+    "continue",
+    "fieldSelector",
+    "includeObject",
+    "labelSelector",
+    "limit",
+    // Asks only for white space, so compact JSON is the same answer.
+    "pretty",
+    "resourceVersion",
+    MATCH,
+    SEND_INITIAL_EVENTS,
+    "timeout",
+    "timeoutSeconds",
+    "watch",
+];
+
+/// Longer timeouts are cut to this, so that adding one to a clock cannot overflow.
+const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// Known options, each at most once.
+pub(super) struct Options<'a>(Vec<(Cow<'a, str>, Cow<'a, str>)>);
+
+impl<'a> Options<'a> {
+    pub fn parse(query: &'a str) -> Result<Self, Status> {
+        let mut options = Self(Vec::new());
+        for (name, value) in form_urlencoded::parse(query.as_bytes()) {
+            if !KNOWN.contains(&&*name) {
+                return Err(Status::bad_request(format!(
+                    "the option {name:?} is not supported"
+                )));
+            }
+            match options.find(&name) {
+                None => options.0.push((name, value)),
+                Some(earlier) if earlier == value => {}
+                Some(_) => {
+                    return Err(Status::bad_request(format!(
+                        "the option {name:?} is given twice"
+                    )));
+                }
+            }
+        }
+        Ok(options)
+    }
+
+    fn find(&self, name: &str) -> Option<&str> {
+        self.0
+            .iter()
+            .find(|(given, _)| given == name)
+            .map(|(_, value)| &**value)
+    }
+
+    /// An option's text; empty if it is absent.
+    pub fn get(&self, name: &str) -> &str {
+        self.find(name).unwrap_or_default()
+    }
+
+    /// As in Kubernetes, every value but `0` and `false` is true, the empty one included.
+    pub fn flag(&self, name: &str) -> Option<bool> {
+        self.find(name)
+            .map(|value| value != "0" && !value.eq_ignore_ascii_case("false"))
+    }
+
+    fn number(&self, name: &str) -> Result<Option<i64>, Status> {
+        match self.get(name) {
+            "" => Ok(None),
+            text => match text.parse() {
+                Ok(number) if text.bytes().all(|byte| byte.is_ascii_digit()) => Ok(Some(number)),
+                _ => Err(Status::bad_request(format!(
+                    "invalid {name} {text:?}: it must be a whole number from 0 to {}",
+                    i64::MAX
+                ))),
+            },
+        }
+    }
+
+    fn revision(&self) -> Result<Option<i64>, Status> {
+        self.number("resourceVersion")
+    }
+
+    /// `timeoutSeconds`, or else the `timeout` that client-go adds to requests. 0 means none.
+    pub fn timeout(&self) -> Result<Option<Duration>, Status> {
+        let seconds = self
+            .number("timeoutSeconds")?
+            .map(|seconds| Duration::from_secs(seconds.unsigned_abs()));
+        let duration = match self.get("timeout") {
+            "" => None,
+            text => Some(humantime::parse_duration(text).map_err(|error| {
+                Status::bad_request(format!("invalid timeout {text:?}: {error}"))
+            })?),
+        };
+        let timeout = seconds
+            .into_iter()
+            .chain(duration)
+            .find(|timeout| !timeout.is_zero());
+        Ok(timeout.map(|timeout| timeout.min(MAX_TIMEOUT)))
+    }
+
+    pub fn get_one(&self) -> Result<Verb, Status> {
+        let for_collections = [
+            "labelSelector",
+            "fieldSelector",
+            "continue",
+            MATCH,
+            SEND_INITIAL_EVENTS,
+        ];
+        if let Some(name) = for_collections
+            .iter()
+            .find(|name| !self.get(name).is_empty())
+        {
+            return Err(Status::bad_request(format!(
+                "the option {name:?} is not supported on a single object"
+            )));
+        }
+        self.number("limit")?;
+        Ok(Verb::Get(at_least(self.revision()?)))
+    }
+
+    /// For a later page, also moves the start of `keys` past the earlier ones.
+    pub fn list(&self, keys: &mut KeyRange) -> Result<Verb, Status> {
+        let (matching, token) = (self.get(MATCH), self.get("continue"));
+        let revision = self.revision()?;
+        let limit = self
+            .number("limit")?
+            .filter(|&limit| limit > 0)
+            .map(i64::unsigned_abs);
+        let forbid = |problem| Err(Status::invalid_option(MATCH, problem));
+        let freshness = match (matching, revision) {
+            ("", Some(revision @ 1..)) if limit.is_some() => Freshness::Exact(revision),
+            ("", _) => at_least(revision),
+            (_, None) => {
+                return forbid(
+                    "resourceVersionMatch is forbidden unless resourceVersion is provided",
+                );
+            }
+            _ if !token.is_empty() => {
+                return forbid("resourceVersionMatch is forbidden when continue is provided");
+            }
+            ("Exact", Some(0)) => {
+                return forbid(
+                    "resourceVersionMatch \"exact\" is forbidden for resourceVersion \"0\"",
+                );
+            }
+            ("Exact", Some(revision)) => Freshness::Exact(revision),
+            ("NotOlderThan", _) => at_least(revision),
+            _ => {
+                return forbid(&format!(
+                    "{matching:?} is neither \"Exact\" nor \"NotOlderThan\""
+                ));
+            }
+        };
+        if self.flag(SEND_INITIAL_EVENTS).is_some() {
+            return Err(Status::invalid_option(
+                SEND_INITIAL_EVENTS,
+                "sendInitialEvents is forbidden for list",
+            ));
+        }
+        if token.is_empty() {
+            // Informers start with revision 0 and a limit of 500, and count on kube-apiserver
+            // sending everything at once. Hundreds of pages could outlast their snapshot.
+            let limit = limit.filter(|_| freshness != Freshness::Any);
+            return Ok(Verb::List {
+                freshness,
+                limit,
+                identity: None,
+            });
+        }
+
+        if revision.is_some_and(|revision| revision != 0) {
+            return Err(Status::bad_request(
+                "specifying resource version is not allowed when using continue",
+            ));
+        }
+        let token = Continue::decode(token)?;
+        if !(keys.start <= token.next_key && token.next_key <= keys.end) {
+            return Err(Status::bad_request(
+                "invalid continue token: it belongs to another list",
+            ));
+        }
+        keys.start = token.next_key;
+        Ok(Verb::List {
+            freshness: Freshness::Exact(token.revision),
+            limit,
+            identity: Some(token.identity),
+        })
+    }
+
+    pub fn watch(&self) -> Result<Verb, Status> {
+        let initial_events = self.flag(SEND_INITIAL_EVENTS);
+        let forbid = |problem| Err(Status::invalid_option(MATCH, problem));
+        match (initial_events, self.get(MATCH)) {
+            (None, "") | (Some(_), "NotOlderThan") => {}
+            (None, _) => {
+                return forbid(
+                    "resourceVersionMatch is forbidden for watch unless sendInitialEvents is provided",
+                );
+            }
+            (Some(_), _) => {
+                return forbid(
+                    "sendInitialEvents requires setting resourceVersionMatch to NotOlderThan",
+                );
+            }
+        }
+        if !self.get("continue").is_empty() {
+            return Err(Status::invalid_option(
+                "continue",
+                "continue is forbidden for watch",
+            ));
+        }
+        // A watch has no pages, but clients reuse the options of their list.
+        self.number("limit")?;
+
+        let bookmarks = self.flag("allowWatchBookmarks") == Some(true);
+        let start = match (initial_events, self.revision()?.unwrap_or(0)) {
+            // Without its closing bookmark a client could not tell that it has the whole state.
+            (Some(true), not_older_than) => WatchStart::State {
+                not_older_than,
+                end_bookmark: true,
+            },
+            (None, 0) => WatchStart::State {
+                not_older_than: 0,
+                end_bookmark: bookmarks,
+            },
+            (Some(false), 0) => WatchStart::Now,
+            (_, revision) => WatchStart::After(revision),
+        };
+        Ok(Verb::Watch { start, bookmarks })
+    }
+}
+
+fn at_least(revision: Option<i64>) -> Freshness {
+    match revision {
+        None => Freshness::Consistent,
+        Some(0) => Freshness::Any,
+        Some(revision) => Freshness::NotOlderThan(revision),
+    }
+}

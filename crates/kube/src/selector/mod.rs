@@ -1,0 +1,211 @@
+//! Which objects of a collection a request is about.
+
+mod fields;
+mod labels;
+
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use self::fields::FieldRequirement;
+use self::labels::LabelRequirement;
+use crate::collection::{Collection, FieldId};
+use crate::decoded::{Decoded, Term};
+use crate::status::Status;
+
+/// The longest label selector, and the longest field selector.
+pub const MAX_SELECTOR_BYTES: usize = 16 * 1024;
+
+/// The keys from `start` up to but not including `end`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct KeyRange {
+    /// The lowest key inside.
+    pub start: Vec<u8>,
+    /// The lowest key past it.
+    pub end: Vec<u8>,
+}
+
+impl KeyRange {
+    fn single(key: Vec<u8>) -> Self {
+        Self {
+            end: [&key, &b"\0"[..]].concat(),
+            start: key,
+        }
+    }
+
+    /// The keys under `prefix`, which ends in a slash.
+    fn directory(prefix: Vec<u8>) -> Self {
+        Self {
+            end: [&prefix[..prefix.len() - 1], &[b'/' + 1]].concat(),
+            start: prefix,
+        }
+    }
+
+    /// Whether `key` is inside.
+    pub fn contains(&self, key: &[u8]) -> bool {
+        *self.start <= *key && *key < *self.end
+    }
+
+    /// The key, if the range has room for only one.
+    pub fn single_key(&self) -> Option<&[u8]> {
+        self.end
+            .strip_suffix(b"\0")
+            .filter(|key| *key == self.start)
+    }
+}
+
+/// A collection and requirements that must all hold. The namespace and name in a request's path
+/// are among them. Selectors that differ only in the order of their requirements are equal.
+#[derive(Clone, Debug)]
+pub struct Selector {
+    collection: Arc<Collection>,
+    /// Both sorted, with no repeats.
+    fields: Vec<FieldRequirement>,
+    labels: Vec<LabelRequirement>,
+}
+
+impl Selector {
+    /// Parses a label selector and a field selector, either of which may be empty.
+    pub fn parse(collection: Arc<Collection>, labels: &str, fields: &str) -> Result<Self, Status> {
+        for (option, text) in [("labelSelector", labels), ("fieldSelector", fields)] {
+            if text.len() > MAX_SELECTOR_BYTES {
+                let length = text.len();
+                return Err(Status::bad_request(format!(
+                    "{option} is {length} bytes long; the limit is {MAX_SELECTOR_BYTES}"
+                )));
+            }
+        }
+        let labels = labels::parse(labels).map_err(|problem| {
+            Status::bad_request(format!(
+                "invalid labelSelector: unable to parse requirement: {problem}"
+            ))
+        })?;
+        let fields = fields::parse(&collection, fields)
+            .map_err(|problem| Status::bad_request(format!("invalid fieldSelector: {problem}")))?;
+        Ok(Self {
+            collection,
+            fields: normalized(fields),
+            labels: normalized(labels),
+        })
+    }
+
+    /// Also demands that `field` equals `value`.
+    pub(crate) fn pin(mut self, field: FieldId, value: &str) -> Self {
+        self.fields.push(FieldRequirement {
+            field,
+            equal: true,
+            value: value.into(),
+        });
+        Self {
+            fields: normalized(self.fields),
+            ..self
+        }
+    }
+
+    /// The collection that it selects from.
+    pub fn collection(&self) -> &Arc<Collection> {
+        &self.collection
+    }
+
+    /// Whether an answer has to hold the object at `key`, which must belong to the collection.
+    /// A malformed value has no labels and empty fields. A foreign one always matches.
+    pub fn matches(&self, key: &[u8], decoded: &Decoded) -> bool {
+        let field_holds = |requirement: &FieldRequirement| {
+            let value = decoded.field(&self.collection, key, requirement.field);
+            (value == requirement.value.as_bytes()) == requirement.equal
+        };
+        let label_holds = |requirement: &LabelRequirement| {
+            let label = decoded
+                .labels(&self.collection)
+                .find(|(name, _)| *name == requirement.name.as_bytes());
+            requirement.accepts(label.map(|(_, value)| value))
+        };
+        matches!(decoded, Decoded::Foreign(_))
+            || (self.fields.iter().all(field_holds) && self.labels.iter().all(label_holds))
+    }
+
+    /// The terms that every match has among its [`Decoded::terms`].
+    pub fn terms(&self) -> impl Iterator<Item = Term<'_>> {
+        let equalities = self.fields.iter().filter(|requirement| requirement.equal);
+        equalities
+            .filter_map(|requirement| {
+                Term::field(
+                    &self.collection,
+                    requirement.field,
+                    requirement.value.as_bytes(),
+                )
+            })
+            .chain(self.labels.iter().filter_map(LabelRequirement::term))
+    }
+
+    /// The narrowest range that holds every match: one key, one namespace or the collection.
+    pub fn keys(&self) -> KeyRange {
+        match self.place() {
+            (namespace, Some(name)) => {
+                KeyRange::single(self.collection.key(namespace.unwrap_or(""), name))
+            }
+            (namespace, None) => {
+                KeyRange::directory(self.collection.namespace_prefix(namespace.unwrap_or("")))
+            }
+        }
+    }
+
+    /// Whether everything in [`keys`](Self::keys) matches, so that objects need no testing.
+    pub fn takes_whole_range(&self) -> bool {
+        let (namespace, name) = self.place();
+        self.labels.is_empty() && self.fields.len() == namespace.iter().chain(&name).count()
+    }
+
+    /// Whether only objects whose owner field is `node` can match.
+    pub fn pins_owner(&self, node: &str) -> bool {
+        // An empty owner means unassigned, which belongs to nobody.
+        !node.is_empty()
+            && self
+                .collection
+                .owner
+                .is_some_and(|owner| self.pinned(owner).any(|value| value == node))
+    }
+
+    /// The namespace and name that narrow the key range. A name does so only in a known namespace.
+    fn place(&self) -> (Option<&str>, Option<&str>) {
+        let segment = |field| {
+            self.pinned(field)
+                .find(|value| !value.is_empty() && !value.contains('/'))
+        };
+        let namespace = segment(FieldId::Namespace).filter(|_| self.collection.namespaced);
+        let name =
+            segment(FieldId::Name).filter(|_| namespace.is_some() || !self.collection.namespaced);
+        (namespace, name)
+    }
+
+    fn pinned(&self, field: FieldId) -> impl Iterator<Item = &str> {
+        let pins = self
+            .fields
+            .iter()
+            .filter(move |requirement| requirement.equal && requirement.field == field);
+        pins.map(|requirement| requirement.value.as_str())
+    }
+
+    fn identity(&self) -> (usize, &[FieldRequirement], &[LabelRequirement]) {
+        (self.collection.index, &self.fields, &self.labels)
+    }
+}
+
+impl PartialEq for Selector {
+    fn eq(&self, other: &Self) -> bool {
+        self.identity() == other.identity()
+    }
+}
+
+impl Eq for Selector {}
+
+impl Hash for Selector {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.identity().hash(hasher);
+    }
+}
+
+fn normalized<T: Ord>(mut items: Vec<T>) -> Vec<T> {
+    items.sort_unstable();
+    items.dedup();
+    items
+}

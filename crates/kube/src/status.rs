@@ -1,0 +1,223 @@
+//! Errors, in the shapes that Kubernetes clients act on.
+
+use serde::Serialize;
+use serde_json::json;
+
+use crate::collection::Collection;
+use crate::decoded::Decoded;
+use crate::json;
+use crate::render::write_event;
+
+/// A failure, to be sent as an HTTP response or as the last event of a watch.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct Status {
+    /// The HTTP status code.
+    pub code: u16,
+    /// The word that clients branch on, such as `Expired`.
+    pub reason: &'static str,
+    /// The cause, for people.
+    pub message: String,
+    details: Option<Box<Details>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Details {
+    #[serde(skip_serializing_if = "String::is_empty")]
+    name: String,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    group: String,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    kind: String,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    causes: Vec<Cause>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    retry_after_seconds: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+struct Cause {
+    reason: &'static str,
+    message: String,
+    #[serde(skip_serializing_if = "str::is_empty")]
+    field: &'static str,
+}
+
+impl Status {
+    fn new(code: u16, reason: &'static str, message: impl Into<String>) -> Self {
+        Self {
+            code,
+            reason,
+            message: message.into(),
+            details: None,
+        }
+    }
+
+    fn with(self, details: Details) -> Self {
+        Self {
+            details: Some(Box::new(details)),
+            ..self
+        }
+    }
+
+    fn about(self, collection: &Collection, name: &str) -> Self {
+        let (group, kind) = (collection.group.clone(), collection.plural.clone());
+        self.with(Details {
+            name: name.into(),
+            group,
+            kind,
+            ..Details::default()
+        })
+    }
+
+    /// 400: the request cannot be understood.
+    pub fn bad_request(message: impl Into<String>) -> Self {
+        Self::new(400, "BadRequest", message)
+    }
+
+    /// 403: the client may not read this, for the reason `why`.
+    pub fn forbidden(collection: &Collection, why: &str) -> Self {
+        let message = format!("{} is forbidden: {why}", collection.resource());
+        Self::new(403, "Forbidden", message).about(collection, "")
+    }
+
+    /// 404: the snapshot has no object at `key`.
+    pub fn not_found(collection: &Collection, key: &[u8]) -> Self {
+        let name = String::from_utf8_lossy(collection.name_of(key).name);
+        let message = format!("{} {name:?} not found", collection.resource());
+        Self::new(404, "NotFound", message).about(collection, &name)
+    }
+
+    /// 404: nothing is served at the path.
+    pub fn unknown_path() -> Self {
+        Self::new(
+            404,
+            "NotFound",
+            "the server could not find the requested resource",
+        )
+        .with(Details::default())
+    }
+
+    pub(crate) fn method_not_allowed(message: String) -> Self {
+        Self::new(405, "MethodNotAllowed", message)
+    }
+
+    pub(crate) fn not_acceptable(message: String) -> Self {
+        Self::new(406, "NotAcceptable", message)
+    }
+
+    /// 410: what the client asked to go on from is gone, so it must list again.
+    pub fn expired(message: impl Into<String>) -> Self {
+        Self::new(410, "Expired", message)
+    }
+
+    /// 410: `requested` lies before `oldest`, the first revision that can still be served.
+    pub fn too_old(requested: i64, oldest: i64) -> Self {
+        Self::expired(format!("too old resource version: {requested} ({oldest})"))
+    }
+
+    /// 410: the snapshot of a continue token is gone.
+    pub fn continue_expired() -> Self {
+        Self::expired(
+            "the continue token is too old to give a consistent list; start a new list without it",
+        )
+    }
+
+    /// 422: `option` is well formed, but not allowed together with the others.
+    pub(crate) fn invalid_option(option: &'static str, problem: &str) -> Self {
+        let cause = format!("Forbidden: {problem}");
+        let message = format!("ListOptions.meta.k8s.io \"\" is invalid: {option}: {cause}");
+        Self::new(422, "Invalid", message).with(Details {
+            group: "meta.k8s.io".into(),
+            kind: "ListOptions".into(),
+            causes: vec![Cause {
+                reason: "FieldValueForbidden",
+                message: cause,
+                field: option,
+            }],
+            ..Details::default()
+        })
+    }
+
+    /// 429: the client should ask again later. It resumes, and does not list again.
+    pub fn too_many_requests(message: impl Into<String>, retry_after_seconds: u32) -> Self {
+        let details = Details {
+            retry_after_seconds: Some(retry_after_seconds),
+            ..Details::default()
+        };
+        Self::new(429, "TooManyRequests", message).with(details)
+    }
+
+    /// 500: the server cannot answer.
+    pub fn internal(message: impl Into<String>) -> Self {
+        Self::new(500, "InternalError", message)
+    }
+
+    /// 500: the answer depends on the value at `key`, which is malformed or foreign.
+    pub fn unreadable(key: &[u8], decoded: &Decoded) -> Self {
+        let cause = match decoded {
+            Decoded::Malformed(defect) => format!(": {defect}"),
+            Decoded::Foreign(encoding) => {
+                format!(": it is stored as {encoding}, and only JSON is read")
+            }
+            Decoded::Object(_) => String::new(),
+        };
+        Self::internal(format!(
+            "the value at key {} cannot be served{cause}",
+            String::from_utf8_lossy(key)
+        ))
+    }
+
+    /// 504: the store has not reached `requested`.
+    pub fn too_large_revision(requested: i64, current: i64) -> Self {
+        let cause = Cause {
+            reason: "ResourceVersionTooLarge",
+            message: "Too large resource version".into(),
+            field: "",
+        };
+        let message = format!(
+            "Timeout: {}: {requested}, current: {current}",
+            cause.message
+        );
+        Self::new(504, "Timeout", message).with(Details {
+            causes: vec![cause],
+            retry_after_seconds: Some(1),
+            ..Details::default()
+        })
+    }
+
+    /// The value for the `Retry-After` header, if the response should have one.
+    pub fn retry_after_seconds(&self) -> Option<u32> {
+        self.details.as_ref()?.retry_after_seconds
+    }
+
+    /// The body of an HTTP response with this status.
+    pub fn body(&self) -> Vec<u8> {
+        let mut body = Vec::new();
+        self.write(&mut body);
+        body.push(b'\n');
+        body
+    }
+
+    /// Appends the ERROR line that ends a watch.
+    pub fn event(&self, out: &mut Vec<u8>) {
+        write_event(out, "ERROR", |out| self.write(out));
+    }
+
+    fn write(&self, out: &mut Vec<u8>) {
+        let mut status = json!({
+            "kind": "Status",
+            "apiVersion": "v1",
+            "metadata": {},
+            "status": "Failure",
+            "message": self.message,
+            "reason": self.reason,
+            "code": self.code,
+        });
+        if let Some(details) = &self.details {
+            status["details"] = json!(details);
+        }
+        json::write(out, &status);
+    }
+}
