@@ -8,7 +8,7 @@ use anyhow::{Context, bail, ensure};
 use http::Uri;
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tonic::transport::{Channel, Endpoint};
 
 use crate::server::FRAME_BYTES;
@@ -97,9 +97,28 @@ impl Security {
         }
     }
 
+    async fn open(&self, target: &Target) -> anyhow::Result<TcpStream> {
+        let host = (target.bare_host(), target.port);
+        let Some(source) = self.source_address else {
+            return Ok(TcpStream::connect(host).await?);
+        };
+        let address = tokio::net::lookup_host(host)
+            .await?
+            .find(|address| address.is_ipv4() == source.is_ipv4());
+        let socket = if source.is_ipv4() {
+            TcpSocket::new_v4()
+        } else {
+            TcpSocket::new_v6()
+        }?;
+        socket.bind((source, 0).into())?;
+        Ok(socket
+            .connect(address.context("no address of the same family as --source-address")?)
+            .await?)
+    }
+
     async fn connect_to(&self, target: &Target) -> anyhow::Result<Box<dyn Io>> {
         let connecting = async {
-            let stream = TcpStream::connect((target.bare_host(), target.port)).await?;
+            let stream = self.open(target).await?;
             let port = stream.local_addr()?.port();
             let socket = Socket::new(stream, port)?;
             let Some(tls) = self.tls.as_ref().filter(|_| target.secure) else {

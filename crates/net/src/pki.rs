@@ -138,7 +138,7 @@ impl Authority {
             ca: Some(self.directory.join("ca.crt")),
             cert: Some(cert),
             key: Some(key),
-            insecure: false,
+            ..SecurityArgs::default()
         })
     }
 }

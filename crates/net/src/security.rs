@@ -1,6 +1,6 @@
 //! The rule that a port is on loopback, behind client certificates, or declared insecure.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -25,6 +25,9 @@ pub struct SecurityArgs {
     /// Allow plain text beyond loopback, where anyone who can connect is an administrator
     #[arg(long)]
     pub insecure: bool,
+    /// Local address of outgoing connections, for firewalls that go by it
+    #[arg(long, value_name = "IP")]
+    pub source_address: Option<IpAddr>,
 }
 
 impl SecurityArgs {
@@ -38,6 +41,7 @@ impl SecurityArgs {
         Ok(Security {
             tls,
             insecure: self.insecure,
+            source_address: self.source_address,
         })
     }
 }
@@ -47,6 +51,7 @@ impl SecurityArgs {
 pub struct Security {
     pub(crate) tls: Option<Arc<Tls>>,
     pub(crate) insecure: bool,
+    pub(crate) source_address: Option<IpAddr>,
 }
 
 impl Security {
