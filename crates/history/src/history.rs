@@ -120,17 +120,9 @@ impl<I: Indexes> History<I> {
             .retain(|state| state.revision >= view.floor);
     }
 
-    /// The lowest floor at which the window would hold at most `max_bytes`.
+    /// See [`View::floor_to_fit`].
     pub fn floor_to_fit(&self, max_bytes: usize) -> Revision {
-        let mut bytes = self.draft.window_bytes;
-        let dropped = self.draft.window.iter().take_while(|event| {
-            let over = bytes > max_bytes;
-            bytes -= event.bytes();
-            over
-        });
-        dropped
-            .last()
-            .map_or(self.draft.floor, |event| event.revision)
+        self.draft.floor_to_fit(max_bytes)
     }
 
     /// Extends the window back to `floor`. `changes` are all those after it up to the present

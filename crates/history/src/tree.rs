@@ -318,6 +318,15 @@ impl<'a, T: Clone> Iterator for Iter<'a, T> {
         self.run.next()
     }
 
+    fn nth(&mut self, skipped: usize) -> Option<&'a T> {
+        if let Some(beyond_run) = skipped.checked_sub(self.run.len()) {
+            self.run = [].iter();
+            self.rest.start = self.rest.start.saturating_add(beyond_run);
+            return self.next();
+        }
+        self.run.nth(skipped)
+    }
+
     fn size_hint(&self) -> (usize, Option<usize>) {
         let len = self.run.len() + self.rest.len();
         (len, Some(len))

@@ -82,6 +82,17 @@ impl<I: Indexes> View<I> {
         self.window.slice(end_of(after)..end_of(through))
     }
 
+    /// The lowest floor at which the window would hold at most `max_bytes`.
+    pub fn floor_to_fit(&self, max_bytes: usize) -> Revision {
+        let mut bytes = self.window_bytes;
+        let dropped = self.window.iter().take_while(|event| {
+            let over = bytes > max_bytes;
+            bytes -= event.bytes();
+            over
+        });
+        dropped.last().map_or(self.floor, |event| event.revision)
+    }
+
     /// The state at any revision from the floor to the head.
     pub fn snapshot_at(&self, revision: Revision) -> Result<Snapshot<I::Note>, Unreachable> {
         if revision > self.revision() {

@@ -1,0 +1,115 @@
+//! What goes into the replicated log: a format version, a kind, then one protobuf message.
+
+use std::io;
+
+use bytes::Bytes;
+use prost::Message;
+use tidemark_history::Revision;
+use tidemark_proto::etcdserverpb::{LeaseGrantRequest, TxnRequest};
+
+use crate::LeaseId;
+
+const FORMAT_VERSION: u8 = 1;
+
+// The kind is a byte rather than a protobuf `oneof`, which would nest the message one level
+// deeper: a transaction just inside the decoder's depth limit would then be accepted from a client
+// and be unreadable once committed.
+const TXN: u8 = 1;
+const COMPACT: u8 = 2;
+const TRIM: u8 = 3;
+const GRANT: u8 = 4;
+const RENEW: u8 = 5;
+const REVOKE: u8 = 6;
+const EXPIRE: u8 = 7;
+const RAISE: u8 = 8;
+
+/// One step of the state machine.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Command {
+    /// Runs a transaction that passed `tidemark_etcd::validate::txn`.
+    Txn(TxnRequest),
+    /// Refuses reads and watches below this revision from now on.
+    Compact(Revision),
+    /// Frees the events up to this revision, as far as compaction allows.
+    Trim(Revision),
+    /// Creates a lease. Its id is already chosen.
+    Grant(LeaseGrantRequest),
+    /// Restarts a lease's countdown.
+    Renew(LeaseId),
+    /// Ends a lease, and deletes its keys in one revision.
+    Revoke(LeaseId),
+    /// Revokes the leases that a leader saw run out.
+    Expire(Expiry),
+    /// Jumps to this revision, or to the next if that is higher, and compacts all before it.
+    Raise(Revision),
+}
+
+/// A leader's finding that leases have run out.
+#[derive(Clone, PartialEq, Message)]
+pub struct Expiry {
+    /// The term in which it decided. The finding is void if it enters the log in any other.
+    #[prost(uint64, tag = "1")]
+    pub term: u64,
+    /// Each is void if the lease was renewed since.
+    #[prost(message, repeated, tag = "2")]
+    pub leases: Vec<LeaseStamp>,
+}
+
+/// One countdown of one lease.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct LeaseStamp {
+    /// The lease.
+    #[prost(int64, tag = "1")]
+    pub id: LeaseId,
+    /// See [`Lease::stamp`](crate::Lease::stamp).
+    #[prost(uint64, tag = "2")]
+    pub stamp: u64,
+}
+
+impl Command {
+    /// The bytes to put in the log.
+    pub fn encode(&self) -> Bytes {
+        match self {
+            Self::Txn(request) => frame(TXN, request),
+            Self::Compact(revision) => frame(COMPACT, &revision.0),
+            Self::Trim(revision) => frame(TRIM, &revision.0),
+            Self::Grant(request) => frame(GRANT, request),
+            Self::Renew(id) => frame(RENEW, id),
+            Self::Revoke(id) => frame(REVOKE, id),
+            Self::Expire(expiry) => frame(EXPIRE, expiry),
+            Self::Raise(revision) => frame(RAISE, &revision.0),
+        }
+    }
+
+    /// Reads a command. Its keys and values share the buffer.
+    pub fn decode(bytes: Bytes) -> io::Result<Self> {
+        let unknown = || {
+            let start = &bytes[..bytes.len().min(2)];
+            io::Error::other(format!(
+                "a command has the version and kind {start:?}; was it written by a newer Tidemark?"
+            ))
+        };
+        let [FORMAT_VERSION, kind, ..] = bytes[..] else {
+            return Err(unknown());
+        };
+        let message = bytes.slice(2..);
+        Ok(match kind {
+            TXN => Self::Txn(Message::decode(message)?),
+            COMPACT => Self::Compact(Revision(Message::decode(message)?)),
+            TRIM => Self::Trim(Revision(Message::decode(message)?)),
+            GRANT => Self::Grant(Message::decode(message)?),
+            RENEW => Self::Renew(Message::decode(message)?),
+            REVOKE => Self::Revoke(Message::decode(message)?),
+            EXPIRE => Self::Expire(Message::decode(message)?),
+            RAISE => Self::Raise(Revision(Message::decode(message)?)),
+            _ => return Err(unknown()),
+        })
+    }
+}
+
+fn frame(kind: u8, message: &impl Message) -> Bytes {
+    let mut bytes = Vec::with_capacity(2 + message.encoded_len());
+    bytes.extend([FORMAT_VERSION, kind]);
+    message.encode(&mut bytes).expect("a vector has room");
+    bytes.into()
+}

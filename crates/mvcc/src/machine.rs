@@ -1,0 +1,236 @@
+//! Applies commands, and publishes the result.
+
+use std::io;
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use tidemark_etcd::Error;
+use tidemark_history::{History, HistoryId, Key, Reader, Record, Revision, Snapshot, View};
+
+use crate::{Command, Expiry, Lease, LeaseId, Leases, TxnOutcome, snapshot};
+
+/// The revision of an empty store.
+const FIRST_REVISION: Revision = Revision(1);
+/// As in etcd, where the first compaction may therefore be at revision 0.
+const NEVER_COMPACTED: Revision = Revision(-1);
+
+/// What a command did.
+pub enum Outcome {
+    /// The store is now at this revision.
+    Done(Revision),
+    /// The lease that was granted or renewed, and the store's revision.
+    Lease(Lease, Revision),
+    /// A transaction ran.
+    Txn(TxnOutcome),
+}
+
+/// Everything that the machine held after some command. Cloning is O(1).
+#[derive(Clone)]
+pub struct State {
+    /// The keys and their history.
+    pub view: View,
+    /// The leases.
+    pub leases: Leases,
+    pub(crate) compacted: Revision,
+}
+
+/// A handle on what a [`Machine`] publishes.
+#[derive(Clone)]
+pub struct Published {
+    history: Reader,
+    state: Arc<ArcSwap<State>>,
+}
+
+impl Published {
+    /// The keys and their events.
+    pub fn history(&self) -> &Reader {
+        &self.history
+    }
+
+    /// The keys and the leases, as of one command.
+    pub fn state(&self) -> Arc<State> {
+        self.state.load_full()
+    }
+}
+
+/// The state machine. Readers see nothing of what it does until [`Machine::publish`].
+pub struct Machine {
+    pub(crate) history: History,
+    /// The history that readers still follow, while `history` is an unpublished replacement.
+    outgoing: Option<History>,
+    pub(crate) leases: Leases,
+    /// Above the window's floor once anything is compacted, so its own events can be watched.
+    pub(crate) compacted: Revision,
+    published: Published,
+}
+
+impl Default for Machine {
+    fn default() -> Self {
+        let history = starting_at(
+            HistoryId(0),
+            Snapshot::from_sorted(Revision(0), []),
+            FIRST_REVISION,
+        );
+        let state = State {
+            view: history.draft().clone(),
+            leases: Leases::default(),
+            compacted: NEVER_COMPACTED,
+        };
+        let published = Published {
+            history: history.reader(),
+            state: Arc::new(ArcSwap::from_pointee(state)),
+        };
+        let mut machine = Self {
+            history,
+            outgoing: None,
+            leases: Leases::default(),
+            compacted: NEVER_COMPACTED,
+            published,
+        };
+        machine.publish();
+        machine
+    }
+}
+
+impl Machine {
+    /// A handle for readers.
+    pub fn published(&self) -> Published {
+        self.published.clone()
+    }
+
+    /// The present state, published or not.
+    pub fn state(&self) -> State {
+        State {
+            view: self.history.draft().clone(),
+            leases: self.leases.clone(),
+            compacted: self.compacted,
+        }
+    }
+
+    /// Applies a command that entered the log in `term`. One that fails changes nothing.
+    pub fn apply(&mut self, command: Command, term: u64) -> Result<Outcome, Error> {
+        let revision = self.revision();
+        match command {
+            Command::Txn(request) => return self.txn(request).map(Outcome::Txn),
+            Command::Grant(request) => {
+                let lease = self.leases.grant(request.id, request.ttl)?;
+                return Ok(Outcome::Lease(lease, revision));
+            }
+            Command::Renew(id) => return Ok(Outcome::Lease(self.leases.renew(id)?, revision)),
+            Command::Revoke(id) => self.revoke(id)?,
+            Command::Expire(expiry) => self.expire(expiry, term)?,
+            Command::Compact(at) => self.compact(at)?,
+            Command::Trim(through) => self.history.trim(through.min(self.compacted - 1)),
+            Command::Raise(to) => self.raise(to.max(revision + 1))?,
+        }
+        Ok(Outcome::Done(self.revision()))
+    }
+
+    /// Shows readers everything applied so far.
+    pub fn publish(&mut self) {
+        self.published.state.store(Arc::new(self.state()));
+        match self.outgoing.take() {
+            Some(followed) => {
+                let replacement = std::mem::replace(&mut self.history, followed);
+                self.history.replace(replacement);
+            }
+            None => self.history.publish(),
+        }
+    }
+
+    /// Names the history. A new name drops the events, which belong to the old one.
+    pub fn set_identity(&mut self, identity: HistoryId) {
+        let view = self.history.draft();
+        if view.identity == identity {
+            return;
+        }
+        let mut renamed = match view.revision() {
+            FIRST_REVISION => starting_at(identity, view.head.clone(), FIRST_REVISION),
+            _ => History::new(identity, view.head.clone(), ()),
+        };
+        renamed.compact(self.compacted);
+        self.switch_to(renamed);
+    }
+
+    /// Takes on the state that [`State::chunks`] gave. An error leaves the old one in place.
+    pub fn restore(&mut self, chunks: impl Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {
+        let restored = snapshot::read(self.history.draft().identity, chunks)?;
+        self.leases = restored.leases;
+        self.compacted = restored.compacted;
+        self.switch_to(restored.history);
+        Ok(())
+    }
+
+    pub(crate) fn revision(&self) -> Revision {
+        self.history.draft().revision()
+    }
+
+    /// Writes a version or a tombstone, and returns the version that it replaced.
+    pub(crate) fn write(&mut self, record: Record) -> Option<Arc<Record>> {
+        let record = Arc::new(record);
+        let previous = self.history.change(record.clone());
+        self.leases.reattach(previous.as_deref(), &record);
+        previous
+    }
+
+    pub(crate) fn delete(&mut self, key: Key, revision: Revision) {
+        self.write(Record::tombstone(key, revision));
+    }
+
+    fn revoke(&mut self, id: LeaseId) -> Result<(), Error> {
+        let revision = self.revision() + 1;
+        for key in self.leases.revoke(id)? {
+            self.delete(key, revision);
+        }
+        Ok(())
+    }
+
+    fn expire(&mut self, expiry: Expiry, term: u64) -> Result<(), Error> {
+        // A replaced leader counted time in which the holders could not reach it.
+        if expiry.term != term {
+            return Err(Error::LeaderChanged);
+        }
+        for expired in expiry.leases {
+            if self
+                .leases
+                .get(expired.id)
+                .is_some_and(|lease| lease.stamp == expired.stamp)
+            {
+                self.revoke(expired.id)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn compact(&mut self, revision: Revision) -> Result<(), Error> {
+        if revision <= self.compacted {
+            return Err(Error::Compacted);
+        }
+        if revision > self.revision() {
+            return Err(Error::FutureRevision);
+        }
+        self.compacted = revision;
+        self.history.compact(revision);
+        Ok(())
+    }
+
+    fn raise(&mut self, revision: Revision) -> Result<(), Error> {
+        let view = self.history.draft();
+        self.switch_to(starting_at(view.identity, view.head.clone(), revision));
+        self.compact(revision)
+    }
+
+    fn switch_to(&mut self, history: History) {
+        let replaced = std::mem::replace(&mut self.history, history);
+        self.outgoing.get_or_insert(replaced);
+    }
+}
+
+/// A history whose first revision changes nothing, so that a watch can start at it.
+fn starting_at(identity: HistoryId, mut head: Snapshot, revision: Revision) -> History {
+    head.revision = revision - 1;
+    let mut history = History::new(identity, head, ());
+    history.advance(revision);
+    history
+}

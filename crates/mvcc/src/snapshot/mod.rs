@@ -1,0 +1,33 @@
+//! A [`State`](crate::State) as a run of chunks.
+//!
+//! The first chunk is a format version and a [`Header`]. The rest are blocks in the layout of
+//! `tidemark_etcd::block`, each a little-endian `u32` length and one zstd frame. They hold, in
+//! this order, the leases, the records that were live at the floor, and every event since. Whoever
+//! stores the chunks checksums them.
+
+mod read;
+mod write;
+
+pub(crate) use read::read;
+
+const FORMAT_VERSION: u8 = 1;
+
+#[derive(Clone, Copy, prost::Message)]
+struct Header {
+    #[prost(int64, tag = "1")]
+    floor: i64,
+    #[prost(int64, tag = "2")]
+    revision: i64,
+    #[prost(int64, tag = "3")]
+    compacted: i64,
+    #[prost(uint64, tag = "4")]
+    last_lease_stamp: u64,
+    /// A lease is written as an entry with no key: its stamp is the create revision, its TTL the
+    /// version.
+    #[prost(uint64, tag = "5")]
+    leases: u64,
+    #[prost(uint64, tag = "6")]
+    records: u64,
+    #[prost(uint64, tag = "7")]
+    events: u64,
+}

@@ -1,0 +1,129 @@
+//! Rebuilds a state from its chunks, unpacking them on all cores.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::{Arc, mpsc};
+
+use bytes::Bytes;
+use prost::Message;
+use tidemark_etcd::block;
+use tidemark_history::{History, HistoryId, Record, Revision, Snapshot};
+
+use super::{FORMAT_VERSION, Header};
+use crate::{Lease, Leases};
+
+/// Keeps every core of a large machine busy, for about 32 MiB.
+const BLOCKS_IN_FLIGHT: usize = 64;
+
+pub(crate) struct Restored {
+    pub history: History,
+    pub leases: Leases,
+    pub compacted: Revision,
+}
+
+pub(crate) fn read(
+    identity: HistoryId,
+    mut chunks: impl Iterator<Item = io::Result<Bytes>>,
+) -> io::Result<Restored> {
+    let first = chunks.next().ok_or_else(|| damaged("is empty"))??;
+    let header = match first.split_first() {
+        Some((&FORMAT_VERSION, header)) => Header::decode(header)?,
+        _ => {
+            return Err(damaged(
+                "has an unknown format; was it written by a newer Tidemark?",
+            ));
+        }
+    };
+    let mut entries = Entries {
+        chunks: chunks.fuse(),
+        unpacking: VecDeque::new(),
+        block: Vec::new().into_iter(),
+    };
+
+    let leases = (0..header.leases).map(|_| entries.require().map(|entry| lease(&entry)));
+    let leases = leases.collect::<io::Result<_>>()?;
+    let base = (0..header.records).map(|_| entries.require());
+    let base = Snapshot::from_sorted(
+        Revision(header.floor),
+        base.collect::<io::Result<Vec<_>>>()?,
+    );
+    let mut history = History::new(identity, base, ());
+    for _ in 0..header.events {
+        history.change(entries.require()?);
+    }
+    if entries.next()?.is_some() {
+        return Err(damaged("goes on after its end"));
+    }
+    history.advance(Revision(header.revision));
+    history.compact(Revision(header.compacted));
+
+    let live = history
+        .draft()
+        .head
+        .records()
+        .iter()
+        .map(|record| &**record);
+    Ok(Restored {
+        leases: Leases::restore(leases, header.last_lease_stamp, live),
+        compacted: Revision(header.compacted),
+        history,
+    })
+}
+
+type Unpacked = io::Result<Vec<Arc<Record>>>;
+
+/// Hands out entries in order, so the number of threads has no bearing on the result.
+struct Entries<C> {
+    chunks: C,
+    unpacking: VecDeque<mpsc::Receiver<Unpacked>>,
+    block: std::vec::IntoIter<Arc<Record>>,
+}
+
+impl<C: Iterator<Item = io::Result<Bytes>>> Entries<C> {
+    fn require(&mut self) -> io::Result<Arc<Record>> {
+        self.next()?.ok_or_else(|| damaged("ends early"))
+    }
+
+    fn next(&mut self) -> io::Result<Option<Arc<Record>>> {
+        while self.block.len() == 0 {
+            for chunk in self
+                .chunks
+                .by_ref()
+                .take(BLOCKS_IN_FLIGHT - self.unpacking.len())
+            {
+                let (chunk, (done, unpacked)) = (chunk?, mpsc::sync_channel(1));
+                rayon::spawn(move || _ = done.send(unpack(&chunk)));
+                self.unpacking.push_back(unpacked);
+            }
+            let Some(oldest) = self.unpacking.pop_front() else {
+                return Ok(None);
+            };
+            self.block = oldest.recv().map_err(io::Error::other)??.into_iter();
+        }
+        Ok(self.block.next())
+    }
+}
+
+fn unpack(chunk: &[u8]) -> Unpacked {
+    let (length, frame) = chunk
+        .split_first_chunk()
+        .ok_or_else(|| damaged("has a short chunk"))?;
+    let mut raw = Vec::new();
+    block::decompress(frame, u32::from_le_bytes(*length) as usize, &mut raw)
+        .map_err(io::Error::other)?;
+    block::entries(&raw)
+        .map(|entry| Ok(Arc::new(entry.map_err(io::Error::other)?.to_record(()))))
+        .collect()
+}
+
+fn lease(entry: &Record) -> Lease {
+    Lease {
+        id: entry.lease,
+        ttl_seconds: entry.version,
+        stamp: entry.create_revision.0 as u64,
+    }
+}
+
+fn damaged(how: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("the snapshot {how}"))
+}
