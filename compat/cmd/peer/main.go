@@ -15,7 +15,6 @@ const usage = `usage: peer COMMAND [flags]   (peer COMMAND -h lists the flags)
 
 On one machine:
   up           start three etcds and three kube-apiservers, and write cluster.json
-  refill       time one kube-apiserver's refill from JSON, then from protobuf
 
 One node per machine:
   credentials  issue the files that every kube-apiserver and client needs
@@ -25,7 +24,7 @@ One node per machine:
 
 func main() {
 	commands := map[string]func(context.Context, []string) error{
-		"up": up, "refill": refill, "credentials": credentials, "store": store, "cache": cache,
+		"up": up, "credentials": credentials, "store": store, "cache": cache,
 	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		fmt.Fprint(os.Stderr, usage)

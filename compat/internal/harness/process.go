@@ -1,0 +1,188 @@
+// Package harness starts Tidemark and the outside programs for a test, and stops them when it ends.
+package harness
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidemark/compat/internal/cluster"
+)
+
+// Patience bounds every wait. It only stops a hang: no test asserts a speed.
+const Patience = 2 * time.Minute
+
+// Context ends when the test does, or runs out of patience.
+func Context(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// Eventually repeats check until it passes.
+func Eventually(t *testing.T, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(Patience)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			t.Fatal(err)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+// InRepository resolves a path from the repository's root. Tests run in compat/suite.
+func InRepository(path string) string {
+	absolute, err := filepath.Abs(filepath.Join("..", "..", path))
+	if err != nil {
+		panic(err)
+	}
+	return absolute
+}
+
+// Tool is the path of a program that compat/install or compat/run put in place.
+func Tool(name string) string { return InRepository("compat/.tools/bin/" + name) }
+
+var (
+	portsMutex sync.Mutex
+	portsTaken = map[int]bool{}
+)
+
+// freePorts returns the first of 100 free ports below the kernel's ephemeral
+// range, so that no outgoing connection takes one while its node is down.
+func freePorts() int {
+	portsMutex.Lock()
+	defer portsMutex.Unlock()
+search:
+	for {
+		base := 20000 + 100*rand.IntN(120)
+		if portsTaken[base] {
+			continue
+		}
+		for port := base; port < base+100; port++ {
+			listener, err := net.Listen("tcp", loopback(port))
+			if err != nil {
+				continue search
+			}
+			listener.Close()
+		}
+		portsTaken[base] = true
+		return base
+	}
+}
+
+// reservePorts holds a block of ports until the test ends.
+func reservePorts(t *testing.T) int {
+	base := freePorts()
+	t.Cleanup(func() {
+		portsMutex.Lock()
+		defer portsMutex.Unlock()
+		delete(portsTaken, base)
+	})
+	return base
+}
+
+func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+
+// Server is a node that a test can kill and start again.
+type Server struct {
+	cluster.Node
+	t       *testing.T
+	logDir  string
+	trust   cluster.Description
+	process *cluster.Process
+}
+
+func newServer(t *testing.T, node cluster.Node, trust cluster.Description) *Server {
+	server := &Server{Node: node, t: t, logDir: t.TempDir(), trust: trust}
+	t.Cleanup(func() {
+		if server.process != nil {
+			server.process.Stop(os.Kill)
+		}
+		if log := server.Log(); t.Failed() && log != "" {
+			t.Logf("the end of %s's log:\n%s", server.Name, log[max(0, len(log)-2000):])
+		}
+	})
+	return server
+}
+
+// Log is all that the server has printed since the test last started it, and before.
+func (s *Server) Log() string {
+	text, _ := os.ReadFile(filepath.Join(s.logDir, s.Name+".log"))
+	return string(text)
+}
+
+// Launch starts the server without waiting for it.
+func (s *Server) Launch() *Server {
+	process, err := s.Node.Start(s.logDir)
+	require.NoError(s.t, err)
+	s.process = process
+	return s
+}
+
+// Await returns once the server is ready.
+func (s *Server) Await() *Server {
+	client, err := s.trust.HTTPClient()
+	require.NoError(s.t, err)
+	require.NoError(s.t, s.process.AwaitOK(Context(s.t), client, s.URL()+"/readyz"))
+	return s
+}
+
+// Signal sends the server a signal.
+func (s *Server) Signal(signal syscall.Signal) {
+	require.NoError(s.t, syscall.Kill(s.PID, signal))
+}
+
+// Stop signals the server and waits until it is gone.
+func (s *Server) Stop(signal syscall.Signal) {
+	s.Signal(signal)
+	Eventually(s.t, func() error {
+		if syscall.Kill(s.PID, 0) == nil {
+			return fmt.Errorf("%s is still running", s.Name)
+		}
+		return nil
+	})
+}
+
+// Run runs a program to its end, and returns all it printed.
+func Run(t *testing.T, stdin string, argv ...string) (string, error) {
+	command := exec.CommandContext(Context(t), argv[0], argv[1:]...)
+	command.Stdin = strings.NewReader(stdin)
+	output, err := command.CombinedOutput()
+	return string(output), err
+}
+
+// MustRun is Run for a program that has to succeed.
+func MustRun(t *testing.T, stdin string, argv ...string) string {
+	t.Helper()
+	output, err := Run(t, stdin, argv...)
+	require.NoError(t, err, "%v printed:\n%s", argv, output)
+	return output
+}
+
+// Background starts a client that runs until the test ends.
+func Background(t *testing.T, name string, argv ...string) *Server {
+	return newServer(t, cluster.Node{Name: name, Argv: argv}, cluster.Description{}).Launch()
+}
+
+// AwaitOutput returns once the program has printed text.
+func (s *Server) AwaitOutput(text string) {
+	s.t.Helper()
+	Eventually(s.t, func() error {
+		if !strings.Contains(s.Log(), text) {
+			return fmt.Errorf("%s has not printed %q", s.Name, text)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,107 @@
+package suite
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"tidemark/compat/internal/harness"
+)
+
+// fetch sends a request and reads the whole response.
+func fetch(t *testing.T, client *http.Client, method, url, body string, headers ...string) (int, string) {
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
+	require.NoError(t, err)
+	for i := 0; i < len(headers); i += 2 {
+		request.Header.Set(headers[i], headers[i+1])
+	}
+	response, err := client.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	require.NoError(t, err, url)
+	return response.StatusCode, string(text)
+}
+
+const widgetDefinition = `{"apiVersion":"apiextensions.k8s.io/v1","kind":"CustomResourceDefinition",
+"metadata":{"name":"widgets.example.com"},
+"spec":{"group":"example.com","scope":"Namespaced","names":{"plural":"widgets","kind":"Widget"},
+"versions":[{"name":"v1","served":true,"storage":true,
+"schema":{"openAPIV3Schema":{"type":"object","x-kubernetes-preserve-unknown-fields":true}}}]}}`
+
+func TestKubeAPIServerRunsOnTidemark(t *testing.T) {
+	t.Parallel()
+	for name, endpoints := range map[string]func(harness.Tidemark) []string{
+		"store": func(c harness.Tidemark) []string { return c.Endpoints() },
+		"cache": func(c harness.Tidemark) []string { return []string{c.Cache.Etcd} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			tidemark := harness.Up(t)
+			server := harness.StartAPIServer(t, endpoints(tidemark),
+				"--storage-media-type=application/vnd.kubernetes.protobuf", "--etcd-compaction-interval=3s", "--event-ttl=5s", "--lease-reuse-duration-seconds=1")
+			useAPIServer(t, server, tidemark.Writer(t))
+		})
+	}
+}
+
+func useAPIServer(t *testing.T, server harness.APIServer, store *clientv3.Client) {
+	kubectl := func(stdin, args string) string {
+		return strings.TrimSpace(harness.MustRun(t, stdin, harness.Kubectl(t, server.Kubeconfig, strings.Fields(args)...)...))
+	}
+	eventually := func(args, want string) {
+		harness.Eventually(t, func() error {
+			if got, _ := harness.Run(t, "", harness.Kubectl(t, server.Kubeconfig, strings.Fields(args)...)...); strings.TrimSpace(got) != want {
+				return fmt.Errorf("kubectl %s printed %q, not %q", args, got, want)
+			}
+			return nil
+		})
+	}
+	kubectl("", "create namespace demo")
+	kubectl(toJSON(t, newPod("demo/a", "", "created")), "create -f -")
+	watch := harness.Background(t, "kubectl", harness.Kubectl(t, server.Kubeconfig, "get", "pods", "-A", "-w", "--output-watch-events",
+		"-o", `jsonpath={.type} {.object.metadata.labels.step}{"\n"}`)...)
+	watch.AwaitOutput("ADDED created\n")
+	kubectl("", `patch pod a -n demo -p {"metadata":{"labels":{"step":"patched"}}}`)
+	kubectl("", "delete pod a -n demo")
+	watch.AwaitOutput("DELETED patched\n")
+	assert.Contains(t, watch.Log(), "ADDED created\nMODIFIED patched\n")
+
+	kubectl(widgetDefinition, "apply --server-side -f -")
+	eventually("get widgets -o name", "")
+	kubectl(`{"apiVersion":"example.com/v1","kind":"Widget","metadata":{"name":"w"},"size":3}`, "create -f -")
+	assert.Equal(t, "3", kubectl("", "get widgets -o jsonpath={.items[0].size}"))
+
+	// Services are quiet while other keys move, so only a progress notification can release these reads.
+	for i := range 3 {
+		kubectl("", fmt.Sprint("create configmap -n demo c", i))
+		_, streamed := fetch(t, server.Client, "GET", server.HTTP+"/api/v1/services?timeoutSeconds=4&"+streamingList, "")
+		assert.Contains(t, streamed, "k8s.io/initial-events-end")
+		assert.Equal(t, "service/kubernetes", kubectl("", "get services -o name"))
+	}
+	assert.Equal(t, "configmap/c0\nconfigmap/c1\nconfigmap/c2", kubectl("", "get configmaps -n demo -o name --chunk-size 2"))
+	_, metrics := fetch(t, server.Client, "GET", server.HTTP+"/metrics", "")
+	assert.True(t, strings.Contains(metrics, `apiserver_watch_cache_consistent_read_total{fallback="false",group="",resource="services",success="true"}`),
+		"no consistent read of services came from kube-apiserver's own cache")
+
+	// Events are stored under a lease.
+	kubectl(`{"apiVersion":"v1","kind":"Event","metadata":{"name":"e","namespace":"demo"},"involvedObject":{"namespace":"demo"}}`, "create -f -")
+	eventually("get events -n demo -o name", "")
+
+	harness.Eventually(t, func() error {
+		if _, err := store.Get(t.Context(), "/registry/none", clientv3.WithRev(1)); err == nil || !strings.Contains(err.Error(), "compacted") {
+			return fmt.Errorf("kube-apiserver has not compacted the store: %v", err)
+		}
+		return nil
+	})
+	assert.Equal(t, "ok", kubectl("", "get --raw /readyz"))
+}

@@ -1,0 +1,2 @@
+// Package suite checks Tidemark against unmodified outside programs. Run it with compat/run.
+package suite

@@ -1,0 +1,172 @@
+package suite
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/testing/protocmp"
+
+	"tidemark/compat/internal/harness"
+)
+
+var (
+	seed   = flag.Uint64("seed", 1, "the differential tests' seed")
+	rounds = flag.Int("rounds", 60, "rounds of requests in the etcd differential test")
+)
+
+const (
+	requestsPerRound = 80
+	// futureSteps is how far ahead of the store a drawn revision may lie.
+	futureSteps = 3
+)
+
+func TestRandomRequestsGetEtcdsAnswers(t *testing.T) {
+	t.Parallel()
+	subjects := map[string]func(*testing.T) string{
+		"store":          func(t *testing.T) string { return harness.Up(t).Stores[1].Endpoint },
+		"cache":          func(t *testing.T) string { return harness.Up(t).Cache.Etcd },
+		"cache on cache": func(t *testing.T) string { return harness.StartCache(t, harness.Up(t).Cache.Etcd).Etcd },
+		"cache on etcd":  func(t *testing.T) string { return harness.StartCache(t, harness.StartEtcd(t, 1)[0].Endpoint).Etcd },
+		// Shows that the test demands nothing that etcd itself leaves to chance.
+		"etcd": func(t *testing.T) string { return harness.StartEtcd(t, 1)[0].Endpoint },
+	}
+	for name, start := range subjects {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := differential{
+				t:         t,
+				draw:      &requests{Rand: rand.New(rand.NewPCG(*seed, 0)), revision: 1},
+				subject:   connect(t, start(t)),
+				reference: connect(t, harness.StartEtcd(t, 1)[0].Endpoint),
+				archive:   connect(t, harness.StartEtcd(t, 1)[0].Endpoint),
+			}
+			for range *rounds {
+				d.round()
+			}
+			t.Logf("seed %d: %d requests, %d of them refused, %d events, %d revisions", *seed, d.sent, d.refused, d.events, d.draw.revision)
+		})
+	}
+}
+
+// differential sends each request to the subject and to real etcd.
+type differential struct {
+	t                  *testing.T
+	draw               *requests
+	subject, reference *session
+	// archive is an etcd that is never compacted. Where the subject still
+	// serves history that the reference has dropped, it must match this.
+	archive               *session
+	sent, refused, events int
+	differences           int
+}
+
+func (d *differential) sessions() []*session { return []*session{d.subject, d.reference, d.archive} }
+
+// round opens a watch stream, sends requests, compares what the watches saw, and perhaps compacts.
+func (d *differential) round() {
+	ctx, closeStreams := context.WithCancel(d.t.Context())
+	defer closeStreams()
+	for _, s := range d.sessions() {
+		s.openStream(ctx)
+	}
+	// A stream without a watch gets no progress.
+	d.send(&pb.WatchCreateRequest{Key: []byte("/registry/"), RangeEnd: []byte("/registry0"), PrevKv: true})
+	for range requestsPerRound {
+		d.send(d.nextRequest())
+	}
+	// Nor does one with a watch that starts in the future.
+	for range futureSteps {
+		d.send(&pb.PutRequest{Key: []byte(pick(d.draw, keys...))})
+	}
+	d.compareWatches()
+	if d.draw.oneIn(2) {
+		d.send(&pb.CompactionRequest{Revision: max(1, d.draw.someRevision()), Physical: d.draw.oneIn(2)})
+	}
+}
+
+func (d *differential) nextRequest() proto.Message {
+	r := d.draw
+	switch choice := r.IntN(100); {
+	case choice < 28:
+		return r.read()
+	case choice < 53:
+		return r.put()
+	case choice < 58:
+		return r.remove()
+	case choice < 80:
+		return r.txn(0)
+	case choice < 90:
+		watch := r.watch()
+		// Whether the id of a watch that is about to be cancelled as too old is free again is a race.
+		if earlier := d.reference.created[watch.WatchId]; earlier != nil && earlier.StartRevision != 0 {
+			watch.WatchId = 0
+		}
+		return watch
+	}
+	return pick[proto.Message](r,
+		&pb.LeaseGrantRequest{ID: r.lease(), TTL: pick[int64](r, 3600, 3600, 7200, 1<<40)},
+		&pb.LeaseGrantRequest{ID: r.lease(), TTL: 3600},
+		&pb.LeaseRevokeRequest{ID: r.lease()},
+		&pb.LeaseTimeToLiveRequest{ID: r.lease(), Keys: r.oneIn(2)},
+		&pb.LeaseKeepAliveRequest{ID: r.lease()},
+		&pb.LeaseLeasesRequest{},
+	)
+}
+
+func (d *differential) send(request proto.Message) {
+	d.sent++
+	got, gotErr := d.subject.call(request)
+	want, wantErr := d.reference.call(request)
+	tooOld := errors.Is(wantErr, rpctypes.ErrGRPCCompacted)
+	_, isRead := request.(*pb.RangeRequest)
+	if _, isCompaction := request.(*pb.CompactionRequest); !isCompaction && (isRead || !tooOld) {
+		archived, archivedErr := d.archive.call(request)
+		if tooOld && gotErr == nil {
+			want, wantErr = archived, archivedErr
+		}
+	}
+	if wantErr != nil {
+		d.refused++
+	}
+	d.expectEqual(fmt.Sprintf("%T{%v}", request, request), outcome{want, fmt.Sprint(wantErr)}, outcome{got, fmt.Sprint(gotErr)})
+	// This also brings the subject up to date, so that its next serializable read has one right answer.
+	d.draw.revision = d.reference.revision()
+	require.Equal(d.t, d.draw.revision, d.subject.revision(), "seed %d: the revisions parted at %v", *seed, request)
+}
+
+type outcome struct {
+	Response proto.Message
+	Error    string
+}
+
+func (d *differential) compareWatches() {
+	for _, s := range d.sessions() {
+		s.settle(d.draw.revision)
+		s.cancelWatch(0)
+	}
+	for id, request := range d.reference.created {
+		got, want := d.subject.watches[id], d.reference.watches[id]
+		d.events += len(want)
+		if !cmp.Equal(got, d.archive.watches[id], protocmp.Transform()) {
+			d.expectEqual(fmt.Sprintf("watch %d {%v}", id, request), want, got)
+		}
+	}
+}
+
+func (d *differential) expectEqual(what string, want, got any) {
+	if difference := cmp.Diff(want, got, protocmp.Transform()); difference != "" {
+		d.t.Errorf("seed %d, request %d at revision %d: %.1500s\n(-etcd +subject)\n%.2500s", *seed, d.sent, d.draw.revision, what, difference)
+		if d.differences++; d.differences == 12 {
+			d.t.FailNow()
+		}
+	}
+}

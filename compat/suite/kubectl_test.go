@@ -1,0 +1,67 @@
+package suite
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"tidemark/compat/internal/harness"
+)
+
+// table squeezes kubectl's column padding, and replaces ages, which change as the test runs.
+func table(output string) string {
+	output = regexp.MustCompile(` +`).ReplaceAllString(output, " ")
+	return strings.TrimSpace(regexp.MustCompile(`\b(\d+[smhd])+\b`).ReplaceAllString(output, "T"))
+}
+
+func TestKubectlReadsFromTheCache(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, tidemark harness.Tidemark) {
+		writer := podWriter{t, tidemark.Writer(t)}
+		writer.put("default/a", "node-1", "one")
+		writer.put("default/b", "node-2", "two")
+		writer.put("other/c", "node-1", "two")
+		kubectl := func(args string) []string { return harness.Kubectl(t, tidemark.Kubeconfig, strings.Fields(args)...) }
+
+		const header, row = "NAME READY STATUS RESTARTS AGE", " 0/1 Running 0 T"
+		for args, want := range map[string]string{
+			"get pods -A":             "NAMESPACE " + header + "\ndefault a" + row + "\ndefault b" + row + "\nother c" + row,
+			"get po --chunk-size 1":   header + "\na" + row + "\nb" + row,
+			"get pods -A -l step=two": "NAMESPACE " + header + "\ndefault b" + row + "\nother c" + row,
+			"get pods -A --field-selector spec.nodeName=node-1 -l step!=one": "NAMESPACE " + header + "\nother c" + row,
+			"get pod c -n other --show-labels":                               header + " LABELS\nc" + row + " step=two",
+			"get pod a -o wide":                                              header + " IP NODE NOMINATED NODE READINESS GATES\na" + row + " <none> node-1 <none> <none>",
+			"get pods -A -o jsonpath={.items[*].spec.nodeName}":              "node-1 node-2 node-1",
+			"get pods -A -o name --sort-by .spec.nodeName -l step=two":       "pod/c\npod/b",
+			"get nodes,services,configmaps,leases,endpointslices":            "No resources found",
+			"wait pod/a --for jsonpath={.status.phase}=Running":              "pod/a condition met",
+		} {
+			assert.Equal(t, want, table(harness.MustRun(t, "", kubectl(args)...)), args)
+		}
+		for args, want := range map[string]string{
+			"get pod missing":                      `Error from server (NotFound): pods "missing" not found`,
+			"get pods --field-selector spec.foo=1": "field label not supported: spec.foo",
+			"get secrets":                          `doesn't have a resource type "secrets"`,
+			"delete pod a":                         "Error from server (MethodNotAllowed)",
+		} {
+			output, err := harness.Run(t, "", kubectl(args)...)
+			assert.Error(t, err, args)
+			assert.Contains(t, output, want, args)
+		}
+
+		watch := harness.Background(t, "kubectl", kubectl("get pods -A -w --output-watch-events -l step=two --field-selector spec.nodeName=node-1")...)
+		watch.AwaitOutput("other")
+		writer.put("default/a", "node-1", "two")
+		writer.put("default/b", "node-2", "two")
+		writer.put("default/a", "node-1", "two")
+		writer.put("default/a", "node-2", "two")
+		writer.put("last/d", "node-1", "two")
+		watch.AwaitOutput("last")
+		assert.Equal(t, "EVENT NAMESPACE "+header+"\nADDED other c"+row+"\nADDED default a"+row+"\nMODIFIED default a"+row+
+			"\nDELETED default a"+row+"\nADDED last d"+row, table(watch.Log()))
+
+		writer.fill(1200)
+		assert.Equal(t, 1200, strings.Count(harness.MustRun(t, "", kubectl("get pods -n bulk")...), "Running"))
+	})
+}

@@ -1,0 +1,164 @@
+package suite
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	corev1 "k8s.io/api/core/v1"
+
+	"tidemark/compat/internal/harness"
+)
+
+// listed is a consistent list of all pods and its revision, retried while the cache asks for that.
+func listed(t *testing.T, cache *harness.Server) (summaries, string) {
+	var list corev1.PodList
+	harness.Eventually(t, func() error {
+		code, body := fetch(t, http.DefaultClient, "GET", cache.HTTP+"/api/v1/pods", "")
+		if code == http.StatusTooManyRequests {
+			return fmt.Errorf("still refused: %s", body)
+		}
+		require.Equal(t, http.StatusOK, code, body)
+		return json.Unmarshal([]byte(body), &list)
+	})
+	pods := summaries{}
+	for _, pod := range list.Items {
+		pods[pod.Namespace+"/"+pod.Name] = summary(&pod)
+	}
+	return pods, list.ResourceVersion
+}
+
+func requireFresh(t *testing.T, cache *harness.Server, store podWriter) {
+	t.Helper()
+	want := store.stored()
+	got, _ := listed(t, cache)
+	require.Empty(t, cmp.Diff(want, got))
+}
+
+func curl(t *testing.T, url string) *harness.Server {
+	return harness.Background(t, "curl", "curl", "--silent", "--no-buffer", url)
+}
+
+func endpointsOf(members []*harness.Server) (urls []string) {
+	for _, member := range members {
+		urls = append(urls, member.Endpoint)
+	}
+	return urls
+}
+
+func TestCacheRefillsFromEtcdDuringWrites(t *testing.T) {
+	t.Parallel()
+	endpoints := endpointsOf(harness.StartEtcd(t, 3))
+	store := podWriter{t, harness.PlainEtcdClient(t, endpoints...)}
+	store.fill(12_000)
+	cache := harness.NewCache(t, endpoints...).Launch()
+	for i := range 200 {
+		store.put(fmt.Sprint("bulk/p", i*60), "node-1", "changed")
+		store.remove(fmt.Sprint("bulk/p", i*60+1))
+	}
+	requireFresh(t, cache.Await(), store)
+}
+
+func TestBarrierPassesOnEtcdWhenOnlyOtherKeysMove(t *testing.T) {
+	t.Parallel()
+	endpoints := endpointsOf(harness.StartEtcd(t, 3))
+	cache, client := harness.StartCache(t, endpoints...), harness.PlainEtcdClient(t, endpoints...)
+	_, revision := listed(t, cache)
+	assert.Equal(t, "1", revision)
+	for range 50 {
+		put, err := client.Put(harness.Context(t), "/elsewhere", "")
+		require.NoError(t, err)
+		_, revision := listed(t, cache)
+		assert.Equal(t, fmt.Sprint(put.Header.Revision), revision)
+	}
+}
+
+func TestCacheMovesBetweenEtcdMembersWithoutAGap(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]struct{ begin, end func(*harness.Server) }{
+		"killed": {func(m *harness.Server) { m.Stop(syscall.SIGKILL) }, func(m *harness.Server) { m.Launch().Await() }},
+		"frozen": {func(m *harness.Server) { m.Signal(syscall.SIGSTOP) }, func(m *harness.Server) { m.Signal(syscall.SIGCONT); m.Await() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			members := harness.StartEtcd(t, 3)
+			cache := harness.StartCache(t, endpointsOf(members)...)
+			watch := curl(t, cache.HTTP+"/api/v1/pods?watch=true&resourceVersion=1")
+			var want []string
+			// Each member fails in turn, so the cache's own does too.
+			for i, member := range members {
+				fault.begin(member)
+				store := podWriter{t, harness.PlainEtcdClient(t, members[(i+1)%3].Endpoint)}
+				// A linearizable read succeeds only once there is a leader again.
+				harness.Eventually(t, func() error { _, err := store.Get(harness.Context(t), "/"); return err })
+				id := fmt.Sprint("default/p", i)
+				want = append(want, fmt.Sprint("ADDED ", store.put(id, "node-1", "one")), fmt.Sprint("MODIFIED ", store.put(id, "node-1", "two")))
+				requireFresh(t, cache, store)
+				fault.end(member)
+			}
+			harness.Eventually(t, func() error {
+				var got []string
+				for _, event := range decodeAll(watch.Log()) {
+					got = append(got, fmt.Sprint(event["type"], " ", at(event, "object", "metadata")["resourceVersion"]))
+				}
+				if difference := cmp.Diff(want, got); difference != "" {
+					return fmt.Errorf("the watch differs:\n%s", difference)
+				}
+				return nil
+			})
+		})
+	}
+}
+
+// The restore uses the flags that docs/compatibility.md asks for.
+func TestCacheRebuildsAfterEtcdIsRestored(t *testing.T) {
+	t.Parallel()
+	etcd := harness.StartEtcd(t, 1)[0]
+	store, cache := podWriter{t, harness.PlainEtcdClient(t, etcd.Endpoint)}, harness.StartCache(t, etcd.Endpoint)
+	store.put("default/kept", "node-1", "one")
+	backup := filepath.Join(t.TempDir(), "backup")
+	harness.MustRun(t, "", harness.Tool("etcdctl"), "--endpoints", etcd.Endpoint, "snapshot", "save", backup)
+	lostAt := store.put("default/lost", "node-1", "one")
+	watch := curl(t, cache.HTTP+"/api/v1/pods?watch=true")
+	watch.AwaitOutput(`"lost"`)
+
+	etcd.Stop(syscall.SIGKILL)
+	restored := filepath.Join(t.TempDir(), "restored")
+	restore := []string{harness.Tool("etcdutl"), "snapshot", "restore", backup, "--data-dir", restored, "--name", etcd.Name,
+		"--initial-cluster-token", "restored", "--bump-revision", "1000000000", "--mark-compacted"}
+	for _, flag := range etcd.Argv {
+		if strings.HasPrefix(flag, "--initial-") {
+			restore = append(restore, flag)
+		}
+	}
+	harness.MustRun(t, "", restore...)
+	etcd.Argv = append(etcd.Argv, "--data-dir="+restored)
+	etcd.Launch().Await()
+
+	store.put("default/new", "node-1", "one")
+	requireFresh(t, cache, store)
+	assert.NotContains(t, store.stored(), "default/lost")
+	watch.AwaitOutput(`"code":410`)
+	assert.NotContains(t, watch.Log(), `"new"`)
+	curl(t, fmt.Sprint(cache.HTTP, "/api/v1/pods?watch=true&resourceVersion=", lostAt)).AwaitOutput(`"code":410`)
+}
+
+func TestCacheRefusesAnEtcdWhoseProgressIsUnsafe(t *testing.T) {
+	t.Parallel()
+	old := harness.NewEtcd(t, "etcd-3.4", 1)[0].Launch()
+	harness.Eventually(t, func() error {
+		_, err := harness.Run(t, "", harness.Tool("etcdctl-3.4"), "--endpoints", old.Endpoint, "endpoint", "health")
+		return err
+	})
+	output, err := harness.Run(t, "", harness.NewCache(t, old.Endpoint).Argv...)
+	assert.EqualError(t, err, "exit status 1")
+	assert.Contains(t, output, "3.4.16")
+	assert.Contains(t, output, "3.4.42", "the refusal names the first good version")
+}
