@@ -1,0 +1,191 @@
+//! Declaring collections, finding them by key, and discovering them.
+
+use serde_json::{Value, json};
+use tidemark_kube::{Catalog, Request, decode};
+
+use crate::tables::row_from;
+use crate::{CATALOG, read_from, request};
+
+fn declare(group: &str, plural: &str, more: &str) -> String {
+    format!(
+        "[[collection]]\ngroup = {group:?}\nversion = 'v1'\nkind = 'Thing'\nplural = {plural:?}\n{more}\n"
+    )
+}
+
+fn catalog(declared: &str) -> Catalog {
+    Catalog::new("/registry", declared).unwrap()
+}
+
+fn plural_of<'a>(catalog: &'a Catalog, key: &str) -> Option<&'a str> {
+    catalog
+        .collection_of(key.as_bytes())
+        .map(|collection| collection.plural.as_str())
+}
+
+#[test]
+fn a_key_belongs_to_the_collection_whose_prefix_it_has() {
+    let many: String = (0..300)
+        .map(|number| declare("example.com", &format!("things{number}"), ""))
+        .collect();
+    let catalog = catalog(&(many + &declare("apps", "deployments", "")));
+    for number in 0..300 {
+        let plural = format!("things{number}");
+        assert_eq!(
+            plural_of(&catalog, &format!("/registry/example.com/{plural}/a/b")),
+            Some(&*plural)
+        );
+    }
+    assert_eq!(
+        plural_of(&catalog, "/registry/deployments/a/b"),
+        Some("deployments")
+    );
+    assert_eq!(plural_of(&catalog, "/registry/minions/n1"), Some("nodes"));
+    for key in [
+        "",
+        "/registry/pods",
+        "/registry/podsx/a",
+        "/registry/services/endpoints/a/b",
+        "/registry/secrets/a/b",
+        "~",
+    ] {
+        assert_eq!(plural_of(&catalog, key), None, "{key}");
+    }
+}
+
+#[test]
+fn a_declared_collection_has_its_own_fields_and_columns() {
+    let catalog = catalog(&declare(
+        "example.com",
+        "tasks",
+        "owner = 'spec.placement.host'\nselectable = ['spec.replicas']\ncolumns = [{ name = 'Host', path = 'spec.placement.host' }]",
+    ));
+    let task = json!({"spec": {"replicas": 3, "placement": {"host": "n1"}}});
+    let list = read_from(
+        &catalog,
+        "/apis/example.com/v1/tasks?fieldSelector=spec.placement.host=n1,spec.replicas=3",
+        "",
+    );
+    let decoded = decode(list.collection(), task.to_string().as_bytes());
+    assert!(
+        list.selector
+            .matches(b"/registry/example.com/tasks/a/b", &decoded)
+            && list.selector.pins_owner("n1")
+    );
+    assert!(
+        list.selector
+            .terms()
+            .eq(decoded.indexed_terms(list.collection()))
+    );
+    assert_eq!(
+        row_from(
+            &catalog,
+            "/apis/example.com/v1/namespaces/a/tasks/b",
+            task,
+            5
+        ),
+        ["Name=b", "Host=n1", "Age=5s"]
+    );
+}
+
+#[test]
+fn a_declaration_replaces_the_built_in_of_its_name() {
+    let catalog = catalog(&declare("", "nodes", "namespaced = false"));
+    assert_eq!(plural_of(&catalog, "/registry/nodes/n1"), Some("nodes"));
+    assert_eq!(plural_of(&catalog, "/registry/minions/n1"), None);
+}
+
+#[test]
+fn secrets_need_the_grant_under_any_name() {
+    assert!(
+        CATALOG
+            .collections()
+            .iter()
+            .all(|collection| !collection.secret)
+    );
+    for declared in [
+        declare("", "secrets", ""),
+        declare("example.com", "innocents", "prefix = 'secrets/shop'"),
+    ] {
+        assert!(
+            catalog(&declared)
+                .collection_of(b"/registry/secrets/shop/key")
+                .unwrap()
+                .secret
+        );
+    }
+}
+
+#[test]
+fn a_bad_declaration_is_refused_with_its_cause() {
+    let things = |more| declare("example.com", "things", more);
+    for (declared, cause) in [
+        ("collections = []".into(), "collections"),
+        (things("indexes = []"), "indexes"),
+        (
+            things("columns = [{ name = 'A', jsonPath = 'a' }]"),
+            "jsonPath",
+        ),
+        (things("columns = [{ name = 'A' }]"), "exactly one of"),
+        (things("prefix = 'pods/shop'"), "overlaps"),
+        (things("prefix = 'services'"), "overlaps"),
+        (things("prefix = '/registry/things'"), "relative"),
+        (things("indexed = ['.spec.a']"), ".spec.a"),
+        (
+            things("indexed = ['metadata.resourceVersion']"),
+            "cannot be a field",
+        ),
+        (things("defaults = { 'spec.a' = '1' }"), "spec.a"),
+        (things("") + &things("prefix = 'other'"), "twice"),
+        (declare("", "a/b", ""), "letters"),
+        (declare("", "secrets", "shared = true"), "cannot be shared"),
+    ] {
+        let error = Catalog::new("/registry/", &declared)
+            .expect_err(&declared)
+            .to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+}
+
+#[test]
+fn discovery_leads_a_client_to_every_collection() {
+    let catalog = catalog(&declare("example.com", "things", "short-names = ['th']"));
+    let document = |path: &str| -> Value {
+        let accept =
+            "application/json;g=apidiscovery.k8s.io;v=v2;as=APIGroupDiscoveryList,application/json";
+        let Ok(Request::Document(body)) = request(&catalog, &format!("{path}?timeout=32s"), accept)
+        else {
+            panic!("no document at {path}");
+        };
+        serde_json::from_slice(&body).unwrap()
+    };
+    assert_eq!(document("/version/")["major"], "1");
+    assert_eq!(document("/api")["versions"], json!(["v1"]));
+    let mut paths = vec!["/api/v1".to_string()];
+    for group in document("/apis")["groups"].as_array().unwrap() {
+        assert_eq!(
+            document(&format!("/apis/{}", group["name"].as_str().unwrap())),
+            *group
+        );
+        paths.push(format!(
+            "/apis/{}",
+            group["preferredVersion"]["groupVersion"].as_str().unwrap()
+        ));
+    }
+    let mut found = Vec::new();
+    for path in paths {
+        for resource in document(&path)["resources"].as_array().unwrap() {
+            let list = read_from(
+                &catalog,
+                &format!("{path}/{}", resource["name"].as_str().unwrap()),
+                "",
+            );
+            found.push(list.collection().index);
+        }
+    }
+    found.sort_unstable();
+    assert!(found.into_iter().eq(0..7));
+    assert_eq!(
+        document("/apis/example.com/v1")["resources"][0]["shortNames"],
+        json!(["th"])
+    );
+}
