@@ -73,8 +73,9 @@ impl fmt::Display for Encoding {
 /// A valid object's labels and fields, and how to write it out.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Object {
-    /// Packed strings: one for each of the collection's fields, then each label's name and value.
-    /// They are copied out so that testing a selector touches one small allocation, not the value.
+    /// Packed strings: one for each of the collection's fields, then each label's name and value,
+    /// sorted by name. They are copied out so that testing a selector touches one small
+    /// allocation, not the value.
     pub(crate) strings: Box<[u8]>,
     pub(crate) layout: Layout,
 }

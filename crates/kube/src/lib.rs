@@ -43,6 +43,6 @@ pub use decoded::{Decoded, Defect, Encoding, Object, Term, TermKind, decode};
 pub use json::MAX_NESTING;
 pub use render::{EventType, ListMeta, Renderer, Stored};
 pub use request::{Format, Freshness, IncludeObject, Read, Request, Verb, WatchStart};
-pub use selector::{KeyRange, MAX_SELECTOR_BYTES, Selector};
+pub use selector::{KeyRange, MAX_REQUIREMENTS, MAX_SELECTOR_BYTES, Selector};
 pub use status::Status;
 pub use token::Continue;

@@ -15,6 +15,9 @@ use crate::status::Status;
 /// The longest label selector, and the longest field selector.
 pub const MAX_SELECTOR_BYTES: usize = 16 * 1024;
 
+/// The most requirements in both selectors together. It bounds the work for each object tested.
+pub const MAX_REQUIREMENTS: usize = 128;
+
 /// The keys from `start` up to but not including `end`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct KeyRange {
@@ -81,6 +84,12 @@ impl Selector {
         })?;
         let fields = fields::parse(&collection, fields)
             .map_err(|problem| Status::bad_request(format!("invalid fieldSelector: {problem}")))?;
+        let count = labels.len() + fields.len();
+        if count > MAX_REQUIREMENTS {
+            return Err(Status::bad_request(format!(
+                "the selectors have {count} requirements; the limit is {MAX_REQUIREMENTS}"
+            )));
+        }
         Ok(Self {
             collection,
             fields: normalized(fields),
@@ -113,14 +122,19 @@ impl Selector {
             let value = decoded.field(&self.collection, key, requirement.field);
             (value == requirement.value.as_bytes()) == requirement.equal
         };
-        let label_holds = |requirement: &LabelRequirement| {
-            let label = decoded
-                .labels(&self.collection)
-                .find(|(name, _)| *name == requirement.name.as_bytes());
-            requirement.accepts(label.map(|(_, value)| value))
-        };
         matches!(decoded, Decoded::Foreign(_))
-            || (self.fields.iter().all(field_holds) && self.labels.iter().all(label_holds))
+            || (self.fields.iter().all(field_holds) && self.labels_hold(decoded))
+    }
+
+    /// Requirements and labels are both sorted by name, so one pass over each is enough.
+    fn labels_hold(&self, decoded: &Decoded) -> bool {
+        let mut labels = decoded.labels(&self.collection).peekable();
+        self.labels.iter().all(|requirement| {
+            let wanted = requirement.name.as_bytes();
+            while labels.next_if(|(name, _)| *name < wanted).is_some() {}
+            let label = labels.peek().filter(|(name, _)| *name == wanted);
+            requirement.accepts(label.map(|(_, value)| *value))
+        })
     }
 
     /// The terms that every match has among its [`Decoded::terms`].

@@ -1,6 +1,6 @@
 //! The edges of the selector grammars, and what selectors tell indexes and authorization.
 
-use tidemark_kube::{MAX_SELECTOR_BYTES, Selector, Status, TermKind, decode};
+use tidemark_kube::{MAX_REQUIREMENTS, MAX_SELECTOR_BYTES, Selector, Status, TermKind, decode};
 
 use crate::{POD_KEY, pods, read};
 
@@ -93,8 +93,8 @@ fn different_spellings_of_one_selector_are_equal() {
 
 #[test]
 fn selectors_are_limited_in_length() {
-    let field = |length: usize| format!("{:a<length$}", "spec.nodeName=");
-    let label = |length: usize| format!("{:<length$}", "a");
+    let field = |length: usize| format!("spec.nodeName={}", "a".repeat(length - 14));
+    let label = |length: usize| format!("a{}", " ".repeat(length - 1));
     assert!(parse(&label(MAX_SELECTOR_BYTES), &field(MAX_SELECTOR_BYTES)).is_ok());
     for length in [MAX_SELECTOR_BYTES + 1, MAX_SELECTOR_BYTES * 10] {
         assert!(
@@ -203,4 +203,26 @@ fn only_an_equality_on_the_owner_field_pins_it() {
             .selector
             .pins_owner("")
     );
+}
+
+#[test]
+fn selectors_are_limited_in_requirements() {
+    let absent = |count: usize| {
+        (0..count)
+            .map(|number| format!("!l{number}"))
+            .collect::<Vec<_>>()
+            .join(",")
+    };
+    assert!(parse(&absent(MAX_REQUIREMENTS), "").is_ok());
+    for (count, fields) in [
+        (MAX_REQUIREMENTS, "spec.nodeName=n1"),
+        (MAX_REQUIREMENTS * 10, ""),
+    ] {
+        assert!(
+            parse(&absent(count), fields)
+                .unwrap_err()
+                .message
+                .contains("the limit is 128")
+        );
+    }
 }
