@@ -31,6 +31,19 @@ pub struct SecurityArgs {
 }
 
 impl SecurityArgs {
+    /// The arguments that give another process these certificates.
+    pub fn flags(&self) -> Vec<String> {
+        let files = [
+            ("--ca", &self.ca),
+            ("--cert", &self.cert),
+            ("--key", &self.key),
+        ];
+        let given = files.into_iter().filter_map(|(flag, path)| {
+            Some([flag.to_owned(), path.as_ref()?.display().to_string()])
+        });
+        given.flatten().collect()
+    }
+
     /// Reads the certificates, if any, and keeps following their files.
     pub fn load(&self) -> anyhow::Result<Security> {
         let tls = match (self.ca.clone(), self.cert.clone(), self.key.clone()) {

@@ -1,0 +1,121 @@
+//! `tidemark certs`.
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use tidemark_net::Role;
+use tidemark_net::pki::{Authority, Subject};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Directory of the authority (ca.crt, ca.key) and of what it issues (NAME.crt, NAME.key)
+    #[arg(long, default_value = "pki")]
+    dir: PathBuf,
+    /// A member of the store, and the names or addresses that it is reached at
+    #[arg(long, value_name = "NAME=HOST,..", value_parser = server)]
+    store: Vec<Server>,
+    /// A cache, and the names or addresses that it is reached at, the balancer's included
+    #[arg(long, value_name = "NAME=HOST,..", value_parser = server)]
+    cache: Vec<Server>,
+    /// A client that may do everything
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    admin: Vec<String>,
+    /// A client that may read and write
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    writer: Vec<String>,
+    /// A client that may read
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    reader: Vec<String>,
+    /// A node's agent, which may read its own objects and the shared collections
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    node: Vec<String>,
+    /// Grant secrets to this command's readers and writers
+    #[arg(long, help_heading = crate::config::REQUEST)]
+    secrets: bool,
+    /// Days until the certificates expire
+    #[arg(long, default_value_t = 365, value_parser = clap::value_parser!(u32).range(1..=3650))]
+    days: u32,
+}
+
+#[derive(Clone)]
+struct Server {
+    name: String,
+    hosts: Vec<String>,
+}
+
+fn server(text: &str) -> anyhow::Result<Server> {
+    let (name, hosts) = text
+        .split_once('=')
+        .context("expected NAME=HOST[,HOST..]")?;
+    let hosts: Vec<_> = hosts
+        .split(',')
+        .map(|host| host.trim().to_owned())
+        .collect();
+    for host in &hosts {
+        let is_name = !host.is_empty() && !host.contains([':', '/', ' ']);
+        ensure!(
+            is_name || host.parse::<std::net::IpAddr>().is_ok(),
+            "{host:?} is no host name or address: leave out the scheme and port"
+        );
+    }
+    Ok(Server {
+        name: name.to_owned(),
+        hosts,
+    })
+}
+
+pub fn run(options: Options) -> anyhow::Result<()> {
+    let client = |role| {
+        let roles = if options.secrets {
+            vec![role, Role::Secrets]
+        } else {
+            vec![role]
+        };
+        move |name: &String| Subject::client(name, &roles)
+    };
+    let subjects = std::iter::empty()
+        .chain(
+            options
+                .store
+                .iter()
+                .map(|store| Subject::store(&store.name, &store.hosts)),
+        )
+        .chain(
+            options
+                .cache
+                .iter()
+                .map(|cache| Subject::cache(&cache.name, &cache.hosts)),
+        )
+        .chain(options.admin.iter().map(client(Role::Admin)))
+        .chain(options.writer.iter().map(client(Role::Writer)))
+        .chain(options.reader.iter().map(client(Role::Reader)))
+        .chain(options.node.iter().map(|name| Subject::node(name)));
+    let subjects: Vec<_> = subjects
+        .map(|subject| Subject {
+            valid_days: options.days,
+            ..subject
+        })
+        .collect();
+    let mut names = std::collections::BTreeSet::new();
+    for subject in &subjects {
+        ensure!(
+            names.insert(&subject.name),
+            "{} is named twice, and one certificate would replace the other",
+            subject.name
+        );
+    }
+
+    let authority = Authority::open_or_create(&options.dir)?;
+    let mut out = std::io::stdout();
+    writeln!(out, "authority: {}", options.dir.join("ca.crt").display())?;
+    for subject in &subjects {
+        writeln!(
+            out,
+            "{}: {}",
+            subject.name,
+            authority.issue(subject)?.flags().join(" ")
+        )?;
+    }
+    Ok(())
+}

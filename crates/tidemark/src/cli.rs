@@ -1,0 +1,100 @@
+//! The command line.
+
+use std::path::PathBuf;
+
+use clap::error::ErrorKind;
+use clap::{CommandFactory, Parser, Subcommand};
+
+use crate::logging::Logging;
+use crate::{certs, client, config, up};
+
+/// A watch cache that proves its answers fresh, and the replicated store behind it
+#[derive(Parser)]
+#[command(
+    name = "tidemark",
+    version,
+    after_help = "\
+Example:
+  tidemark up --demo
+
+Each --some-flag can also be set as TIDEMARK_SOME_FLAG in the environment, or as some-flag in the
+--config file. Flags win over the environment, which wins over the file."
+)]
+pub struct Cli {
+    #[command(subcommand)]
+    pub command: Command,
+    /// TOML file of settings, named like the flags, with a table for each subcommand
+    #[arg(long, global = true, value_name = "FILE", help_heading = "General")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    pub logging: Logging,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Start a whole cluster on this machine, each node in its own process
+    #[command(
+        after_help = "Examples:\n  tidemark up --demo\n  tidemark up --data-dir /tmp/tidemark --base-port 9400 --caches 3 --tls"
+    )]
+    Up(up::Options),
+    /// Write a value
+    #[command(
+        after_help = "Examples:\n  tidemark put /registry/configmaps/default/hello '{\"metadata\":{\"name\":\"hello\",\"namespace\":\"default\"}}'\n  tidemark put /registry/pods/default/web < pod.json"
+    )]
+    Put(client::Put),
+    /// Print a key's value, or every key and value under a prefix
+    #[command(
+        after_help = "Examples:\n  tidemark get /registry/configmaps/default/hello\n  tidemark get --prefix --keys-only /registry/pods/"
+    )]
+    Get(client::Get),
+    /// Delete a key, or every key under a prefix
+    #[command(after_help = "Example:\n  tidemark delete /registry/configmaps/default/hello")]
+    Delete(client::Delete),
+    /// Print each change to a key, or under a prefix, until interrupted
+    #[command(after_help = "Example:\n  tidemark watch --prefix /registry/pods/")]
+    Watch(client::Watch),
+    /// Issue certificates, creating the authority first if there is none
+    #[command(
+        after_help = "Example:\n  tidemark certs --dir pki --store store-1=10.0.0.1 --cache cache-1=10.0.0.4,cache.example \\\n      --admin admin --writer scheduler --reader dashboard --node worker-17"
+    )]
+    Certs(certs::Options),
+}
+
+impl Cli {
+    /// Parses the flags, the environment and the file, or exits with the reason.
+    pub fn from_process() -> Self {
+        let arguments = std::env::args_os().collect();
+        match config::complete(Self::command(), arguments, &config::environment()) {
+            Ok(arguments) => Self::parse_from(arguments),
+            Err(error) => clap::Error::raw(ErrorKind::InvalidValue, format!("{error:#}\n")).exit(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_flags_are_consistent() {
+        Cli::command().debug_assert();
+    }
+
+    #[test]
+    fn every_subcommand_shows_an_example_of_itself() {
+        fn check(command: &clap::Command, path: &str) {
+            let help = command
+                .get_after_help()
+                .map(ToString::to_string)
+                .unwrap_or_default();
+            assert!(
+                help.contains("Example") && help.contains(path),
+                "`{path}` has no example"
+            );
+            for child in command.get_subcommands() {
+                check(child, &format!("{path} {}", child.get_name()));
+            }
+        }
+        check(&Cli::command(), "tidemark");
+    }
+}

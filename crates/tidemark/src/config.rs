@@ -1,0 +1,233 @@
+//! Settings from the environment and from one TOML file.
+//!
+//! Both are turned into the flags that they stand for, so each setting is declared, documented and
+//! checked once, by clap.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+use clap::parser::ValueSource;
+use clap::{Arg, Command};
+use toml::{Table, Value};
+
+pub const ENVIRONMENT_PREFIX: &str = "TIDEMARK_";
+/// The heading of flags that describe one request. They are no settings, so that nothing left in
+/// the environment can turn the deletion of a key into that of a prefix.
+pub const REQUEST: &str = "Request";
+
+/// The process's `TIDEMARK_` variables, by the flag that each names.
+pub fn environment() -> BTreeMap<String, String> {
+    let setting = |(name, value): (OsString, OsString)| {
+        let flag = flag_name(
+            &name
+                .to_str()?
+                .strip_prefix(ENVIRONMENT_PREFIX)?
+                .to_lowercase(),
+        );
+        (!value.is_empty()).then(|| (flag, value.to_string_lossy().into_owned()))
+    };
+    std::env::vars_os().filter_map(setting).collect()
+}
+
+/// Adds to `arguments` a flag for each setting that they leave out.
+pub fn complete(
+    mut root: Command,
+    mut arguments: Vec<OsString>,
+    environment: &BTreeMap<String, String>,
+) -> anyhow::Result<Vec<OsString>> {
+    // What cannot be parsed even leniently, such as --help, is left for the real parse to report.
+    let Ok(matches) = root
+        .clone()
+        .ignore_errors(true)
+        .try_get_matches_from(&arguments)
+    else {
+        return Ok(arguments);
+    };
+    root.build();
+    let path = matches.get_one::<PathBuf>("config").cloned();
+    let path = path.or_else(|| environment.get("config").map(PathBuf::from));
+    let file =
+        path.map(|path| read(&path, &root).with_context(|| format!("in {}", path.display())));
+    let file = file.transpose()?.unwrap_or_default();
+
+    // The subcommand's own table comes last, and wins over those around it.
+    let (mut command, mut matches, mut tables) = (&root, &matches, vec![Some(&file)]);
+    while let Some((name, inner)) = matches.subcommand() {
+        let Some(subcommand) = command.find_subcommand(name) else {
+            break;
+        };
+        tables.push(tables[tables.len() - 1].and_then(|table| table.get(name)?.as_table()));
+        (command, matches) = (subcommand, inner);
+    }
+
+    let mut added = Vec::new();
+    for (flag, argument) in settings(command) {
+        if matches.value_source(argument.get_id().as_str()) == Some(ValueSource::CommandLine) {
+            continue;
+        }
+        let mut entries = tables.iter().rev().flatten().flat_map(|table| table.iter());
+        let values = match (
+            environment.get(flag),
+            entries.find(|(key, _)| flag_name(key) == flag),
+        ) {
+            (Some(value), _) => vec![value.clone()],
+            (None, Some((_, value))) => texts(value),
+            (None, None) => continue,
+        };
+        for value in values {
+            match value.to_lowercase().as_str() {
+                _ if argument.get_action().takes_values() => {
+                    added.push(format!("--{flag}={value}"))
+                }
+                "true" | "1" => added.push(format!("--{flag}")),
+                "false" | "0" => {}
+                _ => bail!("the setting {flag} must be true or false, not {value:?}"),
+            }
+        }
+    }
+    let end = arguments
+        .iter()
+        .position(|argument| argument == "--")
+        .unwrap_or(arguments.len());
+    arguments.splice(end..end, added.into_iter().map(OsString::from));
+    Ok(arguments)
+}
+
+/// The variables that no subcommand would read, which are probably misspelt.
+pub fn unknown_variables(root: &Command, environment: &BTreeMap<String, String>) -> Vec<String> {
+    let unknown = environment.keys().filter(|flag| !accepts(root, flag));
+    unknown
+        .map(|flag| {
+            format!(
+                "{ENVIRONMENT_PREFIX}{}",
+                flag.replace('-', "_").to_uppercase()
+            )
+        })
+        .collect()
+}
+
+fn flag_name(key: &str) -> String {
+    key.replace('_', "-")
+}
+
+fn settings(command: &Command) -> impl Iterator<Item = (&str, &Arg)> {
+    let arguments = command
+        .get_arguments()
+        .filter(|argument| argument.get_help_heading() != Some(REQUEST));
+    let flags = arguments.filter_map(|argument| Some((argument.get_long()?, argument)));
+    flags.filter(|(flag, _)| !matches!(*flag, "help" | "version"))
+}
+
+fn accepts(command: &Command, flag: &str) -> bool {
+    settings(command).any(|(known, _)| known == flag)
+        || command.get_subcommands().any(|inner| accepts(inner, flag))
+}
+
+fn read(path: &Path, root: &Command) -> anyhow::Result<Table> {
+    let table = std::fs::read_to_string(path)?.parse()?;
+    check(&table, root, "")?;
+    Ok(table)
+}
+
+/// Checks every table, not only the running subcommand's, since machines share one file.
+fn check(table: &Table, command: &Command, scope: &str) -> anyhow::Result<()> {
+    for (key, value) in table {
+        let flag = flag_name(key);
+        match (value, command.find_subcommand(key)) {
+            (Value::Table(table), Some(subcommand)) => {
+                check(table, subcommand, &format!("{scope}{key}."))?
+            }
+            _ if flag == "config" || !accepts(command, &flag) => {
+                bail!("unknown key `{scope}{key}`")
+            }
+            _ if *key != flag && table.contains_key(&flag) => {
+                bail!("`{scope}{key}` and `{scope}{flag}` are the same setting")
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// An array repeats its flag, and a table gives it `KEY=VALUE` pairs.
+fn texts(value: &Value) -> Vec<String> {
+    match value {
+        Value::String(text) => vec![text.clone()],
+        Value::Array(values) => values.iter().flat_map(texts).collect(),
+        Value::Table(pairs) => pairs
+            .iter()
+            .map(|(key, value)| format!("{key}={}", texts(value).join(",")))
+            .collect(),
+        scalar => vec![scalar.to_string()],
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+    use crate::cli::Cli;
+
+    /// The flags that a file and an environment add to a command line.
+    fn added(line: &str, file: &str, environment: &[(&str, &str)]) -> anyhow::Result<String> {
+        let path = tempfile::NamedTempFile::new()?;
+        std::fs::write(&path, file)?;
+        let mut arguments: Vec<OsString> = line.split(' ').map(Into::into).collect();
+        arguments.extend(["--config".into(), path.path().into()]);
+        let given = arguments.len();
+        let environment = environment
+            .iter()
+            .map(|&(flag, value)| (flag.into(), value.into()))
+            .collect();
+        let completed = complete(Cli::command(), arguments, &environment)?;
+        Ok(completed[given..].join(" ".as_ref()).into_string().unwrap())
+    }
+
+    #[test]
+    fn flags_win_over_the_environment_which_wins_over_the_file() {
+        let file =
+            "caches = 9\n[up]\nbase_port = 1\nstores = 1\ncaches = 1\ntls = true\ndemo = false";
+        let environment = [("base-port", "2"), ("stores", "2")];
+        assert_eq!(
+            added("tidemark up --base-port 3", file, &environment).unwrap(),
+            "--stores=2 --caches=1 --tls"
+        );
+    }
+
+    #[test]
+    fn unknown_keys_are_refused_by_name_in_any_table() {
+        for (file, name) in [
+            ("colour = 1", "`colour`"),
+            ("[get]\nbase-port = 1", "`get.base-port`"),
+            ("[upp]", "`upp`"),
+        ] {
+            let error = format!("{:#}", added("tidemark up", file, &[]).unwrap_err());
+            assert!(error.contains(name), "{error}");
+        }
+    }
+
+    #[test]
+    fn arrays_and_tables_repeat_their_flag() {
+        let file = "[certs]\nnode = ['a', 'b']\nstore = { s = ['h1', 'h2'] }";
+        assert_eq!(
+            added("tidemark certs", file, &[]).unwrap(),
+            "--store=s=h1,h2 --node=a --node=b"
+        );
+    }
+
+    #[test]
+    fn the_environment_cannot_widen_a_request() {
+        assert_eq!(
+            added("tidemark delete /a", "", &[("prefix", "true")]).unwrap(),
+            ""
+        );
+    }
+
+    #[test]
+    fn a_switch_must_be_true_or_false() {
+        assert!(added("tidemark up", "tls = 'maybe'", &[]).is_err());
+    }
+}

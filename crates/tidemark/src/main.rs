@@ -1,0 +1,79 @@
+//! The `tidemark` command: both servers, a local cluster, a small client and the operator's tools.
+
+mod certs;
+mod cli;
+mod client;
+mod config;
+mod endpoints;
+mod logging;
+mod manifest;
+mod up;
+
+use std::io::ErrorKind;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::CommandFactory;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+
+use crate::cli::{Cli, Command};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> ExitCode {
+    tidemark_net::monitoring::mark_process_start();
+    match start(Cli::from_process()) {
+        Ok(()) => ExitCode::SUCCESS,
+        // The reader of the output, such as `head`, has seen enough.
+        Err(error)
+            if error
+                .downcast_ref()
+                .is_some_and(|io: &std::io::Error| io.kind() == ErrorKind::BrokenPipe) =>
+        {
+            ExitCode::SUCCESS
+        }
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn start(cli: Cli) -> anyhow::Result<()> {
+    cli.logging.install();
+    for variable in config::unknown_variables(&Cli::command(), &config::environment()) {
+        tracing::warn!(variable, "no setting has this name");
+    }
+    tidemark_net::raise_open_file_limit().context("cannot raise the limit on open files")?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    let outcome = runtime.block_on(run(cli));
+    // Freeing gigabytes object by object would only delay the restart.
+    std::mem::forget(runtime);
+    outcome
+}
+
+async fn run(cli: Cli) -> anyhow::Result<()> {
+    match cli.command {
+        Command::Up(options) => up::run(options, &cli.logging, on_signal()?).await,
+        Command::Put(options) => client::put(options).await,
+        Command::Get(options) => client::get(options).await,
+        Command::Delete(options) => client::delete(options).await,
+        Command::Watch(options) => client::watch(options).await,
+        Command::Certs(options) => certs::run(options),
+    }
+}
+
+/// A token that SIGINT or SIGTERM cancels. Commands that never ask for one just die of the signal.
+fn on_signal() -> anyhow::Result<CancellationToken> {
+    let shutdown = CancellationToken::new();
+    for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
+        let (mut signals, shutdown) = (signal(kind)?, shutdown.clone());
+        tokio::spawn(async move {
+            signals.recv().await;
+            shutdown.cancel();
+        });
+    }
+    Ok(shutdown)
+}

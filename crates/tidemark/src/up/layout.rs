@@ -1,0 +1,118 @@
+//! Gives each node its ports, files, certificate and command line.
+
+use std::net::{Ipv4Addr, TcpListener};
+
+use anyhow::Context;
+use tidemark_net::Role;
+use tidemark_net::pki::{Authority, Subject};
+
+use super::Options;
+use crate::logging::Logging;
+use crate::manifest::{Cache, Credentials, Manifest, Process, Store};
+
+const CACHE_HTTP_OFFSET: u16 = 20;
+const CACHE_ETCD_OFFSET: u16 = 40;
+
+/// Everything about the cluster except its pids.
+pub fn plan(options: &Options, logging: &Logging) -> anyhow::Result<Manifest> {
+    let program = std::env::current_exe()?.display().to_string();
+    let authority = options
+        .tls
+        .then(|| Authority::open_or_create(&options.data_dir.join("pki")))
+        .transpose()?;
+    let issue = |subject: &Subject| {
+        authority
+            .as_ref()
+            .map(|authority| authority.issue(subject))
+            .transpose()
+    };
+    let hosts = ["127.0.0.1".to_owned(), "localhost".to_owned()];
+    let url = |address: &str| format!("{}://{address}", if options.tls { "https" } else { "http" });
+    let process = |subject: Subject, arguments: &[&str], extra: &[String]| {
+        let mut argv = vec![program.clone()];
+        argv.extend(arguments.iter().map(ToString::to_string));
+        argv.extend(issue(&subject)?.unwrap_or_default().flags());
+        argv.extend(logging.flags());
+        argv.extend_from_slice(extra);
+        let log = options.data_dir.join(format!("logs/{}.log", subject.name));
+        anyhow::Ok(Process {
+            name: subject.name,
+            pid: 0,
+            argv,
+            log,
+        })
+    };
+
+    let administrator = issue(&Subject::client("admin", &[Role::Admin]))?.and_then(Credentials::of);
+    let mut manifest = Manifest {
+        administrator,
+        ..Manifest::default()
+    };
+
+    let stores = (0..options.stores).map(|index| {
+        Ok((
+            format!("store-{}", index + 1),
+            free_address(options.base_port + index)?,
+        ))
+    });
+    let stores: Vec<_> = stores.collect::<anyhow::Result<_>>()?;
+    let members: Vec<_> = stores
+        .iter()
+        .map(|(name, address)| format!("{name}={}", url(address)))
+        .collect();
+    for (name, address) in &stores {
+        let data_dir = options.data_dir.join(name);
+        let arguments = [
+            "store",
+            "--name",
+            name,
+            "--listen",
+            address,
+            "--members",
+            &members.join(","),
+            "--data-dir",
+            &data_dir.display().to_string(),
+        ];
+        let process = process(Subject::store(name, &hosts), &arguments, &options.store_arg)?;
+        manifest.stores.push(Store {
+            endpoint: url(address),
+            data_dir,
+            process,
+        });
+    }
+
+    for index in 0..options.caches {
+        let http = free_address(options.base_port + CACHE_HTTP_OFFSET + index)?;
+        let etcd = free_address(options.base_port + CACHE_ETCD_OFFSET + index)?;
+        // Each cache lists a different member first, so that their watches spread out.
+        let mut upstream = manifest.endpoints();
+        upstream.rotate_left(usize::from(index % options.stores));
+        let arguments = [
+            "cache",
+            "--upstream",
+            &upstream.join(","),
+            "--listen",
+            &http,
+            "--etcd-listen",
+            &etcd,
+        ];
+        let process = process(
+            Subject::cache(&format!("cache-{}", index + 1), &hosts),
+            &arguments,
+            &options.cache_arg,
+        )?;
+        manifest.caches.push(Cache {
+            http: url(&http),
+            etcd: url(&etcd),
+            process,
+        });
+    }
+    Ok(manifest)
+}
+
+/// Checked first, or another cluster on the same port could pass for ours being ready.
+fn free_address(port: u16) -> anyhow::Result<String> {
+    TcpListener::bind((Ipv4Addr::LOCALHOST, port))
+        .with_context(|| format!("cannot use port {port} (choose another --base-port)"))?;
+    Ok(format!("127.0.0.1:{port}"))
+}

@@ -1,0 +1,129 @@
+//! The small client, and settings from the environment and the file.
+
+use crate::harness::*;
+
+#[tokio::test]
+async fn a_newcomer_writes_reads_watches_and_deletes() {
+    let cluster = Cluster::builder().stores(3).start().await;
+    let (key, object) = (pod_key("web"), pod("web", "n1").to_string());
+    assert_eq!(
+        cluster.cli(&["put", &key, &object]).await.success(),
+        "written at revision 2\n"
+    );
+    assert_eq!(
+        cluster.caches[0].http().names("/api/v1/pods").await,
+        ["web"]
+    );
+
+    // The client needs no particular member.
+    cluster.stores[0].kill();
+    cluster.leader().await;
+    assert_eq!(
+        cluster.cli(&["get", &key]).await.success(),
+        format!("{object}\n")
+    );
+    assert_eq!(
+        cluster.cli(&["delete", &key]).await.success(),
+        "deleted 1 at revision 3\n"
+    );
+    assert!(
+        cluster
+            .cli(&["get", &key])
+            .await
+            .failure()
+            .contains("does not exist")
+    );
+    assert_eq!(
+        cluster
+            .cli(&["get", &key, "--revision=2", "--keys-only"])
+            .await
+            .success(),
+        format!("{key}\n")
+    );
+
+    let printed = cluster.path().join("watch.out");
+    let arguments = [
+        "watch",
+        "--prefix",
+        "/registry/",
+        "--revision=2",
+        "--endpoints",
+        &cluster.caches[0].etcd_url,
+    ];
+    let _watch = Process::spawn(&mut Process::command(arguments), &printed);
+    let expected = format!("2 PUT {key} {object}\n3 DELETE {key}\n");
+    until("both events", async || {
+        std::fs::read_to_string(&printed).unwrap() == expected
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_prefix_is_read_in_pages_and_deleted_whole() {
+    let cluster = Cluster::start(1, 0).await;
+    let keys: Vec<_> = (0..1200).map(|number| format!("/k/{number:04}")).collect();
+    for batch in keys.chunks(100) {
+        cluster.stores[0]
+            .etcd()
+            .put_all(batch.iter().map(|key| (key.clone(), "v".to_owned())))
+            .await;
+    }
+    let listed = cluster
+        .cli(&["get", "--prefix", "--keys-only", "/k/"])
+        .await
+        .success();
+    assert_eq!(listed.lines().collect::<Vec<_>>(), keys);
+    assert!(
+        cluster
+            .cli(&["delete", "--prefix", "/k/"])
+            .await
+            .success()
+            .starts_with("deleted 1200 ")
+    );
+}
+
+#[tokio::test]
+async fn an_unreachable_cluster_is_named() {
+    let cluster = Cluster::builder().build();
+    let error = cluster.cli(&["get", "/a"]).await.failure();
+    assert!(
+        error.contains(&cluster.stores[0].url) && error.contains("refused"),
+        "{error}"
+    );
+}
+
+#[tokio::test]
+async fn a_server_takes_its_settings_from_the_file_and_logs_json() {
+    let cluster = Cluster::builder().caches(0).build();
+    let store = &cluster.stores[0];
+    let file = cluster.path().join("tidemark.toml");
+    let settings = format!(
+        "log-format = 'json'\n[store]\nname = 'only'\nlisten = '{}'\ndata_dir = {:?}\nmembers = {{ only = '{}' }}",
+        store.url.trim_start_matches("http://"),
+        store.data_dir,
+        store.url
+    );
+    std::fs::write(&file, settings).unwrap();
+    *store.arguments.lock() = vec!["store".to_owned(), format!("--config={}", file.display())];
+    store.restart().await;
+
+    let mut put = Process::command(["put", "/a", "1"]);
+    put.env("TIDEMARK_ENDPOINTS", &store.url);
+    Output::of(put).await.success();
+    assert!(store.stop().await.success());
+    let log = store.log();
+    assert!(!log.is_empty());
+    for line in log.lines() {
+        assert!(serde_json::from_str::<serde_json::Value>(line).unwrap()["level"].is_string());
+    }
+}
+
+#[tokio::test]
+async fn a_misspelt_key_is_refused_by_name() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "[cache]\nupstrem = 'x'").unwrap();
+    let error = tidemark(["cache", "--config", file.path().to_str().unwrap()])
+        .await
+        .failure();
+    assert!(error.contains("unknown key `cache.upstrem`"), "{error}");
+}

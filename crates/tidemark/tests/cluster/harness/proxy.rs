@@ -1,0 +1,113 @@
+//! The network between nodes: a TCP proxy in front of every port.
+
+use std::collections::HashMap;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::LazyLock;
+
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+/// The proxies keep running however busy or blocked a test's own runtime is.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
+
+/// What happens to the connections that one node makes to another.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Link {
+    /// They work.
+    #[default]
+    Open,
+    /// They are closed, and so is every new one.
+    Cut,
+    /// Their bytes are held, and delivered once the link opens.
+    Frozen,
+    /// They go silent for good without closing. Only those made after the link opens work.
+    BlackHole,
+}
+
+type Links = HashMap<(IpAddr, IpAddr), Link>;
+
+#[derive(Default)]
+pub struct Network {
+    links: watch::Sender<Links>,
+    closed: CancellationToken,
+}
+
+impl Network {
+    /// Opens a port that leads to `target`, on the same address.
+    pub fn proxy(&self, target: SocketAddr) -> SocketAddr {
+        let _context = RUNTIME.enter();
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind((target.ip(), 0).into()).unwrap();
+        let listener = socket.listen(4096).unwrap();
+        let address = listener.local_addr().unwrap();
+        let accepting = accept(
+            listener,
+            target,
+            self.links.subscribe(),
+            self.closed.clone(),
+        );
+        RUNTIME.spawn(self.closed.clone().run_until_cancelled_owned(accepting));
+        address
+    }
+
+    pub fn set(&self, from: IpAddr, to: IpAddr, link: Link) {
+        self.links
+            .send_modify(|links| _ = links.insert((from, to), link));
+    }
+
+    pub fn heal(&self) {
+        self.links.send_modify(Links::clear);
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.closed.cancel();
+    }
+}
+
+async fn accept(
+    listener: TcpListener,
+    target: SocketAddr,
+    links: watch::Receiver<Links>,
+    closed: CancellationToken,
+) {
+    loop {
+        let (client, source) = listener.accept().await.unwrap();
+        let relaying = relay(client, source.ip(), target, links.clone());
+        tokio::spawn(closed.clone().run_until_cancelled_owned(relaying));
+    }
+}
+
+async fn relay(
+    mut client: TcpStream,
+    from: IpAddr,
+    target: SocketAddr,
+    mut links: watch::Receiver<Links>,
+) {
+    let mut copying = std::pin::pin!(async move {
+        let mut server = TcpStream::connect(target).await?;
+        client.set_nodelay(true)?;
+        server.set_nodelay(true)?;
+        tokio::io::copy_bidirectional_with_sizes(&mut client, &mut server, 64 << 10, 64 << 10).await
+    });
+    loop {
+        let link = links
+            .borrow_and_update()
+            .get(&(from, target.ip()))
+            .copied()
+            .unwrap_or_default();
+        match link {
+            Link::Cut => return,
+            Link::BlackHole => std::future::pending().await,
+            Link::Open | Link::Frozen => tokio::select! {
+                biased;
+                Ok(()) = links.changed() => {}
+                _ = &mut copying, if link == Link::Open => return,
+                else => return,
+            },
+        }
+    }
+}

@@ -1,0 +1,6 @@
+//! Tests against clusters of real processes, one module for each topic.
+
+pub mod harness;
+
+mod cli;
+mod up;
