@@ -66,8 +66,12 @@ pub trait Upstream: Send + Sync + 'static {
     /// The cache's history holds the keys with this prefix, and no others.
     fn prefix(&self) -> &[u8];
 
-    /// A connection to the upstream server that is currently believed healthy.
+    /// The shared connection to the upstream server that is currently believed healthy.
     fn channel(&self) -> Channel;
+
+    /// A new connection to that server, for a stream whose reader may stall and would then use up
+    /// the shared connection's flow-control window.
+    fn dedicated_channel(&self) -> Channel;
 }
 
 /// A member of the store.

@@ -187,14 +187,14 @@ impl<N> Selection<N> {
         };
         RangeResponse {
             kvs: self.records().map(shown).collect(),
-            ..self.summary(revision)
+            ..self.summary(header(revision))
         }
     }
 
     /// The answer without its records.
-    pub(crate) fn summary(&self, revision: Revision) -> RangeResponse {
+    pub(crate) fn summary(&self, header: Option<ResponseHeader>) -> RangeResponse {
         RangeResponse {
-            header: header(revision),
+            header,
             kvs: Vec::new(),
             more: self.more,
             count: self.count as i64,

@@ -24,7 +24,8 @@ pub const MAX_REQUEST_BYTES: usize = 8 << 20;
 /// what their parents leave.
 pub const MAX_OPERATIONS: usize = 128;
 
-fn key(key: &[u8]) -> Result<(), Error> {
+/// Checks the key, or the start of the range, that a request names.
+pub fn key(key: &[u8]) -> Result<(), Error> {
     if key.is_empty() {
         Err(Error::EmptyKey)
     } else {

@@ -103,8 +103,14 @@ impl<I: Indexes> Cursor<I> {
     ///
     /// With nothing unread it moves straight to the head, however old its position was. Returns
     /// the head's revision, which the position is below only after [`Flow::Enough`].
-    pub fn read(
+    pub fn read(&mut self, visit: impl FnMut(&Event<I::Note>) -> Flow) -> Result<Revision, TooOld> {
+        self.read_through(Revision(i64::MAX), visit)
+    }
+
+    /// Like [`Cursor::read`], but stops at `limit`, so that several cursors can meet there.
+    pub fn read_through(
         &mut self,
+        limit: Revision,
         mut visit: impl FnMut(&Event<I::Note>) -> Flow,
     ) -> Result<Revision, TooOld> {
         // The view comes first: see `Mailbox::unread`.
@@ -117,10 +123,10 @@ impl<I: Indexes> Cursor<I> {
             }
             mailbox.unread
         };
-        let mut through = view.revision();
+        let mut through = view.revision().min(limit);
         let Some((first, last)) = unread else {
             self.position = self.position.max(through);
-            return Ok(through);
+            return Ok(view.revision());
         };
         let after = self.position.max(first - 1);
         if after < view.floor && after < last {

@@ -1,0 +1,78 @@
+//! Who may touch which keys. A cache decides this before it passes anything on, so it never lends
+//! its own rights to a caller.
+
+use std::sync::LazyLock;
+
+use tidemark_history::KeyRange;
+use tidemark_net::Identity;
+use tidemark_proto::etcdserverpb::TxnRequest;
+use tidemark_proto::etcdserverpb::request_op::Request;
+
+use crate::Error;
+
+static SECRETS: LazyLock<KeyRange> = LazyLock::new(|| KeyRange::prefix(b"/registry/secrets/"));
+
+/// Refuses unless `allowed`.
+pub fn require(allowed: bool) -> Result<(), Error> {
+    if allowed {
+        Ok(())
+    } else {
+        Err(Error::PermissionDenied)
+    }
+}
+
+/// Refuses a range that could hold a secret, whether or not it does: a count, an error or a
+/// compare's outcome would give one away as surely as its value.
+pub fn keys(caller: &Identity, keys: &KeyRange) -> Result<(), Error> {
+    require(caller.may_read_secrets() || !keys.overlaps(&SECRETS))
+}
+
+/// What a transaction could do, whichever branches it takes.
+#[derive(Default)]
+pub struct Footprint {
+    /// The keys of every compare and operation.
+    pub keys: Vec<KeyRange>,
+    /// The past revisions that it reads.
+    pub revisions: Vec<i64>,
+    pub writes: bool,
+}
+
+impl Footprint {
+    pub fn of(request: &TxnRequest) -> Self {
+        let mut footprint = Self::default();
+        footprint.add(request);
+        footprint
+    }
+
+    pub fn authorize(&self, caller: &Identity) -> Result<(), Error> {
+        require(!self.writes || caller.may_write())?;
+        self.keys.iter().try_for_each(|range| keys(caller, range))
+    }
+
+    fn add(&mut self, request: &TxnRequest) {
+        let compared = request.compare.iter();
+        self.keys
+            .extend(compared.map(|compare| KeyRange::from_etcd(&compare.key, &compare.range_end)));
+        let operations = request.success.iter().chain(&request.failure);
+        for request in operations.filter_map(|operation| operation.request.as_ref()) {
+            match request {
+                Request::RequestRange(range) => {
+                    self.keys
+                        .push(KeyRange::from_etcd(&range.key, &range.range_end));
+                    self.revisions
+                        .extend((range.revision > 0).then_some(range.revision));
+                }
+                Request::RequestPut(put) => {
+                    self.keys.push(KeyRange::key(&put.key));
+                    self.writes = true;
+                }
+                Request::RequestDeleteRange(delete) => {
+                    self.keys
+                        .push(KeyRange::from_etcd(&delete.key, &delete.range_end));
+                    self.writes = true;
+                }
+                Request::RequestTxn(nested) => self.add(nested),
+            }
+        }
+    }
+}

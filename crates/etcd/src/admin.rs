@@ -1,0 +1,173 @@
+//! The Cluster and Maintenance services.
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use tidemark_history::Snapshot;
+use tidemark_proto::etcdserverpb as pb;
+use tidemark_proto::etcdserverpb::alarm_request::AlarmAction;
+use tonic::Status;
+
+use crate::block::Entry;
+use crate::call::Call;
+use crate::grpc::{Outlet, Reply};
+use crate::{Authority, Backend, access, bulk, kv, query};
+
+/// The etcd release whose API this is. kube-apiserver reads it to learn that progress
+/// notifications can be trusted.
+const ETCD_VERSION: &str = "3.7.0";
+
+/// Reads the request of a call that only an administrator may make.
+async fn admin_request<B: Backend, M: prost::Message + Default>(
+    call: &mut Call<B>,
+) -> Result<M, Status> {
+    access::require(call.peer.identity.is_admin())?;
+    call.request().await
+}
+
+pub async fn member_list<B: Backend>(mut call: Call<B>) -> Reply {
+    let request = call.request().await?;
+    call.delegate(request, async |store, request| {
+        store.member_list(request).await
+    })
+    .await
+}
+
+pub async fn member_add<B: Backend>(mut call: Call<B>) -> Reply {
+    let request = admin_request(&mut call).await?;
+    call.delegate(request, async |store, request| {
+        store.member_add(request).await
+    })
+    .await
+}
+
+pub async fn member_remove<B: Backend>(mut call: Call<B>) -> Reply {
+    let request = admin_request(&mut call).await?;
+    call.delegate(request, async |store, request| {
+        store.member_remove(request).await
+    })
+    .await
+}
+
+pub async fn member_promote<B: Backend>(mut call: Call<B>) -> Reply {
+    let request = admin_request(&mut call).await?;
+    call.delegate(request, async |store, request| {
+        store.member_promote(request).await
+    })
+    .await
+}
+
+pub async fn move_leader<B: Backend>(mut call: Call<B>) -> Reply {
+    let request = admin_request(&mut call).await?;
+    call.delegate(request, async |store, request| {
+        store.move_leader(request).await
+    })
+    .await
+}
+
+pub async fn status<B: Backend>(mut call: Call<B>) -> Reply {
+    let request = call.request().await?;
+    call.delegate(request, async |store, request| {
+        let status = store.status(request).await?;
+        // etcdctl divides by the size.
+        Ok(pb::StatusResponse {
+            version: ETCD_VERSION.into(),
+            db_size: status.db_size.max(1),
+            ..status
+        })
+    })
+    .await
+}
+
+/// The store raises no alarms: when it is full it refuses writes only until there is room.
+pub async fn alarm<B: Backend>(mut call: Call<B>) -> Reply {
+    let request: pb::AlarmRequest = call.request().await?;
+    access::require(request.action == AlarmAction::Get as i32 || call.peer.identity.is_admin())?;
+    call.delegate(request, async |_, request| {
+        match AlarmAction::try_from(request.action) {
+            Ok(AlarmAction::Get | AlarmAction::Deactivate) => Ok(pb::AlarmResponse::default()),
+            _ => Err(Status::unimplemented("tidemark: alarms cannot be raised")),
+        }
+    })
+    .await
+}
+
+/// The keys are in memory, so there is never anything to defragment.
+pub async fn defragment<B: Backend>(mut call: Call<B>) -> Reply {
+    let pb::DefragmentRequest {} = admin_request(&mut call).await?;
+    let mut answer = pb::DefragmentResponse::default();
+    call.front.complete_header(&mut answer.header);
+    call.reply(answer).await
+}
+
+/// Hashes the live keys at a revision. Members agree on it; etcd's hash of the same keys differs.
+pub async fn hash<B: Backend>(mut call: Call<B>) -> Reply {
+    let request: pb::HashKvRequest = admin_request(&mut call).await?;
+    let (front, peer) = (call.front.clone(), call.peer.clone());
+    call.delegate(request, async move |_, request| {
+        let _slot = front.large_reads.take(&peer).await?;
+        let view = kv::fresh_view(&front, true, request.revision).await?;
+        let snapshot = query::snapshot_at(&view, request.revision)?;
+        let summary = pb::HashKvResponse {
+            header: query::header(view.revision()),
+            hash: 0,
+            compact_revision: view.compacted.0,
+            hash_revision: snapshot.revision.0,
+        };
+        drop(view);
+        Ok(pb::HashKvResponse {
+            hash: bulk::run(checksum(snapshot)).await,
+            ..summary
+        })
+    })
+    .await
+}
+
+async fn checksum<N>(snapshot: Snapshot<N>) -> u32 {
+    let (mut hasher, mut encoded) = (crc32fast::Hasher::new(), Vec::new());
+    for record in snapshot.records().iter() {
+        encoded.clear();
+        Entry::from(&**record).encode(&mut encoded);
+        hasher.update(&encoded);
+        tokio::task::consume_budget().await;
+    }
+    hasher.finalize()
+}
+
+pub async fn snapshot<B: Backend>(mut call: Call<B>) -> Reply {
+    let request: pb::SnapshotRequest = admin_request(&mut call).await?;
+    let store = match call.front.authority.clone() {
+        Authority::Local(store) => store,
+        Authority::Upstream(upstream) => return call.pipe(&*upstream, request).await,
+    };
+    let slot = call.front.large_reads.take(&call.peer).await?;
+    let pieces = store.snapshot().await?;
+    let mut header = None;
+    call.front.complete_header(&mut header);
+    let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
+    bulk::runtime().spawn(async move {
+        let outcome = send_backup(&mut outlet, header, pieces).await;
+        outlet.finish(outcome).await;
+        drop(slot);
+    });
+    Ok(response)
+}
+
+async fn send_backup(
+    outlet: &mut Outlet,
+    header: Option<pb::ResponseHeader>,
+    mut pieces: BoxStream<'static, Result<Bytes, Status>>,
+) -> Result<(), Status> {
+    while let Some(piece) = pieces.next().await {
+        let version = ETCD_VERSION.into();
+        outlet
+            .put(&pb::SnapshotResponse {
+                header,
+                remaining_bytes: 0,
+                blob: piece?,
+                version,
+            })
+            .await?;
+    }
+    Ok(())
+}

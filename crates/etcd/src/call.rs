@@ -1,0 +1,183 @@
+//! One gRPC call: who made it, and the ways to answer it.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use http::Request;
+use prost::Message;
+use tidemark_net::Peer;
+use tidemark_proto::etcdserverpb as pb;
+use tonic::Status;
+
+use crate::front::{Front, RESPONSE_BUDGET_BYTES};
+use crate::grpc::{self, Inlet, Outlet, Reply};
+use crate::metrics::Method;
+use crate::pass_on::Route;
+use crate::validate::MAX_REQUEST_BYTES;
+use crate::{Authority, Backend, Error, Store, access, bulk};
+
+/// A response up to this size takes nothing from the shared budget.
+pub const UNMETERED_BYTES: usize = 32 << 10;
+
+/// An admitted call.
+pub struct Call<B> {
+    pub front: Arc<Front<B>>,
+    pub method: Arc<Method>,
+    pub peer: Peer,
+    pub route: Route,
+    /// Behind a lock only because a body is not `Sync`.
+    inlet: Option<parking_lot::Mutex<Inlet>>,
+}
+
+impl<B: Backend> Call<B> {
+    /// Refuses callers with no right to any key, nodes among them, before reading their request.
+    pub fn admit(
+        front: Arc<Front<B>>,
+        method: Arc<Method>,
+        request: Request<Body>,
+    ) -> Result<Self, Status> {
+        let (mut head, body) = request.into_parts();
+        let peer: Peer = head.extensions.remove().ok_or(Error::PermissionDenied)?;
+        access::require(peer.identity.may_read())?;
+        let route = Route::of(&head.headers)?;
+        if route.needs_leader && !*front.backend.has_leader().borrow() {
+            return Err(Error::NoLeader.into());
+        }
+        let inlet = Some(Inlet::new(body, front.request_budget.clone()).into());
+        Ok(Self {
+            front,
+            method,
+            peer,
+            route,
+            inlet,
+        })
+    }
+
+    /// The requests of a streaming call.
+    pub fn requests(&mut self) -> Inlet {
+        self.inlet
+            .take()
+            .expect("a call's requests are taken once")
+            .into_inner()
+    }
+
+    /// The call's one request.
+    pub async fn request<M: Message + Default>(&mut self) -> Result<M, Status> {
+        self.requests().only(MAX_REQUEST_BYTES).await
+    }
+
+    /// Has the store decide `request`: through `locally` on a member, or else upstream.
+    pub async fn ask<Q, A, F>(
+        &self,
+        path: &'static str,
+        request: Q,
+        locally: impl FnOnce(Arc<dyn Store>, Q) -> F,
+    ) -> Result<A, Status>
+    where
+        Q: Message + 'static,
+        A: Headed,
+        F: Future<Output = Result<A, Status>>,
+    {
+        match &self.front.authority {
+            Authority::Upstream(upstream) => self.ask_upstream(&**upstream, path, request).await,
+            Authority::Local(store) => {
+                let mut answer = locally(store.clone(), request).await?;
+                self.front.complete_header(answer.header_mut());
+                Ok(answer)
+            }
+        }
+    }
+
+    /// Answers with whatever the store decides.
+    pub async fn delegate<Q, A, F>(
+        self,
+        request: Q,
+        locally: impl FnOnce(Arc<dyn Store>, Q) -> F,
+    ) -> Reply
+    where
+        Q: Message + 'static,
+        A: Headed,
+        F: Future<Output = Result<A, Status>>,
+    {
+        let answer = self.ask(self.method.path, request, locally).await?;
+        self.reply(answer).await
+    }
+
+    /// Answers with one message. A large one waits for memory, as its write cannot be refused now.
+    pub async fn reply(self, message: impl Message + 'static) -> Reply {
+        let length = message.encoded_len();
+        if length <= UNMETERED_BYTES {
+            let mut framed = Vec::with_capacity(grpc::PREFIX_BYTES + length);
+            grpc::put_message(&mut framed, &message)?;
+            return self.reply_framed(framed.into());
+        }
+        let memory = self
+            .front
+            .response_budget
+            .clone()
+            .acquire_many_owned(length.min(RESPONSE_BUDGET_BYTES / 2) as u32);
+        let memory = memory.await.expect("the budget is never closed");
+        let (mut outlet, response) = self.outlet(bulk::CHUNK_BYTES);
+        bulk::runtime().spawn(async move {
+            let outcome = bulk::within_lifetime(outlet.put(&message)).await;
+            outlet.finish(outcome).await;
+            drop(memory);
+        });
+        Ok(response)
+    }
+
+    /// Answers with messages that are already framed.
+    pub fn reply_framed(&self, messages: bytes::Bytes) -> Reply {
+        self.method.sent_bytes.inc_by(messages.len() as u64);
+        Ok(grpc::complete(messages))
+    }
+
+    /// Begins an answer that a task will write piece by piece.
+    pub fn outlet(&self, chunk_bytes: usize) -> (Outlet, http::Response<Body>) {
+        let stalls = self.front.metrics.stalled_readers.clone();
+        Outlet::new(
+            chunk_bytes,
+            self.peer.connection.clone(),
+            self.method.sent_bytes.clone(),
+            stalls,
+        )
+    }
+
+    /// Completes, with the status to end on, when an endless stream must move to another server.
+    pub fn interruption(&self) -> impl Future<Output = Status> + Send + use<B> {
+        let (shutdown, connection) = (self.front.shutdown.clone(), self.peer.connection.clone());
+        let (mut has_leader, needs_leader) =
+            (self.front.backend.has_leader(), self.route.needs_leader);
+        async move {
+            let leaderless = async { has_leader.wait_for(|&has_leader| !has_leader).await.is_ok() };
+            tokio::select! {
+                biased;
+                () = shutdown.cancelled() => Error::Stopped.into(),
+                () = connection.closing() => Error::Stopped.into(),
+                true = leaderless, if needs_leader => Error::NoLeader.into(),
+            }
+        }
+    }
+}
+
+/// A response that begins with etcd's header.
+pub trait Headed: Message + Default + 'static {
+    fn header_mut(&mut self) -> &mut Option<pb::ResponseHeader>;
+}
+
+macro_rules! headed {
+    ($($response:ident)*) => {$(
+        impl Headed for pb::$response {
+            fn header_mut(&mut self) -> &mut Option<pb::ResponseHeader> {
+                &mut self.header
+            }
+        }
+    )*};
+}
+
+headed! {
+    PutResponse DeleteRangeResponse TxnResponse CompactionResponse
+    LeaseGrantResponse LeaseRevokeResponse LeaseTimeToLiveResponse LeaseLeasesResponse
+    MemberListResponse MemberAddResponse MemberRemoveResponse MemberPromoteResponse
+    AlarmResponse StatusResponse HashKvResponse MoveLeaderResponse
+}

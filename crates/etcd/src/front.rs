@@ -1,0 +1,176 @@
+//! The table of methods, and the state that they share.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::Body;
+use axum::routing::{MethodRouter, post};
+use http::Request;
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use tidemark_history::{HistoryId, KeyRange, Revision, View};
+use tidemark_proto::etcdserverpb::ResponseHeader;
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+use tonic::Status;
+
+use crate::bulk::Slots;
+use crate::call::Call;
+use crate::grpc::Reply;
+use crate::metrics::Metrics;
+use crate::{Authority, Backend, Upstream, admin, kv, lease, refill, watch};
+
+/// The memory for large requests that are being received or served.
+const REQUEST_BUDGET_BYTES: usize = 256 << 20;
+/// The memory for responses that are encoded whole.
+pub const RESPONSE_BUDGET_BYTES: usize = 256 << 20;
+/// Each holds about 2 MiB.
+const LARGE_READS: usize = 64;
+/// Apart from other reads, so that a refill never waits for them. Each holds about 2 MiB.
+const SCANS: usize = 512;
+
+/// The etcd v3 API and the refill protocol, for `tidemark_net::serve`. Open streams end at
+/// `shutdown`, with an error that makes clients resume elsewhere.
+pub fn routes<B: Backend>(
+    backend: Arc<B>,
+    registry: &mut Registry,
+    shutdown: CancellationToken,
+) -> Router {
+    let authority = backend.authority();
+    let front = Arc::new(Front {
+        held: match &authority {
+            Authority::Local(_) => KeyRange::default(),
+            Authority::Upstream(upstream) => KeyRange::prefix(upstream.prefix()),
+        },
+        authority,
+        backend,
+        shutdown,
+        metrics: Metrics::register(registry),
+        request_budget: Arc::new(Semaphore::new(REQUEST_BUDGET_BYTES)),
+        response_budget: Arc::new(Semaphore::new(RESPONSE_BUDGET_BYTES)),
+        large_reads: Slots::new(LARGE_READS),
+        scans: Slots::new(SCANS),
+        last_compaction: Mutex::default(),
+    });
+    let methods = [
+        front.method("/etcdserverpb.KV/Range", kv::range),
+        front.method("/etcdserverpb.KV/RangeStream", kv::range_stream),
+        front.method("/etcdserverpb.KV/Put", kv::put),
+        front.method("/etcdserverpb.KV/DeleteRange", kv::delete_range),
+        front.method("/etcdserverpb.KV/Txn", kv::txn),
+        front.method("/etcdserverpb.KV/Compact", kv::compact),
+        front.method("/etcdserverpb.Watch/Watch", watch::watch),
+        front.method("/etcdserverpb.Lease/LeaseGrant", lease::grant),
+        front.method("/etcdserverpb.Lease/LeaseRevoke", lease::revoke),
+        front.method("/etcdserverpb.Lease/LeaseKeepAlive", lease::keep_alive),
+        front.method(lease::TIME_TO_LIVE, lease::time_to_live),
+        front.method("/etcdserverpb.Lease/LeaseLeases", lease::list),
+        front.method("/etcdserverpb.Cluster/MemberList", admin::member_list),
+        front.method("/etcdserverpb.Cluster/MemberAdd", admin::member_add),
+        front.method("/etcdserverpb.Cluster/MemberRemove", admin::member_remove),
+        front.method("/etcdserverpb.Cluster/MemberPromote", admin::member_promote),
+        front.method("/etcdserverpb.Maintenance/Alarm", admin::alarm),
+        front.method("/etcdserverpb.Maintenance/Status", admin::status),
+        front.method("/etcdserverpb.Maintenance/Defragment", admin::defragment),
+        front.method("/etcdserverpb.Maintenance/HashKV", admin::hash),
+        front.method("/etcdserverpb.Maintenance/Snapshot", admin::snapshot),
+        front.method("/etcdserverpb.Maintenance/MoveLeader", admin::move_leader),
+        front.method("/tidemark.v1.Refill/Split", refill::split),
+        front.method("/tidemark.v1.Refill/Scan", refill::scan),
+        ("/etcdserverpb.{*method}", post(unsupported)),
+    ];
+    methods
+        .into_iter()
+        .fold(Router::new(), |router, (path, method)| {
+            router.route(path, method)
+        })
+}
+
+async fn unsupported(request: Request<Body>) -> http::Response<Body> {
+    Status::unimplemented(format!(
+        "tidemark: {} is not supported",
+        request.uri().path()
+    ))
+    .into_http()
+}
+
+/// What every call shares.
+pub struct Front<B> {
+    pub backend: Arc<B>,
+    pub authority: Authority,
+    pub shutdown: CancellationToken,
+    pub metrics: Metrics,
+    pub request_budget: Arc<Semaphore>,
+    pub response_budget: Arc<Semaphore>,
+    pub large_reads: Slots,
+    pub scans: Slots,
+    /// The last compaction asked for through this server. No watch tells a cache of one.
+    pub last_compaction: Mutex<(HistoryId, Revision)>,
+    /// The keys that the backend's history holds.
+    held: KeyRange,
+}
+
+impl<B: Backend> Front<B> {
+    fn method<F>(
+        self: &Arc<Self>,
+        path: &'static str,
+        handler: fn(Call<B>) -> F,
+    ) -> (&'static str, MethodRouter)
+    where
+        F: Future<Output = Reply> + Send + 'static,
+    {
+        let shared = Arc::new((self.clone(), Arc::new(self.metrics.method(path))));
+        let serve = move |request: Request<Body>| async move {
+            let (front, method) = &*shared;
+            method.requests.inc();
+            let reply =
+                async { handler(Call::admit(front.clone(), method.clone(), request)?).await };
+            reply.await.unwrap_or_else(|status| {
+                method.refusals.inc();
+                status.into_http()
+            })
+        };
+        (path, post(serve))
+    }
+
+    pub fn view(&self) -> Arc<View<B::Indexes>> {
+        self.backend.history().view()
+    }
+
+    pub fn is_cache(&self) -> bool {
+        matches!(self.authority, Authority::Upstream(_))
+    }
+
+    /// Where to pass a request for `keys`, if the history does not hold them all.
+    pub fn upstream_for(&self, keys: &KeyRange) -> Option<Arc<dyn Upstream>> {
+        match &self.authority {
+            Authority::Upstream(upstream) if !self.held.covers(keys) => Some(upstream.clone()),
+            _ => None,
+        }
+    }
+
+    /// The oldest revision that may still be asked for, whatever the window holds.
+    pub fn compacted(&self, view: &View<B::Indexes>) -> Revision {
+        match *self.last_compaction.lock() {
+            (identity, revision) if identity == view.identity => revision.max(view.compacted),
+            _ => view.compacted,
+        }
+    }
+
+    pub fn header(&self, identity: HistoryId, revision: Revision) -> Option<ResponseHeader> {
+        let responder = self.backend.responder();
+        Some(ResponseHeader {
+            cluster_id: identity.0,
+            member_id: responder.member_id,
+            revision: revision.0,
+            raft_term: responder.raft_term,
+        })
+    }
+
+    /// Completes a header that the store left with only a revision, or with nothing.
+    pub fn complete_header(&self, header: &mut Option<ResponseHeader>) {
+        let view = self.view();
+        let revision = header.map_or(view.revision(), |header| Revision(header.revision));
+        *header = self.header(view.identity, revision);
+    }
+}

@@ -1,0 +1,168 @@
+//! Reads a call's request messages.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use bytes::{Buf, Bytes};
+use http_body_util::BodyExt;
+use prost::Message;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tonic::Status;
+
+use super::{PREFIX_BYTES, claimed};
+use crate::Error;
+
+/// How long a call may take to send its only message.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// A message up to this size takes nothing from the shared budget, so large writes never crowd out
+/// reads and ordinary writes.
+const UNMETERED_BYTES: usize = 64 << 10;
+
+/// The receiving half of a call.
+pub struct Inlet {
+    body: Body,
+    /// Received, and not yet part of `partial`.
+    unread: Bytes,
+    /// The start of the next prefix or message, if it straddles frames.
+    partial: Vec<u8>,
+    /// Known once the prefix is complete.
+    length: Option<usize>,
+    budget: Arc<Semaphore>,
+    claim: Option<OwnedSemaphorePermit>,
+}
+
+impl Inlet {
+    /// Large messages count against `budget`, in bytes, for as long as any part of them lives.
+    pub fn new(body: Body, budget: Arc<Semaphore>) -> Self {
+        Self {
+            body,
+            unread: Bytes::new(),
+            partial: Vec::new(),
+            length: None,
+            budget,
+            claim: None,
+        }
+    }
+
+    /// The request of a call that has exactly one.
+    pub async fn only<M: Message + Default>(&mut self, max_bytes: usize) -> Result<M, Status> {
+        tokio::time::timeout(REQUEST_TIMEOUT, self.next(max_bytes))
+            .await
+            .map_err(|_| {
+                Status::deadline_exceeded("tidemark: the request did not arrive in time")
+            })??
+            .ok_or_else(|| Status::invalid_argument("tidemark: the call carried no request"))
+    }
+
+    /// The next message, or `None` once the client has finished sending. Safe to cancel.
+    pub async fn next<M: Message + Default>(
+        &mut self,
+        max_bytes: usize,
+    ) -> Result<Option<M>, Status> {
+        let length = match self.length {
+            Some(length) => length,
+            None => match self.take(PREFIX_BYTES).await? {
+                Some(prefix) => *self.length.insert(announced_length(prefix, max_bytes)?),
+                None => return Ok(None),
+            },
+        };
+        if length > UNMETERED_BYTES && self.claim.is_none() {
+            let claim = self.budget.clone().acquire_many_owned(length as u32).await;
+            self.claim = Some(claim.expect("the budget is never closed"));
+        }
+        let mut message = self.take(length).await?.ok_or_else(cut_short)?;
+        self.length = None;
+        if let Some(claim) = self.claim.take() {
+            message = claimed(message, claim);
+        }
+        M::decode(message)
+            .map(Some)
+            .map_err(|error| Status::invalid_argument(format!("tidemark: {error}")))
+    }
+
+    /// Exactly `length` bytes, or `None` if the body ends before the first of them.
+    async fn take(&mut self, length: usize) -> Result<Option<Bytes>, Status> {
+        loop {
+            if self.partial.is_empty() && self.unread.len() >= length {
+                return Ok(Some(self.unread.split_to(length)));
+            }
+            let missing = length - self.partial.len();
+            if !self.unread.is_empty() {
+                self.partial.reserve_exact(missing);
+                self.partial
+                    .extend_from_slice(&self.unread.split_to(missing.min(self.unread.len())));
+            }
+            if self.partial.len() == length {
+                return Ok(Some(std::mem::take(&mut self.partial).into()));
+            }
+            match self.body.frame().await {
+                Some(Ok(frame)) => self.unread = frame.into_data().unwrap_or_default(),
+                Some(Err(error)) => return Err(Status::cancelled(error.to_string())),
+                None if self.partial.is_empty() => return Ok(None),
+                None => return Err(cut_short()),
+            }
+        }
+    }
+}
+
+fn announced_length(mut prefix: Bytes, max_bytes: usize) -> Result<usize, Status> {
+    if prefix.get_u8() != 0 {
+        return Err(Status::unimplemented(
+            "tidemark: compressed requests are not supported",
+        ));
+    }
+    let length = prefix.get_u32() as usize;
+    if length > max_bytes {
+        Err(Error::RequestTooLarge.into())
+    } else {
+        Ok(length)
+    }
+}
+
+fn cut_short() -> Status {
+    Status::invalid_argument("tidemark: the request ends inside a message")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use futures::executor::block_on;
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Everything that an inlet yields when `bytes` arrive `step` at a time.
+    fn read(bytes: &[u8], step: usize) -> Result<Vec<Bytes>, tonic::Code> {
+        let frames: Vec<_> = bytes
+            .chunks(step)
+            .map(|frame| Ok::<_, Infallible>(frame.to_vec()))
+            .collect();
+        let body = Body::from_stream(futures::stream::iter(frames));
+        let mut inlet = Inlet::new(body, Arc::new(Semaphore::new(0)));
+        std::iter::from_fn(|| block_on(inlet.next(1000)).transpose())
+            .map(|message| message.map_err(|status| status.code()))
+            .collect()
+    }
+
+    proptest! {
+        #[test]
+        fn messages_survive_any_framing(messages in vec(vec(any::<u8>(), 0..40), 0..6), step in 1..100_usize) {
+            let mut bytes = Vec::new();
+            for message in &messages {
+                crate::grpc::put_message(&mut bytes, message).unwrap();
+            }
+            prop_assert_eq!(read(&bytes, step).unwrap(), messages);
+            if let [cut @ .., _] = &bytes[..] {
+                prop_assert_eq!(read(cut, step), Err(tonic::Code::InvalidArgument));
+            }
+        }
+
+        #[test]
+        fn garbage_reads_the_same_however_it_is_framed(bytes in vec(prop_oneof![4 => Just(0), 1 => 0..12_u8], 0..60), step in 1..9_usize) {
+            prop_assert_eq!(read(&bytes, step), read(&bytes, 100));
+        }
+    }
+}

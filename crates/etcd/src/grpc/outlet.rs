@@ -1,0 +1,145 @@
+//! Writes a response of any size through a small, fixed window.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use bytes::Bytes;
+use http_body::Frame;
+use prometheus_client::metrics::counter::Counter;
+use prost::Message;
+use tidemark_net::Connection;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tonic::Status;
+
+/// A reader that takes no chunk for this long loses its connection. HTTP/2 offers nothing gentler:
+/// a status would queue behind the bytes that it is not reading.
+const STALL_TIMEOUT: Duration = Duration::from_secs(45);
+/// Enough that the next chunk is ready while one is being written.
+const CHUNKS_IN_FLIGHT: usize = 3;
+/// Roughly what a chunk costs in the queues beyond its bytes.
+const CHUNK_OVERHEAD_BYTES: usize = 256;
+
+/// The sending half of a call. It never holds more than four chunks.
+pub struct Outlet {
+    /// Framed messages that have not been flushed. A flush may fall inside a message.
+    pub buffer: Vec<u8>,
+    chunk_bytes: usize,
+    frames: mpsc::UnboundedSender<Frame<Bytes>>,
+    /// Bytes that may yet be queued. A chunk returns its share when the connection drops it.
+    window: Arc<Semaphore>,
+    connection: Connection,
+    sent_bytes: Counter,
+    stalls: Counter,
+}
+
+impl Outlet {
+    /// An outlet, and the response that it feeds.
+    pub fn new(
+        chunk_bytes: usize,
+        connection: Connection,
+        sent_bytes: Counter,
+        stalls: Counter,
+    ) -> (Self, http::Response<Body>) {
+        let (frames, mut receiver) = mpsc::unbounded_channel();
+        let response = super::response(futures::stream::poll_fn(move |cx| receiver.poll_recv(cx)));
+        let window = Arc::new(Semaphore::new(CHUNKS_IN_FLIGHT * chunk_bytes));
+        let outlet = Self {
+            buffer: Vec::new(),
+            chunk_bytes,
+            frames,
+            window,
+            connection,
+            sent_bytes,
+            stalls,
+        };
+        (outlet, response)
+    }
+
+    /// Buffers a whole message.
+    pub async fn put(&mut self, message: &impl Message) -> Result<(), Status> {
+        super::put_message(&mut self.buffer, message)?;
+        self.flush_if_full().await
+    }
+
+    /// Flushes once the buffer holds a chunk.
+    pub async fn flush_if_full(&mut self) -> Result<(), Status> {
+        if self.buffer.len() >= self.chunk_bytes {
+            let capacity = self.buffer.capacity().min(2 * self.chunk_bytes);
+            self.flush().await?;
+            // Whoever fills one chunk usually fills the next, and keeps a thread busy doing so.
+            tokio::task::yield_now().await;
+            self.buffer.reserve(capacity);
+        }
+        Ok(())
+    }
+
+    /// Hands the buffer to the connection, waiting for room.
+    pub async fn flush(&mut self) -> Result<(), Status> {
+        let chunk = std::mem::take(&mut self.buffer);
+        self.queue(chunk.into()).await
+    }
+
+    /// Sends `bytes` after the buffer, without copying them.
+    pub async fn send(&mut self, bytes: Bytes) -> Result<(), Status> {
+        self.flush().await?;
+        self.queue(bytes).await
+    }
+
+    /// Completes when the client has cancelled the call or gone away.
+    pub async fn abandoned(&self) -> Status {
+        self.frames.closed().await;
+        gone()
+    }
+
+    /// Ends the response, and returns once the connection has let go of every chunk.
+    pub async fn finish(mut self, outcome: Result<(), Status>) {
+        let flushed = self.flush().await;
+        if self
+            .frames
+            .send(super::trailers(outcome.and(flushed)))
+            .is_ok()
+        {
+            // A stall has been dealt with by the time that it is reported.
+            _ = self.room(usize::MAX).await;
+        }
+    }
+
+    async fn queue(&mut self, mut bytes: Bytes) -> Result<(), Status> {
+        while !bytes.is_empty() {
+            // A slow reader shows that it is alive by finishing a chunk, so none may be huge.
+            let whole = bytes.len() < 2 * self.chunk_bytes;
+            let chunk = bytes.split_to(if whole { bytes.len() } else { self.chunk_bytes });
+            let room = self.room(chunk.len() + CHUNK_OVERHEAD_BYTES).await?;
+            self.sent_bytes.inc_by(chunk.len() as u64);
+            self.frames
+                .send(Frame::data(super::claimed(chunk, room)))
+                .map_err(|_| gone())?;
+        }
+        Ok(())
+    }
+
+    async fn room(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Status> {
+        let bytes = bytes.min(CHUNKS_IN_FLIGHT * self.chunk_bytes) as u32;
+        let room = self.window.clone().acquire_many_owned(bytes);
+        let Ok(room) = tokio::time::timeout(STALL_TIMEOUT, room).await else {
+            tracing::info!(
+                connection = self.connection.id(),
+                "dropping a stalled gRPC reader"
+            );
+            self.stalls.inc();
+            self.connection.abort();
+            self.window.close();
+            return Err(stalled());
+        };
+        room.map_err(|_| stalled())
+    }
+}
+
+fn gone() -> Status {
+    Status::cancelled("tidemark: the client went away")
+}
+
+fn stalled() -> Status {
+    Status::unavailable("tidemark: the client stopped reading")
+}

@@ -1,0 +1,28 @@
+//! The KV service.
+
+mod answer;
+mod read;
+mod write;
+
+use tidemark_proto::etcdserverpb::TxnRequest;
+
+use crate::access::Footprint;
+use crate::call::Call;
+use crate::grpc::Reply;
+use crate::{Backend, validate};
+
+pub use read::{fresh_view, range, range_stream};
+pub use write::{compact, delete_range, put};
+
+pub async fn txn<B: Backend>(mut call: Call<B>) -> Reply {
+    let request: TxnRequest = call.request().await?;
+    validate::txn(&request)?;
+    let footprint = Footprint::of(&request);
+    footprint.authorize(&call.peer.identity)?;
+    if footprint.writes {
+        call.delegate(request, async |store, request| store.txn(request).await)
+            .await
+    } else {
+        read::txn(call, request, footprint).await
+    }
+}

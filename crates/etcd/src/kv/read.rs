@@ -1,0 +1,277 @@
+//! Range, RangeStream and transactions that only read.
+
+use std::sync::Arc;
+
+use tidemark_history::{Indexes, KeyRange, Revision, View};
+use tidemark_proto::etcdserverpb::range_request::SortTarget;
+use tidemark_proto::etcdserverpb::request_op::Request;
+use tidemark_proto::etcdserverpb::{
+    RangeRequest, RangeResponse, ResponseHeader, TxnRequest, TxnResponse,
+};
+use tonic::Status;
+
+use super::answer::{self, Answer};
+use crate::access::Footprint;
+use crate::call::{Call, UNMETERED_BYTES};
+use crate::front::Front;
+use crate::grpc::{self, Reply};
+use crate::query::{self, Selection};
+use crate::{Backend, Error, access, bulk, validate};
+
+/// A read that visits more keys than this, or returns more bytes, is a large one.
+const SMALL_KEYS: usize = 2048;
+const SMALL_BYTES: usize = 2 << 20;
+
+/// `TxnResponse.responses`, and two cases of `ResponseOp`.
+const RESPONSES: u32 = 3;
+const RESPONSE_RANGE: u32 = 1;
+const RESPONSE_TXN: u32 = 4;
+
+type Note<B> = <<B as Backend>::Indexes as Indexes>::Note;
+
+pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
+    let (request, keys) = range_request(&mut call).await?;
+    if let Some(upstream) = call.front.upstream_for(&keys) {
+        if keys.single_key().is_none() {
+            return call.pipe(&*upstream, request).await;
+        }
+        let answer: RangeResponse = call
+            .ask_upstream(&*upstream, call.method.path, request)
+            .await?;
+        return call.reply(answer).await;
+    }
+    let view = fresh_view(&call.front, request.serializable, request.revision).await?;
+    let visits = visits(&view, &request, &keys);
+    respond(call, view, visits, move |front, view| {
+        range_answer(
+            front,
+            view,
+            &request,
+            front.header(view.identity, view.revision()),
+        )
+    })
+    .await
+}
+
+pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
+    let (request, keys) = range_request(&mut call).await?;
+    if query::sorts(&request) {
+        return Err(Status::unimplemented(
+            "RangeStream does not support custom sort orders",
+        ));
+    }
+    if query::filters(&request) {
+        return Err(Status::unimplemented(
+            "RangeStream does not support revision filters",
+        ));
+    }
+    if let Some(upstream) = call.front.upstream_for(&keys) {
+        return call.pipe(&*upstream, request).await;
+    }
+    let slot = call.front.large_reads.take(&call.peer).await?;
+    let view = fresh_view(&call.front, request.serializable, request.revision).await?;
+    let selection = select(&call.front, &view, &request)?;
+    let summary = selection.summary(call.front.header(view.identity, view.revision()));
+    let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
+    bulk::runtime().spawn(async move {
+        let outcome = bulk::within_lifetime(answer::stream(&mut outlet, summary, selection)).await;
+        outlet.finish(outcome).await;
+        drop(slot);
+    });
+    Ok(response)
+}
+
+pub async fn txn<B: Backend>(call: Call<B>, request: TxnRequest, footprint: Footprint) -> Reply {
+    if let Some(upstream) = footprint
+        .keys
+        .iter()
+        .find_map(|keys| call.front.upstream_for(keys))
+    {
+        return call.pipe(&*upstream, request).await;
+    }
+    let oldest = footprint.revisions.iter().copied().min().unwrap_or(0);
+    let view = fresh_view(&call.front, is_serializable(&request), oldest).await?;
+    let visits = match footprint.revisions.is_empty() {
+        true => footprint
+            .keys
+            .iter()
+            .map(|keys| view.head.positions(keys).len())
+            .sum(),
+        false => usize::MAX,
+    };
+    respond(call, view, visits, move |front, view| {
+        txn_answer(
+            front,
+            view,
+            &request,
+            front.header(view.identity, view.revision()),
+        )
+    })
+    .await
+}
+
+/// etcd also skips the barrier when there are only compares, though nothing there asks it to.
+fn is_serializable(request: &TxnRequest) -> bool {
+    let mut operations = request.success.iter().chain(&request.failure).peekable();
+    operations.peek().is_some()
+        && operations.all(|operation| match &operation.request {
+            Some(Request::RequestRange(range)) => range.serializable,
+            _ => false,
+        })
+}
+
+async fn range_request<B: Backend>(call: &mut Call<B>) -> Result<(RangeRequest, KeyRange), Status> {
+    let request: RangeRequest = call.request().await?;
+    validate::range(&request)?;
+    let keys = KeyRange::from_etcd(&request.key, &request.range_end);
+    access::keys(&call.peer.identity, &keys)?;
+    Ok((request, keys))
+}
+
+/// A view that is as fresh as asked, and reaches back to `revision` if it can be made to.
+pub async fn fresh_view<B: Backend>(
+    front: &Front<B>,
+    serializable: bool,
+    revision: i64,
+) -> Result<Arc<View<B::Indexes>>, Status> {
+    match serializable {
+        true => front.backend.ready().await?,
+        false => front.backend.barrier().await?,
+    }
+    let view = front.view();
+    if revision > 0 && (front.compacted(&view)..view.floor).contains(&Revision(revision)) {
+        drop(view);
+        front.backend.reach_back(Revision(revision)).await;
+        return Ok(front.view());
+    }
+    Ok(view)
+}
+
+/// About how many keys answering a Range will look at.
+fn visits<I: Indexes>(view: &View<I>, request: &RangeRequest, keys: &KeyRange) -> usize {
+    if request.count_only || keys.single_key().is_some() {
+        return 1;
+    }
+    let scans = query::filters(request) || request.sort_target() != SortTarget::Key;
+    let limit = usize::try_from(request.limit)
+        .ok()
+        .filter(|&limit| limit > 0 && !scans);
+    // Each event since a past revision may have deleted one of its keys.
+    let deleted = if request.revision > 0 {
+        view.events(Revision(request.revision), view.revision())
+            .len()
+    } else {
+        0
+    };
+    (view.head.positions(keys).len() + deleted).min(limit.unwrap_or(usize::MAX))
+}
+
+/// Sends the answer that `plan` lays out: at once if it is small, and otherwise in its turn, piece
+/// by piece, from a later view.
+async fn respond<B: Backend>(
+    call: Call<B>,
+    view: Arc<View<B::Indexes>>,
+    visits: usize,
+    plan: impl Fn(&Front<B>, &View<B::Indexes>) -> Result<Answer<Note<B>>, Error> + Send + 'static,
+) -> Reply {
+    if visits <= SMALL_KEYS {
+        let answer = plan(&call.front, &view)?.framed()?;
+        if answer.length() <= UNMETERED_BYTES {
+            return call.reply_framed(answer.to_vec().into());
+        }
+        if answer.length() <= SMALL_BYTES
+            && let Ok(memory) = call
+                .front
+                .response_budget
+                .clone()
+                .try_acquire_many_owned(answer.length() as u32)
+        {
+            return call.reply_framed(grpc::claimed(answer.to_vec(), memory));
+        }
+    }
+    let (identity, revision) = (view.identity, view.revision());
+    drop(view);
+    let slot = call.front.large_reads.take(&call.peer).await?;
+    let front = call.front.clone();
+    let answer = bulk::run(async move {
+        let view = front.view();
+        // The barrier vouched for one history, and for nothing behind the view that it ended on.
+        if view.identity != identity || view.revision() < revision {
+            return Err(Error::LeaderChanged.into());
+        }
+        plan(&front, &view)?.framed()
+    })
+    .await?;
+    let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
+    bulk::runtime().spawn(async move {
+        let outcome = bulk::within_lifetime(answer.send(&mut outlet)).await;
+        outlet.finish(outcome).await;
+        drop(slot);
+    });
+    Ok(response)
+}
+
+fn select<B: Backend>(
+    front: &Front<B>,
+    view: &View<B::Indexes>,
+    request: &RangeRequest,
+) -> Result<Selection<Note<B>>, Error> {
+    if request.revision > 0 && Revision(request.revision) < front.compacted(view) {
+        return Err(Error::Compacted);
+    }
+    Ok(Selection::new(
+        query::snapshot_at(view, request.revision)?,
+        request,
+    ))
+}
+
+fn range_answer<B: Backend>(
+    front: &Front<B>,
+    view: &View<B::Indexes>,
+    request: &RangeRequest,
+    header: Option<ResponseHeader>,
+) -> Result<Answer<Note<B>>, Error> {
+    let selection = select(front, view, request)?;
+    Ok(Answer::range(&selection.summary(header), selection))
+}
+
+fn txn_answer<B: Backend>(
+    front: &Front<B>,
+    view: &View<B::Indexes>,
+    request: &TxnRequest,
+    header: Option<ResponseHeader>,
+) -> Result<Answer<Note<B>>, Error> {
+    let succeeded = request
+        .compare
+        .iter()
+        .all(|compare| query::compare(&view.head, compare));
+    let mut answer = Answer::of(&TxnResponse {
+        header,
+        succeeded,
+        responses: Vec::new(),
+    });
+    for operation in if succeeded {
+        &request.success
+    } else {
+        &request.failure
+    } {
+        let response = match &operation.request {
+            Some(Request::RequestRange(range)) => {
+                // Unlike a Range on its own, etcd holds a negative revision here to be too old.
+                if range.revision < -1
+                    || (range.revision < 0 && front.compacted(view) > Revision(0))
+                {
+                    return Err(Error::Compacted);
+                }
+                range_answer(front, view, range, query::header(view.revision()))?
+                    .in_field(RESPONSE_RANGE)
+            }
+            Some(Request::RequestTxn(nested)) => {
+                txn_answer(front, view, nested, query::header(Revision(0)))?.in_field(RESPONSE_TXN)
+            }
+            _ => unreachable!("the transaction is valid and does not write"),
+        };
+        answer = answer.followed_by(response.in_field(RESPONSES));
+    }
+    Ok(answer)
+}

@@ -1,0 +1,147 @@
+//! The Lease service, which the store decides.
+
+use std::pin::pin;
+
+use futures::StreamExt;
+use tidemark_history::KeyRange;
+use tidemark_proto::etcdserverpb::{
+    LeaseGrantRequest, LeaseKeepAliveRequest, LeaseKeepAliveResponse, LeaseLeasesRequest,
+    LeaseRevokeRequest, LeaseTimeToLiveRequest, LeaseTimeToLiveResponse,
+};
+use tonic::Status;
+
+use crate::call::Call;
+use crate::grpc::{Inlet, Outlet, Reply};
+use crate::pass_on::{ended, from_upstream};
+use crate::{Authority, Backend, access};
+
+pub const TIME_TO_LIVE: &str = "/etcdserverpb.Lease/LeaseTimeToLive";
+
+/// Far above one renewal or its answer.
+const RENEWAL_BYTES: usize = 4 << 10;
+/// Renewals of one stream that may be in flight together.
+const CONCURRENT_RENEWALS: usize = 256;
+
+pub async fn grant<B: Backend>(mut call: Call<B>) -> Reply {
+    let request: LeaseGrantRequest = call.request().await?;
+    access::require(call.peer.identity.may_write())?;
+    call.delegate(request, async |store, request| {
+        store.lease_grant(request).await
+    })
+    .await
+}
+
+pub async fn revoke<B: Backend>(mut call: Call<B>) -> Reply {
+    let request: LeaseRevokeRequest = call.request().await?;
+    access::require(call.peer.identity.may_write())?;
+    if !call.peer.identity.may_read_secrets() {
+        // Revoking deletes the lease's keys.
+        inspect(
+            &call,
+            LeaseTimeToLiveRequest {
+                id: request.id,
+                keys: true,
+            },
+        )
+        .await?;
+    }
+    call.delegate(request, async |store, request| {
+        store.lease_revoke(request).await
+    })
+    .await
+}
+
+pub async fn time_to_live<B: Backend>(mut call: Call<B>) -> Reply {
+    let request = call.request().await?;
+    let answer = inspect(&call, request).await?;
+    call.reply(answer).await
+}
+
+/// Looks a lease up, and refuses if that shows a key which the caller may not touch.
+async fn inspect<B: Backend>(
+    call: &Call<B>,
+    request: LeaseTimeToLiveRequest,
+) -> Result<LeaseTimeToLiveResponse, Status> {
+    let answer = call
+        .ask(TIME_TO_LIVE, request, async |store, request| {
+            store.lease_time_to_live(request).await
+        })
+        .await?;
+    answer
+        .keys
+        .iter()
+        .try_for_each(|key| access::keys(&call.peer.identity, &KeyRange::key(key)))?;
+    Ok(answer)
+}
+
+pub async fn list<B: Backend>(mut call: Call<B>) -> Reply {
+    let request: LeaseLeasesRequest = call.request().await?;
+    call.delegate(request, async |store, request| {
+        store.lease_leases(request).await
+    })
+    .await
+}
+
+pub async fn keep_alive<B: Backend>(mut call: Call<B>) -> Reply {
+    access::require(call.peer.identity.may_write())?;
+    let requests = call.requests();
+    let (mut outlet, response) = call.outlet(RENEWAL_BYTES);
+    tokio::spawn(async move {
+        let outcome = tokio::select! {
+            biased;
+            status = call.interruption() => Err(status),
+            outcome = renew_all(&call, requests, &mut outlet) => outcome,
+        };
+        outlet.finish(outcome).await;
+    });
+    Ok(response)
+}
+
+async fn renew_all<B: Backend>(
+    call: &Call<B>,
+    requests: Inlet,
+    outlet: &mut Outlet,
+) -> Result<(), Status> {
+    let requests = futures::stream::try_unfold(requests, async |mut requests| {
+        Ok::<_, Status>(
+            requests
+                .next(RENEWAL_BYTES)
+                .await?
+                .map(|request| (request, requests)),
+        )
+    });
+    let mut answers = pin!(
+        requests
+            .map(|request| renew(call, request))
+            .buffered(CONCURRENT_RENEWALS)
+    );
+    while let Some(answer) = answers.next().await {
+        outlet.put(&answer?).await?;
+        outlet.flush().await?;
+    }
+    Ok(())
+}
+
+async fn renew<B: Backend>(
+    call: &Call<B>,
+    request: Result<LeaseKeepAliveRequest, Status>,
+) -> Result<LeaseKeepAliveResponse, Status> {
+    match &call.front.authority {
+        Authority::Local(store) => {
+            let mut answer = store.lease_keep_alive(request?).await?;
+            call.front.complete_header(&mut answer.header);
+            Ok(answer)
+        }
+        // A stream for each renewal follows the cache from one upstream server to the next.
+        Authority::Upstream(upstream) => {
+            let mut answers = call
+                .stream_upstream(upstream.channel(), futures::stream::iter([request?]))
+                .await?;
+            answers
+                .message()
+                .await
+                .map_err(from_upstream)?
+                .ok_or_else(ended)
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! Split and Scan, with which a cache copies a key range over many streams at once.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use prost::Message;
+use tidemark_history::{KeyRange, Revision, Snapshot, View};
+use tidemark_proto::etcdserverpb::ResponseHeader;
+use tidemark_proto::tidemark::v1::{Block, ScanRequest, SplitRequest, SplitResponse};
+use tonic::Status;
+
+use crate::block::{self, Entry};
+use crate::call::Call;
+use crate::front::Front;
+use crate::grpc::protobuf::{field_len, put_field};
+use crate::grpc::{self, Outlet, Reply};
+use crate::{Backend, Error, access, bulk};
+
+const MAX_PARTS: u32 = 4096;
+/// `Block.payload`.
+const PAYLOAD: u32 = 6;
+
+fn authorized_keys<B>(call: &Call<B>, key: &[u8], range_end: &[u8]) -> Result<KeyRange, Error> {
+    crate::validate::key(key)?;
+    let keys = KeyRange::from_etcd(key, range_end);
+    access::keys(&call.peer.identity, &keys)?;
+    Ok(keys)
+}
+
+pub async fn split<B: Backend>(mut call: Call<B>) -> Reply {
+    let request: SplitRequest = call.request().await?;
+    let keys = authorized_keys(&call, &request.key, &request.range_end)?;
+    if !(1..=MAX_PARTS).contains(&request.parts) {
+        return Err(Status::invalid_argument(format!(
+            "tidemark: parts must be from 1 to {MAX_PARTS}"
+        )));
+    }
+    if let Some(upstream) = call.front.upstream_for(&keys) {
+        return call.pipe(&*upstream, request).await;
+    }
+    call.front.backend.ready().await?;
+    let answer = {
+        let view = call.front.view();
+        let all = view.head.positions(&keys);
+        let parts = all.len().min(request.parts as usize);
+        let firsts = (1..parts).filter_map(|part| {
+            view.head
+                .records()
+                .get(all.start + all.len() * part / parts)
+        });
+        SplitResponse {
+            header: call.front.header(view.identity, view.revision()),
+            keys: firsts
+                .map(|record| Bytes::copy_from_slice(&record.key))
+                .collect(),
+            count: all.len() as u64,
+        }
+    };
+    call.reply(answer).await
+}
+
+pub async fn scan<B: Backend>(mut call: Call<B>) -> Reply {
+    let request: ScanRequest = call.request().await?;
+    let keys = authorized_keys(&call, &request.key, &request.range_end)?;
+    if let Some(upstream) = call.front.upstream_for(&keys) {
+        return call.pipe(&*upstream, request).await;
+    }
+    let slot = call.front.scans.take(&call.peer).await?;
+    let view = view_from(&call.front, Revision(request.min_revision)).await?;
+    let (snapshot, header) = (
+        view.head.clone(),
+        call.front.header(view.identity, view.revision()),
+    );
+    let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
+    bulk::runtime().spawn(async move {
+        let positions = snapshot.positions(&keys);
+        let sending = send_blocks(&mut outlet, header, snapshot, positions, request.compress);
+        let outcome = bulk::within_lifetime(sending).await;
+        outlet.finish(outcome).await;
+        drop(slot);
+    });
+    Ok(response)
+}
+
+/// A view at `revision` or later. It needs no leader if replication brings the revision anyway.
+async fn view_from<B: Backend>(
+    front: &Front<B>,
+    revision: Revision,
+) -> Result<Arc<View<B::Indexes>>, Status> {
+    front.backend.ready().await?;
+    tokio::select! {
+        biased;
+        view = front.backend.history().wait_until(|view| view.revision() >= revision) => Ok(view),
+        passed = front.backend.barrier() => {
+            passed?;
+            Some(front.view()).filter(|view| view.revision() >= revision).ok_or(Error::FutureRevision.into())
+        }
+    }
+}
+
+async fn send_blocks<N>(
+    outlet: &mut Outlet,
+    header: Option<ResponseHeader>,
+    snapshot: Snapshot<N>,
+    positions: Range<usize>,
+    compress: bool,
+) -> Result<(), Status> {
+    let mut records = snapshot.records().slice(positions);
+    let (mut entries, mut scratch) = (Vec::new(), Vec::new());
+    loop {
+        // Measuring first lets the records' cache misses overlap, and sizes the buffer exactly.
+        let mut raw_length = 0;
+        while raw_length < block::TARGET_BYTES
+            && let Some(record) = records.next()
+        {
+            let entry = Entry::from(&**record);
+            raw_length += entry.encoded_len();
+            entries.push(entry);
+        }
+        let block = Block {
+            header,
+            revision: snapshot.revision.0,
+            count: entries.len() as u32,
+            raw_length: raw_length as u32,
+            compressed: compress,
+            payload: Bytes::new(),
+        };
+        scratch.clear();
+        scratch.reserve_exact(raw_length);
+        entries
+            .drain(..)
+            .for_each(|entry| entry.encode(&mut scratch));
+        let payload = if compress {
+            block::compress(&scratch)
+        } else {
+            std::mem::take(&mut scratch)
+        };
+        grpc::put_prefix(
+            &mut outlet.buffer,
+            block.encoded_len() + field_len(payload.len()),
+        )?;
+        block.encode_raw(&mut outlet.buffer);
+        put_field(&mut outlet.buffer, PAYLOAD, payload.len());
+        outlet.send(payload.into()).await?;
+        if records.len() == 0 {
+            return Ok(());
+        }
+        tokio::task::yield_now().await;
+    }
+}

@@ -1,0 +1,163 @@
+//! Turns a create request into a watch, or into etcd's refusal.
+
+use futures::FutureExt;
+use tidemark_history::{HistoryId, KeyRange, Revision, Topic};
+use tidemark_proto::etcdserverpb::watch_create_request::FilterType;
+use tidemark_proto::etcdserverpb::{WatchCreateRequest, WatchResponse};
+use tonic::Status;
+
+use super::relay::Relay;
+use super::source::{Local, Source};
+use super::{NO_WATCH, Watch, WatchStream};
+use crate::{Backend, Error, access};
+
+/// Each costs about 500 bytes.
+const MAX_WATCHES: usize = 100_000;
+/// An empty store is at this revision, so no event has it or a lower one.
+const FIRST_REVISION: Revision = Revision(1);
+
+impl<B: Backend> WatchStream<B> {
+    pub(super) async fn create(&mut self, mut request: WatchCreateRequest) -> Result<(), Status> {
+        if request.key.is_empty() {
+            request.key = vec![0].into();
+        }
+        let keys = KeyRange::from_etcd(&request.key, &request.range_end);
+        let (identity, head, compacted) = {
+            let view = self.call.front.view();
+            (
+                view.identity,
+                view.revision(),
+                self.call.front.compacted(&view),
+            )
+        };
+        let header = self.call.front.header(identity, head);
+        let created = WatchResponse {
+            header,
+            watch_id: NO_WATCH,
+            created: true,
+            ..WatchResponse::default()
+        };
+        if let Some(cancel_reason) = self.objection(&request, &keys) {
+            return self
+                .outlet
+                .put(&WatchResponse {
+                    canceled: true,
+                    cancel_reason,
+                    ..created
+                })
+                .await;
+        }
+        let (source, created) = match self.call.front.upstream_for(&keys) {
+            None => (self.follow(&request, keys, identity, head), created),
+            Some(upstream) => {
+                let channel = self
+                    .relay_channel
+                    .get_or_insert_with(|| upstream.dedicated_channel())
+                    .clone();
+                let (relay, created) = Relay::open(&self.call, channel, request.clone()).await?;
+                if created.canceled {
+                    return self.outlet.put(&created).await;
+                }
+                // Revisions of two histories must not meet in one progress notification.
+                if created
+                    .header
+                    .is_none_or(|header| header.cluster_id != identity.0)
+                {
+                    return Err(Error::Unhealthy.into());
+                }
+                (Source::Relay(Box::new(relay)), created)
+            }
+        };
+        let id = if request.watch_id == 0 {
+            self.automatic_id()
+        } else {
+            request.watch_id
+        };
+        let waker = self.ready.waker(id);
+        waker.wake_by_ref();
+        let (fragment, periodic_progress) = (request.fragment, request.progress_notify);
+        self.watches.insert(
+            id,
+            Watch {
+                source,
+                identity,
+                waker,
+                fragment,
+                periodic_progress,
+                quiet: true,
+            },
+        );
+        self.call.front.metrics.watches.inc();
+        self.outlet
+            .put(&WatchResponse {
+                watch_id: id,
+                ..created
+            })
+            .await?;
+        if request.start_revision != 0 && Revision(request.start_revision) < compacted {
+            self.cancel_as_too_old(id, compacted).await?;
+        }
+        Ok(())
+    }
+
+    /// The reasons that etcd also has are in its words, since its client matches on them.
+    fn objection(&self, request: &WatchCreateRequest, keys: &KeyRange) -> Option<String> {
+        Some(if request.start_revision < 0 {
+            Error::Compacted.to_string()
+        } else if let Err(denied) = access::keys(&self.call.peer.identity, keys) {
+            format!("rpc error: code = PermissionDenied desc = {denied}")
+        } else if keys.is_empty() {
+            "mvcc: watcher range is empty".into()
+        } else if request.watch_id != 0 && self.watches.contains_key(&request.watch_id) {
+            "mvcc: duplicate watch ID provided on the WatchStream".into()
+        } else if request.watch_id == NO_WATCH {
+            "tidemark: watch ID -1 stands for the whole stream".into()
+        } else if request
+            .filters
+            .iter()
+            .any(|&filter| FilterType::try_from(filter).is_err())
+        {
+            "tidemark: unknown watch filter".into()
+        } else if self.watches.len() >= MAX_WATCHES {
+            format!("tidemark: a stream may hold {MAX_WATCHES} watches")
+        } else {
+            return None;
+        })
+    }
+
+    fn follow(
+        &self,
+        request: &WatchCreateRequest,
+        keys: KeyRange,
+        identity: HistoryId,
+        head: Revision,
+    ) -> Source<B::Indexes> {
+        let after = match request.start_revision {
+            0 => head,
+            start => FIRST_REVISION.max(Revision(start - 1)),
+        };
+        let backend = self.call.front.backend.clone();
+        let cursor = backend
+            .history()
+            .watch(identity, Topic::of_range(&keys), after);
+        let before_window = after < backend.history().view().floor;
+        let wants = |filter: FilterType| !request.filters.contains(&filter.into());
+        Source::Local(Local {
+            cursor,
+            keys,
+            wants_puts: wants(FilterType::Noput),
+            wants_deletes: wants(FilterType::Nodelete),
+            wants_previous: request.prev_kv,
+            reaching_back: before_window
+                .then(|| async move { backend.reach_back(after).await }.boxed()),
+        })
+    }
+
+    fn automatic_id(&mut self) -> i64 {
+        while self.watches.contains_key(&self.next_id) {
+            self.next_id += 1;
+        }
+        self.next_id += 1;
+        self.next_id - 1
+    }
+}

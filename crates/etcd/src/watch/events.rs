@@ -1,0 +1,125 @@
+//! Encodes a watch's events.
+
+use std::sync::Arc;
+
+use prost::Message;
+use prost::encoding::int32;
+use tidemark_history::Record;
+use tidemark_proto::etcdserverpb::WatchResponse;
+use tidemark_proto::mvccpb::event::EventType;
+use tidemark_proto::mvccpb::{Event, KeyValue};
+use tonic::Status;
+
+use crate::block::Entry;
+use crate::grpc::protobuf::{field_len, key_value_field_len, put_field, put_key_value};
+use crate::grpc::{self, Outlet};
+
+/// Where etcd cuts a response for a client that accepts fragments.
+const FRAGMENT_BYTES: usize = 2 << 20;
+
+/// `WatchResponse.events`, and the fields of `Event`.
+const EVENTS: u32 = 11;
+const TYPE: u32 = 1;
+const KV: u32 = 2;
+const PREV_KV: u32 = 3;
+
+/// An event on its way out. It keeps its own records alive, and nothing else of the history.
+pub enum Change<N> {
+    Local {
+        record: Arc<Record<N>>,
+        previous: Option<Arc<Record<N>>>,
+    },
+    Relayed(Box<Event>),
+}
+
+impl<N> Change<N> {
+    fn entries(&self) -> (Entry<'_>, Option<Entry<'_>>) {
+        match self {
+            Self::Local { record, previous } => {
+                (Entry::from(&**record), previous.as_deref().map(Entry::from))
+            }
+            Self::Relayed(event) => {
+                let current = event
+                    .kv
+                    .as_ref()
+                    .expect("the relay checks that an event has a key");
+                (entry(current), event.prev_kv.as_ref().map(entry))
+            }
+        }
+    }
+
+    /// The length of the encoded `Event`.
+    pub fn encoded_len(&self) -> usize {
+        let (current, previous) = self.entries();
+        let kind = if current.version == 0 {
+            int32::encoded_len(TYPE, &EventType::Delete.into())
+        } else {
+            0
+        };
+        kind + key_value_field_len(&current) + previous.as_ref().map_or(0, key_value_field_len)
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        let (current, previous) = self.entries();
+        put_field(out, EVENTS, self.encoded_len());
+        if current.version == 0 {
+            int32::encode(TYPE, &EventType::Delete.into(), out);
+        }
+        put_key_value(out, KV, &current);
+        if let Some(previous) = previous {
+            put_key_value(out, PREV_KV, &previous);
+        }
+    }
+}
+
+fn entry(kv: &KeyValue) -> Entry<'_> {
+    let &KeyValue {
+        create_revision,
+        mod_revision,
+        version,
+        lease,
+        ..
+    } = kv;
+    Entry {
+        key: &kv.key,
+        value: &kv.value,
+        create_revision,
+        mod_revision,
+        version,
+        lease,
+    }
+}
+
+/// Sends `changes` in `response`: one message, or a run of fragments if the watch allows them.
+pub async fn send<N>(
+    outlet: &mut Outlet,
+    mut response: WatchResponse,
+    mut changes: &[Change<N>],
+    fragment: bool,
+) -> Result<(), Status> {
+    let max_bytes = if fragment { FRAGMENT_BYTES } else { usize::MAX };
+    while !changes.is_empty() {
+        let (mut count, mut length) = (0, 0);
+        for change in changes {
+            let longer = length + field_len(change.encoded_len());
+            if count > 0 && longer > max_bytes {
+                break;
+            }
+            (count, length) = (count + 1, longer);
+        }
+        let (now, later) = changes.split_at(count);
+        response.fragment = !later.is_empty();
+        length += response.encoded_len();
+        outlet
+            .buffer
+            .reserve(grpc::PREFIX_BYTES + length.min(2 * super::CHUNK_BYTES));
+        grpc::put_prefix(&mut outlet.buffer, length)?;
+        response.encode_raw(&mut outlet.buffer);
+        for change in now {
+            change.encode(&mut outlet.buffer);
+            outlet.flush_if_full().await?;
+        }
+        changes = later;
+    }
+    Ok(())
+}

@@ -1,0 +1,170 @@
+//! A watch on keys that a cache does not hold, served by a watch on its upstream.
+//!
+//! Each has an upstream stream to itself, so that upstream progress speaks for it alone.
+
+use std::collections::VecDeque;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use futures::StreamExt;
+use tidemark_history::{HistoryId, Revision};
+use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
+use tidemark_proto::etcdserverpb::{
+    WatchCreateRequest, WatchProgressRequest, WatchRequest, WatchResponse,
+};
+use tidemark_proto::mvccpb::Event;
+use tokio::sync::mpsc;
+use tonic::transport::Channel;
+use tonic::{Status, Streaming};
+
+use super::events::Change;
+use super::source::Ending;
+use crate::call::Call;
+use crate::pass_on::{ended, from_upstream};
+use crate::{Backend, Error};
+
+/// etcd forgets a progress request that it cannot answer at once.
+const PROGRESS_RETRY: Duration = Duration::from_millis(100);
+
+pub struct Relay {
+    requests: mpsc::Sender<WatchRequest>,
+    responses: Streaming<WatchResponse>,
+    identity: HistoryId,
+    /// The rest of the last response, in whole revisions.
+    unread: VecDeque<Event>,
+    /// Every event up to this revision has been received.
+    received: Revision,
+    ending: Option<Ending>,
+    /// The last read found nothing, and left its waker with `responses`.
+    waiting: bool,
+}
+
+impl Relay {
+    /// Returns the upstream's first response too, which says whether it created the watch.
+    pub async fn open<B: Backend>(
+        call: &Call<B>,
+        channel: Channel,
+        request: WatchCreateRequest,
+    ) -> Result<(Self, WatchResponse), Status> {
+        let start_revision = request.start_revision;
+        let create = WatchCreateRequest {
+            watch_id: 0,
+            fragment: false,
+            progress_notify: false,
+            ..request
+        };
+        let create = WatchRequest {
+            request_union: Some(RequestUnion::CreateRequest(create)),
+        };
+        let (requests, mut queued) = mpsc::channel(1);
+        let onward = futures::stream::iter([create])
+            .chain(futures::stream::poll_fn(move |cx| queued.poll_recv(cx)));
+        let mut responses: Streaming<WatchResponse> = call.stream_upstream(channel, onward).await?;
+        let created = responses
+            .message()
+            .await
+            .map_err(from_upstream)?
+            .ok_or_else(ended)?;
+        let header = created.header.unwrap_or_default();
+        let relay = Self {
+            requests,
+            responses,
+            identity: HistoryId(header.cluster_id),
+            unread: VecDeque::new(),
+            received: Revision(if start_revision == 0 {
+                header.revision
+            } else {
+                start_revision - 1
+            }),
+            ending: None,
+            waiting: false,
+        };
+        Ok((relay, created))
+    }
+
+    pub fn position(&self) -> Revision {
+        self.unread
+            .front()
+            .map_or(self.received, |event| revision_of(event) - 1)
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.waiting
+    }
+
+    pub fn read<N>(&mut self, limit: Revision, waker: &Waker) -> Result<Vec<Change<N>>, Ending> {
+        self.waiting = false;
+        // Beyond the limit there is nothing to look for, and receiving would move the position.
+        if self.unread.is_empty() && self.ending.is_none() && self.received < limit {
+            match self
+                .responses
+                .poll_next_unpin(&mut Context::from_waker(waker))
+            {
+                Poll::Ready(response) => self.receive(response),
+                Poll::Pending => self.waiting = true,
+            }
+        }
+        if let Some(ending) = self.ending.take() {
+            return Err(ending);
+        }
+        let due = self
+            .unread
+            .partition_point(|event| revision_of(event) <= limit);
+        Ok(self
+            .unread
+            .drain(..due)
+            .map(|event| Change::Relayed(Box::new(event)))
+            .collect())
+    }
+
+    pub fn request_progress(&self) {
+        let request_union = Some(RequestUnion::ProgressRequest(WatchProgressRequest {}));
+        // If the queue is full, a request is on its way already.
+        _ = self.requests.try_send(WatchRequest { request_union });
+    }
+
+    /// After a read that had to wait, asks for progress until any response arrives.
+    pub async fn await_response(&mut self) {
+        loop {
+            self.request_progress();
+            if let Ok(response) = tokio::time::timeout(PROGRESS_RETRY, self.responses.next()).await
+            {
+                return self.receive(response);
+            }
+        }
+    }
+
+    fn receive(&mut self, response: Option<Result<WatchResponse, Status>>) {
+        let response =
+            response.map_or_else(|| Err(ended()), |response| response.map_err(from_upstream));
+        self.ending = response
+            .map_err(Ending::Stream)
+            .and_then(|response| self.accept(response))
+            .err();
+    }
+
+    fn accept(&mut self, response: WatchResponse) -> Result<(), Ending> {
+        let header = response.header.unwrap_or_default();
+        if response.compact_revision != 0 {
+            return Err(Ending::TooOld(Revision(response.compact_revision)));
+        }
+        if response.canceled
+            || HistoryId(header.cluster_id) != self.identity
+            || response.events.iter().any(|event| event.kv.is_none())
+        {
+            return Err(Ending::Stream(Error::Unhealthy.into()));
+        }
+        // The header of a response with events may be ahead of them.
+        let through = response
+            .events
+            .last()
+            .map_or(Revision(header.revision), revision_of);
+        self.received = self.received.max(through);
+        self.unread = response.events.into();
+        Ok(())
+    }
+}
+
+fn revision_of(event: &Event) -> Revision {
+    Revision(event.kv.as_ref().map_or(0, |kv| kv.mod_revision))
+}

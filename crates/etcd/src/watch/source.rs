@@ -1,0 +1,127 @@
+//! Where a watch's events come from.
+
+use std::task::{Context, Waker};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tidemark_history::{Cursor, Flow, Indexes, KeyRange, Revision};
+use tonic::Status;
+
+use super::CHUNK_BYTES;
+use super::events::Change;
+use super::relay::Relay;
+
+/// Why a source has no more events.
+pub enum Ending {
+    /// Its next events are gone. A watch could start from this revision.
+    TooOld(Revision),
+    /// The whole stream must end, so that the client resumes on a new one.
+    Stream(Status),
+}
+
+pub enum Source<I: Indexes> {
+    Local(Local<I>),
+    Relay(Box<Relay>),
+}
+
+/// A watch on this process's history.
+pub struct Local<I: Indexes> {
+    pub cursor: Cursor<I>,
+    pub keys: KeyRange,
+    pub wants_puts: bool,
+    pub wants_deletes: bool,
+    pub wants_previous: bool,
+    /// Extends a cache's window back to the cursor, which is not read until that has been tried.
+    pub reaching_back: Option<BoxFuture<'static, ()>>,
+}
+
+impl<I: Indexes> Source<I> {
+    /// Every event up to this revision has been read, and none after it.
+    pub fn position(&self) -> Revision {
+        match self {
+            Self::Local(local) => local.cursor.position(),
+            Self::Relay(relay) => relay.position(),
+        }
+    }
+
+    pub fn is_relay(&self) -> bool {
+        matches!(self, Self::Relay(_))
+    }
+
+    pub fn is_reaching_back(&self) -> bool {
+        matches!(
+            self,
+            Self::Local(Local {
+                reaching_back: Some(_),
+                ..
+            })
+        )
+    }
+
+    /// The next batch of whole revisions, none above `limit`. Never waits.
+    pub fn read(&mut self, limit: Revision, waker: &Waker) -> Result<Vec<Change<I::Note>>, Ending> {
+        match self {
+            Self::Local(local) => local.read(limit, waker),
+            Self::Relay(relay) => relay.read(limit, waker),
+        }
+    }
+
+    /// Follows a read. What the read had to wait for already holds the waker.
+    pub fn wake_when_ready(&self, waker: &Waker) {
+        let ready = match self {
+            Self::Local(local) => {
+                local.reaching_back.is_none()
+                    && local
+                        .cursor
+                        .poll_ready(&mut Context::from_waker(waker))
+                        .is_ready()
+            }
+            Self::Relay(relay) => !relay.is_waiting(),
+        };
+        if ready {
+            waker.wake_by_ref();
+        }
+    }
+}
+
+impl<I: Indexes> Local<I> {
+    fn read(&mut self, limit: Revision, waker: &Waker) -> Result<Vec<Change<I::Note>>, Ending> {
+        let (mut changes, mut bytes) = (Vec::new(), 0);
+        if let Some(reaching_back) = &mut self.reaching_back {
+            if reaching_back
+                .poll_unpin(&mut Context::from_waker(waker))
+                .is_pending()
+            {
+                return Ok(changes);
+            }
+            self.reaching_back = None;
+        }
+        let read = self.cursor.read_through(limit, |event| {
+            let wanted = if event.record.is_tombstone() {
+                self.wants_deletes
+            } else {
+                self.wants_puts
+            };
+            if wanted && self.keys.contains(&event.record.key) {
+                let previous = event
+                    .previous
+                    .as_ref()
+                    .filter(|_| self.wants_previous)
+                    .cloned();
+                let change = Change::Local {
+                    record: event.record.clone(),
+                    previous,
+                };
+                bytes += change.encoded_len();
+                changes.push(change);
+            }
+            if bytes < CHUNK_BYTES {
+                Flow::More
+            } else {
+                Flow::Enough
+            }
+        });
+        read.map(|_| changes)
+            .map_err(|too_old| Ending::TooOld(too_old.floor + 1))
+    }
+}
