@@ -3,6 +3,8 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
+use wide::u8x16;
+
 use crate::decoded::Defect;
 
 /// How deep objects and arrays may nest in a stored value. It bounds the scanner's recursion.
@@ -17,6 +19,7 @@ pub(super) struct Scanner<'a> {
     /// Whether a line break has been passed.
     pub multiline: bool,
     depth: usize,
+    stops: Vec<[u8; 2]>,
 }
 
 impl<'a> Scanner<'a> {
@@ -26,11 +29,12 @@ impl<'a> Scanner<'a> {
             at: 0,
             multiline: false,
             depth: 0,
+            stops: stop_map(bytes),
         }
     }
 
     /// Skips white space and returns the next byte, or 0 at the end.
-    #[inline]
+    #[inline(always)]
     pub fn peek(&mut self) -> u8 {
         loop {
             match self.byte() {
@@ -67,7 +71,7 @@ impl<'a> Scanner<'a> {
     }
 
     /// Passes the string that comes next, and returns what it stands for.
-    #[inline]
+    #[inline(always)]
     pub fn text(&mut self) -> Scan<Cow<'a, [u8]>> {
         self.expect(b'"')?;
         let start = self.at;
@@ -81,18 +85,28 @@ impl<'a> Scanner<'a> {
     }
 
     /// Passes the value that comes next.
+    #[inline(always)]
     pub fn skip(&mut self) -> Scan {
+        if self.take(b'"') {
+            self.rest_of_string().map(drop)
+        } else {
+            self.skip_any()
+        }
+    }
+
+    fn skip_any(&mut self) -> Scan {
         match self.peek() {
-            b'"' => {
-                self.at += 1;
-                self.rest_of_string().map(drop)
-            }
-            b'{' => self.sequence(b'}', |scanner| {
-                scanner.expect(b'"')?;
-                scanner.rest_of_string()?;
-                scanner.expect(b':')?;
-                scanner.skip()
-            }),
+            b'"' => self.skip(),
+            b'{' => self.sequence(
+                b'}',
+                #[inline(always)]
+                |scanner| {
+                    scanner.expect(b'"')?;
+                    scanner.rest_of_string()?;
+                    scanner.expect(b':')?;
+                    scanner.skip()
+                },
+            ),
             b'[' => self.sequence(b']', Self::skip),
             b't' => self.literal(b"true"),
             b'f' => self.literal(b"false"),
@@ -102,7 +116,7 @@ impl<'a> Scanner<'a> {
     }
 
     /// Passes an opening bracket, elements with commas between them, and `close`.
-    #[inline]
+    #[inline(always)]
     fn sequence(&mut self, close: u8, mut element: impl FnMut(&mut Self) -> Scan) -> Scan {
         if self.depth == MAX_NESTING {
             return Err(Defect::TooDeep);
@@ -121,19 +135,17 @@ impl<'a> Scanner<'a> {
     }
 
     /// Passes a string from after its opening quote, and says whether it has escapes.
-    #[inline]
+    #[inline(always)]
     fn rest_of_string(&mut self) -> Scan<bool> {
         let mut escaped = false;
         loop {
+            self.at = end_of_plain_text(self.stops.as_flattened(), self.at);
             match self.byte() {
                 b'"' => break,
-                b'\\' => {
-                    self.escape()?;
-                    escaped = true;
-                }
-                ..b' ' => return Err(self.syntax()),
-                _ => self.at += 1,
+                b'\\' => self.escape()?,
+                _ => return Err(self.syntax()),
             }
+            escaped = true;
         }
         self.at += 1;
         Ok(escaped)
@@ -193,27 +205,31 @@ impl<'a> Scanner<'a> {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn expect(&mut self, byte: u8) -> Scan {
-        let found = self.peek() == byte;
-        self.require(found)?;
+        if self.byte() != byte {
+            let found = self.peek() == byte;
+            self.require(found)?;
+        }
         self.at += 1;
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn take(&mut self, byte: u8) -> bool {
         let found = self.byte() == byte;
-        self.at += usize::from(found);
+        if found {
+            self.at += 1;
+        }
         found
     }
 
-    #[inline]
+    #[inline(always)]
     fn byte(&self) -> u8 {
         self.bytes.get(self.at).copied().unwrap_or(0)
     }
 
-    #[inline]
+    #[inline(always)]
     fn require(&self, condition: bool) -> Scan {
         if condition {
             Ok(())
@@ -225,4 +241,39 @@ impl<'a> Scanner<'a> {
     fn syntax(&self) -> Defect {
         Defect::Syntax(self.at as u32)
     }
+}
+
+fn stop_map(bytes: &[u8]) -> Vec<[u8; 2]> {
+    let (chunks, rest) = bytes.as_chunks();
+    let mut last = [0; 16];
+    last[..rest.len()].copy_from_slice(rest);
+    let mut map = Vec::with_capacity(chunks.len() + 5);
+    map.extend(
+        chunks
+            .iter()
+            .map(|chunk| (stops(*chunk) as u16).to_le_bytes()),
+    );
+    map.push((stops(last) as u16).to_le_bytes());
+    map.extend([[u8::MAX; 2]; 4]);
+    map
+}
+
+#[inline(always)]
+fn end_of_plain_text(map: &[u8], mut at: usize) -> usize {
+    loop {
+        let word = u64::from_le_bytes(map[at / 8..at / 8 + 8].try_into().unwrap()) >> (at % 8);
+        if word != 0 {
+            return at + word.trailing_zeros() as usize;
+        }
+        at += 56;
+    }
+}
+
+/// One bit for each quote, backslash and control character.
+#[inline(always)]
+fn stops(bytes: [u8; 16]) -> u32 {
+    let bytes = u8x16::from_array(bytes);
+    let equal = |byte| bytes.simd_eq(u8x16::splat(byte));
+    let control = bytes.min(u8x16::splat(b' ' - 1)).simd_eq(bytes);
+    (equal(b'"') | equal(b'\\') | control).to_bitmask()
 }
