@@ -1,4 +1,7 @@
 //! A validating JSON scanner that builds nothing and reports offsets.
+//!
+//! Most of a value is short strings that nobody looks at. So string ends are found 16 bytes at a
+//! time, and the path through a member with a string value is inlined into one loop.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -19,7 +22,6 @@ pub(super) struct Scanner<'a> {
     /// Whether a line break has been passed.
     pub multiline: bool,
     depth: usize,
-    stops: Vec<[u8; 2]>,
 }
 
 impl<'a> Scanner<'a> {
@@ -29,7 +31,6 @@ impl<'a> Scanner<'a> {
             at: 0,
             multiline: false,
             depth: 0,
-            stops: stop_map(bytes),
         }
     }
 
@@ -139,7 +140,7 @@ impl<'a> Scanner<'a> {
     fn rest_of_string(&mut self) -> Scan<bool> {
         let mut escaped = false;
         loop {
-            self.at = end_of_plain_text(self.stops.as_flattened(), self.at);
+            self.at = end_of_plain_text(self.bytes, self.at);
             match self.byte() {
                 b'"' => break,
                 b'\\' => self.escape()?,
@@ -243,30 +244,20 @@ impl<'a> Scanner<'a> {
     }
 }
 
-fn stop_map(bytes: &[u8]) -> Vec<[u8; 2]> {
-    let (chunks, rest) = bytes.as_chunks();
-    let mut last = [0; 16];
-    last[..rest.len()].copy_from_slice(rest);
-    let mut map = Vec::with_capacity(chunks.len() + 5);
-    map.extend(
-        chunks
-            .iter()
-            .map(|chunk| (stops(*chunk) as u16).to_le_bytes()),
-    );
-    map.push((stops(last) as u16).to_le_bytes());
-    map.extend([[u8::MAX; 2]; 4]);
-    map
-}
-
+/// The offset of the first quote, backslash or control character from `at` on, or else of the end.
 #[inline(always)]
-fn end_of_plain_text(map: &[u8], mut at: usize) -> usize {
-    loop {
-        let word = u64::from_le_bytes(map[at / 8..at / 8 + 8].try_into().unwrap()) >> (at % 8);
-        if word != 0 {
-            return at + word.trailing_zeros() as usize;
+fn end_of_plain_text(bytes: &[u8], mut at: usize) -> usize {
+    while let Some(chunk) = bytes[at..].first_chunk() {
+        let stops = stops(*chunk);
+        if stops != 0 {
+            return at + stops.trailing_zeros() as usize;
         }
-        at += 56;
+        at += 16;
     }
+    at + bytes[at..]
+        .iter()
+        .take_while(|byte| !matches!(byte, b'"' | b'\\' | ..b' '))
+        .count()
 }
 
 /// One bit for each quote, backslash and control character.
