@@ -37,6 +37,11 @@ pub enum Command {
         after_help = "Examples:\n  tidemark up --demo\n  tidemark up --data-dir /tmp/tidemark --base-port 9400 --caches 3 --tls"
     )]
     Up(up::Options),
+    /// Play a simulated fleet against a cluster, check every answer, and report the figures
+    #[command(
+        after_help = "Examples:\n  tidemark bench --scale 0.1\n  tidemark bench rolling --set clients.retry=client-go\n  tidemark bench steady --cluster /tmp/tidemark/cluster.json"
+    )]
+    Bench(Box<tidemark_bench::Options>),
     /// Write a value
     #[command(
         after_help = "Examples:\n  tidemark put /registry/configmaps/default/hello '{\"metadata\":{\"name\":\"hello\",\"namespace\":\"default\"}}'\n  tidemark put /registry/pods/default/web < pod.json"

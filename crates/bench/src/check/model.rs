@@ -1,0 +1,164 @@
+//! The store's history according to the writers, and what each selector should see of it.
+
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use crate::clock::Micros;
+use crate::objects::{
+    Catalog, Contents, Filter, Fingerprint, KeyId, Placement, Revision, Selector,
+};
+use crate::observation::Event;
+
+/// What a put stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Version {
+    pub digest: u64,
+    pub placement: Placement,
+}
+
+/// One key's part in a committed write.
+#[derive(Clone, Copy, Debug)]
+pub struct Change {
+    pub revision: Revision,
+    pub key: KeyId,
+    /// `None` for a deletion.
+    pub version: Option<Version>,
+    pub sent: Micros,
+}
+
+/// An event that a selector's watchers must get.
+#[derive(Clone, Copy)]
+pub struct Step {
+    pub event: Event,
+    /// The selection once this event is applied.
+    pub contents: Contents,
+    pub sent: Micros,
+}
+
+impl Step {
+    pub fn revision(&self) -> Revision {
+        self.event.object.revision
+    }
+}
+
+/// All of a selector's steps since the store was empty, ordered by revision and key.
+#[derive(Clone)]
+pub struct Timeline(pub Rc<[Step]>);
+
+impl Timeline {
+    /// The position of the first step after `revision`.
+    pub fn after(&self, revision: Revision) -> usize {
+        self.0.partition_point(|step| step.revision() <= revision)
+    }
+
+    pub fn contents_at(&self, revision: Revision) -> Contents {
+        self.0[..self.after(revision)]
+            .last()
+            .map(|step| step.contents)
+            .unwrap_or_default()
+    }
+}
+
+pub struct Model {
+    catalog: Catalog,
+    /// Ordered by revision and key. The other fields hold positions in this.
+    changes: Vec<Change>,
+    /// For each change, the put that it replaced.
+    replaced: Vec<Option<u32>>,
+    by_key: Vec<Vec<u32>>,
+    /// The changes into, out of or within each node and each shard.
+    by_placement: HashMap<Filter, Vec<u32>>,
+    timelines: HashMap<Selector, Timeline>,
+}
+
+impl Model {
+    pub fn new(catalog: Catalog, mut changes: Vec<Change>) -> Self {
+        changes.sort_unstable_by_key(|change| (change.revision, change.key));
+        let mut by_key = vec![Vec::<u32>::new(); catalog.key_count()];
+        let mut by_placement = HashMap::<Filter, Vec<u32>>::new();
+        let mut replaced = Vec::with_capacity(changes.len());
+        for (position, change) in (0..).zip(&changes) {
+            let history = &mut by_key[change.key as usize];
+            let previous = history
+                .last()
+                .copied()
+                .filter(|&last| changes[last as usize].version.is_some());
+            history.push(position);
+            replaced.push(previous);
+            let old = previous.and_then(|previous| changes[previous as usize].version);
+            for Version { placement, .. } in old.into_iter().chain(change.version) {
+                for filter in [
+                    Filter::Node(placement.node),
+                    Filter::ShardEquals(placement.shard),
+                ] {
+                    let positions = by_placement.entry(filter).or_default();
+                    if positions.last() != Some(&position) {
+                        positions.push(position);
+                    }
+                }
+            }
+        }
+        Self {
+            catalog,
+            changes,
+            replaced,
+            by_key,
+            by_placement,
+            timelines: HashMap::new(),
+        }
+    }
+
+    pub fn timeline(&mut self, selector: Selector) -> Timeline {
+        if let Some(known) = self.timelines.get(&selector) {
+            return known.clone();
+        }
+        let timeline = self.build(selector);
+        self.timelines.insert(selector, timeline.clone());
+        timeline
+    }
+
+    fn build(&self, selector: Selector) -> Timeline {
+        let keys = self.catalog.collection(selector).keys_for(selector.filter);
+        let mut candidates = match selector.filter {
+            Filter::Node(_) | Filter::ShardEquals(_) => self
+                .by_placement
+                .get(&selector.filter)
+                .cloned()
+                .unwrap_or_default(),
+            _ => self.by_key[keys.start as usize..keys.end as usize].concat(),
+        };
+        candidates.sort_unstable();
+        let selected = |position: u32| {
+            let Change {
+                revision,
+                key,
+                version,
+                ..
+            } = self.changes[position as usize];
+            let version = version.filter(|version| {
+                keys.contains(&key) && selector.filter.admits(version.placement)
+            })?;
+            Some(Fingerprint {
+                key,
+                revision,
+                digest: version.digest,
+            })
+        };
+        let mut contents = Contents::default();
+        let steps = candidates.into_iter().filter_map(|position| {
+            let Change { revision, sent, .. } = self.changes[position as usize];
+            let (old, new) = (
+                self.replaced[position as usize].and_then(selected),
+                selected(position),
+            );
+            old.inspect(|old| contents.remove(*old));
+            new.inspect(|new| contents.add(*new));
+            Some(Step {
+                event: Event::between(old, new, revision)?,
+                contents,
+                sent,
+            })
+        });
+        Timeline(steps.collect())
+    }
+}

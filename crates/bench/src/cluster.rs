@@ -1,0 +1,63 @@
+//! `cluster.json`: where a cluster's processes are, and how to start each again.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct Cluster {
+    pub stores: Vec<Node>,
+    #[serde(default)]
+    pub caches: Vec<Node>,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct Node {
+    pub name: String,
+    /// A store's one address, or a cache's HTTP one.
+    #[serde(alias = "endpoint", alias = "http")]
+    pub url: String,
+    /// A cache's etcd side.
+    pub etcd: Option<String>,
+    /// Absent for a process on another machine, which can only be observed.
+    pub pid: Option<i32>,
+    #[serde(default)]
+    pub argv: Vec<String>,
+}
+
+/// How to be let in. Every process reads these from a file of its own; they never cross the link.
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct Credentials {
+    pub ca: Option<PathBuf>,
+    pub cert: Option<PathBuf>,
+    pub key: Option<PathBuf>,
+    pub token: Option<String>,
+}
+
+/// Where readers connect.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Endpoints {
+    pub stores: Vec<String>,
+    pub http: Vec<String>,
+    pub etcd: Vec<String>,
+}
+
+impl Cluster {
+    pub fn endpoints(&self) -> Endpoints {
+        Endpoints {
+            stores: self.stores.iter().map(|store| store.url.clone()).collect(),
+            http: self.caches.iter().map(|cache| cache.url.clone()).collect(),
+            etcd: self
+                .caches
+                .iter()
+                .filter_map(|cache| cache.etcd.clone())
+                .collect(),
+        }
+    }
+}
+
+pub fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = std::fs::read(path).with_context(|| format!("reading {}", path.display()))?;
+    serde_json::from_slice(&text).with_context(|| format!("parsing {}", path.display()))
+}

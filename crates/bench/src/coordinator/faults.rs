@@ -1,0 +1,112 @@
+//! The faults that a phase can make on local processes.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use nix::sys::signal::Signal;
+
+use super::server::{Role, Server};
+use crate::clock;
+use crate::objects::Filter;
+use crate::reader::selection_path;
+use crate::report::Figures;
+use crate::workload::{Fault, FaultKind};
+use crate::writer::Writers;
+
+pub struct Faults<'a> {
+    pub servers: &'a [Arc<Server>],
+    pub writers: &'a Writers,
+}
+
+/// Thaws the process even if the run is interrupted.
+struct Frozen<'a>(&'a Server);
+
+impl Drop for Frozen<'_> {
+    fn drop(&mut self) {
+        _ = self.0.signal(Signal::SIGCONT);
+    }
+}
+
+async fn freeze(server: &Server, seconds: f64) -> Result<()> {
+    server.signal(Signal::SIGSTOP)?;
+    let _frozen = Frozen(server);
+    clock::sleep_seconds(seconds).await;
+    Ok(())
+}
+
+/// Kills the servers together, and starts them together `seconds` after the kill.
+async fn crash(servers: &[&Server], seconds: f64) -> Result<()> {
+    let stopped = try_join_all(servers.iter().map(|server| server.stop(Signal::SIGKILL)));
+    tokio::join!(clock::sleep_seconds(seconds), stopped).1?;
+    servers.iter().try_for_each(|server| server.start())
+}
+
+async fn timed(work: impl Future<Output = Result<()>>) -> Result<f64> {
+    let began = clock::local();
+    work.await.map(|()| clock::seconds(clock::local() - began))
+}
+
+impl Faults<'_> {
+    pub fn with_role(&self, role: Role) -> Vec<&Server> {
+        self.servers
+            .iter()
+            .filter(|server| server.role == role)
+            .map(Arc::as_ref)
+            .collect()
+    }
+
+    /// Waits until a cache answers a small consistent list, which proves that it has caught up.
+    pub async fn wait_until_fresh(&self, cache: &Server) -> Result<()> {
+        let largest = self
+            .writers
+            .catalog
+            .collections
+            .iter()
+            .max_by_key(|collection| collection.objects);
+        let path = largest.map_or("/readyz".into(), |collection| {
+            selection_path(collection, Filter::Name(collection.keys.start))
+        });
+        cache.wait_until_it_answers(&path).await
+    }
+
+    pub async fn make(&self, fault: &Fault) -> Result<Figures> {
+        clock::sleep_seconds(fault.at).await;
+        let (stores, caches) = (self.with_role(Role::Store), self.with_role(Role::Cache));
+        let mut figures = Figures::default();
+        match fault.kind {
+            FaultKind::KillCaches => crash(&caches, fault.seconds).await?,
+            FaultKind::RollCaches => {
+                for cache in caches {
+                    figures.raise("drain_s", timed(cache.stop(Signal::SIGTERM)).await?);
+                    cache.start()?;
+                    figures.raise("cache_ready_s", timed(self.wait_until_fresh(cache)).await?);
+                    clock::sleep_seconds(fault.seconds).await;
+                }
+            }
+            FaultKind::FreezeCache => {
+                let cache = caches.first().context("there is no cache to freeze")?;
+                freeze(cache, fault.seconds).await?;
+                let catch_up = timed(self.wait_until_fresh(cache)).await?;
+                figures.set("catch_up_s", catch_up);
+                figures.set(
+                    "catch_up_times_write_rate",
+                    (fault.seconds + catch_up) / catch_up,
+                );
+            }
+            FaultKind::FreezeLeader => {
+                freeze(stores[self.writers.store.leader().await?], fault.seconds).await?
+            }
+            FaultKind::KillLeader | FaultKind::RestartFollower => {
+                let offset = usize::from(fault.kind == FaultKind::RestartFollower);
+                let store = stores[(self.writers.store.leader().await? + offset) % stores.len()];
+                crash(&[store], fault.seconds).await?;
+                figures.set(
+                    "store_ready_s",
+                    timed(store.wait_until_it_answers("/readyz")).await?,
+                );
+            }
+        }
+        Ok(figures)
+    }
+}

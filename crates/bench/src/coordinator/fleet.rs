@@ -1,0 +1,261 @@
+//! The coordinator's end of the links to its workers.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+
+use crate::clock;
+use crate::link::{self, AskFloor, Hello, Inbox, Outbox, Purpose, Report, Setup, Share, ToWorker};
+use crate::objects::Revision;
+use crate::observation::{Observation, ReaderId};
+use crate::workload::Class;
+use crate::writer::Writers;
+
+/// A worker reports ten times a second, so one this silent is gone.
+const SILENCE: Duration = Duration::from_secs(30);
+
+struct Worker {
+    bulk: bool,
+    outbox: mpsc::UnboundedSender<ToWorker>,
+    /// Closes its links, which makes it exit.
+    lost: CancellationToken,
+    /// Its followers that lack a current copy.
+    waiting: HashSet<ReaderId>,
+}
+
+#[derive(Default)]
+struct State {
+    workers: Vec<Worker>,
+    /// Once the timeline starts, these share the readers and no worker may join.
+    enlisted: Option<Vec<usize>>,
+    /// Reports as they came, each with its worker. They are far smaller than when decoded.
+    reports: Vec<(u32, Bytes)>,
+}
+
+pub struct Fleet {
+    setup: Setup,
+    writers: Arc<Writers>,
+    /// By class.
+    must_be_fresh: Vec<bool>,
+    state: Mutex<State>,
+    over: CancellationToken,
+}
+
+impl Fleet {
+    /// Takes workers on `listener` until `over` is cancelled.
+    pub fn start(
+        listener: TcpListener,
+        setup: Setup,
+        writers: Arc<Writers>,
+        classes: &[Class],
+        over: CancellationToken,
+    ) -> Arc<Self> {
+        let must_be_fresh = classes.iter().map(Class::must_be_fresh).collect();
+        let fleet = Arc::new(Self {
+            setup,
+            writers,
+            must_be_fresh,
+            state: Mutex::default(),
+            over: over.clone(),
+        });
+        let accepting = fleet.clone();
+        tokio::spawn(over.run_until_cancelled_owned(async move {
+            loop {
+                match listener.accept().await {
+                    Ok((stream, _)) => _ = tokio::spawn(accepting.clone().serve(stream)),
+                    Err(_) => clock::sleep_seconds(0.1).await,
+                }
+            }
+        }));
+        fleet
+    }
+
+    async fn serve(self: Arc<Self>, stream: TcpStream) -> Result<()> {
+        let (mut inbox, outbox) = link::open(stream)?;
+        let hello: Hello = tokio::time::timeout(SILENCE, inbox.receive()).await??;
+        ensure!(
+            hello.version == link::VERSION,
+            "a worker of another version"
+        );
+        let (number, commands) = match hello.purpose {
+            Purpose::Control { bulk } => self
+                .admit(bulk)
+                .map(|(number, commands)| (number, Some(commands)))?,
+            Purpose::Reports { worker } => (worker, None),
+        };
+        let lost = self
+            .state
+            .lock()
+            .workers
+            .get(number as usize)
+            .context("an unknown worker")?
+            .lost
+            .clone();
+        let _lost_when_done = lost.drop_guard_ref();
+        let outcome = match commands {
+            Some(commands) => {
+                lost.run_until_cancelled(self.control(inbox, outbox, commands))
+                    .await
+            }
+            None => lost.run_until_cancelled(self.collect(number, inbox)).await,
+        };
+        if let Some(Err(error)) = outcome
+            && !lost.is_cancelled()
+        {
+            eprintln!("lost worker {number}: {error:#}");
+        }
+        Ok(())
+    }
+
+    fn admit(&self, bulk: bool) -> Result<(u32, mpsc::UnboundedReceiver<ToWorker>)> {
+        let mut state = self.state.lock();
+        ensure!(state.enlisted.is_none(), "the run has begun");
+        let number = state.workers.len() as u32;
+        let (outbox, commands) = mpsc::unbounded_channel();
+        outbox.send(ToWorker::Setup(Setup {
+            worker: number,
+            ..self.setup.clone()
+        }))?;
+        state.workers.push(Worker {
+            bulk,
+            outbox,
+            lost: self.over.child_token(),
+            waiting: HashSet::new(),
+        });
+        Ok((number, commands))
+    }
+
+    async fn control(
+        &self,
+        mut inbox: Inbox,
+        mut outbox: Outbox,
+        mut commands: mpsc::UnboundedReceiver<ToWorker>,
+    ) -> Result<()> {
+        loop {
+            let message = tokio::select! {
+                biased;
+                Some(command) = commands.recv() => command,
+                question = inbox.receive::<AskFloor>() => {
+                    question?;
+                    ToWorker::Floor { acknowledged: self.writers.acknowledged(), clock: clock::now() }
+                }
+            };
+            outbox.send(&message).await?;
+        }
+    }
+
+    async fn collect(&self, number: u32, mut inbox: Inbox) -> Result<()> {
+        loop {
+            let frame = tokio::time::timeout(SILENCE, inbox.frame())
+                .await
+                .context("it fell silent")??;
+            let report: Report = postcard::from_bytes(&frame)?;
+            let changes = report
+                .records
+                .iter()
+                .filter_map(|record| match record.observation {
+                    Observation::Started(_) | Observation::Interrupted(_) => {
+                        Some((record.reader, true))
+                    }
+                    Observation::Synced(_)
+                    | Observation::Watching { .. }
+                    | Observation::Stopped => Some((record.reader, false)),
+                    _ => None,
+                });
+            let changes: Vec<_> = changes
+                .filter(|(reader, _)| self.must_be_fresh[usize::from(reader.class)])
+                .collect();
+            // Copied, or each would pin the whole buffer that it was read into.
+            let frame = Bytes::copy_from_slice(&frame);
+            let mut state = self.state.lock();
+            let waiting = &mut state.workers[number as usize].waiting;
+            for (reader, waits) in changes {
+                _ = if waits {
+                    waiting.insert(reader)
+                } else {
+                    waiting.remove(&reader)
+                };
+            }
+            state.reports.push((number, frame));
+        }
+    }
+
+    /// Gives every worker its part in a phase. Bulk readers go to the bulk workers and the rest to
+    /// the others, unless there is only one sort.
+    pub fn enter(&self, classes: &[Class], loaded: Revision) {
+        let State {
+            workers, enlisted, ..
+        } = &mut *self.state.lock();
+        let enlisted = enlisted.get_or_insert_with(|| {
+            (0..workers.len())
+                .filter(|&n| !workers[n].lost.is_cancelled())
+                .collect()
+        });
+        let [small, bulk] = [false, true].map(|bulk| {
+            let matching: Vec<_> = enlisted
+                .iter()
+                .copied()
+                .filter(|&number| workers[number].bulk == bulk)
+                .collect();
+            if matching.is_empty() {
+                enlisted.clone()
+            } else {
+                matching
+            }
+        });
+        for number in enlisted.iter() {
+            let share = |hosts: &[usize]| {
+                Some(Share {
+                    position: hosts.binary_search(number).ok()? as u32,
+                    of: hosts.len() as u32,
+                })
+            };
+            let phase = ToWorker::Phase {
+                classes: classes.to_vec(),
+                small: share(&small),
+                bulk: share(&bulk),
+                loaded,
+            };
+            _ = workers[*number].outbox.send(phase);
+        }
+    }
+
+    pub fn connected(&self) -> usize {
+        self.state
+            .lock()
+            .workers
+            .iter()
+            .filter(|worker| !worker.lost.is_cancelled())
+            .count()
+    }
+
+    pub fn lost(&self) -> HashSet<u32> {
+        (0..)
+            .zip(&self.state.lock().workers)
+            .filter(|(_, worker)| worker.lost.is_cancelled())
+            .map(|(number, _)| number)
+            .collect()
+    }
+
+    /// The followers that lack a current copy, leaving out those of lost workers.
+    pub fn waiting(&self) -> usize {
+        let state = self.state.lock();
+        state
+            .workers
+            .iter()
+            .filter(|worker| !worker.lost.is_cancelled())
+            .map(|worker| worker.waiting.len())
+            .sum()
+    }
+
+    pub fn take_reports(&self) -> Vec<(u32, Bytes)> {
+        std::mem::take(&mut self.state.lock().reports)
+    }
+}

@@ -1,0 +1,169 @@
+//! Starts a cluster and workers on this machine, from this executable.
+
+use std::fs::File;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use anyhow::{Context, Result, bail};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tempfile::TempDir;
+use tokio::process::{Child, Command};
+
+use super::wait_until;
+use crate::RunOptions;
+use crate::objects::Catalog;
+use crate::workload::{Kind, Workload};
+
+/// Below Linux's ephemeral ports, or a reader could take the port of a cache that is restarting.
+const PORTS: std::ops::Range<u16> = 20_000..32_000;
+const PORTS_PER_CLUSTER: u16 = 100;
+const START_SECONDS: f64 = 120.0;
+/// Under the usual limit of 20,000 files, counting two for each stalled reader.
+const FILES_PER_WORKER: u32 = 15_000;
+
+pub struct OwnCluster {
+    up: Child,
+    pub file: PathBuf,
+    _scratch: TempDir,
+}
+
+fn free_base_port() -> Result<u16> {
+    let blocks = PORTS.step_by(PORTS_PER_CLUSTER.into());
+    let mut blocks = blocks
+        .clone()
+        .cycle()
+        .skip(rand::random_range(0..blocks.len()))
+        .take(blocks.len());
+    let free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+    blocks
+        .find(|&base| (base..base + PORTS_PER_CLUSTER).all(free))
+        .context("no 100 consecutive ports are free")
+}
+
+/// Declares the workload's custom kinds to the caches.
+fn collections_file(catalog: &Catalog) -> String {
+    let custom = catalog
+        .collections
+        .iter()
+        .filter(|collection| collection.kind == Kind::Custom);
+    let declare = |each: &crate::objects::Collection| {
+        let (group, kind, plural) = (&each.group, &each.kind_name, &each.plural);
+        format!(
+            "[[collection]]\ngroup = {group:?}\nversion = \"v1\"\nkind = {kind:?}\nplural = {plural:?}\nprefix = \"{group}/{plural}\"\n"
+        )
+    };
+    custom.map(declare).collect()
+}
+
+impl OwnCluster {
+    pub fn spawn(options: &RunOptions, workload: &Workload, catalog: &Catalog) -> Result<Self> {
+        let scratch = tempfile::Builder::new()
+            .prefix("tidemark-bench-")
+            .tempdir()?;
+        let directory = std::path::absolute(options.data_dir.as_deref().unwrap_or(scratch.path()))?;
+        std::fs::create_dir_all(&directory)?;
+        let file = directory.join("cluster.json");
+        if file.exists() {
+            bail!(
+                "{} exists; pass it as --cluster, or choose an empty --data-dir",
+                file.display()
+            );
+        }
+        let mut up = Command::new(std::env::current_exe()?);
+        up.arg("up").arg("--data-dir").arg(&directory);
+        up.arg(format!(
+            "--base-port={}",
+            options.base_port.map_or_else(free_base_port, Ok)?
+        ));
+        up.args([
+            format!("--stores={}", workload.stores),
+            format!("--caches={}", workload.caches),
+        ]);
+        up.args(options.tls.then_some("--tls"));
+        up.args(
+            options
+                .store_arg
+                .iter()
+                .map(|argument| format!("--store-arg={argument}")),
+        );
+        up.args(
+            options
+                .cache_arg
+                .iter()
+                .map(|argument| format!("--cache-arg={argument}")),
+        );
+        let collections = collections_file(catalog);
+        if !collections.is_empty() {
+            let path = directory.join("collections.toml");
+            std::fs::write(&path, collections)?;
+            up.arg(format!("--cache-arg=--collections={}", path.display()));
+        }
+        let log = File::create(directory.join("up.log"))?;
+        let up = up
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()?;
+        Ok(Self {
+            up,
+            file,
+            _scratch: scratch,
+        })
+    }
+
+    pub async fn wait_until_serving(&mut self) -> Result<()> {
+        _ = wait_until(START_SECONDS, async || {
+            self.file.exists() || !matches!(self.up.try_wait(), Ok(None))
+        })
+        .await;
+        if !self.file.exists() {
+            bail!(
+                "the cluster did not start:\n{}",
+                std::fs::read_to_string(self.file.with_file_name("up.log"))?
+            );
+        }
+        Ok(())
+    }
+
+    pub async fn stop(mut self) {
+        if let Some(pid) = self.up.id() {
+            _ = kill(Pid::from_raw(pid as i32), Signal::SIGTERM);
+        }
+        _ = self.up.wait().await;
+    }
+}
+
+/// Starts as many workers as the readers' connections need. Bulk readers get processes of their own.
+pub fn workers(
+    workload: &Workload,
+    coordinator: SocketAddr,
+    credentials: Option<&Path>,
+) -> Result<Vec<Child>> {
+    let cores = std::thread::available_parallelism()?.get() as u32;
+    let mut children = Vec::new();
+    for bulk in [false, true] {
+        let files = workload.phases.iter().map(|phase| {
+            let classes = phase.readers.values().filter(|class| class.bulk == bulk);
+            classes
+                .map(|class| class.readers() * (1 + u32::from(class.stall_seconds > 0.0)))
+                .sum::<u32>()
+        });
+        let files = files.max().unwrap_or(0);
+        let processes = files.div_ceil(FILES_PER_WORKER);
+        let threads = if bulk { cores } else { cores.div_ceil(3) }.min(files);
+        for _ in 0..processes {
+            let mut worker = Command::new(std::env::current_exe()?);
+            worker.args(["bench", "worker", &format!("--coordinator={coordinator}")]);
+            worker
+                .arg(format!("--threads={}", threads.div_ceil(processes)))
+                .args(bulk.then_some("--bulk"));
+            if let Some(file) = credentials {
+                worker.arg("--credentials").arg(file);
+            }
+            children.push(worker.stdin(Stdio::null()).kill_on_drop(true).spawn()?);
+        }
+    }
+    Ok(children)
+}

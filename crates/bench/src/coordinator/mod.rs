@@ -1,0 +1,304 @@
+//! One run from start to finish: find or start the cluster, load it, play the phases, and judge.
+
+mod faults;
+mod fleet;
+mod judge;
+mod launch;
+mod server;
+mod timeline;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::{join_all, try_join_all};
+use nix::sys::signal::Signal;
+use parking_lot::Mutex;
+use tokio::net::TcpSocket;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::cluster::{Cluster, Endpoints, Node, read_json};
+use crate::dial::Dialer;
+use crate::link::Setup;
+use crate::objects::Catalog;
+use crate::report::{Consumption, Measurer, Outcome, Process, Sort};
+use crate::workload::Workload;
+use crate::writer::{Encoder, Store, Writers};
+use crate::{RunOptions, clock, usage};
+use faults::Faults;
+use fleet::Fleet;
+use launch::OwnCluster;
+use server::{Role, Server};
+
+const POLL_SECONDS: f64 = 0.005;
+const SLOWEST_POLL_SECONDS: f64 = 0.2;
+const OWN_SAMPLE_SECONDS: f64 = 0.1;
+/// A thousand workers may connect at once.
+const BACKLOG: u32 = 4096;
+
+/// Polls less often as time passes, so that a wait's length is known to about 2%.
+async fn wait_until(seconds: f64, mut condition: impl AsyncFnMut() -> bool) -> Result<()> {
+    let began = clock::local();
+    while !condition().await {
+        let waited = clock::seconds(clock::local() - began);
+        ensure!(waited < seconds, "gave up after {seconds} s");
+        clock::sleep_seconds((waited / 50.0).clamp(POLL_SECONDS, SLOWEST_POLL_SECONDS)).await;
+    }
+    Ok(())
+}
+
+pub async fn run(
+    options: &RunOptions,
+    workload: &Workload,
+    shutdown: CancellationToken,
+) -> Result<Outcome> {
+    let catalog = Catalog::new(workload, options.seed);
+    let mut own = None;
+    let mut servers = Vec::new();
+    let attempt = async {
+        let mut file = options.cluster.clone();
+        if file.is_none() && options.store.is_empty() {
+            let own = own.insert(OwnCluster::spawn(options, workload, &catalog)?);
+            own.wait_until_serving().await?;
+            file = Some(own.file.clone());
+        }
+        let credentials = options.credentials.clone().or(file.clone());
+        let dialer = Dialer::new(credentials.as_deref())?;
+        let cluster = describe(options, file.as_ref())?;
+        let endpoints = cluster.endpoints();
+        for (role, nodes) in [(Role::Store, cluster.stores), (Role::Cache, cluster.caches)] {
+            for node in nodes {
+                servers.push(Arc::new(
+                    Server::new(role, node, dialer.clone(), file.clone()).await?,
+                ));
+            }
+        }
+        let members: Vec<_> = servers[..endpoints.stores.len()]
+            .iter()
+            .map(|store| store.target.clone())
+            .collect();
+        let encoder = options.encoder.clone().map(Encoder::new);
+        let writers = Writers::new(
+            catalog,
+            &workload.writes,
+            Store::new(&dialer, &members),
+            encoder,
+        )?;
+        Run {
+            options,
+            workload,
+            servers: &servers,
+            dialer,
+            writers,
+        }
+        .conduct(endpoints, credentials)
+        .await
+    };
+    let outcome = shutdown
+        .run_until_cancelled(attempt)
+        .await
+        .context("interrupted");
+    if let Some(own) = own {
+        join_all(servers.iter().map(|server| server.end_if_restarted())).await;
+        own.stop().await;
+    }
+    outcome?
+}
+
+fn describe(options: &RunOptions, file: Option<&PathBuf>) -> Result<Cluster> {
+    let remote = |role: &str, urls: &[String]| {
+        let node = |(number, url): (u32, &String)| Node {
+            name: format!("{role}-{number}"),
+            url: url.clone(),
+            ..Node::default()
+        };
+        (1..).zip(urls).map(node).collect()
+    };
+    let mut cluster = match file {
+        Some(file) => read_json(file)?,
+        None => Cluster {
+            stores: remote("store", &options.store),
+            caches: remote("cache", &options.cache),
+        },
+    };
+    ensure!(!cluster.stores.is_empty(), "the cluster has no store");
+    if options.observe {
+        cluster
+            .stores
+            .iter_mut()
+            .chain(&mut cluster.caches)
+            .for_each(|node| node.pid = None);
+    }
+    Ok(cluster)
+}
+
+struct Run<'a> {
+    options: &'a RunOptions,
+    workload: &'a Workload,
+    servers: &'a [Arc<Server>],
+    dialer: Dialer,
+    writers: Arc<Writers>,
+}
+
+impl Drop for Run<'_> {
+    fn drop(&mut self) {
+        self.writers.stop();
+    }
+}
+
+impl Run<'_> {
+    async fn conduct(&self, endpoints: Endpoints, credentials: Option<PathBuf>) -> Result<Outcome> {
+        let socket = if self.options.listen.is_ipv4() {
+            TcpSocket::new_v4()
+        } else {
+            TcpSocket::new_v6()
+        }?;
+        socket.set_reuseaddr(true)?;
+        socket
+            .bind(self.options.listen)
+            .with_context(|| format!("listening on {}", self.options.listen))?;
+        let (address, listener) = (socket.local_addr()?, socket.listen(BACKLOG)?);
+        let local_workers = match self.options.workers {
+            None => launch::workers(self.workload, address, credentials.as_deref())?,
+            Some(count) => {
+                eprintln!("expecting {count} workers on {address}");
+                Vec::new()
+            }
+        };
+        let over = CancellationToken::new();
+        let _ends_the_links = over.drop_guard_ref();
+        let setup = Setup {
+            worker: 0,
+            catalog: self.writers.catalog.clone(),
+            endpoints,
+        };
+        let classes: Vec<_> = self.workload.phases[0].readers.values().cloned().collect();
+        let fleet = Fleet::start(
+            listener,
+            setup,
+            self.writers.clone(),
+            &classes,
+            over.clone(),
+        );
+        let (own_consumption, _monitors) = self.monitor();
+
+        let load_seconds = self.load().await?;
+        let expected = self.options.workers.unwrap_or(local_workers.len());
+        self.wait_for_start(&fleet, expected).await?;
+        let missing = expected.saturating_sub(fleet.connected() + fleet.lost().len());
+
+        let settling = AbortOnDropHandle::new(tokio::spawn(self.writers.clone().keep_settling()));
+        let played = self.play(&fleet).await?;
+        self.writers.stop();
+        eprintln!("checking");
+        if settling.is_finished() {
+            settling.await??;
+        }
+        self.writers.finish().await?;
+
+        let caches = self
+            .servers
+            .iter()
+            .filter(|server| server.role == Role::Cache);
+        let mut measurer = Measurer::new(
+            self.workload,
+            played,
+            caches
+                .flat_map(|cache| cache.starts.lock().clone())
+                .collect(),
+        );
+        let verdict = self.judge(&fleet, &mut measurer).await?;
+        let mut processes: Vec<_> = self
+            .servers
+            .iter()
+            .map(|server| server.as_process())
+            .collect();
+        processes.push(Process {
+            name: "coordinator".into(),
+            sort: Sort::Simulator,
+            consumption: own_consumption.lock().clone(),
+        });
+        let mut outcome = measurer.finish(&self.writers, &processes, verdict);
+        outcome.run.set("load_s", load_seconds);
+        outcome.run.set("workers", fleet.connected() as f64);
+        outcome.run.set("workers_missing", missing as f64);
+        outcome.run.set("workers_lost", fleet.lost().len() as f64);
+        over.cancel();
+        Ok(outcome)
+    }
+
+    /// Samples the servers and this process, until the handles are dropped.
+    fn monitor(&self) -> (Arc<Mutex<Consumption>>, Vec<AbortOnDropHandle<()>>) {
+        let own = Arc::<Mutex<Consumption>>::default();
+        let sampled = own.clone();
+        let mut tasks = vec![tokio::spawn(async move {
+            while let Some(usage) = usage::of_this_process() {
+                sampled.lock().record(clock::now(), usage);
+                clock::sleep_seconds(OWN_SAMPLE_SECONDS).await;
+            }
+        })];
+        tasks.extend(
+            self.servers
+                .iter()
+                .cloned()
+                .map(|server| tokio::spawn(async move { server.monitor().await })),
+        );
+        (own, tasks.into_iter().map(AbortOnDropHandle::new).collect())
+    }
+
+    /// Returns once every cache holds the objects, with how long the store took to accept them.
+    async fn load(&self) -> Result<f64> {
+        let faults = Faults {
+            servers: self.servers,
+            writers: &self.writers,
+        };
+        let caches = faults.with_role(Role::Cache);
+        let stopped = if self.workload.load_without_caches {
+            &caches[..]
+        } else {
+            &[]
+        };
+        try_join_all(stopped.iter().map(|cache| cache.stop(Signal::SIGKILL))).await?;
+        eprintln!(
+            "loading {} objects",
+            self.writers
+                .catalog
+                .collections
+                .iter()
+                .map(|each| each.objects)
+                .sum::<u32>()
+        );
+        let began = clock::local();
+        self.writers.load().await.context("loading")?;
+        let took = clock::seconds(clock::local() - began);
+        eprintln!("loaded in {took:.1} s");
+        stopped.iter().try_for_each(|cache| cache.start())?;
+        try_join_all(caches.iter().map(|cache| faults.wait_until_fresh(cache))).await?;
+        Ok(took)
+    }
+
+    async fn wait_for_start(&self, fleet: &Fleet, expected: usize) -> Result<()> {
+        let until_start = || {
+            self.options
+                .start_at
+                .map(|start| start - clock::unix_seconds())
+        };
+        if let Some(late) = until_start().filter(|seconds| *seconds < 0.0) {
+            bail!("--start-at passed {:.0} s before the load finished", -late);
+        }
+        _ = wait_until(
+            until_start().unwrap_or(self.options.wait_for_workers),
+            async || fleet.connected() >= expected,
+        )
+        .await;
+        clock::sleep_seconds(until_start().unwrap_or(0.0)).await;
+        let connected = fleet.connected();
+        eprintln!("{connected} of {expected} workers are here");
+        ensure!(
+            connected >= expected || (connected > 0 && self.options.workers.is_some()),
+            "too few workers came"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,221 @@
+//! Opens connections to the cluster: plain or TLS by the URL's scheme, for HTTP or gRPC.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use http::{HeaderValue, Request, Uri, header};
+use http_body_util::{BodyExt, Empty};
+use hyper_util::rt::TokioIo;
+use nix::sys::socket::{setsockopt, sockopt};
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_util::either::Either;
+use tonic::transport::{Channel, Endpoint};
+
+use crate::cluster::{Credentials, read_json};
+
+/// Allows for one lost SYN.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Starts after the same idle time as Go's.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(15))
+    .with_interval(Duration::from_secs(2))
+    .with_retries(3);
+/// Go's HTTP/2 client allows as much.
+pub const STREAM_WINDOW: u32 = 4 << 20;
+pub const CONNECTION_WINDOW: u32 = 1 << 30;
+
+pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+/// A URL, resolved once.
+#[derive(Clone, Debug)]
+pub struct Target {
+    pub url: String,
+    pub authority: HeaderValue,
+    address: SocketAddr,
+    tls_name: Option<ServerName<'static>>,
+}
+
+impl Target {
+    pub async fn resolve(url: &str) -> Result<Self> {
+        let uri: Uri = url.parse().with_context(|| format!("{url} is not a URL"))?;
+        let authority = uri
+            .authority()
+            .with_context(|| format!("{url} names no host"))?;
+        let mut addresses = tokio::net::lookup_host(authority.as_str())
+            .await
+            .with_context(|| url.to_owned())?;
+        let host = authority.host().trim_matches(['[', ']']).to_owned();
+        Ok(Self {
+            url: url.trim_end_matches('/').into(),
+            authority: authority.as_str().parse()?,
+            address: addresses
+                .next()
+                .with_context(|| format!("{url} has no address"))?,
+            tls_name: (uri.scheme_str() == Some("https"))
+                .then(|| host.try_into())
+                .transpose()?,
+        })
+    }
+
+    pub async fn resolve_all(urls: &[String]) -> Result<Vec<Self>> {
+        futures::future::try_join_all(urls.iter().map(|url| Self::resolve(url))).await
+    }
+
+    /// Connects. Towards loopback, each `client` comes from an address of its own, as it would in
+    /// a real fleet; one address would also run out of ports.
+    pub async fn connect(&self, client: Option<u32>) -> io::Result<TcpStream> {
+        let socket = if self.address.is_ipv4() {
+            TcpSocket::new_v4()
+        } else {
+            TcpSocket::new_v6()
+        }?;
+        if let (Some(client), IpAddr::V4(server)) = (client, self.address.ip())
+            && server.is_loopback()
+        {
+            const FIRST: u32 = Ipv4Addr::new(127, 1, 0, 0).to_bits();
+            const ADDRESSES: u32 = 254 << 16;
+            setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
+            socket.bind((Ipv4Addr::from_bits(FIRST + client % (ADDRESSES - 1)), 0).into())?;
+        }
+        let stream = tokio::time::timeout(CONNECT_TIMEOUT, socket.connect(self.address)).await??;
+        stream.set_nodelay(true)?;
+        SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+        Ok(stream)
+    }
+}
+
+#[derive(Clone)]
+pub struct Dialer {
+    http1: TlsConnector,
+    http2: TlsConnector,
+    authorization: Option<HeaderValue>,
+}
+
+impl Dialer {
+    /// Takes its credentials from a file in the form of `cluster.json`.
+    pub fn new(file: Option<&Path>) -> Result<Self> {
+        let credentials: Credentials = file.map(read_json).transpose()?.unwrap_or_default();
+        let mut roots = rustls::RootCertStore::empty();
+        if let Some(ca) = &credentials.ca {
+            for certificate in CertificateDer::pem_file_iter(ca).context("reading ca")? {
+                roots.add(certificate?)?;
+            }
+        }
+        let mut provider = aws_lc_rs::default_provider();
+        // A post-quantum key share would only add to the simulator's share of a handshake.
+        provider.kx_groups = vec![aws_lc_rs::kx_group::X25519];
+        let builder = rustls::ClientConfig::builder_with_provider(provider.into())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots);
+        let mut config = match (&credentials.cert, &credentials.key) {
+            (Some(cert), Some(key)) => builder.with_client_auth_cert(
+                CertificateDer::pem_file_iter(cert)
+                    .context("reading cert")?
+                    .collect::<Result<_, _>>()?,
+                PrivateKeyDer::from_pem_file(key).context("reading key")?,
+            )?,
+            _ => builder.with_no_client_auth(),
+        };
+        // Real agents are separate processes, and cannot resume each other's sessions.
+        config.resumption = rustls::client::Resumption::disabled();
+        let offering = |protocol: &str| {
+            let mut config = config.clone();
+            config.alpn_protocols = vec![protocol.into()];
+            TlsConnector::from(Arc::new(config))
+        };
+        let authorization = credentials
+            .token
+            .map(|token| format!("Bearer {token}").parse())
+            .transpose()?;
+        Ok(Self {
+            http1: offering("http/1.1"),
+            http2: offering("h2"),
+            authorization,
+        })
+    }
+
+    /// Adds TLS if the target's URL asks for it.
+    pub async fn secure(
+        &self,
+        target: &Target,
+        stream: TcpStream,
+        http2: bool,
+    ) -> io::Result<Stream> {
+        let Some(name) = target.tls_name.clone() else {
+            return Ok(Either::Left(stream));
+        };
+        let connector = if http2 { &self.http2 } else { &self.http1 };
+        let secured =
+            tokio::time::timeout(HANDSHAKE_TIMEOUT, connector.connect(name, stream)).await??;
+        Ok(Either::Right(Box::new(secured)))
+    }
+
+    pub fn request(&self, target: &Target, path: &str, http2: bool) -> Request<Empty<Bytes>> {
+        let mut request = match http2 {
+            true => Request::get(format!("{}{path}", target.url)),
+            false => Request::get(path).header(header::HOST, &target.authority),
+        };
+        if let Some(authorization) = &self.authorization {
+            request = request.header(header::AUTHORIZATION, authorization);
+        }
+        request
+            .body(Empty::new())
+            .expect("paths are built from URL-safe parts")
+    }
+
+    /// One small successful GET, on a connection of its own.
+    pub async fn get(&self, target: &Target, path: &str, patience: Duration) -> Result<Bytes> {
+        let exchange = async {
+            let stream = self
+                .secure(target, target.connect(None).await?, false)
+                .await?;
+            let (mut sender, connection) =
+                hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+            tokio::spawn(connection);
+            let response = sender
+                .send_request(self.request(target, path, false))
+                .await?;
+            ensure!(
+                response.status().is_success(),
+                "{}{path} answered {}",
+                target.url,
+                response.status()
+            );
+            Ok(response.into_body().collect().await?.to_bytes())
+        };
+        tokio::time::timeout(patience, exchange).await?
+    }
+
+    /// A gRPC channel on one connection, which is made on first use and again when it breaks.
+    pub fn channel(&self, target: &Target, client: Option<u32>) -> Channel {
+        let (dialer, target) = (self.clone(), target.clone());
+        // TLS is added below, so tonic is always told that it speaks plain HTTP/2.
+        let endpoint = Endpoint::from_shared(format!("http://{}", target.address))
+            .expect("an address is a valid host");
+        let connector = tower::service_fn(move |_| {
+            let (dialer, target) = (dialer.clone(), target.clone());
+            async move {
+                dialer
+                    .secure(&target, target.connect(client).await?, true)
+                    .await
+                    .map(TokioIo::new)
+            }
+        });
+        endpoint
+            .initial_stream_window_size(STREAM_WINDOW)
+            .initial_connection_window_size(CONNECTION_WINDOW)
+            .connect_with_connector_lazy(connector)
+    }
+}

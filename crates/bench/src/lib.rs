@@ -1,0 +1,174 @@
+//! The fleet simulator and promise checker behind `tidemark bench`.
+//!
+//! A *coordinator* loads the store, runs the writers and makes the faults. *Workers*, on this
+//! machine or a thousand others, host the readers and report what each was sent. Once the writes
+//! have stopped, the *checker* rebuilds the store's history from the writers' acknowledgements and
+//! holds every answer and event against it.
+//!
+//! It speaks only etcd v3 and the Kubernetes API, and shares no code with the servers beyond the
+//! generated protocol types, so it can judge them and their peers alike.
+
+mod check;
+mod clock;
+mod cluster;
+mod coordinator;
+mod dial;
+mod link;
+mod objects;
+mod observation;
+mod reader;
+mod report;
+mod usage;
+mod worker;
+mod workload;
+mod writer;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use tokio_util::sync::CancellationToken;
+
+const RESULTS_FORMAT: u32 = 1;
+
+/// Plays a workload against a cluster, checks every answer, and reports the figures.
+#[derive(clap::Args, Debug)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct Options {
+    #[command(subcommand)]
+    role: Option<Role>,
+    #[command(flatten)]
+    run: RunOptions,
+}
+
+#[derive(clap::Subcommand, Debug)]
+enum Role {
+    Worker(worker::Options),
+}
+
+#[derive(clap::Args, Debug)]
+struct RunOptions {
+    /// A built-in workload (see --list), or a TOML file.
+    #[arg(default_value = "tidewater")]
+    workload: String,
+    /// List the built-in workloads.
+    #[arg(long)]
+    list: bool,
+    /// Multiplies the objects, writes and agents.
+    #[arg(long, default_value_t = 1.0)]
+    scale: f64,
+    /// Decides the objects and the order of writes.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Changes the workload, as in clients.retry=client-go or phase.steady.seconds=60.
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// Where the results go.
+    #[arg(long, value_name = "FILE", default_value = "bench.json")]
+    json: PathBuf,
+
+    /// Keep the cluster's data and logs here [default: a temporary directory].
+    #[arg(long, value_name = "DIR", help_heading = OWN_CLUSTER, conflicts_with = "given")]
+    data_dir: Option<PathBuf>,
+    /// The first of the cluster's 100 ports [default: any that are free].
+    #[arg(long, value_name = "PORT", help_heading = OWN_CLUSTER, conflicts_with = "given")]
+    base_port: Option<u16>,
+    /// Use TLS with client certificates everywhere.
+    #[arg(long, help_heading = OWN_CLUSTER, conflicts_with = "given")]
+    tls: bool,
+    /// An extra argument for every store.
+    #[arg(long, value_name = "ARG", allow_hyphen_values = true, help_heading = OWN_CLUSTER, conflicts_with = "given")]
+    store_arg: Vec<String>,
+    /// An extra argument for every cache.
+    #[arg(long, value_name = "ARG", allow_hyphen_values = true, help_heading = OWN_CLUSTER, conflicts_with = "given")]
+    cache_arg: Vec<String>,
+
+    /// The cluster.json of a cluster on this machine. Workloads kill and restart its processes.
+    #[arg(long, value_name = "FILE", help_heading = OTHER_CLUSTER, group = "given")]
+    cluster: Option<PathBuf>,
+    /// The stores of a cluster on other machines.
+    #[arg(long, value_name = "URL,..", value_delimiter = ',', help_heading = OTHER_CLUSTER, group = "given", requires = "observe")]
+    store: Vec<String>,
+    /// Its caches.
+    #[arg(long, value_name = "URL,..", value_delimiter = ',', help_heading = OTHER_CLUSTER, requires = "store")]
+    cache: Vec<String>,
+    /// Make no faults, and learn of restarts from the servers' metrics.
+    #[arg(long, help_heading = OTHER_CLUSTER)]
+    observe: bool,
+    /// A JSON file with any of ca, cert, key and token [default: the cluster file].
+    #[arg(long, value_name = "FILE", help_heading = OTHER_CLUSTER)]
+    credentials: Option<PathBuf>,
+    /// A program that turns each JSON object into the value to store.
+    #[arg(long, value_name = "PROGRAM", help_heading = OTHER_CLUSTER)]
+    encoder: Option<PathBuf>,
+
+    /// Expect this many workers to connect, and start none here.
+    #[arg(long, value_name = "N", help_heading = MANY_MACHINES, requires = "listen")]
+    workers: Option<usize>,
+    /// Where workers connect. The link has no authentication, and carries no secrets.
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:0", help_heading = MANY_MACHINES)]
+    listen: SocketAddr,
+    /// After loading, wait this long for missing workers, then go on without them.
+    #[arg(long, value_name = "SECONDS", default_value_t = 60.0, help_heading = MANY_MACHINES)]
+    wait_for_workers: f64,
+    /// Start the first phase at this Unix time, with the workers that have come by then.
+    #[arg(long, value_name = "SECONDS", help_heading = MANY_MACHINES)]
+    start_at: Option<f64>,
+}
+
+const OWN_CLUSTER: &str = "A cluster of its own (the default)";
+const OTHER_CLUSTER: &str = "A running cluster";
+const MANY_MACHINES: &str = "Workers on other machines";
+
+/// Runs a coordinator or a worker. Fails if a promise was broken. Needs a multi-threaded runtime.
+pub async fn run(options: Options, shutdown: CancellationToken) -> Result<()> {
+    match options.role {
+        Some(Role::Worker(worker)) => shutdown
+            .run_until_cancelled(worker::run(worker))
+            .await
+            .unwrap_or(Ok(())),
+        None if options.run.list => list_workloads(),
+        None => coordinate(&options.run, shutdown).await,
+    }
+}
+
+fn list_workloads() -> Result<()> {
+    for name in workload::built_in() {
+        println!("{name:14} {}", workload::load(name, &[], 1.0)?.about);
+    }
+    Ok(())
+}
+
+async fn coordinate(options: &RunOptions, shutdown: CancellationToken) -> Result<()> {
+    let workload = workload::load(&options.workload, &options.set, options.scale)?;
+    // Created first, so that a bad path does not cost a whole run.
+    let file = std::fs::File::create(&options.json)
+        .with_context(|| format!("creating {}", options.json.display()))?;
+    let outcome = coordinator::run(options, &workload, shutdown).await?;
+    println!("{outcome}{}", outcome.last_line(&workload.headline));
+    let results = Results {
+        format: RESULTS_FORMAT,
+        workload: &options.workload,
+        scale: options.scale,
+        seed: options.seed,
+        set: &options.set,
+        headline: outcome.headline(&workload.headline),
+        outcome: &outcome,
+    };
+    std::io::Write::write_all(&mut &file, &serde_json::to_vec_pretty(&results)?)?;
+    let broken = outcome.verdict.broken_promises();
+    ensure!(broken == 0, "promises were broken {broken} times");
+    Ok(())
+}
+
+#[derive(serde::Serialize)]
+struct Results<'a> {
+    format: u32,
+    workload: &'a str,
+    scale: f64,
+    seed: u64,
+    set: &'a [String],
+    headline: report::Figures,
+    #[serde(flatten)]
+    outcome: &'a report::Outcome,
+}

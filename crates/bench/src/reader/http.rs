@@ -1,0 +1,239 @@
+//! One reader's HTTP connection, and the bodies that arrive on it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use flate2::{Decompress, FlushDecompress};
+use http::{HeaderMap, HeaderValue, StatusCode, header};
+use http_body_util::{BodyExt, Empty};
+use hyper::body::Incoming;
+use hyper::client::conn::{http1, http2};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use socket2::{SockRef, Socket};
+
+use super::parse::{failure, malformed};
+use super::{Outcome, Route};
+use crate::dial::{CONNECTION_WINDOW, Dialer, STREAM_WINDOW, Target};
+use crate::observation::Interruption;
+use crate::workload::Class;
+
+/// Fits a core's cache, so a chunk is hashed without going back to memory.
+const BULK_READ_BYTES: usize = 256 << 10;
+const INFLATE_BYTES: usize = 128 << 10;
+/// Only guards against a server that never answers: holding a request is allowed.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// An agent's HTTP/2 connection, which all its readers use.
+pub type SharedConnection =
+    Arc<tokio::sync::Mutex<Option<(Target, http2::SendRequest<Empty<Bytes>>)>>>;
+
+enum Sender {
+    Http1(http1::SendRequest<Empty<Bytes>>),
+    Http2(http2::SendRequest<Empty<Bytes>>),
+}
+
+pub struct Client {
+    dialer: Dialer,
+    route: Route,
+    class: Arc<Class>,
+    shared: Option<SharedConnection>,
+    connection: Option<(Target, Sender)>,
+    /// Lets a reader that has stopped reading see a reset.
+    socket: Option<Socket>,
+    received: Arc<AtomicU64>,
+}
+
+impl Client {
+    pub fn new(
+        dialer: Dialer,
+        route: Route,
+        class: Arc<Class>,
+        shared: Option<SharedConnection>,
+        received: Arc<AtomicU64>,
+    ) -> Self {
+        Self {
+            dialer,
+            route,
+            class,
+            shared,
+            connection: None,
+            socket: None,
+            received,
+        }
+    }
+
+    pub fn was_reset(&self) -> bool {
+        self.socket
+            .as_ref()
+            .is_some_and(|socket| socket.peer_addr().is_err())
+    }
+
+    /// Keeps the connection if it still works. Otherwise tries each server in turn, as a balancer
+    /// in front of them would.
+    pub async fn connect(&mut self) -> Outcome<()> {
+        let usable = match &mut self.connection {
+            Some((_, Sender::Http1(sender))) => sender.ready().await.is_ok(),
+            Some((_, Sender::Http2(sender))) => sender.ready().await.is_ok(),
+            None => false,
+        };
+        if usable {
+            return Ok(());
+        }
+        (self.connection, self.socket) = (None, None);
+        let shared = self.shared.clone();
+        let mut shared =
+            futures::future::OptionFuture::from(shared.as_ref().map(|shared| shared.lock())).await;
+        if let Some(Some((target, sender))) = shared.as_deref_mut()
+            && sender.ready().await.is_ok()
+        {
+            self.connection = Some((target.clone(), Sender::Http2(sender.clone())));
+            return Ok(());
+        }
+        for target in self.route.next_round() {
+            let Ok(sender) = self.open(&target).await else {
+                continue;
+            };
+            if let (Some(shared), Sender::Http2(sender)) = (&mut shared, &sender) {
+                **shared = Some((target.clone(), sender.clone()));
+            }
+            self.connection = Some((target, sender));
+            return Ok(());
+        }
+        Err(Interruption::Unreachable)
+    }
+
+    async fn open(&mut self, target: &Target) -> anyhow::Result<Sender> {
+        let stream = target.connect(Some(self.route.client)).await?;
+        if self.class.stall_seconds > 0.0 {
+            self.socket = Some(SockRef::from(&stream).try_clone()?);
+        }
+        let stream = TokioIo::new(
+            self.dialer
+                .secure(target, stream, self.shared.is_some())
+                .await?,
+        );
+        if self.shared.is_some() {
+            let mut builder = http2::Builder::new(TokioExecutor::new());
+            builder
+                .initial_stream_window_size(STREAM_WINDOW)
+                .initial_connection_window_size(CONNECTION_WINDOW);
+            let (sender, connection) = builder.max_frame_size(1 << 20).handshake(stream).await?;
+            tokio::spawn(connection);
+            return Ok(Sender::Http2(sender));
+        }
+        let mut builder = http1::Builder::new();
+        if self.class.bulk {
+            builder.read_buf_exact_size(Some(BULK_READ_BYTES));
+        }
+        let (sender, connection) = builder.handshake(stream).await?;
+        tokio::spawn(connection);
+        Ok(Sender::Http1(sender))
+    }
+
+    /// Any status but 200 and 404 is an interruption.
+    pub async fn get(&mut self, path: &str) -> Outcome<(StatusCode, HeaderMap, Body)> {
+        self.connect().await?;
+        let (target, sender) = self.connection.as_mut().ok_or(Interruption::Unreachable)?;
+        let mut request = self.dialer.request(target, path, self.shared.is_some());
+        if self.class.gzip {
+            request
+                .headers_mut()
+                .insert(header::ACCEPT_ENCODING, HeaderValue::from_static("gzip"));
+        }
+        let response = match sender {
+            Sender::Http1(sender) => futures::future::Either::Left(sender.send_request(request)),
+            Sender::Http2(sender) => futures::future::Either::Right(sender.send_request(request)),
+        };
+        let Ok(Ok(response)) = tokio::time::timeout(RESPONSE_TIMEOUT, response).await else {
+            self.connection = None;
+            return Err(Interruption::Broken);
+        };
+        let (head, incoming) = response.into_parts();
+        let gzip = head
+            .headers
+            .get(header::CONTENT_ENCODING)
+            .is_some_and(|encoding| encoding == "gzip");
+        let mut body = Body {
+            incoming,
+            inflater: gzip.then(|| (Decompress::new_gzip(15), Vec::with_capacity(INFLATE_BYTES))),
+            bytes_per_second: self.class.bytes_per_second,
+            received: self.received.clone(),
+        };
+        if matches!(head.status, StatusCode::OK | StatusCode::NOT_FOUND) {
+            return Ok((head.status, head.headers, body));
+        }
+        Err(failure(
+            head.status.as_u16(),
+            number(&head.headers, header::RETRY_AFTER.as_str()),
+            &body.whole().await?,
+        ))
+    }
+}
+
+pub fn number<T: std::str::FromStr>(headers: &HeaderMap, name: &str) -> Option<T> {
+    headers.get(name)?.to_str().ok()?.parse().ok()
+}
+
+pub struct Body {
+    incoming: Incoming,
+    inflater: Option<(Decompress, Vec<u8>)>,
+    bytes_per_second: u32,
+    received: Arc<AtomicU64>,
+}
+
+impl Body {
+    /// Hands the next chunk to `consume`, decompressed. Returns false at the body's end.
+    pub async fn read(&mut self, mut consume: impl FnMut(&[u8]) -> Outcome<()>) -> Outcome<bool> {
+        let Some(frame) = self.incoming.frame().await else {
+            return Ok(false);
+        };
+        let Ok(chunk) = frame.map_err(|_| Interruption::Broken)?.into_data() else {
+            return Ok(true);
+        };
+        self.received
+            .fetch_add(chunk.len() as u64, Ordering::Relaxed);
+        match &mut self.inflater {
+            None => consume(&chunk)?,
+            Some((inflater, output)) => inflate(inflater, &chunk, output, consume)?,
+        }
+        if self.bytes_per_second > 0 {
+            crate::clock::sleep_seconds(chunk.len() as f64 / f64::from(self.bytes_per_second))
+                .await;
+        }
+        Ok(true)
+    }
+
+    pub async fn whole(&mut self) -> Outcome<Vec<u8>> {
+        let mut whole = Vec::new();
+        while self
+            .read(|chunk| Ok(()).inspect(|()| whole.extend_from_slice(chunk)))
+            .await?
+        {}
+        Ok(whole)
+    }
+}
+
+fn inflate(
+    inflater: &mut Decompress,
+    mut input: &[u8],
+    output: &mut Vec<u8>,
+    mut consume: impl FnMut(&[u8]) -> Outcome<()>,
+) -> Outcome<()> {
+    loop {
+        output.clear();
+        let before = inflater.total_in();
+        let status = inflater.decompress_vec(input, output, FlushDecompress::None);
+        let status = status.map_err(|error| malformed("bad gzip", error.to_string().as_bytes()))?;
+        input = &input[(inflater.total_in() - before) as usize..];
+        consume(output)?;
+        if status == flate2::Status::StreamEnd {
+            // kube-apiserver may send one member after another.
+            *inflater = Decompress::new_gzip(15);
+        }
+        if input.is_empty() && output.len() < output.capacity() {
+            return Ok(());
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! Reads through the Kubernetes API.
+
+use http::StatusCode;
+
+use super::http::{Body, Client, number};
+use super::parse::{ListParser, Objects, WatchParser, malformed};
+use super::{Item, Outcome};
+use crate::objects::{
+    Collection, Contents, Filter, Revision, namespace_name, node_name, object_name,
+};
+use crate::observation::{Demand, Interruption};
+use crate::workload::Kind;
+
+/// Where Tidemark states the revision of the snapshot that a get was answered from.
+const REVISION_HEADER: &str = "x-tidemark-revision";
+
+fn collection_path(collection: &Collection, filter: Filter) -> String {
+    let root = if collection.group.is_empty() {
+        "api"
+    } else {
+        "apis"
+    };
+    let namespace = match filter {
+        Filter::Namespace(namespace) => Some(namespace),
+        Filter::Name(key) => Some(collection.namespace_of(key)),
+        _ => (collection.kind != Kind::Pod).then_some(0),
+    };
+    let scope = namespace
+        .map(|number| format!("namespaces/{}/", namespace_name(number)))
+        .unwrap_or_default();
+    format!(
+        "/{root}/{}/{scope}{}",
+        collection.api_version(),
+        collection.plural
+    )
+}
+
+/// A path and the start of its query, to which `NAME=VALUE&` can be appended.
+pub fn selection_path(collection: &Collection, filter: Filter) -> String {
+    let query = match filter {
+        Filter::All | Filter::Namespace(_) => String::new(),
+        Filter::Node(node) => format!("fieldSelector=spec.nodeName%3D{}&", node_name(node)),
+        Filter::Name(key) => format!("fieldSelector=metadata.name%3D{}&", object_name(key)),
+        Filter::ShardEquals(shard) => format!("labelSelector=shard%3D{shard}&"),
+        Filter::ShardBelow(shard) => format!("labelSelector=shard%3C{shard}&"),
+        Filter::ShardDiffers(shard) => format!("labelSelector=shard%21%3D{shard}&"),
+    };
+    format!("{}?{query}", collection_path(collection, filter))
+}
+
+async fn found(client: &mut Client, path: &str) -> Outcome<Body> {
+    match client.get(path.trim_end_matches(['&', '?'])).await? {
+        (StatusCode::OK, _, body) => Ok(body),
+        (status, ..) => Err(Interruption::Failed(format!("{status} for {path}"))),
+    }
+}
+
+pub async fn list(
+    client: &mut Client,
+    collection: &Collection,
+    filter: Filter,
+    demand: Demand,
+    page: u32,
+) -> Outcome<(Revision, Contents)> {
+    let limit = if page > 0 {
+        format!("limit={page}&")
+    } else {
+        String::new()
+    };
+    let path = selection_path(collection, filter) + &limit;
+    let mut position = match demand {
+        Demand::AtLeast(_) => String::new(),
+        Demand::Exactly(revision) => {
+            format!("resourceVersion={revision}&resourceVersionMatch=Exact")
+        }
+    };
+    let mut parser = ListParser::new(collection);
+    let mut first_revision = None;
+    loop {
+        let mut body = found(client, &format!("{path}{position}")).await?;
+        while body.read(|chunk| parser.feed(chunk)).await? {}
+        let (revision, token) = parser.end_page()?;
+        if *first_revision.get_or_insert(revision) != revision {
+            return Err(malformed("pages differ in revision", path.as_bytes()));
+        }
+        if token.is_empty() {
+            return Ok((revision, parser.contents));
+        }
+        position = format!(
+            "continue={}",
+            form_urlencoded::byte_serialize(token.as_bytes()).collect::<String>()
+        );
+    }
+}
+
+pub async fn get(
+    client: &mut Client,
+    collection: &Collection,
+    filter: Filter,
+) -> Outcome<(Option<Revision>, Contents)> {
+    let name = object_name(collection.keys_for(filter).start);
+    let (status, headers, mut body) = client
+        .get(&format!("{}/{name}", collection_path(collection, filter)))
+        .await?;
+    let text = body.whole().await?;
+    let mut contents = Contents::default();
+    if status == StatusCode::OK {
+        contents.add(Objects::new(collection).whole(text.trim_ascii_end())?);
+    }
+    Ok((number(&headers, REVISION_HEADER), contents))
+}
+
+pub struct Watch {
+    body: Body,
+    parser: WatchParser,
+}
+
+impl Watch {
+    /// Without `after`, the watch begins with a consistent initial state.
+    pub async fn open(
+        client: &mut Client,
+        collection: &Collection,
+        filter: Filter,
+        after: Option<Revision>,
+    ) -> Outcome<Self> {
+        let start = match after {
+            Some(revision) => format!("resourceVersion={revision}"),
+            None => "sendInitialEvents=true&resourceVersionMatch=NotOlderThan".into(),
+        };
+        let path = format!(
+            "{}watch=true&allowWatchBookmarks=true&{start}",
+            selection_path(collection, filter)
+        );
+        Ok(Self {
+            body: found(client, &path).await?,
+            parser: WatchParser::new(collection),
+        })
+    }
+
+    pub async fn read(&mut self, items: &mut Vec<Item>) -> Outcome<()> {
+        match self
+            .body
+            .read(|chunk| self.parser.feed(chunk, items))
+            .await?
+        {
+            true => Ok(()),
+            false if self.parser.is_between_lines() => Err(Interruption::Closed),
+            false => Err(Interruption::Broken),
+        }
+    }
+}

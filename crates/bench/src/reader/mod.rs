@@ -1,0 +1,305 @@
+//! Simulated clients. They judge nothing: they say what they were sent, and the checker decides.
+
+pub mod etcd;
+mod follow;
+mod http;
+mod kube;
+mod parse;
+mod retry;
+mod source;
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::clock::{self, Micros};
+use crate::dial::{Dialer, Target};
+use crate::objects::{Catalog, Revision, Selector};
+use crate::observation::{Answer, Demand, Event, Interruption, Observation, ReaderId, Record};
+use crate::worker::Floors;
+use crate::workload::{Action, Class, Protocol};
+pub use kube::selection_path;
+use source::Source;
+
+type Outcome<T> = Result<T, Interruption>;
+
+/// Source addresses set aside for each class.
+const ADDRESSES_PER_CLASS: u32 = 1 << 20;
+
+/// One line of a watch.
+#[derive(Clone, Copy, Debug)]
+pub enum Item {
+    Event(Event),
+    Bookmark {
+        revision: Revision,
+        ends_initial_state: bool,
+    },
+}
+
+/// The servers that one client may use, and which it tries first.
+pub struct Route {
+    pub targets: Arc<[Target]>,
+    pub client: u32,
+    pub turn: usize,
+}
+
+impl Route {
+    /// Every server once. Each round begins one further on and goes round in the client's own
+    /// direction, so the clients of a dead server spread over the others.
+    fn next_round(&mut self) -> impl Iterator<Item = Target> + use<> {
+        let (targets, first) = (self.targets.clone(), self.turn);
+        let count = targets.len();
+        let step = if (self.client as usize / count.max(1)).is_multiple_of(2) {
+            1
+        } else {
+            count - 1
+        };
+        self.turn += step;
+        (0..count).map(move |offset| targets[(first + offset * step) % count].clone())
+    }
+}
+
+/// What all the readers of one worker share.
+pub struct Context {
+    pub catalog: Catalog,
+    pub dialer: Dialer,
+    pub stores: Arc<[Target]>,
+    pub http: Arc<[Target]>,
+    pub etcd: Arc<[Target]>,
+    pub floors: Floors,
+    pub connections: Mutex<HashMap<u32, http::SharedConnection>>,
+}
+
+/// Where readers leave their observations for the next report.
+pub type Recorder = Arc<Mutex<Vec<Record>>>;
+
+pub struct Reader {
+    id: ReaderId,
+    /// The class as it was when this reader started.
+    class: Arc<Class>,
+    /// The class as the current phase has it.
+    updates: watch::Receiver<Arc<Class>>,
+    /// The revision at which the load ended. History before it is not asked for.
+    loaded: Revision,
+    context: Arc<Context>,
+    recorder: Recorder,
+    source: Source,
+    received: Arc<AtomicU64>,
+    backoff: retry::Backoff,
+    random: SmallRng,
+}
+
+impl Reader {
+    pub fn new(
+        id: ReaderId,
+        updates: watch::Receiver<Arc<Class>>,
+        loaded: Revision,
+        context: Arc<Context>,
+        recorder: Recorder,
+    ) -> Self {
+        let class = updates.borrow().clone();
+        let agent = id.index / class.watches;
+        let received = Arc::<AtomicU64>::default();
+        let (targets, kube) = match class.protocol {
+            Protocol::Http1 | Protocol::Http2 if !context.http.is_empty() => (&context.http, true),
+            Protocol::Etcd if !context.http.is_empty() => (&context.etcd, false),
+            // A cluster without caches is read at its stores.
+            _ => (&context.stores, false),
+        };
+        let targets = if class.one_cache {
+            targets.iter().take(1).cloned().collect()
+        } else {
+            targets.clone()
+        };
+        let route = Route {
+            targets,
+            client: u32::from(id.class) * ADDRESSES_PER_CLASS + agent,
+            turn: agent as usize,
+        };
+        let dialer = context.dialer.clone();
+        let source = if kube {
+            let shared = (class.protocol == Protocol::Http2)
+                .then(|| context.connections.lock().entry(agent).or_default().clone());
+            Source::Kube(Box::new(http::Client::new(
+                dialer,
+                route,
+                class.clone(),
+                shared,
+                received.clone(),
+            )))
+        } else {
+            Source::Etcd(Box::new(etcd::Client::new(dialer, route, received.clone())))
+        };
+        let random = SmallRng::seed_from_u64(
+            context.catalog.seed ^ (u64::from(id.class) << 56) ^ (u64::from(id.index) << 24),
+        );
+        Self {
+            id,
+            class,
+            updates,
+            loaded,
+            context,
+            recorder,
+            source,
+            received,
+            backoff: Default::default(),
+            random,
+        }
+    }
+
+    pub async fn run(mut self, stop: CancellationToken) {
+        match self.class.action {
+            Action::Follow => stop.run_until_cancelled(Box::pin(self.follow())).await,
+            _ => stop.run_until_cancelled(Box::pin(self.poll())).await,
+        };
+        self.record_received();
+        self.record(Observation::Stopped);
+    }
+
+    /// Reads over and over. A read that the last one delayed is timed from when it was due.
+    async fn poll(&mut self) -> Infallible {
+        let interval = |class: &Class| {
+            if class.rate > 0.0 {
+                f64::from(class.readers()) / class.rate
+            } else {
+                0.0
+            }
+        };
+        let mut due =
+            clock::local() + clock::micros(interval(&self.class) * self.random.random::<f64>());
+        loop {
+            let class = self.current_class();
+            if due > clock::local() {
+                clock::sleep_seconds(clock::seconds(due - clock::local())).await;
+                due = clock::local();
+            }
+            let selector = self
+                .context
+                .catalog
+                .random_selector(&class, &mut self.random);
+            let (answer, waited) = loop {
+                match self.read(selector).await {
+                    Ok(read) => break read,
+                    Err(cause) => {
+                        let pause = self.backoff.seconds(class.retry, &cause, &mut self.random);
+                        self.interrupted(cause);
+                        clock::sleep_seconds(pause).await;
+                    }
+                }
+            };
+            self.record(Observation::Read {
+                answer,
+                took: clock::local() - due - waited,
+            });
+            self.record_received();
+            due = if class.rate > 0.0 {
+                due + clock::micros(interval(&class))
+            } else {
+                clock::local()
+            };
+        }
+    }
+
+    /// Also returns how long the coordinator kept the read waiting, which is not the server's doing.
+    async fn read(&mut self, selector: Selector) -> Outcome<(Option<Answer>, Micros)> {
+        self.source.connect().await?;
+        let (floor, waited) = self.floor().await;
+        let past = self.loaded.max(floor - Revision::from(self.class.behind));
+        let demand = if self.class.behind > 0 {
+            Demand::Exactly(past)
+        } else {
+            Demand::AtLeast(floor)
+        };
+        let answer = match self.class.action {
+            Action::Get => Some(
+                self.source
+                    .get(&self.context.catalog, selector, Demand::AtLeast(floor))
+                    .await?,
+            ),
+            Action::Replay => self.replay(selector, past, floor).await.map(|()| None)?,
+            _ => Some(
+                self.source
+                    .list(&self.context.catalog, selector, demand, self.class.page)
+                    .await?,
+            ),
+        };
+        Ok((answer, waited))
+    }
+
+    async fn replay(
+        &mut self,
+        selector: Selector,
+        after: Revision,
+        until: Revision,
+    ) -> Outcome<()> {
+        let mut watch = self.watch_after(selector, after).await?;
+        let mut items = Vec::new();
+        loop {
+            let outcome = watch.read(&mut items).await;
+            let reached = items.last().map(|item| match *item {
+                Item::Event(event) => event.object.revision,
+                Item::Bookmark { revision, .. } => revision,
+            });
+            self.record_items(&mut items);
+            outcome?;
+            if reached >= Some(until) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// A revision that was acknowledged before now, and how long it took to learn it.
+    async fn floor(&self) -> (Revision, Micros) {
+        let began = clock::local();
+        let floor = self.context.floors.fetch().await;
+        let waited = clock::local() - began;
+        self.record(Observation::WaitedForFloor(waited));
+        (floor, waited)
+    }
+
+    fn current_class(&self) -> Arc<Class> {
+        self.updates.borrow().clone()
+    }
+
+    fn interrupted(&self, cause: Interruption) {
+        self.record_received();
+        self.record(Observation::Interrupted(cause));
+    }
+
+    fn record(&self, observation: Observation) {
+        self.recorder.lock().push(Record {
+            reader: self.id,
+            at: clock::now(),
+            observation,
+        });
+    }
+
+    fn record_received(&self) {
+        match self.received.swap(0, Ordering::Relaxed) {
+            0 => {}
+            bytes => self.record(Observation::Received(bytes)),
+        }
+    }
+
+    fn record_items(&self, items: &mut Vec<Item>) {
+        let at = clock::now();
+        self.recorder.lock().extend(items.drain(..).map(|item| {
+            let observation = match item {
+                Item::Event(event) => Observation::Event(event),
+                Item::Bookmark { revision, .. } => Observation::Bookmark(revision),
+            };
+            Record {
+                reader: self.id,
+                at,
+                observation,
+            }
+        }));
+    }
+}

@@ -1,0 +1,86 @@
+//! What a process used, over time and across its restarts.
+
+use std::ops::Range;
+
+use super::Figures;
+use crate::clock::{self, Micros};
+use crate::usage::Usage;
+
+pub const MEGABYTE: f64 = 1e6;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sort {
+    Store,
+    Cache,
+    Simulator,
+}
+
+pub struct Process {
+    pub name: String,
+    pub sort: Sort,
+    pub consumption: Consumption,
+}
+
+#[derive(Clone, Default)]
+pub struct Consumption {
+    cpu_seconds: Vec<(Micros, f64)>,
+    sent_bytes: Vec<(Micros, f64)>,
+    resident_bytes: Vec<(Micros, f64)>,
+    last_peak: f64,
+}
+
+impl Consumption {
+    pub fn record(&mut self, at: Micros, usage: Usage) {
+        self.cpu_seconds.push((at, usage.cpu_seconds));
+        // A new peak was reached between this sample and the last.
+        let peaked = std::mem::replace(&mut self.last_peak, usage.peak_resident_bytes)
+            != usage.peak_resident_bytes;
+        self.resident_bytes.push((
+            at,
+            if peaked {
+                usage.peak_resident_bytes
+            } else {
+                usage.resident_bytes
+            },
+        ));
+    }
+
+    pub fn record_sent(&mut self, at: Micros, bytes: f64) {
+        self.sent_bytes.push((at, bytes));
+    }
+
+    pub fn during(&self, span: &Range<Micros>) -> Figures {
+        let mut figures = Figures::default();
+        if let Some(peak) = self
+            .resident_bytes
+            .iter()
+            .filter(|(at, _)| span.contains(at))
+            .map(|(_, bytes)| *bytes)
+            .reduce(f64::max)
+        {
+            figures.set(
+                "cores",
+                growth(&self.cpu_seconds, span) / clock::seconds(span.end - span.start),
+            );
+            figures.set("peak_mb", peak / MEGABYTE);
+        }
+        figures.set_unless_zero("sent_mb", growth(&self.sent_bytes, span) / MEGABYTE);
+        figures
+    }
+}
+
+/// How much a counter rose. A fall means that a new process began again from zero.
+fn growth(samples: &[(Micros, f64)], span: &Range<Micros>) -> f64 {
+    let steps = samples
+        .array_windows()
+        .filter(|[_, (at, _)]| span.contains(at));
+    steps
+        .map(|[(_, before), (_, after)]| {
+            if after >= before {
+                after - before
+            } else {
+                *after
+            }
+        })
+        .sum()
+}

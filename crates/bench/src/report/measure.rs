@@ -1,0 +1,432 @@
+//! Sorts observations into phases and classes, and takes the figures from them.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use super::consumption::MEGABYTE;
+use super::figures::{Spans, Unit};
+use super::follower::{Follower, Spell};
+use super::{Consumption, Figures, Outcome, PhaseOutcome, Played, Process, Sort, summary};
+use crate::check::Verdict;
+use crate::clock::{self, Micros, SECOND};
+use crate::link::Report;
+use crate::observation::{Interruption, Observation, ReaderId, Record};
+use crate::workload::{Class, Workload};
+use crate::writer::Writers;
+
+/// A follower may notice that its cache died only this long after the next one started.
+const NOTICE: Micros = SECOND;
+/// A follower that is fresh only this long after the writes stopped did not manage it under load.
+const GRACE: Micros = 5 * SECOND;
+const ERRORS_KEPT: usize = 10;
+
+/// One class in one phase.
+#[derive(Clone, Default)]
+struct Tally {
+    fresh: Spans,
+    interruption: Spans,
+    relisted: u64,
+    delivery: Spans,
+    events: u64,
+    reads: Spans,
+    dropped: Spans,
+    refusals: u64,
+    too_old: u64,
+    errors: u64,
+    bytes: u64,
+}
+
+#[derive(Clone, Default)]
+struct PhaseTally {
+    classes: Vec<Tally>,
+    timer_lateness: Spans,
+    floor_wait: Spans,
+}
+
+pub struct Measurer<'a> {
+    workload: &'a Workload,
+    played: Vec<Played>,
+    /// In order.
+    cache_starts: Vec<Micros>,
+    /// By class.
+    must_be_fresh: Vec<bool>,
+    tallies: Vec<PhaseTally>,
+    /// Each with its worker.
+    followers: HashMap<ReaderId, (Follower, u32)>,
+    workers: BTreeMap<u32, Consumption>,
+    /// The first few different errors that servers reported.
+    errors: Vec<String>,
+}
+
+impl<'a> Measurer<'a> {
+    pub fn new(workload: &'a Workload, played: Vec<Played>, mut cache_starts: Vec<Micros>) -> Self {
+        cache_starts.retain(|start| *start >= played[0].start);
+        cache_starts.sort_unstable();
+        let must_be_fresh: Vec<_> = workload.phases[0]
+            .readers
+            .values()
+            .map(Class::must_be_fresh)
+            .collect();
+        let tally = PhaseTally {
+            classes: vec![Tally::default(); must_be_fresh.len()],
+            ..Default::default()
+        };
+        let tallies = vec![tally; played.len()];
+        Self {
+            workload,
+            played,
+            cache_starts,
+            must_be_fresh,
+            tallies,
+            followers: HashMap::new(),
+            workers: BTreeMap::new(),
+            errors: Vec::new(),
+        }
+    }
+
+    pub fn must_be_fresh(&self, reader: ReaderId) -> bool {
+        self.must_be_fresh[usize::from(reader.class)]
+    }
+
+    /// The followers that are expected to be current, and whether each has a watch open.
+    pub fn followers(&self) -> impl Iterator<Item = (ReaderId, bool)> {
+        self.followers
+            .iter()
+            .map(|(reader, (follower, _))| (*reader, !matches!(follower, Follower::Waiting(_))))
+    }
+
+    /// Nothing is known of a lost worker's followers, so they count neither as fresh nor as never.
+    pub fn forget_workers(&mut self, lost: &HashSet<u32>) {
+        self.followers
+            .retain(|_, (_, worker)| !lost.contains(worker));
+    }
+
+    /// `None` once the last phase is over.
+    fn phase_at(&mut self, at: Micros) -> Option<&mut PhaseTally> {
+        self.tallies
+            .get_mut(self.played.partition_point(|phase| phase.end <= at))
+    }
+
+    pub fn worker(&mut self, worker: u32, report: &Report) {
+        if let Some(usage) = report.usage {
+            self.workers
+                .entry(worker)
+                .or_default()
+                .record(report.at, usage);
+        }
+        if let Some(phase) = self.phase_at(report.at) {
+            report
+                .lateness
+                .iter()
+                .for_each(|late| phase.timer_lateness.record(*late));
+        }
+    }
+
+    /// For an event, `sent` is when its write was sent.
+    pub fn observe(&mut self, worker: u32, record: &Record, sent: Option<Micros>) {
+        let Record {
+            reader,
+            at,
+            ref observation,
+        } = *record;
+        let current_since = self.follow(worker, record);
+        if let Observation::Interrupted(Interruption::Failed(error)) = observation
+            && self.errors.len() < ERRORS_KEPT
+            && !self.errors.contains(error)
+        {
+            self.errors.push(error.clone());
+        }
+        // A change from before the follower's copy was complete is late by nature, and is covered
+        // by time to fresh. One that arrives late counts against the phase it was written in.
+        if let (Some(sent), Some(since)) = (sent, current_since)
+            && sent >= since
+            && let Some(phase) = self.phase_at(sent)
+        {
+            phase.classes[usize::from(reader.class)]
+                .delivery
+                .record(at - sent);
+        }
+        let Some(phase) = self.phase_at(at) else {
+            return;
+        };
+        let tally = &mut phase.classes[usize::from(reader.class)];
+        match observation {
+            Observation::Event(_) => tally.events += 1,
+            Observation::Read { took, .. } => tally.reads.record(*took),
+            Observation::Dropped(after) => tally.dropped.record(*after),
+            Observation::Received(bytes) => tally.bytes += bytes,
+            Observation::WaitedForFloor(waited) => phase.floor_wait.record(*waited),
+            Observation::Interrupted(Interruption::Refused(_)) => tally.refusals += 1,
+            Observation::Interrupted(Interruption::TooOld) => tally.too_old += 1,
+            Observation::Interrupted(Interruption::Failed(_)) => tally.errors += 1,
+            _ => {}
+        }
+    }
+
+    /// Returns since when the reader has held a copy, if it does.
+    fn follow(&mut self, worker: u32, record: &Record) -> Option<Micros> {
+        if !self.must_be_fresh(record.reader) {
+            return None;
+        }
+        let (over, since) = match record.observation {
+            Observation::Started(_) => (
+                self.followers
+                    .insert(record.reader, (Follower::new(record.at), worker))?
+                    .0
+                    .unfinished(),
+                None,
+            ),
+            Observation::Stopped => (self.followers.remove(&record.reader)?.0.unfinished(), None),
+            _ => {
+                let (follower, _) = self.followers.get_mut(&record.reader)?;
+                let over = follower.observe(record.at, &record.observation);
+                (
+                    over,
+                    if let Follower::Current(since) = follower {
+                        Some(*since)
+                    } else {
+                        None
+                    },
+                )
+            }
+        };
+        over.inspect(|spell| self.count(record.reader, *spell));
+        since
+    }
+
+    fn count(&mut self, reader: ReaderId, spell: Spell) {
+        let deadline = self.played.last().map_or(0, |last| last.end) + GRACE;
+        let ended = spell.ended.filter(|ended| *ended < deadline);
+        // Time to fresh runs from the first cache to start, whichever served in the end.
+        let noticed = if spell.first {
+            spell.began
+        } else {
+            spell.began - NOTICE
+        };
+        let restart = self
+            .cache_starts
+            .iter()
+            .copied()
+            .find(|start| (noticed..ended.unwrap_or(deadline)).contains(start));
+        let Some(phase) = self.phase_at(spell.began) else {
+            return;
+        };
+        let tally = &mut phase.classes[usize::from(reader.class)];
+        if let Some(origin) = restart.or(spell.first.then_some(spell.began)) {
+            tally
+                .fresh
+                .record_or_endless(ended.map(|ended| ended - origin));
+        }
+        if !spell.first {
+            tally
+                .interruption
+                .record_or_endless(ended.map(|ended| ended - spell.began));
+            tally.relisted += u64::from(spell.relisted);
+        }
+    }
+
+    pub fn finish(mut self, writers: &Writers, processes: &[Process], verdict: Verdict) -> Outcome {
+        for (reader, (follower, _)) in std::mem::take(&mut self.followers) {
+            follower
+                .unfinished()
+                .inspect(|spell| self.count(reader, *spell));
+        }
+        let phases = self
+            .workload
+            .phases
+            .iter()
+            .zip(&self.played)
+            .zip(&self.tallies)
+            .map(|((phase, played), tally)| {
+                let (span, seconds) = (
+                    played.start..played.end,
+                    clock::seconds(played.end - played.start),
+                );
+                let mut groups = vec![
+                    ("faults".into(), played.faults.clone()),
+                    ("writes".into(), summary::writes(writers, &span)),
+                ];
+                for ((name, class), tally) in phase.readers.iter().zip(&tally.classes) {
+                    groups.push((name.clone(), tally.figures(class, seconds)));
+                }
+                let usage: Vec<_> = processes
+                    .iter()
+                    .map(|process| (process, process.consumption.during(&span)))
+                    .collect();
+                groups.extend(
+                    usage
+                        .iter()
+                        .map(|(process, figures)| (process.name.clone(), figures.clone())),
+                );
+                for (name, sort) in [("stores", Sort::Store), ("caches", Sort::Cache)] {
+                    let members = usage.iter().filter(|(process, _)| process.sort == sort);
+                    groups.push((
+                        name.into(),
+                        summary::processes(members.map(|(_, figures)| figures.clone())),
+                    ));
+                }
+                let mut workers =
+                    summary::processes(self.workers.values().map(|worker| worker.during(&span)));
+                tally
+                    .timer_lateness
+                    .describe("lateness", Unit::Milliseconds, &mut workers);
+                tally
+                    .floor_wait
+                    .describe("floor_wait", Unit::Milliseconds, &mut workers);
+                groups.push(("workers".into(), workers));
+                groups.retain(|(_, figures)| figures.iter().next().is_some());
+                PhaseOutcome {
+                    name: phase.name.clone(),
+                    start_unix: played.start_unix,
+                    seconds,
+                    groups,
+                }
+            });
+        let mut run = Figures::default();
+        run.set(
+            "unanswered_writes",
+            writers.ledger.lock().unanswered() as f64,
+        );
+        Outcome::new(phases.collect(), run, verdict, self.errors)
+    }
+}
+
+impl Tally {
+    fn figures(&self, class: &Class, seconds: f64) -> Figures {
+        let mut figures = Figures::default();
+        figures.set_unless_zero("readers", class.readers().into());
+        figures.set_unless_zero("synced", (self.fresh.count() - self.fresh.endless) as f64);
+        self.fresh.describe("fresh", Unit::Seconds, &mut figures);
+        figures.set_unless_zero(
+            "never_fresh",
+            self.fresh.endless.max(self.interruption.endless) as f64,
+        );
+        if class.must_be_fresh() && class.readers() > 0 {
+            figures.set("interruptions", self.interruption.count() as f64);
+        }
+        if self.interruption.count() > 0 {
+            self.interruption
+                .describe("interruption", Unit::Milliseconds, &mut figures);
+            figures.set(
+                "relisted_percent",
+                100.0 * self.relisted as f64 / self.interruption.count() as f64,
+            );
+        }
+        figures.set_unless_zero("events_per_s", self.events as f64 / seconds);
+        self.delivery
+            .describe("delivery", Unit::Milliseconds, &mut figures);
+        figures.set_unless_zero("reads_per_s", self.reads.count() as f64 / seconds);
+        self.reads
+            .describe("read", Unit::Milliseconds, &mut figures);
+        self.dropped
+            .describe("dropped", Unit::Seconds, &mut figures);
+        let counts = [
+            ("dropped", self.dropped.count()),
+            ("refusals", self.refusals),
+            ("too_old", self.too_old),
+            ("errors", self.errors),
+        ];
+        counts
+            .into_iter()
+            .for_each(|(name, count)| figures.set_unless_zero(name, count as f64));
+        figures.set_unless_zero("received_mb", self.bytes as f64 / MEGABYTE);
+        figures
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::objects::{Contents, Filter, Selector};
+    use crate::observation::{Answer, Demand};
+
+    const SELECTOR: Selector = Selector {
+        collection: 0,
+        filter: Filter::All,
+    };
+
+    fn synced() -> Observation {
+        Observation::Synced(Answer {
+            selector: SELECTOR,
+            demand: Demand::AtLeast(1),
+            revision: Some(1),
+            contents: Contents::default(),
+        })
+    }
+
+    /// The figures of a phase from 10 s to 20 s, in which caches start at 12 s and 13 s.
+    fn figures(stories: &[&[(Micros, Observation)]]) -> Figures {
+        let workload = crate::workload::load("tidewater", &[], 1.0).unwrap();
+        let phase = |start, end| Played {
+            start: start * SECOND,
+            start_unix: 0.0,
+            end: end * SECOND,
+            faults: Figures::default(),
+        };
+        let mut measurer = Measurer::new(
+            &workload,
+            vec![phase(0, 10), phase(10, 20)],
+            vec![13 * SECOND, 12 * SECOND],
+        );
+        for (index, story) in (0..).zip(stories) {
+            let birth = [
+                (0, Observation::Started(SELECTOR)),
+                (1, synced()),
+                (10, Observation::Interrupted(Interruption::Broken)),
+            ];
+            for (at, observation) in birth
+                .iter()
+                .chain(*story)
+                .cloned()
+                .chain([(30, Observation::Stopped)])
+            {
+                measurer.observe(
+                    0,
+                    &Record {
+                        reader: ReaderId { class: 0, index },
+                        at: at * SECOND,
+                        observation,
+                    },
+                    None,
+                );
+            }
+        }
+        measurer.tallies[1].classes[0].figures(&workload.phases[0].readers["agents"], 10.0)
+    }
+
+    #[test]
+    fn time_to_fresh_runs_from_the_first_cache_start_through_retries_and_a_refused_resume() {
+        let refused = (12, Observation::Interrupted(Interruption::Refused(None)));
+        let resumed = (
+            13,
+            Observation::Watching {
+                selector: SELECTOR,
+                after: 1,
+            },
+        );
+        let figures = figures(&[&[
+            refused,
+            resumed,
+            (13, Observation::Interrupted(Interruption::TooOld)),
+            (15, synced()),
+        ]]);
+        let rounded = |name| figures.get(name).map(f64::round);
+        assert_eq!(
+            (
+                rounded("fresh_max_s"),
+                rounded("interruptions"),
+                rounded("relisted_percent")
+            ),
+            (Some(3.0), Some(1.0), Some(100.0))
+        );
+    }
+
+    #[test]
+    fn a_follower_that_never_syncs_under_load_counts_as_infinite() {
+        let figures = figures(&[&[(14, synced())], &[(14, synced())], &[], &[(29, synced())]]);
+        assert_eq!(figures.get("fresh_p50_s").map(f64::round), Some(2.0));
+        assert_eq!(
+            (figures.get("fresh_p99_s"), figures.get("never_fresh")),
+            (Some(f64::INFINITY), Some(2.0))
+        );
+    }
+}

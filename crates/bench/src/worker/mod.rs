@@ -1,0 +1,258 @@
+//! A process that hosts readers for a coordinator.
+
+mod floors;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, bail};
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, watch};
+use tokio_util::sync::CancellationToken;
+
+use crate::clock::{self, Micros};
+use crate::dial::{Dialer, Target};
+use crate::link::{self, Hello, Inbox, Outbox, Purpose, Report, Share, ToWorker};
+use crate::objects::Revision;
+use crate::observation::ReaderId;
+use crate::reader::{Context, Reader, Recorder};
+use crate::usage;
+use crate::workload::Class;
+pub use floors::Floors;
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+const LATENESS_INTERVAL: Duration = Duration::from_millis(50);
+const REDIAL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Hosts readers for a coordinator, and exits when that run ends.
+#[derive(clap::Args, Debug)]
+#[command(after_help = "Example:\n  tidemark bench worker --coordinator 10.0.0.9:7500")]
+pub struct Options {
+    /// The address that the coordinator was given with --listen.
+    #[arg(long, value_name = "HOST:PORT")]
+    coordinator: String,
+    /// Host the bulk readers (controllers) and no others.
+    #[arg(long)]
+    bulk: bool,
+    /// Threads for readers [default: one for each core].
+    #[arg(long)]
+    threads: Option<std::num::NonZeroUsize>,
+    /// A JSON file with any of ca, cert, key and token, such as cluster.json.
+    #[arg(long, value_name = "FILE")]
+    credentials: Option<PathBuf>,
+    /// How many seconds to keep trying to reach the coordinator.
+    #[arg(long, default_value_t = 300)]
+    patience: u64,
+}
+
+pub async fn run(options: Options) -> Result<()> {
+    let dialer = Dialer::new(options.credentials.as_deref())?;
+    let (mut inbox, outbox) = join(&options, Purpose::Control { bulk: options.bulk }).await?;
+    let ToWorker::Setup(setup) = inbox
+        .receive()
+        .await
+        .context("the coordinator did not take this worker")?
+    else {
+        bail!("the coordinator sent no workload")
+    };
+    let (_inbox, reports) = join(
+        &options,
+        Purpose::Reports {
+            worker: setup.worker,
+        },
+    )
+    .await?;
+    let (floors, fetcher) = Floors::new();
+    let context = Arc::new(Context {
+        catalog: setup.catalog,
+        dialer,
+        stores: Target::resolve_all(&setup.endpoints.stores).await?.into(),
+        http: Target::resolve_all(&setup.endpoints.http).await?.into(),
+        etcd: Target::resolve_all(&setup.endpoints.etcd).await?.into(),
+        floors,
+        connections: Mutex::default(),
+    });
+    let threads = options
+        .threads
+        .map_or_else(std::thread::available_parallelism, Ok)?;
+    let lanes = (0..threads.get())
+        .map(|_| Lane::start())
+        .collect::<Result<Arc<[Lane]>>>()?;
+    let (answer, answers) = mpsc::unbounded_channel();
+    let host = Host {
+        context,
+        lanes: lanes.clone(),
+        classes: Vec::new(),
+    };
+    // Each runs until its connection closes, which is how the coordinator ends a run.
+    let tasks = [
+        tokio::spawn(host.obey(inbox, answer)),
+        tokio::spawn(fetcher.run(outbox, answers)),
+        tokio::spawn(report(lanes, reports)),
+    ];
+    _ = futures::future::select_all(tasks).await.0?;
+    Ok(())
+}
+
+async fn join(options: &Options, purpose: Purpose) -> Result<(Inbox, Outbox)> {
+    let deadline = tokio::time::Instant::now() + Duration::from_secs(options.patience);
+    let stream = loop {
+        match TcpStream::connect(&options.coordinator).await {
+            Err(_) if tokio::time::Instant::now() < deadline => {
+                tokio::time::sleep(REDIAL_INTERVAL).await
+            }
+            outcome => {
+                break outcome.with_context(|| format!("connecting to {}", options.coordinator))?;
+            }
+        }
+    };
+    let (inbox, mut outbox) = link::open(stream)?;
+    outbox
+        .send(&Hello {
+            version: link::VERSION,
+            purpose,
+        })
+        .await?;
+    Ok((inbox, outbox))
+}
+
+/// One thread of readers. A reader stays on its lane, so its observations stay in order.
+struct Lane {
+    runtime: Handle,
+    recorder: Recorder,
+    lateness: Arc<Mutex<Vec<Micros>>>,
+}
+
+impl Lane {
+    fn start() -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        let lane = Self {
+            runtime: runtime.handle().clone(),
+            recorder: Recorder::default(),
+            lateness: Arc::default(),
+        };
+        let lateness = lane.lateness.clone();
+        let measure_lateness = async move {
+            loop {
+                let due = tokio::time::Instant::now() + LATENESS_INTERVAL;
+                tokio::time::sleep_until(due).await;
+                lateness.lock().push(due.elapsed().as_micros() as Micros);
+            }
+        };
+        std::thread::Builder::new()
+            .name("readers".into())
+            .spawn(move || runtime.block_on(measure_lateness))?;
+        Ok(lane)
+    }
+}
+
+async fn report(lanes: Arc<[Lane]>, mut outbox: Outbox) -> Result<()> {
+    loop {
+        tokio::time::sleep(REPORT_INTERVAL).await;
+        let mut report = Report {
+            at: clock::now(),
+            usage: usage::of_this_process(),
+            lateness: Vec::new(),
+            records: Vec::new(),
+        };
+        for lane in lanes.iter() {
+            report.lateness.append(&mut lane.lateness.lock());
+            let mut records = std::mem::take(&mut *lane.recorder.lock());
+            report.records.append(&mut records);
+        }
+        outbox.send(&report).await?;
+    }
+}
+
+struct Host {
+    context: Arc<Context>,
+    lanes: Arc<[Lane]>,
+    classes: Vec<Hosted>,
+}
+
+/// This worker's readers of one class.
+struct Hosted {
+    class: watch::Sender<Arc<Class>>,
+    /// One for each agent, in order.
+    stops: Vec<CancellationToken>,
+}
+
+impl Host {
+    async fn obey(
+        mut self,
+        mut inbox: Inbox,
+        floors: mpsc::UnboundedSender<(Revision, Micros)>,
+    ) -> Result<()> {
+        loop {
+            match inbox.receive().await? {
+                ToWorker::Floor {
+                    acknowledged,
+                    clock,
+                } => floors.send((acknowledged, clock))?,
+                ToWorker::Phase {
+                    classes,
+                    small,
+                    bulk,
+                    loaded,
+                } => {
+                    for (number, class) in (0..).zip(classes) {
+                        let share = if class.bulk { bulk } else { small };
+                        self.reconcile(number, Arc::new(class), share, loaded);
+                    }
+                }
+                ToWorker::Setup(_) => bail!("the coordinator sent a second workload"),
+            }
+        }
+    }
+
+    fn reconcile(
+        &mut self,
+        number: u16,
+        class: Arc<Class>,
+        share: Option<Share>,
+        loaded: Revision,
+    ) {
+        if self.classes.len() == usize::from(number) {
+            self.classes.push(Hosted {
+                class: watch::Sender::new(class.clone()),
+                stops: Vec::new(),
+            });
+        }
+        let hosted = &mut self.classes[usize::from(number)];
+        hosted.class.send_replace(class.clone());
+        let Some(Share { position, of }) = share else {
+            return;
+        };
+        let agents = (position..class.count).step_by(of as usize);
+        hosted
+            .stops
+            .drain(agents.len().min(hosted.stops.len())..)
+            .for_each(|stop| stop.cancel());
+        for (ordinal, agent) in agents.enumerate().skip(hosted.stops.len()) {
+            let (lane, stop) = (
+                &self.lanes[ordinal % self.lanes.len()],
+                CancellationToken::new(),
+            );
+            for index in agent * class.watches..(agent + 1) * class.watches {
+                let id = ReaderId {
+                    class: number,
+                    index,
+                };
+                let reader = Reader::new(
+                    id,
+                    hosted.class.subscribe(),
+                    loaded,
+                    self.context.clone(),
+                    lane.recorder.clone(),
+                );
+                lane.runtime.spawn(reader.run(stop.clone()));
+            }
+            hosted.stops.push(stop);
+        }
+    }
+}

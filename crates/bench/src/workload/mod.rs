@@ -1,0 +1,221 @@
+//! What a workload file can say. `docs/bench.md` is the reference for users.
+
+mod file;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+pub use file::{built_in, load};
+
+/// A workload with inheritance, overrides and scale all applied.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    pub about: String,
+    /// The figures on the last line, each `PHASE.CLASS.FIGURE`.
+    pub headline: Vec<String>,
+    pub stores: u32,
+    pub caches: u32,
+    pub nodes: u32,
+    /// Keeps the caches down while loading, for a peer that ingests slowly.
+    pub load_without_caches: bool,
+    /// How long readers get, once writes stop, to receive the last of them.
+    pub drain_seconds: f64,
+    pub collections: BTreeMap<String, CollectionSpec>,
+    pub writes: WriteMix,
+    #[serde(rename = "phase")]
+    pub phases: Vec<Phase>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CollectionSpec {
+    pub kind: Kind,
+    /// How many collections of this shape there are. Objects and writes are shared out among them.
+    #[serde(default = "one")]
+    pub copies: u32,
+    pub objects: u32,
+    pub mean_bytes: u32,
+    pub writes_per_second: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Kind {
+    Pod,
+    ConfigMap,
+    Lease,
+    /// A kind that the caches must be told about.
+    Custom,
+}
+
+/// The weight of each kind of write.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WriteMix {
+    pub zipf_exponent: f64,
+    pub update: f64,
+    pub create: f64,
+    pub delete: f64,
+    pub reassign: f64,
+    pub relabel: f64,
+    pub transaction: f64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Phase {
+    pub name: String,
+    pub seconds: f64,
+    /// Goes on for up to this much longer while a follower is not fresh.
+    #[serde(default)]
+    pub wait_for_fresh_seconds: f64,
+    /// Multiplies every collection's write rate.
+    #[serde(default = "one")]
+    pub write_factor: f64,
+    /// If not zero, this many writers each write as fast as they are answered.
+    #[serde(default)]
+    pub closed_loop_writers: u32,
+    /// Compacts the store every second, keeping this many seconds of history.
+    pub compact_keeping_seconds: Option<f64>,
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+    /// Every phase has the same classes, so their position identifies them.
+    pub readers: BTreeMap<String, Class>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    #[serde(rename = "do")]
+    pub kind: FaultKind,
+    /// Seconds into the phase.
+    #[serde(default)]
+    pub at: f64,
+    /// How long the process stays dead or frozen; in a rolling restart, the pause after each cache.
+    pub seconds: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FaultKind {
+    KillCaches,
+    RollCaches,
+    FreezeCache,
+    KillLeader,
+    FreezeLeader,
+    RestartFollower,
+}
+
+/// Readers that behave alike.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Class {
+    pub count: u32,
+    /// Readers for each of `count` agents.
+    pub watches: u32,
+    /// Whether `--scale` applies to `count` and `rate`.
+    pub scaled: bool,
+    /// Runs on the bulk workers, apart from readers whose timing it would spoil.
+    pub bulk: bool,
+    pub collection: String,
+    pub select: Select,
+    pub action: Action,
+    pub protocol: Protocol,
+    pub gzip: bool,
+    /// Keeps to the first cache.
+    pub one_cache: bool,
+    pub retry: Retry,
+    pub initial: Initial,
+    pub after_break: AfterBreak,
+    /// Reads a second for the whole class. Zero means as fast as they are answered.
+    pub rate: f64,
+    /// Objects in a page of a list. Zero means no paging.
+    pub page: u32,
+    /// Lists at exactly, or replays from, this many revisions before the newest.
+    pub behind: u32,
+    /// Stops reading for this long after each watch is accepted.
+    pub stall_seconds: f64,
+    /// Reads no faster than this. Zero means no limit.
+    pub bytes_per_second: u32,
+}
+
+impl Class {
+    pub fn readers(&self) -> u32 {
+        self.count * self.watches
+    }
+
+    /// Whether a phase waits for these readers, and a run fails if one never syncs.
+    pub fn must_be_fresh(&self) -> bool {
+        self.action == Action::Follow && self.stall_seconds == 0.0
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Select {
+    #[default]
+    All,
+    Node,
+    Namespace,
+    Name,
+    LabelEquals,
+    LabelBelow,
+    LabelDiffers,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Action {
+    /// Gets a copy and keeps it current.
+    #[default]
+    Follow,
+    List,
+    Get,
+    /// Watches from `behind` until it reaches the present, over and over.
+    Replay,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Protocol {
+    #[default]
+    Http1,
+    /// All of one agent's readers share a connection.
+    Http2,
+    /// The caches' etcd side.
+    Etcd,
+    /// Straight from the store.
+    Store,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Retry {
+    #[default]
+    Prompt,
+    ClientGo,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Initial {
+    #[default]
+    Stream,
+    List,
+    /// Takes no copy, and watches from the newest acknowledged revision.
+    None,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum AfterBreak {
+    #[default]
+    Resume,
+    Relist,
+}
+
+fn one<T: From<u8>>() -> T {
+    T::from(1)
+}

@@ -1,0 +1,89 @@
+//! Puts the initial objects in place.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use futures::{StreamExt, TryStreamExt};
+use tidemark_proto::etcdserverpb::DeleteRangeRequest;
+
+use super::Writers;
+use super::store::PATIENCE;
+use crate::clock;
+use crate::objects::{Collection, NAMESPACE_PREFIX, namespace_name};
+use crate::workload::Kind;
+
+/// The most operations that etcd allows in a transaction.
+const BATCH_OBJECTS: u32 = 128;
+/// Leaves room under etcd's 1.5 MiB for a batch of larger than average objects.
+const BATCH_BYTES: u32 = 640 << 10;
+const BATCHES_IN_FLIGHT: usize = 24;
+
+/// The first key after all those that start with `prefix`, which ends in ASCII punctuation.
+fn prefix_end(prefix: &str) -> String {
+    let (stem, last) = prefix.split_at(prefix.len() - 1);
+    format!("{stem}{}", char::from(last.as_bytes()[0] + 1))
+}
+
+impl Writers {
+    pub async fn load(self: &Arc<Self>) -> Result<()> {
+        for collection in &self.catalog.collections {
+            self.clear(collection).await?;
+        }
+        let empty = self.store.revision().await?;
+        self.ledger.lock().excuse(empty);
+        let mut batches = Vec::new();
+        for collection in &self.catalog.collections {
+            let mut planner = self.planner.lock();
+            let all: Vec<_> = collection
+                .keys
+                .clone()
+                .take(collection.objects as usize)
+                .map(|key| planner.place(key))
+                .collect();
+            let size = (BATCH_BYTES / collection.mean_bytes.max(1)).clamp(1, BATCH_OBJECTS);
+            batches.extend(all.chunks(size as usize).map(<[_]>::to_vec));
+        }
+        let send = |batch: Vec<_>| {
+            let writers = self.clone();
+            tokio::spawn(async move {
+                let deadline = clock::local() + clock::micros(PATIENCE.as_secs_f64());
+                anyhow::Ok(writers.commit(writers.prepare(&batch)?, deadline).await?)
+            })
+        };
+        let sent = futures::stream::iter(batches)
+            .map(send)
+            .buffer_unordered(BATCHES_IN_FLIGHT);
+        sent.map(|joined| joined?).try_collect().await
+    }
+
+    /// Removes what an earlier run left. Nobody else's objects are ever touched.
+    async fn clear(&self, collection: &Collection) -> Result<()> {
+        let all = collection.key_prefix();
+        let ours = format!("{all}{NAMESPACE_PREFIX}");
+        let mut left = self.store.count(&ours, &prefix_end(&ours)).await?.count;
+        if collection.kind == Kind::Pod {
+            let others = self.store.count(&all, &prefix_end(&all)).await?.count - left;
+            ensure!(
+                others == 0,
+                "the store holds {others} pods that the simulator did not write; give it a cluster of its own"
+            );
+        }
+        // One namespace at a time, so that no revision is huge.
+        for namespace in 0..crate::objects::NAMESPACES {
+            if left == 0 {
+                return Ok(());
+            }
+            let prefix = format!("{all}{}/", namespace_name(namespace));
+            let request = &DeleteRangeRequest {
+                range_end: prefix_end(&prefix).into(),
+                key: prefix.into(),
+                prev_kv: false,
+            };
+            self.store
+                .insist(|mut client| async move { client.delete_range(request.clone()).await })
+                .await?;
+            left = self.store.count(&ours, &prefix_end(&ours)).await?.count;
+        }
+        anyhow::bail!("the store holds {left} keys under {ours} that the simulator did not write")
+    }
+}
