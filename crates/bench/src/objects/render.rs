@@ -17,8 +17,8 @@ const TIME: &str = "2026-03-14T09:26:53Z";
 /// With this, one pod in a thousand is seven times the mean size.
 const SIZE_SIGMA: f64 = 0.9;
 const LARGEST_TIMES_MEAN: f64 = 20.0;
-/// Sets how well pods compress: one environment variable in this many differs between replicas.
-const VARIABLES_PER_SECRET: u32 = 2;
+/// Sets how well pods compress: the share of environment variables that differ between replicas.
+const SECRET_SHARE: f64 = 0.45;
 const WORDS: [&str; 16] = [
     "billing",
     "catalog",
@@ -158,7 +158,7 @@ impl Object<'_> {
         while self.text.len() + HALF_A_VARIABLE < end {
             number += 1;
             let (service, team) = (word(&mut self.app), word(&mut self.app));
-            if number % VARIABLES_PER_SECRET == 0 {
+            if self.app.random_bool(SECRET_SHARE) {
                 let token = self.own.random::<u128>();
                 write!(
                     self.text,
