@@ -1,28 +1,27 @@
-//! A listening socket, emptied by a thread of its own.
+//! A listening port with room for a whole fleet to wait.
 //!
-//! The kernel caps the queue at `net.core.somaxconn` (4,096 by default), and a client that finds it
-//! full waits a second to try again. A task would take its turn behind the refill and the
-//! handshakes, exactly when the fleet arrives.
+//! The kernel caps a socket's queue at `net.core.somaxconn` (4,096 by default), and a client that
+//! finds it full waits a second to try again. So a port is several sockets, each with its queue.
 
 use std::io;
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use socket2::{Domain, Socket, Type};
-use tokio::sync::oneshot;
-use tokio_util::sync::CancellationToken;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::capacity::{CAPACITY, Slot};
 use crate::monitoring::COUNTERS;
 use crate::tls::Tls;
 
+const QUEUES: usize = 8;
 const ACCEPT_ERROR_PAUSE: Duration = Duration::from_millis(100);
 
 /// A bound port, made by [`Security::bind`](crate::Security::bind).
 pub struct Listener {
-    socket: TcpListener,
     address: SocketAddr,
+    pub(crate) queues: Vec<std::net::TcpListener>,
     pub(crate) tls: Option<Arc<Tls>>,
 }
 
@@ -34,17 +33,18 @@ pub(crate) struct Accepted {
 
 impl Listener {
     pub(crate) fn bind(address: SocketAddr, tls: Option<Arc<Tls>>) -> io::Result<Self> {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        // Lets a restarted process bind beside its predecessor's closing connections. SO_REUSEPORT
-        // stays off: it would let two live servers share the port without anyone noticing.
-        socket.set_reuse_address(true)?;
-        socket.set_nonblocking(true)?;
-        socket.bind(&address.into())?;
-        socket.listen(i32::from(u16::MAX))?;
-        let socket = TcpListener::from(socket);
+        // The first socket agrees to share only once it has the port to itself. A second server
+        // therefore fails here, where it would otherwise take half of the clients unnoticed.
+        let first = listen(address, false)?;
+        socket2::SockRef::from(&first).set_reuse_port(true)?;
+        let address = first.local_addr()?;
+        let others = (1..QUEUES).map(|_| listen(address, true));
+        let queues = std::iter::once(Ok(first))
+            .chain(others)
+            .collect::<io::Result<_>>()?;
         Ok(Self {
-            address: socket.local_addr()?,
-            socket,
+            address,
+            queues,
             tls,
         })
     }
@@ -53,35 +53,23 @@ impl Listener {
     pub fn local_addr(&self) -> SocketAddr {
         self.address
     }
-
-    /// Hands each connection to `admit` until `stop`, then closes the port.
-    pub(crate) async fn accept_until(
-        self,
-        stop: CancellationToken,
-        admit: impl Fn(Accepted) + Send + 'static,
-    ) -> io::Result<()> {
-        let (done, outcome) = oneshot::channel();
-        std::thread::Builder::new()
-            .name("accept".into())
-            .spawn(move || {
-                let runtime = tokio::runtime::Builder::new_current_thread()
-                    .enable_all()
-                    .build();
-                let accepting = stop.run_until_cancelled(accept_forever(self.socket, admit));
-                let _ = done.send(
-                    runtime.and_then(|runtime| runtime.block_on(accepting).unwrap_or(Ok(()))),
-                );
-            })?;
-        outcome.await.map_err(io::Error::other)?
-    }
 }
 
-async fn accept_forever(socket: TcpListener, admit: impl Fn(Accepted)) -> io::Result<()> {
-    let socket = tokio::net::TcpListener::from_std(socket)?;
+fn listen(address: SocketAddr, shared: bool) -> io::Result<std::net::TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    // Lets a restarted process bind beside its predecessor's closing connections.
+    socket.set_reuse_address(true)?;
+    socket.set_reuse_port(shared)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(i32::from(u16::MAX))?;
+    Ok(socket.into())
+}
+
+/// The next connection that there is room to serve, or at least to refuse.
+pub(crate) async fn next(queue: &TcpListener) -> Accepted {
     loop {
-        // The stream leaves this thread's runtime, for the one that will serve it.
-        let accepted = socket.accept().await;
-        match accepted.and_then(|(stream, address)| Ok((stream.into_std()?, address))) {
+        match queue.accept().await {
             Ok((stream, address)) => {
                 COUNTERS.accepted.inc();
                 let slot = CAPACITY.admit().await;
@@ -94,11 +82,11 @@ async fn accept_forever(socket: TcpListener, admit: impl Fn(Accepted)) -> io::Re
                     );
                 }
                 if let Some(slot) = slot {
-                    admit(Accepted {
+                    return Accepted {
                         stream,
                         address,
                         slot,
-                    });
+                    };
                 }
             }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}

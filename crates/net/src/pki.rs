@@ -82,7 +82,7 @@ impl Authority {
             let mut params = parameters("Tidemark CA", Vec::new(), AUTHORITY_DAYS)?;
             params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
             params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-            let pair = KeyPair::generate()?;
+            let pair = generate_key()?;
             write_private(&key, &pair.serialize_pem())?;
             write_public(&cert, &params.self_signed(&pair)?.pem())?;
         }
@@ -127,7 +127,7 @@ impl Authority {
                 .extended_key_usages
                 .push(ExtendedKeyUsagePurpose::ServerAuth);
         }
-        let pair = KeyPair::generate()?;
+        let pair = generate_key()?;
         let (cert, key) = (
             self.directory.join(format!("{stem}.crt")),
             self.directory.join(format!("{stem}.key")),
@@ -141,6 +141,11 @@ impl Authority {
             ..SecurityArgs::default()
         })
     }
+}
+
+/// rcgen's default is P-384, whose arithmetic would take half of a restarted cache's CPU.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn parameters(

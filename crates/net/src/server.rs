@@ -11,12 +11,13 @@ use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::io::AsyncWriteExt;
+use tokio::net::TcpListener;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 
-use crate::accept::Accepted;
+use crate::accept::{self, Accepted};
 use crate::monitoring::COUNTERS;
 use crate::preface::Sniffed;
 use crate::socket::{Io, Socket};
@@ -86,7 +87,7 @@ pub async fn serve(
 ) -> anyhow::Result<()> {
     let stop = shutdown.child_token();
     let cut_off = CancellationToken::new();
-    // Dropping this future ends the accepting thread and the connections too.
+    // Dropping this future closes the port and the connections too.
     let _guards = (stop.drop_guard_ref(), cut_off.drop_guard_ref());
     let connections = TaskTracker::new();
     let port = Arc::new(Port {
@@ -96,13 +97,17 @@ pub async fn serve(
         cut_off: cut_off.clone(),
     });
 
-    let (tracker, runtime) = (connections.clone(), tokio::runtime::Handle::current());
-    let admit = move |accepted| drop(tracker.spawn_on(port.clone().run(accepted), &runtime));
-    listener
-        .accept_until(stop.clone(), admit)
-        .await
-        .context("cannot accept connections")?;
+    for queue in listener.queues {
+        let queue = TcpListener::from_std(queue)?;
+        let (port, tracker) = (port.clone(), connections.clone());
+        connections.spawn(stop.clone().run_until_cancelled_owned(async move {
+            loop {
+                tracker.spawn(port.clone().run(accept::next(&queue).await));
+            }
+        }));
+    }
 
+    stop.cancelled().await;
     connections.close();
     if timeout(DRAIN_TIMEOUT, connections.wait()).await.is_err() {
         tracing::info!(
@@ -140,8 +145,7 @@ impl<S: Service> Port<S> {
             address,
             slot,
         } = accepted;
-        let socket =
-            Socket::new(stream.try_into()?, address.port())?.reset_when(connection.aborted.clone());
+        let socket = Socket::new(stream, address.port())?.reset_when(connection.aborted.clone());
         // Each phase is boxed apart, so that an idle watcher holds only the one that it is in.
         let greeting = Box::pin(timeout(
             if slot.refused {
