@@ -77,7 +77,7 @@ impl<I: Indexes> History<I> {
         }
         let version = (!record.is_tombstone()).then(|| record.clone());
         let previous = self.draft.head.set(&record.key, version);
-        let event = event::<I>(record, previous.clone(), |topic| {
+        let event = event(&self.draft.indexes, record, previous.clone(), |topic| {
             self.touched.push((topic, revision));
         });
         self.draft.indexes.update(&event);
@@ -140,7 +140,7 @@ impl<I: Indexes> History<I> {
                 "an older change at revision {revision} is outside {lowest}..={highest}"
             );
             lowest = revision;
-            let event = event::<I>(record, previous, |_| {});
+            let event = event(&self.draft.indexes, record, previous, |_| {});
             self.draft.window_bytes += event.bytes();
             self.draft.window.insert(position, event);
         }
@@ -156,15 +156,28 @@ impl<I: Indexes> History<I> {
     /// Takes over the contents of `other`, which was built aside, and publishes them. Cursors go
     /// on if it is the same history and its window reaches back to them; the rest are too old.
     pub fn replace(&mut self, other: Self) {
+        let is_continued = other.draft.identity == self.draft.identity
+            && other.draft.revision() >= self.hub.view.load().revision();
+        self.take_over(other, is_continued);
+    }
+
+    /// Like [`History::replace`], but every cursor is too old.
+    pub fn restart(&mut self, other: Self) {
+        self.take_over(other, false);
+    }
+
+    fn take_over(&mut self, other: Self, is_continued: bool) {
         self.touched.clear();
         self.events_since_checkpoint = other.events_since_checkpoint;
         self.draft = other.draft;
-        self.hub.publish_replacement(self.draft.clone());
+        self.hub
+            .publish_replacement(self.draft.clone(), is_continued);
     }
 }
 
 /// Builds an event, and reports each of its topics.
 fn event<I: Indexes>(
+    indexes: &I,
     record: Arc<Record<I::Note>>,
     previous: Option<Arc<Record<I::Note>>>,
     mut report: impl FnMut(Topic),
@@ -180,7 +193,7 @@ fn event<I: Indexes>(
         .chain([&record])
         .filter(|version| !version.is_tombstone())
     {
-        I::topics(version, &mut found);
+        indexes.topics(version, &mut found);
     }
     Event {
         revision: record.mod_revision,

@@ -48,13 +48,14 @@ pub trait Indexes: Clone + Send + Sync + 'static {
     fn update(&mut self, event: &Event<Self::Note>);
 
     /// Reports the topics of a live record, beyond those that follow from its key.
-    fn topics(record: &Record<Self::Note>, found: impl FnMut(Topic));
+    /// [`Topic::EVERY`] brings its event to every cursor. Called before [`Indexes::update`].
+    fn topics(&self, record: &Record<Self::Note>, found: impl FnMut(Topic));
 }
 
 impl Indexes for () {
     type Note = ();
     fn update(&mut self, _: &Event<()>) {}
-    fn topics(_: &Record<()>, _: impl FnMut(Topic)) {}
+    fn topics(&self, _: &Record<()>, _: impl FnMut(Topic)) {}
 }
 
 /// One version of a key, or the tombstone of its deletion.

@@ -98,7 +98,12 @@ impl<I: Indexes> Hub<I> {
             for run in touched.chunk_by(|a, b| a.0 == b.0) {
                 let ((topic, first), (_, last)) = (run[0], run[run.len() - 1]);
                 let start = marked.len();
-                let subscribers = registry.by_topic.range((topic, 0)..=(topic, u64::MAX));
+                let highest = if topic == Topic::EVERY {
+                    Topic(u64::MAX)
+                } else {
+                    topic
+                };
+                let subscribers = registry.by_topic.range((topic, 0)..=(highest, u64::MAX));
                 marked.extend(subscribers.map(|(_, subscription)| subscription.clone()));
                 for subscription in &marked[start..] {
                     subscription.mailbox.lock().widen(first, last);
@@ -111,13 +116,13 @@ impl<I: Indexes> Hub<I> {
     }
 
     /// Publishes a view that was not built on the last one, so anything may have happened.
-    pub fn publish_replacement(&self, view: View<I>) {
+    pub fn publish_replacement(&self, view: View<I>, is_continued: bool) {
         let old = self.view.load_full();
-        let (identity, head) = (view.identity, view.revision());
+        let head = view.revision();
         self.publish_after_marking(view, |registry, marked| {
             for subscription in registry.by_topic.values() {
                 let mut mailbox = subscription.mailbox.lock();
-                mailbox.orphaned |= identity != old.identity || head < old.revision();
+                mailbox.orphaned |= !is_continued;
                 if head > old.revision() {
                     mailbox.widen(old.revision() + 1, head);
                 }

@@ -14,6 +14,9 @@ const MAX_DIRECTORY_DEPTH: usize = 8;
 pub struct Topic(pub u64);
 
 impl Topic {
+    /// An event on this topic is on all others too.
+    pub const EVERY: Self = Self(0);
+
     /// The narrowest topic that every key of `range` is on.
     pub fn of_range(range: &KeyRange) -> Self {
         let name = range.single_key().or_else(|| {
@@ -53,7 +56,7 @@ pub(crate) struct TopicFilter([u64; 4]);
 impl TopicFilter {
     pub(crate) fn insert(&mut self, topic: Topic) {
         for (word, bit) in self.0.iter_mut().zip(Self::bits(topic)) {
-            *word |= bit;
+            *word |= if topic == Topic::EVERY { u64::MAX } else { bit };
         }
     }
 

@@ -196,6 +196,14 @@ impl Decoded {
             })
     }
 
+    /// Whether this is a readable object whose owner field names `node`.
+    pub fn is_owned_by(&self, collection: &Collection, key: &[u8], node: &str) -> bool {
+        let is_owner = |field| self.field(collection, key, field) == node.as_bytes();
+        matches!(self, Self::Object(_))
+            && !node.is_empty()
+            && collection.owner.is_some_and(is_owner)
+    }
+
     /// The bytes that this holds on the heap.
     pub fn heap_bytes(&self) -> usize {
         match self {

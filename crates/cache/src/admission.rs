@@ -1,0 +1,323 @@
+//! Decides when a list or an initial state may start, by its size in bytes.
+//!
+//! Each size has its own lane, so a small answer never waits for a large one. A lane runs a few
+//! answers at full speed instead of all of them slowly, and takes waiting clients in turns.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::outflow::{Client, Outflow};
+use crate::ticks::{Ticks, seconds};
+
+#[derive(Clone, Copy)]
+struct Limits {
+    max_bytes: usize,
+    /// Answers that are using the processor.
+    running: usize,
+    /// Those, plus the ones that wait for their readers. Each holds up to 0.5 MB of buffers.
+    open: usize,
+    waiting: usize,
+}
+
+const LANES: [Limits; 3] = [
+    Limits {
+        max_bytes: 256 << 10,
+        running: 1024,
+        open: 4096,
+        waiting: 200_000,
+    },
+    Limits {
+        max_bytes: 32 << 20,
+        running: 256,
+        open: 1024,
+        waiting: 100_000,
+    },
+    Limits {
+        max_bytes: usize::MAX,
+        running: 32,
+        open: 512,
+        waiting: 1024,
+    },
+];
+/// An answer whose reader has kept it waiting this long makes way for another.
+const PARK_AFTER: Ticks = 2;
+/// When a lane has no room left, one that has waited this long for its reader is dropped.
+const EVICT_AFTER: Ticks = seconds(2);
+const PATIENCE: Ticks = seconds(10);
+
+/// The lane is full, or stayed full for too long.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Overloaded;
+
+pub struct Admission([Arc<Mutex<Lane>>; 3]);
+
+/// The right to send one answer.
+pub struct Permit {
+    lane: Arc<Mutex<Lane>>,
+    serial: u64,
+}
+
+struct Lane {
+    limits: Limits,
+    /// Waiting or open, in order of arrival.
+    answers: BTreeMap<u64, Answer>,
+    clients: BTreeMap<Client, Share>,
+    /// The clients that have answers waiting, next one first.
+    turns: VecDeque<Client>,
+    running: usize,
+    open: usize,
+    next_serial: u64,
+    now: Ticks,
+}
+
+#[derive(Default)]
+struct Share {
+    /// May still name answers that have given up.
+    waiting: VecDeque<u64>,
+    running: usize,
+}
+
+struct Answer {
+    outflow: Arc<Outflow>,
+    state: State,
+}
+
+enum State {
+    Waiting {
+        since: Ticks,
+        start: oneshot::Sender<()>,
+    },
+    Running,
+    Parked,
+}
+
+impl Default for Admission {
+    fn default() -> Self {
+        Self(LANES.map(|limits| {
+            Arc::new(Mutex::new(Lane {
+                limits,
+                answers: BTreeMap::new(),
+                clients: BTreeMap::new(),
+                turns: VecDeque::new(),
+                running: 0,
+                open: 0,
+                next_serial: 0,
+                now: 0,
+            }))
+        }))
+    }
+}
+
+impl Admission {
+    /// Waits for the turn of an answer of about `bytes`.
+    pub async fn admit(&self, outflow: &Arc<Outflow>, bytes: usize) -> Result<Permit, Overloaded> {
+        let lane = self.0[LANES.partition_point(|limits| limits.max_bytes < bytes)].clone();
+        let (start, started) = oneshot::channel();
+        let serial = lane.lock().arrive(outflow.clone(), start)?;
+        let permit = Permit { lane, serial };
+        started.await.map(|()| permit).map_err(|_| Overloaded)
+    }
+
+    pub fn tick(&self, now: Ticks) {
+        self.0.iter().for_each(|lane| lane.lock().tick(now));
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let mut lane = self.lane.lock();
+        lane.remove(self.serial);
+        lane.start_waiting();
+    }
+}
+
+impl Lane {
+    fn arrive(
+        &mut self,
+        outflow: Arc<Outflow>,
+        start: oneshot::Sender<()>,
+    ) -> Result<u64, Overloaded> {
+        // A full queue still takes a client's first few, so that one client cannot close it.
+        let queued = self
+            .clients
+            .get(&outflow.client)
+            .map_or(0, |share| share.waiting.len());
+        let waiting = self.answers.len() - self.open;
+        if waiting >= self.limits.waiting * if queued < self.limits.running { 2 } else { 1 } {
+            return Err(Overloaded);
+        }
+        if queued == 0 {
+            self.turns.push_back(outflow.client);
+        }
+        self.next_serial += 1;
+        self.clients
+            .entry(outflow.client)
+            .or_default()
+            .waiting
+            .push_back(self.next_serial);
+        let state = State::Waiting {
+            since: self.now,
+            start,
+        };
+        self.answers
+            .insert(self.next_serial, Answer { outflow, state });
+        self.start_waiting();
+        Ok(self.next_serial)
+    }
+
+    fn start_waiting(&mut self) {
+        let mut passed_over = 0;
+        while self.running < self.limits.running
+            && self.open < self.limits.open
+            && passed_over < self.turns.len()
+        {
+            let client = self.turns.pop_front().expect("the queue is not empty");
+            let share = self
+                .clients
+                .get_mut(&client)
+                .expect("it has answers waiting");
+            // The last quarter of the lane is kept for others.
+            if share.running >= self.limits.running / 4 * 3 {
+                passed_over += 1;
+            } else if let Some(answer) = share
+                .waiting
+                .pop_front()
+                .and_then(|next| self.answers.get_mut(&next))
+                && let State::Waiting { start, .. } =
+                    std::mem::replace(&mut answer.state, State::Running)
+            {
+                _ = start.send(());
+                share.running += 1;
+                self.running += 1;
+                self.open += 1;
+                passed_over = 0;
+            }
+            if !share.waiting.is_empty() {
+                self.turns.push_back(client);
+            }
+        }
+    }
+
+    fn remove(&mut self, serial: u64) {
+        let Some(Answer { outflow, state }) = self.answers.remove(&serial) else {
+            return;
+        };
+        if let State::Running = state {
+            self.running -= 1;
+            self.clients
+                .get_mut(&outflow.client)
+                .expect("it has answers running")
+                .running -= 1;
+        }
+        self.open -= usize::from(!matches!(state, State::Waiting { .. }));
+    }
+
+    fn tick(&mut self, now: Ticks) {
+        self.now = now;
+        let is_full = self.open >= self.limits.open;
+        self.answers.retain(|_, Answer { outflow, state }| {
+            let blocked = outflow.blocked_for(now);
+            match state {
+                State::Waiting { since, .. } => return now - *since <= PATIENCE,
+                _ if is_full && blocked >= EVICT_AFTER => outflow.connection.abort(),
+                _ => {
+                    *state = if blocked >= PARK_AFTER {
+                        State::Parked
+                    } else {
+                        State::Running
+                    }
+                }
+            }
+            true
+        });
+        self.recount();
+        self.start_waiting();
+    }
+
+    /// Brings the counts and queues in line with `answers`, and forgets idle clients.
+    fn recount(&mut self) {
+        self.running = 0;
+        for share in self.clients.values_mut() {
+            share.running = 0;
+            share
+                .waiting
+                .retain(|serial| self.answers.contains_key(serial));
+        }
+        for answer in self
+            .answers
+            .values()
+            .filter(|answer| matches!(answer.state, State::Running))
+        {
+            self.clients
+                .entry(answer.outflow.client)
+                .or_default()
+                .running += 1;
+            self.running += 1;
+        }
+        self.turns
+            .retain(|client| !self.clients[client].waiting.is_empty());
+        self.clients
+            .retain(|_, share| share.running > 0 || !share.waiting.is_empty());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tidemark_net::Identity;
+
+    use super::*;
+
+    const BULK: usize = 1 << 30;
+
+    fn outflow(name: &str) -> Arc<Outflow> {
+        let peer = tidemark_net::Peer::detached(Identity::new(name, []));
+        Outflow::new(Client::of(&peer, ""), peer.connection)
+    }
+
+    fn admit_all(admission: &Admission, outflow: &Arc<Outflow>) -> Vec<Permit> {
+        std::iter::from_fn(|| admission.admit(outflow, BULK).now_or_never()?.ok()).collect()
+    }
+
+    #[test]
+    fn one_client_cannot_fill_a_lane_and_a_full_lane_holds_up_no_smaller_answer() {
+        let admission = Admission::default();
+        let greedy = admit_all(&admission, &outflow("greedy"));
+        let other = admit_all(&admission, &outflow("other"));
+        assert_eq!((greedy.len(), other.len()), (24, 8));
+        for bytes in [100, 1 << 20] {
+            assert!(matches!(
+                admission.admit(&outflow("greedy"), bytes).now_or_never(),
+                Some(Ok(_))
+            ));
+        }
+    }
+
+    #[test]
+    fn waiting_clients_take_turns_and_give_up_in_time() {
+        let admission = Admission::default();
+        let mut held: Vec<_> = ["a", "b"]
+            .iter()
+            .flat_map(|name| admit_all(&admission, &outflow(name)))
+            .collect();
+        let outflows = ["greedy", "greedy", "greedy", "modest"].map(outflow);
+        let mut waiting = outflows
+            .each_ref()
+            .map(|outflow| Box::pin(admission.admit(outflow, BULK)));
+        assert!(
+            waiting
+                .iter_mut()
+                .all(|answer| answer.now_or_never().is_none())
+        );
+        held.truncate(held.len() - 2);
+        admission.tick(PATIENCE + 1);
+        let outcomes = waiting.map(|answer| answer.now_or_never().unwrap());
+        assert_eq!(
+            outcomes.each_ref().map(Result::is_ok),
+            [true, false, false, true]
+        );
+    }
+}

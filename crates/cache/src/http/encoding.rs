@@ -1,0 +1,143 @@
+//! Turns the pieces of an answer into a response body, as they are or as one gzip member.
+//!
+//! Go and kube-rs both mishandle concatenated members, so shared blocks are spliced into one.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use bytes::Bytes;
+use futures::{Stream, StreamExt};
+use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
+use http::{HeaderMap, HeaderValue, Response};
+
+use super::gzip::Block;
+use super::json;
+use crate::outflow::Registered;
+
+/// Deflate, with no name, time or operating system.
+const GZIP_HEADER: &[u8] = &[0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
+const EMPTY_FINAL_BLOCK: [u8; 2] = [3, 0];
+
+/// The next part of an answer.
+pub enum Piece {
+    Plain(Vec<u8>),
+    /// Only in a gzipped answer.
+    Deflated(Arc<Block>),
+}
+
+impl Piece {
+    pub fn is_empty(&self) -> bool {
+        matches!(self, Self::Plain(bytes) if bytes.is_empty())
+    }
+}
+
+pub fn accepts_gzip(headers: &HeaderMap) -> bool {
+    let lists = headers
+        .get_all(ACCEPT_ENCODING)
+        .iter()
+        .filter_map(|value| value.to_str().ok());
+    lists.flat_map(|list| list.split(',')).any(|offer| {
+        let (coding, weight) = offer.split_once(';').unwrap_or((offer, "q=1"));
+        let weight = weight
+            .trim()
+            .strip_prefix("q=")
+            .and_then(|weight| weight.parse::<f32>().ok());
+        coding.trim().eq_ignore_ascii_case("gzip") && weight.is_some_and(|weight| weight > 0.0)
+    })
+}
+
+/// A response that sends `pieces` as fast as its client reads them.
+pub fn streamed(
+    outflow: Registered,
+    is_gzipped: bool,
+    pieces: impl Stream<Item = Piece> + Send + 'static,
+) -> Response<Body> {
+    if !is_gzipped {
+        return json(outflow.body(pieces.map(|piece| match piece {
+            Piece::Plain(bytes) => bytes.into(),
+            Piece::Deflated(_) => unreachable!("the answer is not gzipped"),
+        })));
+    }
+    let mut response = json(outflow.body(gzip_member(pieces)));
+    response
+        .headers_mut()
+        .insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
+    response
+}
+
+fn gzip_member(pieces: impl Stream<Item = Piece>) -> impl Stream<Item = Bytes> {
+    async_stream::stream! {
+        yield Bytes::from_static(GZIP_HEADER);
+        let mut checksum = crc32fast::Hasher::new();
+        let mut length = 0;
+        for await piece in pieces {
+            match piece {
+                Piece::Plain(bytes) => {
+                    checksum.update(&bytes);
+                    length += bytes.len();
+                    yield stored_blocks(&bytes);
+                }
+                Piece::Deflated(block) => {
+                    checksum.combine(&block.checksum);
+                    length += block.raw_length;
+                    yield block.deflated.clone();
+                }
+            }
+        }
+        // gzip keeps the length modulo 2^32.
+        let trailer = [checksum.finalize(), length as u32].map(u32::to_le_bytes);
+        yield [&EMPTY_FINAL_BLOCK, trailer.as_flattened()].concat().into();
+    }
+}
+
+/// Wraps bytes without compressing them: a live event goes to few readers, and at once.
+fn stored_blocks(bytes: &[u8]) -> Bytes {
+    let mut out = Vec::with_capacity(bytes.len() + 64);
+    // The empty block at the end is the flush that makes a decoder hand over what it has.
+    for part in bytes.chunks(u16::MAX.into()).chain([&[][..]]) {
+        let length = part.len() as u16;
+        out.push(0);
+        out.extend([length, !length].map(u16::to_le_bytes).as_flattened());
+        out.extend_from_slice(part);
+    }
+    out.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn plain_and_shared_pieces_decode_as_one_member() {
+        let (long, shared) = (b"0123456789".repeat(20_000), b"shared ".repeat(9_000));
+        let block = Arc::new(Block::compress(&shared));
+        let pieces = [
+            Piece::Plain(Vec::new()),
+            Piece::Deflated(block.clone()),
+            Piece::Plain(long.clone()),
+            Piece::Deflated(block),
+        ];
+        let body: Vec<Bytes> = gzip_member(futures::stream::iter(pieces)).collect().await;
+        let mut decoded = Vec::new();
+        flate2::read::GzDecoder::new(&body.concat()[..])
+            .read_to_end(&mut decoded)
+            .unwrap();
+        assert!(decoded == [&shared[..], &long, &shared].concat());
+    }
+
+    #[test]
+    fn gzip_is_accepted_only_with_a_weight_above_zero() {
+        for (offer, accepted) in [
+            ("gzip", true),
+            ("br, GZIP; q=0.5", true),
+            ("gzip;q=0", false),
+            ("identity", false),
+        ] {
+            let headers =
+                HeaderMap::from_iter([(ACCEPT_ENCODING, HeaderValue::from_static(offer))]);
+            assert_eq!(accepts_gzip(&headers), accepted, "{offer}");
+        }
+    }
+}

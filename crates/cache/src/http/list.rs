@@ -1,0 +1,151 @@
+//! Gets and lists: answers from one snapshot.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use http::Response;
+use tidemark_kube::{Continue, Freshness, ListMeta, Renderer, Status};
+use tidemark_net::Identity;
+
+use super::objects::{Framing, Objects, stored, unix_time};
+use super::{Call, describe, encoding, json};
+use crate::index::Record;
+use crate::outflow::Registered;
+use crate::selection::{SCAN_STEP, Selection, Unreadable, unreadable};
+
+pub async fn get(
+    call: &Call,
+    freshness: Freshness,
+    caller: &Identity,
+) -> Result<Response<Body>, Status> {
+    let (view, snapshot) = call.snapshot(freshness).await?;
+    let (collection, key) = (call.read.collection(), &call.read.keys.start);
+    let found = snapshot.get(key);
+    // A node learns nothing of an object that is not its own, not even whether it exists.
+    if let Some(node) = caller.node()
+        && !(collection.shared || call.read.selector.pins_owner(node))
+        && !found
+            .and_then(|record| record.note.as_ref())
+            .is_some_and(|object| object.is_owned_by(collection, key, node))
+    {
+        return Err(Status::forbidden(
+            collection,
+            &format!("{} has no such object of its own", caller.name()),
+        ));
+    }
+    Unreadable::rule_out_foreign(&view, &snapshot, &call.read)?;
+    let mut response = match found {
+        Some(record) => {
+            let mut body = Vec::with_capacity(record.value.len() + 128);
+            call.read.renderer().object(
+                &mut body,
+                stored(record, record.mod_revision),
+                unix_time(),
+            )?;
+            json(body)
+        }
+        None => call.cache.refuse(&Status::not_found(collection, key)),
+    };
+    describe(&mut response, snapshot.revision, None);
+    Ok(response)
+}
+
+/// `continued` is the history that the first page came from, if this is a later one.
+pub async fn list(
+    call: Call,
+    freshness: Freshness,
+    limit: Option<u64>,
+    continued: Option<u64>,
+) -> Result<Response<Body>, Status> {
+    let is_foreign_token = |identity| continued.is_some_and(|first| first != identity);
+    // Checked first too, because another history's revision may never be reached.
+    if continued.is_some()
+        && is_foreign_token(call.any_view().await?.identity.0)
+        && is_foreign_token(call.fresh_view().await?.identity.0)
+    {
+        return Err(Status::continue_expired());
+    }
+    let (view, snapshot) = match call.snapshot(freshness).await {
+        Ok((view, _)) if is_foreign_token(view.identity.0) => Err(Status::continue_expired()),
+        Err(status) if status.code == 410 && continued.is_some() => Err(Status::continue_expired()),
+        outcome => outcome,
+    }?;
+    let (identity, revision) = (view.identity, snapshot.revision);
+    let bad = Unreadable::find(&view, &snapshot, &call.read)?;
+    let selection = Selection::new(&view, snapshot, &call.read);
+    drop(view);
+
+    let limit = limit.map_or(usize::MAX, |limit| limit as usize);
+    let mut objects = Objects::admit(&call, identity, selection, limit).await?;
+    let mut meta = ListMeta {
+        revision: revision.0,
+        next: None,
+        remaining: None,
+    };
+    let page_end = end_page(&mut objects.selection, limit).await;
+    if let Some((last, remaining)) = &page_end {
+        meta.next = Some(Continue::after(identity.0, revision.0, &last.key));
+        meta.remaining = remaining.map(|remaining| remaining as u64);
+    }
+    if let Some(record) = bad
+        .selected
+        .filter(|bad| page_end.is_none_or(|(last, _)| bad.key <= last.key))
+    {
+        return Err(unreadable(&record));
+    }
+
+    let mut renderer = call.read.renderer();
+    let mut head = Vec::new();
+    renderer.list_head(&mut head, &meta);
+    // Every later item brings its own separator, so that blocks of them fit anywhere.
+    if let Some(first) = objects.selection.take_one().await {
+        renderer.list_item(&mut head, stored(&first, first.mod_revision), unix_time())?;
+    }
+    let is_gzipped = objects.is_gzipped;
+    let pieces = objects.pieces(
+        &call,
+        renderer,
+        Framing::Item,
+        head,
+        Renderer::LIST_TAIL.to_vec(),
+    );
+    let mut response = encoding::streamed(
+        Registered::new(&call.cache, call.outflow.clone()),
+        is_gzipped,
+        pieces,
+    );
+    describe(
+        &mut response,
+        revision,
+        bad.passed_over.as_deref().filter(|_| call.may_warn),
+    );
+    Ok(response)
+}
+
+/// Cuts `selection` down to `limit` matches. If that leaves any out, returns the page's last
+/// record, and how many follow if that is known.
+async fn end_page(selection: &mut Selection, limit: usize) -> Option<(Arc<Record>, Option<usize>)> {
+    if selection.candidates() <= limit {
+        return None;
+    }
+    let mut ahead = selection.clone();
+    let mut taken = 0;
+    let mut last = None;
+    while last.is_none() && !ahead.is_exhausted() {
+        if ahead.candidates() < selection.candidates() {
+            tokio::task::yield_now().await;
+        }
+        ahead.advance(SCAN_STEP, |record| {
+            taken += 1;
+            last = (taken == limit).then(|| record.clone());
+            last.is_none()
+        });
+    }
+    selection.end_at(&ahead);
+    let remaining = ahead.remaining();
+    ahead
+        .take_one()
+        .await
+        .and(last)
+        .map(|last| (last, remaining))
+}

@@ -1,0 +1,152 @@
+//! Streams the objects of a selection, as list items or as ADDED events.
+
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use futures::{Stream, StreamExt};
+use tidemark_history::{HistoryId, Revision};
+use tidemark_kube::{EventType, Format, Renderer, Status, Stored};
+
+use super::Call;
+use super::encoding::Piece;
+use super::gzip::{self, BlockName};
+use crate::admission::{Overloaded, Permit};
+use crate::index::Record;
+use crate::selection::{SCAN_STEP, Selection};
+
+/// Small enough to still be in the core's cache when the kernel copies it.
+pub const CHUNK_BYTES: usize = 256 << 10;
+/// Below this, an answer is likely one client's own, and compressing it would be shared by nobody.
+const MIN_GZIP_BYTES: usize = 4 << 20;
+/// Blocks being compressed ahead of the fastest reader, each on its own core.
+const GZIP_LOOKAHEAD: usize = 8;
+
+/// What surrounds each object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Framing {
+    /// A list item with a separator before it.
+    Item,
+    /// An ADDED event.
+    Event,
+}
+
+/// A selection that has been admitted. It holds no unreadable value.
+pub struct Objects {
+    pub selection: Selection,
+    pub is_gzipped: bool,
+    bytes: usize,
+    identity: HistoryId,
+    permit: Permit,
+}
+
+impl Objects {
+    /// Waits until the answer may be sent.
+    pub async fn admit(
+        call: &Call,
+        identity: HistoryId,
+        selection: Selection,
+        limit: usize,
+    ) -> Result<Self, Status> {
+        let bytes = selection.cost_bytes(limit);
+        let admitted = call.cache.admission.admit(&call.outflow, bytes);
+        let why = "the cache is sending too many answers of this size";
+        let permit = call
+            .hold(async { admitted.await.map_err(|Overloaded| why) })
+            .await?;
+        // A table's ages depend on the time, so its blocks cannot be shared.
+        let is_table = matches!(call.read.format, Format::Table(_));
+        let is_gzipped = call.may_gzip && bytes >= MIN_GZIP_BYTES && !is_table;
+        Ok(Self {
+            selection,
+            is_gzipped,
+            bytes,
+            identity,
+            permit,
+        })
+    }
+
+    /// The objects in order, after `head` and before `tail`.
+    pub fn pieces(
+        self,
+        call: &Call,
+        mut renderer: Renderer,
+        framing: Framing,
+        head: Vec<u8>,
+        tail: Vec<u8>,
+    ) -> impl Stream<Item = Piece> + Send + use<> {
+        let Self {
+            mut selection,
+            is_gzipped,
+            bytes,
+            identity,
+            permit,
+        } = self;
+        let capacity = bytes.min(CHUNK_BYTES) * 9 / 8 + tail.len();
+        let (cache, format) = (call.cache.clone(), call.read.format);
+        async_stream::stream! {
+            let mut out = head;
+            if is_gzipped {
+                yield Piece::Plain(std::mem::take(&mut out));
+                let blocks = gzip::cut(selection).map(|records| {
+                    let name = BlockName::new(identity, framing, format, &records);
+                    let mut renderer = renderer.clone();
+                    gzip::shared_block(&cache, name, move |out| {
+                        records.iter().for_each(|record| write(out, &mut renderer, framing, record));
+                    })
+                });
+                let mut blocks = std::pin::pin!(blocks.buffered(GZIP_LOOKAHEAD));
+                while let Some(block) = blocks.next().await {
+                    yield Piece::Deflated(block);
+                }
+            } else {
+                loop {
+                    out.reserve(capacity.saturating_sub(out.len()));
+                    selection.advance(SCAN_STEP, |record| {
+                        write(&mut out, &mut renderer, framing, record);
+                        out.len() < CHUNK_BYTES
+                    });
+                    if selection.is_exhausted() {
+                        break;
+                    }
+                    if out.len() >= CHUNK_BYTES {
+                        yield Piece::Plain(std::mem::take(&mut out));
+                    }
+                    tokio::task::yield_now().await;
+                }
+            }
+            out.extend(tail);
+            yield Piece::Plain(out);
+            drop(permit);
+        }
+    }
+}
+
+fn write(out: &mut Vec<u8>, renderer: &mut Renderer, framing: Framing, record: &Arc<Record>) {
+    let (object, now) = (stored(record, record.mod_revision), unix_time());
+    let written = match framing {
+        Framing::Item => {
+            out.push(Renderer::LIST_SEPARATOR);
+            renderer.list_item(out, object, now)
+        }
+        Framing::Event => renderer.event(out, EventType::Added, object, now),
+    };
+    written.expect("unreadable values are ruled out before an answer begins");
+}
+
+/// A live record of a collection, to be shown with this `resourceVersion`.
+pub fn stored(record: &Record, revision: Revision) -> Stored<'_> {
+    let decoded = record.note.as_ref().expect("it is in a collection");
+    Stored {
+        key: &record.key,
+        value: &record.value,
+        decoded,
+        revision: revision.0,
+    }
+}
+
+/// For the ages in tables, and nothing else.
+pub fn unix_time() -> i64 {
+    SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .map_or(0, |since| since.as_secs() as i64)
+}

@@ -1,0 +1,231 @@
+//! The only writer of the cache's history: fills it, applies the feed, and bounds the window.
+
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{FutureExt, Stream, StreamExt};
+use tidemark_history::{History, Revision};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior};
+
+use crate::Cache;
+use crate::barrier::Mark;
+use crate::cache::Reach;
+use crate::index::{Index, Snapshot};
+use crate::upstream::{Batch, Compacted, Past, backfill, feed, refill};
+
+/// A cache that is catching up publishes at least this often, and lets other tasks run.
+const MAX_UNPUBLISHED_EVENTS: usize = 512;
+/// Often, so that each trim frees little and delays no event.
+const TRIM_INTERVAL: Duration = Duration::from_millis(50);
+
+trait Feed: Stream<Item = Result<Batch, Compacted>> + Unpin {
+    async fn batch(&mut self) -> Result<Batch, Compacted> {
+        self.next().await.expect("the feed has no end")
+    }
+}
+
+impl<S: Stream<Item = Result<Batch, Compacted>> + Unpin> Feed for S {}
+
+/// Keeps `history` a copy of upstream's for good, filling it again whenever it must.
+pub async fn run(cache: Arc<Cache>, mut history: History<Index>) -> anyhow::Error {
+    const SENDER: &str = "the cache holds the sender";
+    let mut probed = cache.upstream.subscribe();
+    let mut spent = Mark::default();
+    let mut replaced_head = Revision(0);
+    loop {
+        let start = *probed.wait_for(|mark| *mark != spent).await.expect(SENDER);
+        if start.era != spent.era {
+            replaced_head = history.draft().revision();
+        }
+        spent = start;
+        let mut ingest = Ingest {
+            cache: &cache,
+            history: &mut history,
+            start,
+            ages: VecDeque::new(),
+        };
+        let reason = tokio::select! {
+            biased;
+            () = probed.wait_for(|mark| mark.era != start.era).map(drop) => "the store's history was replaced",
+            Compacted = ingest.follow(replaced_head) => "the store has compacted the changes that come next",
+        };
+        tracing::warn!("{reason}; filling again, and watchers must list again");
+        cache.note_applied(start.era, None);
+        cache.request_probe();
+    }
+}
+
+struct Ingest<'a> {
+    cache: &'a Arc<Cache>,
+    history: &'a mut History<Index>,
+    start: Mark,
+    /// When the head stood at which revision, oldest first.
+    ages: VecDeque<(Instant, Revision)>,
+}
+
+impl Ingest<'_> {
+    async fn follow(&mut self, replaced_head: Revision) -> Compacted {
+        let mut feed = pin!(feed(self.cache, self.start));
+        if let Err(compacted) = self.fill(&mut feed, replaced_head).await {
+            return compacted;
+        }
+        let mut reach = self.cache.reach.subscribe();
+        reach.mark_changed();
+        let mut backfills = JoinSet::new();
+        let mut trims = tokio::time::interval(TRIM_INTERVAL);
+        trims.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                _ = trims.tick() => self.trim(),
+                Some(past) = backfills.join_next() => self.prepend(past.expect("a backfill does not panic")),
+                _ = reach.changed(), if backfills.is_empty() => {
+                    if let Reach { extensible: true, wanted: Some(wanted), .. } = *reach.borrow()
+                        && wanted < self.history.draft().floor
+                    {
+                        let floor = self.history.draft().floor;
+                        backfills.spawn(backfill(self.cache.clone(), self.start.identity, floor, wanted));
+                    }
+                }
+                batch = feed.batch() => if let Err(compacted) = self.apply(batch, &mut feed).await {
+                    return compacted;
+                },
+            }
+        }
+    }
+
+    /// Replaces the history with an exact state. Readers keep the old one until then.
+    async fn fill(
+        &mut self,
+        feed: &mut impl Feed,
+        replaced_head: Revision,
+    ) -> Result<(), Compacted> {
+        let began = Instant::now();
+        // The old window is of no more use, and the new copy needs the room.
+        self.history.trim(self.history.draft().revision());
+        self.history.publish();
+        let mut changes = Vec::new();
+        let mut through = self.start.revision;
+        let mut copying = pin!(refill(self.cache, self.start).fuse());
+        let mut copy = None;
+        let copy = loop {
+            if let Some(copy) =
+                copy.take_if(|copy: &mut crate::upstream::Copy| copy.newest <= through)
+            {
+                break copy;
+            }
+            tokio::select! {
+                biased;
+                finished = &mut copying => {
+                    copy = Some(finished);
+                    // Its answer makes the feed ask for progress, should the range be quiet.
+                    self.cache.request_probe();
+                }
+                batch = feed.batch() => {
+                    let batch = batch?;
+                    changes.extend(batch.records);
+                    through = batch.through;
+                }
+            }
+        };
+        let copied = began.elapsed();
+        let mut state = Snapshot::from_sorted(through, copy.records);
+        for record in changes {
+            state.set(
+                &record.key,
+                (!record.is_tombstone()).then(|| record.clone()),
+            );
+        }
+        let index = Index::build(self.cache.catalog.clone(), &state);
+        let (objects, bytes) = (state.records().len(), state.bytes());
+        // A revision from before a replaced history's end may be one of its own, so nobody resumes
+        // from there.
+        let extensible = replaced_head == Revision(0);
+        self.cache.reach.send_replace(Reach {
+            wanted: None,
+            extensible,
+            replaced_head,
+        });
+        self.history
+            .restart(History::new(self.start.identity, state, index));
+        self.cache.note_applied(self.start.era, Some(through));
+        self.cache.metrics.refills.inc();
+        tracing::info!(revision = through.0, objects, bytes, ?copied, took = ?began.elapsed(), "filled");
+        Ok(())
+    }
+
+    /// Applies a batch and those that are ready behind it, then publishes them together.
+    async fn apply(
+        &mut self,
+        first: Result<Batch, Compacted>,
+        feed: &mut impl Feed,
+    ) -> Result<(), Compacted> {
+        let mut next = Some(first);
+        let mut events = 0;
+        while let Some(Ok(batch)) = next {
+            events += batch.records.len();
+            batch
+                .records
+                .into_iter()
+                .for_each(|record| _ = self.history.change(record));
+            self.history.advance(batch.through);
+            next = if events < MAX_UNPUBLISHED_EVENTS {
+                feed.batch().now_or_never()
+            } else {
+                None
+            };
+        }
+        self.history.publish();
+        self.cache
+            .note_applied(self.start.era, Some(self.history.draft().revision()));
+        self.cache.metrics.events.inc_by(events as u64);
+        if events >= MAX_UNPUBLISHED_EVENTS {
+            tokio::task::yield_now().await;
+        }
+        next.transpose().map(drop)
+    }
+
+    fn trim(&mut self) {
+        let (now, settings) = (Instant::now(), &self.cache.settings);
+        let mut floor = self
+            .history
+            .floor_to_fit(settings.window_bytes.as_u64() as usize);
+        while let Some((_, aged)) = self
+            .ages
+            .pop_front_if(|(at, _)| now - *at >= settings.window_age)
+        {
+            floor = floor.max(aged);
+        }
+        let head = self.history.draft().revision();
+        if self.ages.back().is_none_or(|&(_, last)| last < head) {
+            self.ages.push_back((now, head));
+        }
+        if floor > self.history.draft().floor {
+            self.history.trim(floor);
+            self.history.publish();
+            // What a backfill fetched now would be trimmed at once.
+            self.cache
+                .reach
+                .send_if_modified(|reach| std::mem::take(&mut reach.extensible));
+        }
+    }
+
+    fn prepend(&mut self, past: Past) {
+        // Otherwise a trim has moved the floor that it was read up to.
+        if !self.cache.reach.borrow().extensible {
+            return;
+        }
+        self.cache
+            .metrics
+            .backfilled
+            .inc_by(past.changes.len() as u64);
+        self.history.prepend(past.floor, past.changes);
+        self.history.publish();
+        self.cache
+            .reach
+            .send_modify(|reach| reach.extensible = !past.is_oldest);
+    }
+}

@@ -1,0 +1,168 @@
+//! What the cache reports to Prometheus.
+
+use std::sync::Arc;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+
+use crate::Cache;
+
+type CounterBy = Family<[(&'static str, &'static str); 1], Counter>;
+
+pub struct Metrics {
+    pub barrier_wait: Histogram,
+    pub probes: Counter,
+    pub events: Counter,
+    pub refills: Counter,
+    pub backfilled: Counter,
+    pub feed_moves: Counter,
+    pub stalled_dropped: Counter,
+    pub sent_bytes: Counter,
+    pub blocks_compressed: Counter,
+    pub blocks_shared: Counter,
+    pub requests: CounterBy,
+    pub refusals: CounterBy,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self {
+            barrier_wait: Histogram::new(exponential_buckets(0.000_25, 2.0, 17)),
+            probes: Counter::default(),
+            events: Counter::default(),
+            refills: Counter::default(),
+            backfilled: Counter::default(),
+            feed_moves: Counter::default(),
+            stalled_dropped: Counter::default(),
+            sent_bytes: Counter::default(),
+            blocks_compressed: Counter::default(),
+            blocks_shared: Counter::default(),
+            requests: Family::default(),
+            refusals: Family::default(),
+        }
+    }
+}
+
+/// Reads a cache's figures at each scrape.
+pub struct Exporter(pub Arc<Cache>);
+
+impl std::fmt::Debug for Exporter {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Exporter")
+    }
+}
+
+impl Collector for Exporter {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        let (now, total) = (self.0.report(), &self.0.metrics);
+        let gauge = |value: usize| ConstGauge::new(value as u64);
+        let metrics: &[(&str, &str, &dyn EncodeMetric)] = &[
+            (
+                "revision",
+                "The applied revision.",
+                &ConstGauge::new(now.revision),
+            ),
+            (
+                "lag_revisions",
+                "Revisions behind the latest probe.",
+                &ConstGauge::new(now.lag_revisions),
+            ),
+            (
+                "staleness_seconds",
+                "Time since the state was last proven fresh.",
+                &ConstGauge::new(now.staleness_seconds),
+            ),
+            ("objects", "Keys held.", &gauge(now.objects)),
+            (
+                "live_bytes",
+                "Memory of the current state.",
+                &gauge(now.live_bytes),
+            ),
+            (
+                "window_floor",
+                "The oldest revision that a watch can resume from.",
+                &ConstGauge::new(now.window_floor),
+            ),
+            (
+                "window_events",
+                "Events in the window.",
+                &gauge(now.window_events),
+            ),
+            (
+                "window_bytes",
+                "Memory of the window.",
+                &gauge(now.window_bytes),
+            ),
+            (
+                "watchers",
+                "Open watches, on both protocols.",
+                &gauge(now.watchers),
+            ),
+            (
+                "waiting_reads",
+                "Reads held at the barrier.",
+                &gauge(now.waiting_reads),
+            ),
+            (
+                "barrier_wait_seconds",
+                "Time that reads spent at the barrier.",
+                &total.barrier_wait,
+            ),
+            ("probes", "Revision probes begun.", &total.probes),
+            ("events", "Changes applied.", &total.events),
+            (
+                "refills",
+                "Complete copies taken from upstream.",
+                &total.refills,
+            ),
+            (
+                "backfilled_events",
+                "Older events fetched for resuming clients.",
+                &total.backfilled,
+            ),
+            (
+                "feed_moves",
+                "Times that the upstream watch was reopened.",
+                &total.feed_moves,
+            ),
+            (
+                "stalled_readers_dropped",
+                "Clients disconnected for not reading.",
+                &total.stalled_dropped,
+            ),
+            (
+                "sent_bytes",
+                "Bytes of streamed HTTP answers.",
+                &total.sent_bytes,
+            ),
+            (
+                "gzip_blocks_compressed",
+                "Blocks compressed.",
+                &total.blocks_compressed,
+            ),
+            (
+                "gzip_blocks_shared",
+                "Blocks reused from another answer.",
+                &total.blocks_shared,
+            ),
+            (
+                "requests",
+                "HTTP reads. A relist is a list or a streamed_list.",
+                &total.requests,
+            ),
+            (
+                "refusals",
+                "HTTP errors, by Kubernetes' reason. Expired forces a relist.",
+                &total.refusals,
+            ),
+        ];
+        metrics.iter().try_for_each(|(name, help, metric)| {
+            let name = format!("tidemark_cache_{name}");
+            metric.encode(encoder.encode_descriptor(&name, help, None, metric.metric_type())?)
+        })
+    }
+}

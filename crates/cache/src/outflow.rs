@@ -1,0 +1,164 @@
+//! Keeps track of streamed answers, to bound their number and drop the ones that nobody reads.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt};
+use parking_lot::Mutex;
+use tidemark_net::{Connection, Peer};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::ticks::{TICK, Ticks, seconds};
+use crate::{Cache, Settings};
+
+const NOT_BLOCKED: Ticks = Ticks::MAX;
+
+/// Whom fairness is between: a certificate's name or, without TLS, an address and a user agent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Client {
+    hash: u64,
+    /// Without a name, a whole fleet behind one balancer may look like one client.
+    is_named: bool,
+}
+
+impl Client {
+    pub fn of(peer: &Peer, user_agent: &str) -> Self {
+        let is_named = !peer.identity.is_anonymous();
+        let hash = match is_named {
+            true => xxh3_64(peer.identity.name().as_bytes()),
+            false => xxh3_64(format!("{} {user_agent}", peer.address.ip()).as_bytes()),
+        };
+        Self { hash, is_named }
+    }
+}
+
+/// One streamed answer.
+pub struct Outflow {
+    pub client: Client,
+    pub connection: Connection,
+    /// When the connection was handed bytes that it has not finished with.
+    blocked_since: AtomicU64,
+}
+
+impl Outflow {
+    pub fn new(client: Client, connection: Connection) -> Arc<Self> {
+        Arc::new(Self {
+            client,
+            connection,
+            blocked_since: NOT_BLOCKED.into(),
+        })
+    }
+
+    /// How long the reader has kept it waiting.
+    pub fn blocked_for(&self, now: Ticks) -> Ticks {
+        now.saturating_sub(self.blocked_since.load(Relaxed))
+    }
+}
+
+/// Every streamed answer of a cache.
+pub struct Outflows {
+    open: Mutex<Open>,
+    now: AtomicU64,
+    stall_limit: Ticks,
+    max_watches: usize,
+}
+
+#[derive(Default)]
+struct Open {
+    by_serial: BTreeMap<u64, Arc<Outflow>>,
+    per_client: BTreeMap<Client, usize>,
+    next_serial: u64,
+}
+
+/// An outflow's place among the open ones, until it is dropped.
+pub struct Registered {
+    cache: Arc<Cache>,
+    pub outflow: Arc<Outflow>,
+    serial: u64,
+}
+
+impl Outflows {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            open: Mutex::default(),
+            now: AtomicU64::new(0),
+            stall_limit: settings.stall_timeout.div_duration_f64(TICK) as Ticks,
+            max_watches: settings.max_watches,
+        }
+    }
+
+    /// Whether `client` may open another watch.
+    pub fn has_room_for_watch(&self, client: Client) -> bool {
+        let open = self.open.lock();
+        let held = open.per_client.get(&client).copied().unwrap_or(0);
+        open.by_serial.len() < self.max_watches
+            && (!client.is_named || held < self.max_watches.div_ceil(10))
+    }
+
+    /// Disconnects the readers that have stalled for too long, and counts them.
+    pub fn tick(&self, now: Ticks) -> u64 {
+        self.now.store(now, Relaxed);
+        if !now.is_multiple_of(seconds(1)) {
+            return 0;
+        }
+        let open = self.open.lock();
+        let stalled = open
+            .by_serial
+            .values()
+            .filter(|outflow| outflow.blocked_for(now) > self.stall_limit);
+        stalled
+            .inspect(|outflow| outflow.connection.abort())
+            .count() as u64
+    }
+}
+
+impl Registered {
+    pub fn new(cache: &Arc<Cache>, outflow: Arc<Outflow>) -> Self {
+        let mut open = cache.outflows.open.lock();
+        open.next_serial += 1;
+        let serial = open.next_serial;
+        *open.per_client.entry(outflow.client).or_default() += 1;
+        open.by_serial.insert(serial, outflow.clone());
+        Self {
+            cache: cache.clone(),
+            outflow,
+            serial,
+        }
+    }
+
+    /// A response body. The connection asks for a chunk only when it has room, so the time from one
+    /// chunk to the next request is the reader's.
+    pub fn body(self, chunks: impl Stream<Item = Bytes> + Send + 'static) -> axum::body::Body {
+        let mut chunks = Box::pin(chunks);
+        axum::body::Body::from_stream(futures::stream::poll_fn(move |cx| {
+            let Self { cache, outflow, .. } = &self;
+            outflow.blocked_since.store(NOT_BLOCKED, Relaxed);
+            chunks.poll_next_unpin(cx).map(|chunk| {
+                outflow
+                    .blocked_since
+                    .store(cache.outflows.now.load(Relaxed), Relaxed);
+                chunk
+                    .inspect(|chunk| _ = cache.metrics.sent_bytes.inc_by(chunk.len() as u64))
+                    .map(Ok::<_, Infallible>)
+            })
+        }))
+    }
+}
+
+impl Drop for Registered {
+    fn drop(&mut self) {
+        let mut open = self.cache.outflows.open.lock();
+        open.by_serial.remove(&self.serial);
+        let held = open
+            .per_client
+            .get_mut(&self.outflow.client)
+            .expect("it was counted");
+        *held -= 1;
+        if *held == 0 {
+            open.per_client.remove(&self.outflow.client);
+        }
+    }
+}

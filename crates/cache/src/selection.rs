@@ -1,0 +1,267 @@
+//! Finds the objects that a request selects in one snapshot, by index where that is cheaper.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidemark_history::{Key, KeyRange, Revision, Topic};
+use tidemark_kube::{Decoded, Read, Selector, Status};
+
+use crate::index::{Record, Snapshot, View, foreign_topic, malformed_topic, term_topic};
+
+/// Looking a key up costs about as much as testing this many neighbours in a scan.
+const LOOKUP_COST: usize = 8;
+/// Testing a record costs about as much as sending this many bytes.
+const SCAN_COST_BYTES: usize = 64;
+const SAMPLES: usize = 8;
+/// Candidates to test between two chances for other tasks to run: about 0.2 ms.
+pub const SCAN_STEP: usize = 2048;
+
+/// The matches of one request in one snapshot, in key order. They are found as they are taken.
+#[derive(Clone)]
+pub struct Selection {
+    snapshot: Snapshot,
+    /// `None` when every candidate matches.
+    filter: Option<Selector>,
+    /// The candidates that an index named; without them, the snapshot's own records.
+    indexed: Option<Arc<[Key]>>,
+    /// The candidates not yet taken.
+    rest: Range<usize>,
+}
+
+impl Selection {
+    /// `snapshot` is one of `view`'s states.
+    pub fn new(view: &View, snapshot: Snapshot, read: &Read) -> Self {
+        let positions = snapshot.positions(&key_range(read));
+        let indexed = narrowest_term(view, read)
+            .filter(|&(count, _)| count * LOOKUP_COST < positions.len())
+            .map(|(_, topic)| Arc::<[Key]>::from(candidates(view, snapshot.revision, topic, read)));
+        Self {
+            filter: (!read.selector.takes_whole_range()).then(|| read.selector.clone()),
+            rest: indexed.as_ref().map_or(positions, |keys| 0..keys.len()),
+            indexed,
+            snapshot,
+        }
+    }
+
+    /// How many matches are left, if that is known without testing them.
+    pub fn remaining(&self) -> Option<usize> {
+        self.filter.is_none().then(|| self.rest.len())
+    }
+
+    /// Estimates what taking up to `limit` matches costs, as bytes to send.
+    pub fn cost_bytes(&self, limit: usize) -> usize {
+        let stride = self.rest.len().div_ceil(SAMPLES).max(1);
+        let sampled = self
+            .rest
+            .clone()
+            .step_by(stride)
+            .filter_map(|at| self.matching(at));
+        let (count, bytes) = sampled.fold((0, 0), |(count, bytes), record| {
+            (count + stride, bytes + stride * record.value.len())
+        });
+        let whole = bytes + self.rest.len() * SCAN_COST_BYTES;
+        if count > limit {
+            whole / count * limit
+        } else {
+            whole
+        }
+    }
+
+    /// Tests at most `candidates` more, and offers each match to `take` until it returns false.
+    /// The bound lets a caller yield during a long scan that finds little.
+    pub fn advance(&mut self, candidates: usize, mut take: impl FnMut(&Arc<Record>) -> bool) {
+        let batch = self.rest.start
+            ..self
+                .rest
+                .end
+                .min(self.rest.start.saturating_add(candidates));
+        let mut tested = 0;
+        let mut offer = |record: Option<&Arc<Record>>| {
+            tested += 1;
+            record
+                .filter(|record| self.passes(record))
+                .is_none_or(&mut take)
+        };
+        match &self.indexed {
+            Some(keys) => keys[batch].iter().all(|key| offer(self.snapshot.get(key))),
+            None => self
+                .snapshot
+                .records()
+                .slice(batch)
+                .all(|record| offer(Some(record))),
+        };
+        self.rest.start += tested;
+    }
+
+    /// Takes the next match.
+    pub async fn take_one(&mut self) -> Option<Arc<Record>> {
+        let mut found = None;
+        loop {
+            self.advance(SCAN_STEP, |record| {
+                found = Some(record.clone());
+                false
+            });
+            if found.is_some() || self.is_exhausted() {
+                return found;
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// An upper bound on the matches that are left.
+    pub fn candidates(&self) -> usize {
+        self.rest.len()
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.rest.is_empty()
+    }
+
+    /// Leaves out everything that `later`, a clone that went ahead, has not taken.
+    pub fn end_at(&mut self, later: &Self) {
+        self.rest.end = later.rest.start;
+    }
+
+    fn matching(&self, candidate: usize) -> Option<&Arc<Record>> {
+        let record = match &self.indexed {
+            Some(keys) => self.snapshot.get(&keys[candidate]),
+            None => self.snapshot.records().get(candidate),
+        };
+        record.filter(|record| self.passes(record))
+    }
+
+    fn passes(&self, record: &Record) -> bool {
+        self.filter
+            .as_ref()
+            .is_none_or(|selector| matches(selector, record))
+    }
+}
+
+/// Whether `selector` takes a record from its own key range.
+pub fn matches(selector: &Selector, record: &Record) -> bool {
+    record
+        .note
+        .as_ref()
+        .is_some_and(|decoded| selector.matches(&record.key, decoded))
+}
+
+/// The topic with the fewest objects among those that all of a watch's events are on.
+pub fn watch_topic(view: &View, read: &Read) -> Topic {
+    let range = key_range(read);
+    let in_range = view.head.positions(&range).len();
+    let term = narrowest_term(view, read).filter(|&(count, _)| count <= in_range);
+    term.filter(|_| range.single_key().is_none())
+        .map_or(Topic::of_range(&range), |(_, topic)| topic)
+}
+
+/// The values of a collection that cannot be sent, in one snapshot.
+pub struct Unreadable {
+    /// The first that the request selects.
+    pub selected: Option<Arc<Record>>,
+    /// The first malformed one that it does not.
+    pub passed_over: Option<Arc<Record>>,
+}
+
+impl Unreadable {
+    /// Fails as [`Unreadable::rule_out_foreign`] does.
+    pub fn find(view: &View, snapshot: &Snapshot, read: &Read) -> Result<Self, Status> {
+        Self::rule_out_foreign(view, snapshot, read)?;
+        let (selected, passed_over): (Vec<_>, Vec<_>) =
+            maybe_on_topic(view, snapshot, read, malformed_topic(read.collection()))
+                .filter(|record| matches!(record.note, Some(Decoded::Malformed(_))))
+                .partition(|record| {
+                    read.keys.contains(&record.key) && matches(&read.selector, record)
+                });
+        let first = |records: Vec<&Arc<Record>>| {
+            records
+                .into_iter()
+                .min_by_key(|record| &record.key)
+                .cloned()
+        };
+        Ok(Self {
+            selected: first(selected),
+            passed_over: first(passed_over),
+        })
+    }
+
+    /// Fails if the collection holds a foreign value anywhere, since that could match anything.
+    pub fn rule_out_foreign(view: &View, snapshot: &Snapshot, read: &Read) -> Result<(), Status> {
+        let mut suspects = maybe_on_topic(view, snapshot, read, foreign_topic(read.collection()));
+        let foreign = suspects.find(|record| matches!(record.note, Some(Decoded::Foreign(_))));
+        foreign.map_or(Ok(()), |record| Err(unreadable(record)))
+    }
+}
+
+/// Includes every record of the request's collection that is on `topic` in `snapshot`.
+fn maybe_on_topic<'a>(
+    view: &'a View,
+    snapshot: &'a Snapshot,
+    read: &'a Read,
+    topic: Topic,
+) -> impl Iterator<Item = &'a Arc<Record>> {
+    let keys = view
+        .indexes
+        .all_keys(topic)
+        .chain(changed_since(view, snapshot.revision, topic));
+    keys.filter(|key| key.starts_with(read.collection().prefix.as_bytes()))
+        .filter_map(|key| snapshot.get(key))
+}
+
+/// The error of an answer that would have to hold `record`.
+pub fn unreadable(record: &Record) -> Status {
+    Status::unreadable(
+        &record.key,
+        record.note.as_ref().expect("it is in a collection"),
+    )
+}
+
+fn key_range(read: &Read) -> KeyRange {
+    KeyRange {
+        start: read.keys.start.clone().into(),
+        end: Some(read.keys.end.clone().into()),
+    }
+}
+
+fn narrowest_term(view: &View, read: &Read) -> Option<(usize, Topic)> {
+    let topics = read
+        .selector
+        .terms()
+        .filter_map(|term| term_topic(read.collection(), term));
+    topics
+        .map(|topic| {
+            (
+                view.indexes
+                    .keys(topic, &read.keys.start..&read.keys.end)
+                    .len(),
+                topic,
+            )
+        })
+        .min()
+}
+
+/// Includes every key of the request's range that was on `topic` at `revision`, in order.
+fn candidates(view: &View, revision: Revision, topic: Topic, read: &Read) -> Vec<Key> {
+    let mut keys: Vec<Key> = view
+        .indexes
+        .keys(topic, &read.keys.start..&read.keys.end)
+        .cloned()
+        .collect();
+    if revision < view.revision() {
+        keys.extend(
+            changed_since(view, revision, topic)
+                .filter(|key| read.keys.contains(key))
+                .cloned(),
+        );
+        keys.sort();
+        keys.dedup();
+    }
+    keys
+}
+
+/// The index describes only the head. A key that has left a topic since did so in an event.
+fn changed_since(view: &View, revision: Revision, topic: Topic) -> impl Iterator<Item = &Key> {
+    let events = view.events(revision, view.revision());
+    events
+        .filter(move |event| event.may_concern(topic))
+        .map(|event| &event.record.key)
+}

@@ -1,0 +1,72 @@
+//! Puts a cache on its sockets.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::extract::Request;
+use axum::routing::get;
+use prometheus_client::registry::Registry;
+use tidemark_kube::Catalog;
+use tidemark_net::{Peer, monitoring, serve};
+use tokio_util::sync::CancellationToken;
+
+use crate::metrics::Exporter;
+use crate::{Cache, Options, Unproven};
+
+/// A readiness check must answer within its prober's timeout, which is commonly one second.
+const READINESS_PATIENCE: Duration = Duration::from_millis(900);
+
+/// Runs one cache until `shutdown`.
+pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Result<()> {
+    let security = options.security.load()?;
+    let catalog = read_catalog(&options)?;
+    // Before anything slow: a client that is held is served sooner than one that is refused.
+    let listener = security.bind(options.listen.as_str())?;
+    tracing::info!(address = %listener.local_addr(), "serving the Kubernetes read API");
+    let (cache, upkeep) = Cache::new(options.settings, catalog, security.dialer(), rand::random())?;
+
+    let mut registry = Registry::default();
+    registry.register_collector(Box::new(Exporter(cache.clone())));
+    let (checked, reported) = (cache.clone(), cache.clone());
+    let routes = monitoring::routes(registry, move || check_ready(checked.clone()))
+        .route(
+            "/tidemark/status",
+            get(async move || serde_json::json!(reported.report()).to_string()),
+        )
+        .fallback(async move |request: Request| {
+            let (request, _) = request.into_parts();
+            let peer = request
+                .extensions
+                .get::<Peer>()
+                .expect("the server adds it");
+            cache.respond(peer, &request).await
+        });
+    tokio::select! {
+        biased;
+        untrusted = upkeep => Err(untrusted),
+        served = serve(listener, routes, shutdown) => served,
+    }
+}
+
+fn read_catalog(options: &Options) -> anyhow::Result<Catalog> {
+    let root = Some(options.settings.prefix.as_str())
+        .filter(|prefix| !prefix.is_empty())
+        .unwrap_or("/registry/");
+    let Some(path) = &options.collections else {
+        return Ok(Catalog::new(root, "")?);
+    };
+    let read = || anyhow::Ok(Catalog::new(root, &std::fs::read_to_string(path)?)?);
+    read().with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// Ready means able to prove freshness, so the check is a proof.
+async fn check_ready(cache: Arc<Cache>) -> Result<(), String> {
+    let proof = match cache.is_filled() {
+        true => tokio::time::timeout(READINESS_PATIENCE, cache.barrier())
+            .await
+            .unwrap_or(Err(Unproven::Stale)),
+        false => Err(Unproven::Filling),
+    };
+    proof.map(drop).map_err(|why| why.to_string())
+}

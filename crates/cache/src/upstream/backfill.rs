@@ -1,0 +1,155 @@
+//! Fetches events from before a new cache's window, so that its clients can resume.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_history::{HistoryId, Key, Revision};
+use tidemark_proto::mvccpb::KeyValue;
+
+use super::members::Member;
+use super::watch::{Change, Update, Watch};
+use super::{Patience, RETRY_PAUSE, entry};
+use crate::Cache;
+use crate::index::{Record, admit};
+
+/// A watch runs only forwards, so the window grows in steps: the nearest clients go first, and one
+/// that asks for the distant past costs no more than the window can hold.
+const STEP_REVISIONS: i64 = 8192;
+const PATIENCE: Patience = Patience(Duration::from_secs(1));
+const PROGRESS_RETRY: Duration = Duration::from_millis(20);
+
+/// The changes after `floor`, up to the window's present floor.
+pub struct Past {
+    pub floor: Revision,
+    /// Each with the version that it replaced.
+    pub changes: Vec<(Arc<Record>, Option<Arc<Record>>)>,
+    /// Upstream has nothing usable before `floor`.
+    pub is_oldest: bool,
+}
+
+/// Takes one step back from `floor` towards `wanted`. It keeps trying until a member answers.
+pub async fn backfill(
+    cache: Arc<Cache>,
+    identity: HistoryId,
+    floor: Revision,
+    wanted: Revision,
+) -> Past {
+    // Clients return over a while, each from a little further back, so a step has a least length.
+    let target = wanted
+        .min(floor - STEP_REVISIONS / 8)
+        .max(floor - STEP_REVISIONS)
+        .max(Revision(1));
+    let mut step = Step {
+        cache: &cache,
+        identity,
+        after: target,
+        floor,
+        patience: PATIENCE,
+    };
+    let mut member = cache.members.preferred();
+    let changes = loop {
+        match step.read(member).await {
+            Ok(changes) => break changes,
+            Err(failure) => {
+                tracing::debug!(member = member.url, "cannot read older events: {failure:#}")
+            }
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+        member = cache.members.instead_of(member);
+    };
+    // Compaction takes previous values away before it takes events, and a selector needs them.
+    let incomplete = changes.iter().rev().find(|Change { version, previous }| {
+        previous.is_none() && version.create_revision != version.mod_revision
+    });
+    let reached = incomplete.map_or(step.after, |change| Revision(change.version.mod_revision));
+    let usable = changes.partition_point(|change| change.version.mod_revision <= reached.0);
+    let is_oldest = reached > target || reached <= Revision(1);
+    Past {
+        floor: reached,
+        changes: share_versions(&cache, floor, &changes[usable..]),
+        is_oldest,
+    }
+}
+
+struct Step<'a> {
+    cache: &'a Cache,
+    identity: HistoryId,
+    /// Rises if upstream turns out to be compacted.
+    after: Revision,
+    floor: Revision,
+    patience: Patience,
+}
+
+impl Step<'_> {
+    async fn read(&mut self, member: &Member) -> anyhow::Result<Vec<Change>> {
+        'reopen: while self.after < self.floor {
+            let range = &self.cache.members.range;
+            let mut watch = self
+                .patience
+                .wait(Watch::open(member, range, self.identity, self.after, true))
+                .await?;
+            let mut found = Vec::new();
+            loop {
+                match self.patience.wait(next_with_progress(&mut watch)).await? {
+                    Update::Compacted(oldest) => {
+                        self.after = (oldest - 1).max(self.after + 1).min(self.floor);
+                        continue 'reopen;
+                    }
+                    Update::Changes { changes, through } => {
+                        found.extend(
+                            changes
+                                .into_iter()
+                                .filter(|change| change.version.mod_revision <= self.floor.0),
+                        );
+                        if through >= self.floor {
+                            return Ok(found);
+                        }
+                    }
+                }
+            }
+        }
+        Ok(Vec::new())
+    }
+}
+
+/// On a quiet range only progress shows that no more events are coming.
+async fn next_with_progress(watch: &mut Watch) -> anyhow::Result<Update> {
+    loop {
+        watch.request_progress();
+        if let Ok(update) = tokio::time::timeout(PROGRESS_RETRY, watch.next()).await {
+            return update;
+        }
+    }
+}
+
+/// Most versions arrive twice, as one event's value and the next one's previous value, or are in
+/// the cache already. This keeps each once.
+fn share_versions(
+    cache: &Cache,
+    floor: Revision,
+    changes: &[Change],
+) -> Vec<(Arc<Record>, Option<Arc<Record>>)> {
+    let at_floor = cache.history.view().snapshot_at(floor).ok();
+    let mut seen: HashMap<Key, Arc<Record>> = HashMap::new();
+    let mut record = |version: &KeyValue| {
+        let known = [
+            seen.get(&*version.key),
+            at_floor.as_ref().and_then(|state| state.get(&version.key)),
+        ];
+        let same = known
+            .into_iter()
+            .flatten()
+            .find(|known| known.mod_revision.0 == version.mod_revision);
+        let record = same
+            .cloned()
+            .unwrap_or_else(|| admit(&cache.catalog, entry(version)));
+        seen.insert(record.key.clone(), record.clone());
+        record
+    };
+    let pairs = changes.iter().map(|change| {
+        let previous = change.previous.as_ref().map(&mut record);
+        (record(&change.version), previous)
+    });
+    pairs.collect()
+}

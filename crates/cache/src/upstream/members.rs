@@ -1,0 +1,185 @@
+//! The upstream servers, and the revision probe that finds a healthy one.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::Context;
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tidemark_history::{HistoryId, KeyRange, Revision};
+use tidemark_net::Dialer;
+use tidemark_proto::etcdserverpb::kv_client::KvClient;
+use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
+use tidemark_proto::etcdserverpb::{RangeRequest, StatusRequest};
+use tokio::time::{sleep, timeout};
+use tonic::transport::Channel;
+
+use super::version::{self, UnsafeVersion};
+use crate::Settings;
+
+/// A probe that has no answer after this long is also sent to the next member.
+const HEDGE_DELAY: Duration = Duration::from_millis(50);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub struct Members {
+    all: Vec<Member>,
+    /// The one that answered the latest probe. It starts at random, which spreads the caches.
+    preferred: AtomicUsize,
+    /// The cached keys.
+    pub range: KeyRange,
+    /// Any one key will do, and an absent one makes the answer small.
+    probe_key: Bytes,
+}
+
+pub struct Member {
+    pub url: String,
+    position: usize,
+    dialer: Dialer,
+    /// For small requests. Streams get connections of their own, so no probe queues behind them.
+    control: Mutex<Channel>,
+    has_safe_version: AtomicBool,
+    /// So that a member that stays down is logged once.
+    is_failing: AtomicBool,
+}
+
+impl Members {
+    pub fn new(settings: &Settings, dialer: Dialer, first: usize) -> anyhow::Result<Self> {
+        let member = |(position, url): (usize, &String)| {
+            anyhow::Ok(Member {
+                url: url.clone(),
+                position,
+                dialer: dialer.clone(),
+                control: Mutex::new(dialer.channel(url)?),
+                has_safe_version: false.into(),
+                is_failing: false.into(),
+            })
+        };
+        Ok(Self {
+            all: settings
+                .upstream
+                .iter()
+                .enumerate()
+                .map(member)
+                .collect::<Result<_, _>>()?,
+            preferred: first.into(),
+            range: KeyRange::prefix(settings.prefix.as_bytes()),
+            probe_key: format!("{}tidemark-probe", settings.prefix).into(),
+        })
+    }
+
+    pub fn preferred(&self) -> &Member {
+        &self.all[self.preferred.load(Relaxed)]
+    }
+
+    /// Every member in turn, without end, from `skip` after the preferred one.
+    pub fn rotation(&self, skip: usize) -> impl Iterator<Item = &Member> {
+        self.all
+            .iter()
+            .cycle()
+            .skip(self.preferred.load(Relaxed) + skip)
+    }
+
+    /// Where to go when `failed` has let a stream down.
+    pub fn instead_of(&self, failed: &Member) -> &Member {
+        let next = &self.all[(failed.position + 1) % self.all.len()];
+        Some(self.preferred())
+            .filter(|member| member.position != failed.position)
+            .unwrap_or(next)
+    }
+
+    /// Asks until some member gives the store's current revision. An unsafe member is an error
+    /// while `starting`, and later only skipped.
+    pub async fn probe(&self, starting: bool) -> Result<(HistoryId, Revision), UnsafeVersion> {
+        let keep_asking = |(turn, member): (u32, &'_ Member)| {
+            let member = &self.all[member.position];
+            async move {
+                if turn > 0 {
+                    sleep(HEDGE_DELAY * turn).await;
+                }
+                loop {
+                    match member.probe(self.probe_key.clone()).await {
+                        Ok(answer) => {
+                            self.preferred.store(member.position, Relaxed);
+                            return Ok(answer);
+                        }
+                        Err(error) if starting && error.is::<UnsafeVersion>() => {
+                            return Err(error.downcast().expect("just checked"));
+                        }
+                        Err(_) => sleep(HEDGE_DELAY).await,
+                    }
+                }
+            }
+        };
+        let mut attempts = FuturesUnordered::new();
+        attempts.extend(
+            (0..)
+                .zip(self.rotation(0).take(self.all.len()))
+                .map(keep_asking),
+        );
+        attempts.next().await.expect("there is a member")
+    }
+}
+
+impl Member {
+    /// The shared connection for small requests.
+    pub fn control(&self) -> Channel {
+        self.control.lock().clone()
+    }
+
+    /// A new connection to a member whose version is safe.
+    pub async fn connect(&self) -> anyhow::Result<Channel> {
+        let channel = self.dialer.channel(&self.url)?;
+        self.check_version(channel.clone()).await?;
+        Ok(channel)
+    }
+
+    async fn check_version(&self, channel: Channel) -> anyhow::Result<()> {
+        if !self.has_safe_version.load(Relaxed) {
+            let status = MaintenanceClient::new(channel)
+                .status(StatusRequest {})
+                .await?;
+            version::check(&self.url, &status.get_ref().version)?;
+            self.has_safe_version.store(true, Relaxed);
+        }
+        Ok(())
+    }
+
+    async fn probe(&self, key: Bytes) -> anyhow::Result<(HistoryId, Revision)> {
+        let linearizable_read = async {
+            self.check_version(self.control()).await?;
+            let request = RangeRequest {
+                key,
+                count_only: true,
+                ..RangeRequest::default()
+            };
+            let response = KvClient::new(self.control())
+                .range(request)
+                .await?
+                .into_inner();
+            let header = response.header.context("a response has no header")?;
+            Ok((HistoryId(header.cluster_id), Revision(header.revision)))
+        };
+        let answer = match timeout(PROBE_TIMEOUT, linearizable_read).await {
+            Ok(answer) => answer,
+            Err(silence) => {
+                // The connection may be one that died without a reset.
+                *self.control.lock() = self.dialer.channel(&self.url)?;
+                Err(silence.into())
+            }
+        };
+        let was_failing = self.is_failing.swap(answer.is_err(), Relaxed);
+        if let Err(error) = &answer {
+            // It may come back as another program.
+            self.has_safe_version.store(false, Relaxed);
+            if !was_failing {
+                tracing::warn!(
+                    member = self.url,
+                    "no answer to a revision probe: {error:#}"
+                );
+            }
+        }
+        answer
+    }
+}

@@ -1,0 +1,303 @@
+//! Copies the cached range from all members at once.
+//!
+//! Each part is read at whatever revision its member has, so no revision is pinned, compaction
+//! cannot spoil a refill, and another member can take over at any key. Replaying the feed over the
+//! copy then makes it exact: a key that changed meanwhile is overwritten by its last event, and any
+//! other was the same at every revision that a part could have been read at.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidemark_etcd::block::{self, Entry};
+use tidemark_history::{KeyRange, Revision};
+use tidemark_net::is_loopback;
+use tidemark_proto::etcdserverpb::kv_client::KvClient;
+use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
+use tidemark_proto::tidemark::v1::refill_client::RefillClient;
+use tidemark_proto::tidemark::v1::{ScanRequest, SplitRequest};
+use tokio::task::JoinSet;
+use tonic::Code;
+use tonic::transport::Channel;
+
+use super::members::Member;
+use super::{Patience, RETRY_PAUSE, entry, revision_in};
+use crate::Cache;
+use crate::barrier::Mark;
+use crate::index::{Record, admit};
+
+/// One connection carries about 1 GB/s, and one task decodes about as much.
+const STREAMS: usize = 12;
+/// Several for each stream, so that a slow member ends up with fewer.
+const PARTS: u32 = 96;
+const MIN_KEYS_PER_PART: u64 = 64;
+/// From plain etcd. It counts the rest of the range for every page, so parts are kept short.
+const ETCD_PAGE_KEYS: i64 = 500;
+const ETCD_PART_KEYS: usize = 2_000;
+const ETCD_SURVEY_KEYS: i64 = 100_000;
+const PATIENCE: Patience = Patience(Duration::from_secs(1));
+
+/// Every key, each as it was at some revision from the start's up to `newest`.
+pub struct Copy {
+    /// In key order.
+    pub records: Vec<Arc<Record>>,
+    pub newest: Revision,
+}
+
+/// How the members can be read.
+#[derive(Clone, Copy)]
+enum Protocol {
+    Tidemark,
+    Etcd,
+}
+
+/// Copies the range at `start` or later. It keeps trying until it has all of it.
+pub async fn refill(cache: &Arc<Cache>, start: Mark) -> Copy {
+    let mut source = Source::new(cache, start, cache.members.preferred());
+    let (protocol, cuts) = loop {
+        match source.survey().await {
+            Ok(survey) => break survey,
+            Err(failure) => source.move_on(failure).await,
+        }
+    };
+    let range = &cache.members.range;
+    let starts = [range.start.clone()].into_iter().chain(cuts.clone());
+    let ends = cuts.into_iter().map(Some).chain([range.end.clone()]);
+    let parts: Vec<_> = starts
+        .zip(ends)
+        .map(|(start, end)| KeyRange { start, end })
+        .collect();
+    let streams = parts.len().min(STREAMS);
+    let queue = Arc::new(Mutex::new(parts.into_iter().enumerate()));
+    let mut tasks = JoinSet::new();
+    for stream in 0..streams {
+        let (cache, queue) = (cache.clone(), queue.clone());
+        tasks.spawn(async move {
+            let member = cache
+                .members
+                .rotation(stream)
+                .next()
+                .expect("it has no end");
+            let mut source = Source::new(&cache, start, member);
+            let mut copies = Vec::new();
+            let take_part = || queue.lock().next();
+            while let Some((position, rest)) = take_part() {
+                let mut part = Part {
+                    rest,
+                    copy: Copy {
+                        records: Vec::new(),
+                        newest: start.revision,
+                    },
+                };
+                while let Err(failure) = source.read(protocol, &mut part).await {
+                    source.move_on(failure).await;
+                }
+                copies.push((position, part.copy));
+            }
+            copies
+        });
+    }
+    let mut copies: Vec<_> = tasks.join_all().await.into_iter().flatten().collect();
+    copies.sort_by_key(|&(position, _)| position);
+    let newest = copies
+        .iter()
+        .map(|(_, copy)| copy.newest)
+        .fold(start.revision, Revision::max);
+    Copy {
+        records: copies
+            .into_iter()
+            .flat_map(|(_, copy)| copy.records)
+            .collect(),
+        newest,
+    }
+}
+
+/// A part of the range that is being copied.
+struct Part {
+    rest: KeyRange,
+    copy: Copy,
+}
+
+/// One stream's way to the store.
+struct Source<'a> {
+    cache: &'a Cache,
+    start: Mark,
+    member: &'a Member,
+    channel: Option<Channel>,
+    patience: Patience,
+}
+
+impl<'a> Source<'a> {
+    fn new(cache: &'a Cache, start: Mark, member: &'a Member) -> Self {
+        Self {
+            cache,
+            start,
+            member,
+            channel: None,
+            patience: PATIENCE,
+        }
+    }
+
+    async fn channel(&mut self) -> anyhow::Result<Channel> {
+        if let Some(channel) = &self.channel {
+            return Ok(channel.clone());
+        }
+        Ok(self
+            .channel
+            .insert(self.patience.wait(self.member.connect()).await?)
+            .clone())
+    }
+
+    async fn move_on(&mut self, failure: anyhow::Error) {
+        tracing::debug!(
+            member = self.member.url,
+            "refilling from another member: {failure:#}"
+        );
+        tokio::time::sleep(RETRY_PAUSE).await;
+        self.member = self.cache.members.instead_of(self.member);
+        self.channel = None;
+    }
+
+    /// Finds the keys to cut the range at. They only balance the work, so any member's will do.
+    async fn survey(&mut self) -> anyhow::Result<(Protocol, Vec<Bytes>)> {
+        let mut rest = self.cache.members.range.clone();
+        let (key, range_end) = rest.to_etcd();
+        let mut client = RefillClient::new(self.channel().await?);
+        let split = async {
+            anyhow::Ok(
+                client
+                    .split(SplitRequest {
+                        key,
+                        range_end,
+                        parts: PARTS,
+                    })
+                    .await,
+            )
+        };
+        match self
+            .patience
+            .wait(split)
+            .await?
+            .map(tonic::Response::into_inner)
+        {
+            Ok(split) if split.count < MIN_KEYS_PER_PART => {
+                return Ok((Protocol::Tidemark, Vec::new()));
+            }
+            Ok(split) => {
+                let stride = (u64::from(PARTS) * MIN_KEYS_PER_PART).div_ceil(split.count) as usize;
+                return Ok((
+                    Protocol::Tidemark,
+                    split.keys.into_iter().step_by(stride).collect(),
+                ));
+            }
+            Err(refusal) => ensure!(refusal.code() == Code::Unimplemented, refusal),
+        }
+        let mut cuts = Vec::new();
+        loop {
+            let page = self.page(&rest, ETCD_SURVEY_KEYS, true).await?;
+            let ends = page.kvs.chunks(ETCD_PART_KEYS).filter_map(<[_]>::last);
+            cuts.extend(ends.map(|kv| KeyRange::successor(&kv.key)));
+            match cuts.last() {
+                Some(cut) if page.more => rest.start = cut.clone(),
+                _ => return Ok((Protocol::Etcd, cuts)),
+            }
+        }
+    }
+
+    async fn read(&mut self, protocol: Protocol, part: &mut Part) -> anyhow::Result<()> {
+        match protocol {
+            _ if part.rest.is_empty() => Ok(()),
+            Protocol::Tidemark => self.scan(part).await,
+            Protocol::Etcd => loop {
+                let page = self.page(&part.rest, ETCD_PAGE_KEYS, false).await?;
+                let revision = revision_in(page.header.as_ref(), self.start.identity)?;
+                self.keep(part, revision, page.kvs.iter().map(entry).collect())?;
+                if !page.more {
+                    return Ok(());
+                }
+            },
+        }
+    }
+
+    async fn scan(&mut self, part: &mut Part) -> anyhow::Result<()> {
+        let (key, range_end) = part.rest.to_etcd();
+        let (min_revision, compress) = (self.start.revision.0, !is_loopback(&self.member.url));
+        let mut client =
+            RefillClient::new(self.channel().await?).max_decoding_message_size(block::MAX_BYTES);
+        let request = ScanRequest {
+            key,
+            range_end,
+            min_revision,
+            compress,
+        };
+        let mut blocks = self.patience.wait(client.scan(request)).await?.into_inner();
+        let mut next = Some(
+            self.patience
+                .wait(blocks.message())
+                .await?
+                .context("a scan sent nothing")?,
+        );
+        while let Some(block) = next {
+            revision_in(block.header.as_ref(), self.start.identity)?;
+            let payload = block::unpack(&block)?;
+            let entries: Vec<Entry> = block::entries(&payload).collect::<Result<_, _>>()?;
+            self.keep(part, Revision(block.revision), entries)?;
+            // Blocks are always ready, and the requests that are being held need the thread too.
+            tokio::task::yield_now().await;
+            next = self.patience.wait(blocks.message()).await?;
+        }
+        Ok(())
+    }
+
+    async fn page(
+        &mut self,
+        range: &KeyRange,
+        limit: i64,
+        keys_only: bool,
+    ) -> anyhow::Result<RangeResponse> {
+        let (key, range_end) = range.to_etcd();
+        let request = RangeRequest {
+            key,
+            range_end,
+            limit,
+            keys_only,
+            serializable: true,
+            ..RangeRequest::default()
+        };
+        let mut client = KvClient::new(self.channel().await?).max_decoding_message_size(usize::MAX);
+        Ok(self
+            .patience
+            .wait(client.range(request))
+            .await?
+            .into_inner())
+    }
+
+    /// Adds the next keys of `part`, which were read at `revision`.
+    fn keep(&self, part: &mut Part, revision: Revision, entries: Vec<Entry>) -> anyhow::Result<()> {
+        ensure!(
+            revision >= self.start.revision,
+            "it is still at revision {revision}"
+        );
+        ensure!(
+            entries.is_sorted_by(|a, b| a.key < b.key),
+            "it sent keys out of order"
+        );
+        if let (Some(first), Some(last)) = (entries.first(), entries.last()) {
+            ensure!(
+                part.rest.contains(first.key) && part.rest.contains(last.key),
+                "it sent other keys"
+            );
+            part.rest.start = KeyRange::successor(last.key);
+        }
+        // Also with no entries: that there are none is a fact of this revision.
+        part.copy.newest = part.copy.newest.max(revision);
+        part.copy.records.extend(
+            entries
+                .into_iter()
+                .map(|entry| admit(&self.cache.catalog, entry)),
+        );
+        Ok(())
+    }
+}

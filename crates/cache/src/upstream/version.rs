@@ -1,0 +1,44 @@
+//! Which etcd releases can vouch for freshness.
+
+/// The first release of each series without a known bug that lets progress overtake events, loses
+/// an event at a compaction, or answers a linearizable read with stale data.
+const FIRST_SAFE: [[u64; 3]; 3] = [[3, 4, 42], [3, 5, 28], [3, 6, 9]];
+
+/// An upstream server whose answers would make the barrier false.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{url} runs etcd {version}, whose progress notifications or linearizable reads are unsafe, so \
+     freshness cannot be proven; the first good version is {}.{}.{}", .needed[0], .needed[1], .needed[2]
+)]
+pub struct UnsafeVersion {
+    url: String,
+    version: String,
+    needed: [u64; 3],
+}
+
+pub fn check(url: &str, version: &str) -> Result<(), UnsafeVersion> {
+    let mut numbers = version
+        .split(['.', '-', '+'])
+        .map(|part| part.parse().unwrap_or(0));
+    let found: [u64; 3] = std::array::from_fn(|_| numbers.next().unwrap_or(0));
+    match FIRST_SAFE.into_iter().find(|safe| found[..2] <= safe[..2]) {
+        Some(needed) if found < needed => Err(UnsafeVersion {
+            url: url.into(),
+            version: version.into(),
+            needed,
+        }),
+        _ => Ok(()),
+    }
+}
+
+#[test]
+fn each_series_names_its_own_first_good_version() {
+    let needed = |version| check("u", version).err().map(|refusal| refusal.needed);
+    assert_eq!(needed("3.3.27"), Some([3, 4, 42]));
+    assert_eq!(needed("3.5.27"), Some([3, 5, 28]));
+    assert_eq!(needed("3.6.0-rc.1"), Some([3, 6, 9]));
+    assert_eq!(needed("unknown"), Some([3, 4, 42]));
+    for safe in ["3.4.42", "3.5.30", "3.6.9", "3.7.0", "4.0.0"] {
+        assert_eq!(needed(safe), None);
+    }
+}
