@@ -8,9 +8,6 @@ use tidemark_net::{SecurityArgs, parse_url};
 
 /// Runs one cache.
 #[derive(Clone, Debug, clap::Args)]
-#[command(
-    after_help = "Example:\n  tidemark cache --upstream http://127.0.0.1:7400,http://127.0.0.1:7401 --listen 127.0.0.1:7420"
-)]
 pub struct Options {
     /// Where to serve the Kubernetes read API
     #[arg(long, value_name = "HOST:PORT")]

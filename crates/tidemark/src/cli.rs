@@ -42,6 +42,11 @@ pub enum Command {
         after_help = "Examples:\n  tidemark bench --scale 0.1\n  tidemark bench rolling --set clients.retry=client-go\n  tidemark bench steady --cluster /tmp/tidemark/cluster.json"
     )]
     Bench(Box<tidemark_bench::Options>),
+    /// Run one cache
+    #[command(
+        after_help = "Example:\n  tidemark cache --upstream http://127.0.0.1:7400,http://127.0.0.1:7401 --listen 127.0.0.1:7420"
+    )]
+    Cache(tidemark_cache::Options),
     /// Write a value
     #[command(
         after_help = "Examples:\n  tidemark put /registry/configmaps/default/hello '{\"metadata\":{\"name\":\"hello\",\"namespace\":\"default\"}}'\n  tidemark put /registry/pods/default/web < pod.json"

@@ -58,6 +58,7 @@ async fn run(cli: Cli) -> anyhow::Result<()> {
     match cli.command {
         Command::Up(options) => up::run(options, &cli.logging, on_signal()?).await,
         Command::Bench(options) => tidemark_bench::run(*options, on_signal()?).await,
+        Command::Cache(options) => tidemark_cache::run(options, on_signal()?).await,
         Command::Put(options) => client::put(options).await,
         Command::Get(options) => client::get(options).await,
         Command::Delete(options) => client::delete(options).await,
