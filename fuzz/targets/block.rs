@@ -1,0 +1,20 @@
+//! A block's entries encode back to the bytes they came from, and a bad block is an error.
+#![no_main]
+
+use tidemark_etcd::block::{compress, decompress, entries};
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    let mut again = Vec::new();
+    let whole = entries(bytes).all(|entry| entry.map(|entry| entry.encode(&mut again)).is_ok());
+    assert!(bytes.starts_with(&again));
+    assert_eq!(whole, again.len() == bytes.len());
+
+    let mut raw = Vec::new();
+    if let Some((length, frame)) = bytes.split_first()
+        && decompress(frame, usize::from(*length), &mut raw).is_ok()
+    {
+        assert_eq!(raw.len(), usize::from(*length));
+    }
+    decompress(&compress(bytes), bytes.len(), &mut raw).unwrap();
+    assert_eq!(raw, bytes);
+});
