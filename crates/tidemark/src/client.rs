@@ -4,6 +4,7 @@ use std::io::{Read, Write, stdout};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
+use clap::builder::NonEmptyStringValueParser;
 use futures::{StreamExt, stream};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
@@ -22,6 +23,7 @@ const PAGE_KEYS: i64 = 500;
 #[derive(clap::Args)]
 pub struct Put {
     /// The key to write
+    #[arg(id = "name", value_name = "KEY", value_parser = NonEmptyStringValueParser::new())]
     key: String,
     /// Its value [default: standard input]
     value: Option<String>,
@@ -65,7 +67,7 @@ pub struct Watch {
 #[derive(clap::Args)]
 struct Keys {
     /// The key, or with --prefix the start of the keys
-    #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    #[arg(id = "name", value_name = "KEY", value_parser = NonEmptyStringValueParser::new())]
     key: String,
     /// Take every key that starts with KEY
     #[arg(long, help_heading = REQUEST)]
