@@ -95,7 +95,8 @@ impl Configs {
 fn cheap_provider() -> CryptoProvider {
     use aws_lc_rs::{cipher_suite, kx_group};
     let mut provider = aws_lc_rs::default_provider();
-    provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    // No P-384: rustls would prefer it to the share that the client sent, at a round trip's cost.
+    provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     provider
         .cipher_suites
         .sort_by_key(|suite| *suite != cipher_suite::TLS13_AES_128_GCM_SHA256);
