@@ -40,6 +40,8 @@ pub struct Cache {
     /// The answer to the latest probe.
     pub(crate) upstream: watch::Sender<Mark>,
     pub(crate) reach: watch::Sender<Reach>,
+    /// The opposite of [`Cache::is_cut_off`] as of the last tick, for streams that wait on it.
+    pub(crate) in_touch: watch::Sender<bool>,
     pub(crate) admission: Admission,
     pub(crate) outflows: Outflows,
     pub(crate) blocks: SharedBlocks,
@@ -106,6 +108,7 @@ impl Cache {
             catalog,
             upstream: watch::Sender::default(),
             reach: watch::Sender::default(),
+            in_touch: watch::Sender::new(true),
             admission: Admission::default(),
             blocks: SharedBlocks::default(),
             metrics: Metrics::default(),
@@ -248,6 +251,9 @@ impl Cache {
             let (expired, why) = self.barrier.lock().tick();
             expired.into_iter().for_each(|read| _ = read.send(Err(why)));
             self.metrics.stalled_dropped.inc_by(self.outflows.tick(now));
+            let in_touch = !self.is_cut_off();
+            self.in_touch
+                .send_if_modified(|was| std::mem::replace(was, in_touch) != in_touch);
             self.admission.tick(now);
             self.blocks.tick(now);
         }

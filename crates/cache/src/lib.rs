@@ -8,6 +8,7 @@
 mod admission;
 mod barrier;
 mod cache;
+mod etcd_side;
 mod http;
 mod index;
 mod ingest;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use axum::extract::Request;
 use axum::routing::get;
+use futures::future::try_join;
 use prometheus_client::registry::Registry;
 use tidemark_kube::Catalog;
 use tidemark_net::{Peer, monitoring, serve};
@@ -24,10 +25,23 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     // Before anything slow: a client that is held is served sooner than one that is refused.
     let listener = security.bind(options.listen.as_str())?;
     tracing::info!(address = %listener.local_addr(), "serving the Kubernetes read API");
+    let etcd_listener = options
+        .etcd_listen
+        .as_deref()
+        .map(|address| security.bind(address))
+        .transpose()?;
     let (cache, upkeep) = Cache::new(options.settings, catalog, security.dialer(), rand::random())?;
 
     let mut registry = Registry::default();
     registry.register_collector(Box::new(Exporter(cache.clone())));
+    let etcd_routes = cache.etcd_routes(&mut registry, shutdown.clone());
+    let serve_etcd = async {
+        let Some(listener) = etcd_listener else {
+            return Ok(());
+        };
+        tracing::info!(address = %listener.local_addr(), "serving etcd v3");
+        serve(listener, etcd_routes, shutdown.clone()).await
+    };
     let (checked, reported) = (cache.clone(), cache.clone());
     let routes = monitoring::routes(registry, move || check_ready(checked.clone()))
         .route(
@@ -45,7 +59,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     tokio::select! {
         biased;
         untrusted = upkeep => Err(untrusted),
-        served = serve(listener, routes, shutdown) => served,
+        served = try_join(serve(listener, routes, shutdown.clone()), serve_etcd) => served.map(drop),
     }
 }
 

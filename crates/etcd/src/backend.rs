@@ -39,6 +39,12 @@ pub trait Backend: Send + Sync + 'static {
     /// Extends the history backwards, if it can, until it holds every event after `revision`.
     async fn reach_back(&self, _revision: Revision) {}
 
+    /// The head of the history that this one replaced, if any. A watch that resumes from between
+    /// the present head and there began in the old history, and would wait for the wrong events.
+    fn replaced_head(&self) -> Revision {
+        Revision(0)
+    }
+
     /// Who decides writes.
     fn authority(&self) -> Authority;
 }

@@ -14,6 +14,7 @@ use std::cell::RefCell;
 
 use bytes::{BufMut, Bytes};
 use tidemark_history::{Record, Revision};
+use tidemark_proto::mvccpb::KeyValue;
 use tidemark_proto::tidemark::v1::Block;
 use zstd::bulk::{Compressor, Decompressor};
 
@@ -67,6 +68,28 @@ impl<'a, N> From<&'a Record<N>> for Entry<'a> {
             mod_revision: record.mod_revision.0,
             version: record.version,
             lease: record.lease,
+        }
+    }
+}
+
+/// etcd leaves the version of a deleted key at zero, which is what marks a tombstone here too.
+impl<'a> From<&'a KeyValue> for Entry<'a> {
+    fn from(kv: &'a KeyValue) -> Self {
+        let KeyValue {
+            ref key,
+            ref value,
+            create_revision,
+            mod_revision,
+            version,
+            lease,
+        } = *kv;
+        Self {
+            key,
+            value,
+            create_revision,
+            mod_revision,
+            version,
+            lease,
         }
     }
 }

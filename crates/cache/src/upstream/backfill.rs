@@ -9,7 +9,7 @@ use tidemark_proto::mvccpb::KeyValue;
 
 use super::members::Member;
 use super::watch::{Change, Update, Watch};
-use super::{Patience, RETRY_PAUSE, entry};
+use super::{Patience, RETRY_PAUSE};
 use crate::Cache;
 use crate::index::{Record, admit};
 
@@ -143,7 +143,7 @@ fn share_versions(
             .find(|known| known.mod_revision.0 == version.mod_revision);
         let record = same
             .cloned()
-            .unwrap_or_else(|| admit(&cache.catalog, entry(version)));
+            .unwrap_or_else(|| admit(&cache.catalog, version.into()));
         seen.insert(record.key.clone(), record.clone());
         record
     };

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::members::Member;
 use super::watch::{Change, Update, Watch};
-use super::{Patience, RETRY_PAUSE, entry};
+use super::{Patience, RETRY_PAUSE};
 use crate::Cache;
 use crate::barrier::Mark;
 use crate::index::{Record, admit};
@@ -143,7 +143,7 @@ impl Feed<'_> {
         }
         let records = changes
             .iter()
-            .map(|change| admit(&self.cache.catalog, entry(&change.version)));
+            .map(|change| admit(&self.cache.catalog, (&change.version).into()));
         Batch {
             records: records.collect(),
             through,

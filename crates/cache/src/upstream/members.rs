@@ -128,9 +128,16 @@ impl Member {
         self.control.lock().clone()
     }
 
+    /// A new connection.
+    pub fn dial(&self) -> Channel {
+        self.dialer
+            .channel(&self.url)
+            .expect("the URL was accepted at the start")
+    }
+
     /// A new connection to a member whose version is safe.
     pub async fn connect(&self) -> anyhow::Result<Channel> {
-        let channel = self.dialer.channel(&self.url)?;
+        let channel = self.dial();
         self.check_version(channel.clone()).await?;
         Ok(channel)
     }
@@ -165,7 +172,7 @@ impl Member {
             Ok(answer) => answer,
             Err(silence) => {
                 // The connection may be one that died without a reset.
-                *self.control.lock() = self.dialer.channel(&self.url)?;
+                *self.control.lock() = self.dial();
                 Err(silence.into())
             }
         };

@@ -15,10 +15,8 @@ pub use refill::{Copy, refill};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use tidemark_etcd::block::Entry;
 use tidemark_history::{HistoryId, Revision};
 use tidemark_proto::etcdserverpb::ResponseHeader;
-use tidemark_proto::mvccpb::KeyValue;
 
 /// Between a failure and the next attempt, so that dead members are not dialled in a tight loop.
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
@@ -54,24 +52,4 @@ fn revision_in(header: Option<&ResponseHeader>, identity: HistoryId) -> anyhow::
         header.cluster_id
     );
     Ok(Revision(header.revision))
-}
-
-/// etcd leaves the version of a deleted key at zero, which is what marks a tombstone here too.
-fn entry(kv: &KeyValue) -> Entry<'_> {
-    let KeyValue {
-        ref key,
-        ref value,
-        create_revision,
-        mod_revision,
-        version,
-        lease,
-    } = *kv;
-    Entry {
-        key,
-        value,
-        create_revision,
-        mod_revision,
-        version,
-        lease,
-    }
 }

@@ -23,7 +23,7 @@ use tonic::Code;
 use tonic::transport::Channel;
 
 use super::members::Member;
-use super::{Patience, RETRY_PAUSE, entry, revision_in};
+use super::{Patience, RETRY_PAUSE, revision_in};
 use crate::Cache;
 use crate::barrier::Mark;
 use crate::index::{Record, admit};
@@ -213,7 +213,7 @@ impl<'a> Source<'a> {
             Protocol::Etcd => loop {
                 let page = self.page(&part.rest, ETCD_PAGE_KEYS, false).await?;
                 let revision = revision_in(page.header.as_ref(), self.start.identity)?;
-                self.keep(part, revision, page.kvs.iter().map(entry).collect())?;
+                self.keep(part, revision, page.kvs.iter().map(Entry::from).collect())?;
                 if !page.more {
                     return Ok(());
                 }

@@ -47,8 +47,12 @@ impl<B: Backend> WatchStream<B> {
                 })
                 .await;
         }
+        let after = match request.start_revision {
+            0 => head,
+            start => FIRST_REVISION.max(Revision(start - 1)),
+        };
         let (source, created) = match self.call.front.upstream_for(&keys) {
-            None => (self.follow(&request, keys, identity, head), created),
+            None => (self.follow(&request, keys, identity, after), created),
             Some(upstream) => {
                 let channel = self
                     .relay_channel
@@ -96,6 +100,8 @@ impl<B: Backend> WatchStream<B> {
             .await?;
         if request.start_revision != 0 && Revision(request.start_revision) < compacted {
             self.cancel_as_too_old(id, compacted).await?;
+        } else if after > head && after <= self.call.front.backend.replaced_head() {
+            self.cancel_as_too_old(id, head + 1).await?;
         }
         Ok(())
     }
@@ -130,12 +136,8 @@ impl<B: Backend> WatchStream<B> {
         request: &WatchCreateRequest,
         keys: KeyRange,
         identity: HistoryId,
-        head: Revision,
+        after: Revision,
     ) -> Source<B::Indexes> {
-        let after = match request.start_revision {
-            0 => head,
-            start => FIRST_REVISION.max(Revision(start - 1)),
-        };
         let backend = self.call.front.backend.clone();
         let cursor = backend
             .history()

@@ -6,8 +6,8 @@ use prost::Message;
 use prost::encoding::int32;
 use tidemark_history::Record;
 use tidemark_proto::etcdserverpb::WatchResponse;
+use tidemark_proto::mvccpb::Event;
 use tidemark_proto::mvccpb::event::EventType;
-use tidemark_proto::mvccpb::{Event, KeyValue};
 use tonic::Status;
 
 use crate::block::Entry;
@@ -43,7 +43,7 @@ impl<N> Change<N> {
                     .kv
                     .as_ref()
                     .expect("the relay checks that an event has a key");
-                (entry(current), event.prev_kv.as_ref().map(entry))
+                (current.into(), event.prev_kv.as_ref().map(Entry::from))
             }
         }
     }
@@ -69,24 +69,6 @@ impl<N> Change<N> {
         if let Some(previous) = previous {
             put_key_value(out, PREV_KV, &previous);
         }
-    }
-}
-
-fn entry(kv: &KeyValue) -> Entry<'_> {
-    let &KeyValue {
-        create_revision,
-        mod_revision,
-        version,
-        lease,
-        ..
-    } = kv;
-    Entry {
-        key: &kv.key,
-        value: &kv.value,
-        create_revision,
-        mod_revision,
-        version,
-        lease,
     }
 }
 

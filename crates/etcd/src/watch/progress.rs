@@ -118,7 +118,7 @@ impl<B: Backend> WatchStream<B> {
                 Some(source) if source.position() >= revision => return Ok(()),
                 Some(Source::Relay(relay)) if relay.is_waiting() => {
                     self.outlet.flush().await?;
-                    relay.await_response().await;
+                    relay.await_advance().await;
                 }
                 Some(_) => {}
                 None => return Ok(()),

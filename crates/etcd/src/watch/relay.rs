@@ -14,6 +14,7 @@ use tidemark_proto::etcdserverpb::{
 };
 use tidemark_proto::mvccpb::Event;
 use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
 use tonic::transport::Channel;
 use tonic::{Status, Streaming};
 
@@ -24,7 +25,9 @@ use crate::pass_on::{ended, from_upstream};
 use crate::{Backend, Error};
 
 /// etcd forgets a progress request that it cannot answer at once.
-const PROGRESS_RETRY: Duration = Duration::from_millis(100);
+const PROGRESS_RETRY: Duration = Duration::from_millis(25);
+/// The stream's other watches wait meanwhile, so an upstream that is stuck ends it after this many.
+const PROGRESS_ATTEMPTS: usize = 200;
 
 pub struct Relay {
     requests: mpsc::Sender<WatchRequest>,
@@ -123,15 +126,20 @@ impl Relay {
         _ = self.requests.try_send(WatchRequest { request_union });
     }
 
-    /// After a read that had to wait, asks for progress until any response arrives.
-    pub async fn await_response(&mut self) {
-        loop {
+    /// After a read that had to wait, asks for progress until the upstream gets further.
+    pub async fn await_advance(&mut self) {
+        let before = self.received;
+        for _ in 0..PROGRESS_ATTEMPTS {
             self.request_progress();
-            if let Ok(response) = tokio::time::timeout(PROGRESS_RETRY, self.responses.next()).await
-            {
-                return self.receive(response);
+            let retry = Instant::now() + PROGRESS_RETRY;
+            while let Ok(response) = timeout_at(retry, self.responses.next()).await {
+                self.receive(response);
+                if self.received > before || self.ending.is_some() {
+                    return;
+                }
             }
         }
+        self.ending = Some(Ending::Stream(Error::Timeout.into()));
     }
 
     fn receive(&mut self, response: Option<Result<WatchResponse, Status>>) {

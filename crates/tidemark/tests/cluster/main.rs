@@ -3,4 +3,5 @@
 pub mod harness;
 
 mod cli;
+mod etcd_api;
 mod up;

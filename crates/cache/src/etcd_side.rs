@@ -1,0 +1,92 @@
+//! Puts the etcd front end on a cache, so that etcd's clients and further caches can read from it.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use axum::Router;
+use prometheus_client::registry::Registry;
+use tidemark_etcd::{Authority, Backend, Error, Responder, Upstream};
+use tidemark_history::{Reader, Revision};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+use tonic::Status;
+use tonic::transport::Channel;
+
+use crate::index::Index;
+use crate::{Cache, Unproven};
+
+impl Cache {
+    /// The etcd v3 API. Reads and watches under the prefix are answered from memory; everything
+    /// else is passed upstream.
+    pub fn etcd_routes(
+        self: &Arc<Self>,
+        registry: &mut Registry,
+        shutdown: CancellationToken,
+    ) -> Router {
+        tidemark_etcd::routes(Arc::new(EtcdSide(self.clone())), registry, shutdown)
+    }
+}
+
+#[derive(Clone)]
+struct EtcdSide(Arc<Cache>);
+
+#[async_trait]
+impl Backend for EtcdSide {
+    type Indexes = Index;
+
+    fn history(&self) -> &Reader<Index> {
+        &self.0.history
+    }
+
+    /// A cache is no member, and has no term.
+    fn responder(&self) -> Responder {
+        Responder::default()
+    }
+
+    async fn ready(&self) -> Result<(), Status> {
+        self.0.any_view().await.map(drop).map_err(refusal)
+    }
+
+    async fn barrier(&self) -> Result<(), Status> {
+        self.0.barrier().await.map(drop).map_err(refusal)
+    }
+
+    fn has_leader(&self) -> watch::Receiver<bool> {
+        self.0.in_touch.subscribe()
+    }
+
+    async fn reach_back(&self, revision: Revision) {
+        self.0.reach_back(revision).await;
+    }
+
+    fn replaced_head(&self) -> Revision {
+        self.0.reach.borrow().replaced_head
+    }
+
+    fn authority(&self) -> Authority {
+        Authority::Upstream(Arc::new(self.clone()))
+    }
+}
+
+impl Upstream for EtcdSide {
+    fn prefix(&self) -> &[u8] {
+        self.0.settings.prefix.as_bytes()
+    }
+
+    /// Following the probes keeps requests out of cycles: a cache answers a probe only after its
+    /// own was answered, so the chain of preferred members leads to the store.
+    fn channel(&self) -> Channel {
+        self.0.members.preferred().control()
+    }
+
+    fn dedicated_channel(&self) -> Channel {
+        self.0.members.preferred().dial()
+    }
+}
+
+fn refusal(why: Unproven) -> Status {
+    match why {
+        Unproven::Filling | Unproven::Stale => Error::Timeout.into(),
+        Unproven::Crowded => Error::TooManyRequests.into(),
+    }
+}

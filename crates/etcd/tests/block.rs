@@ -1,0 +1,105 @@
+//! The block codec reads back what was written, and survives anything else.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use tidemark_etcd::block::{self, Entry};
+use tidemark_proto::tidemark::v1::Block;
+
+type Fields = (Vec<u8>, Vec<u8>, [i64; 4]);
+
+fn records() -> impl Strategy<Value = Vec<Fields>> {
+    vec(
+        (
+            vec(any::<u8>(), 0..20),
+            vec(0..4_u8, 0..200),
+            any::<[i64; 4]>(),
+        ),
+        0..12,
+    )
+}
+
+fn entry((key, value, [create_revision, mod_revision, version, lease]): &Fields) -> Entry<'_> {
+    Entry {
+        key,
+        value,
+        create_revision: *create_revision,
+        mod_revision: *mod_revision,
+        version: *version,
+        lease: *lease,
+    }
+}
+
+fn pack(entries: &[Entry]) -> Vec<u8> {
+    let mut raw = Vec::new();
+    entries.iter().for_each(|entry| entry.encode(&mut raw));
+    raw
+}
+
+fn compressed(raw: &[u8]) -> Block {
+    Block {
+        raw_length: raw.len() as u32,
+        compressed: true,
+        payload: block::compress(raw).into(),
+        ..Block::default()
+    }
+}
+
+proptest! {
+    #[test]
+    fn entries_come_back_as_written(records in records()) {
+        let written: Vec<_> = records.iter().map(entry).collect();
+        let raw = block::unpack(&compressed(&pack(&written))).unwrap();
+        prop_assert_eq!(raw.len(), written.iter().map(Entry::encoded_len).sum::<usize>());
+        prop_assert_eq!(block::entries(&raw).collect::<Result<Vec<_>, _>>().unwrap(), written);
+    }
+
+    #[test]
+    fn a_cut_block_gives_a_prefix_and_then_an_error(records in records(), cut in any::<prop::sample::Index>()) {
+        let written: Vec<_> = records.iter().map(entry).collect();
+        let raw = pack(&written);
+        let cut = &raw[..cut.index(raw.len() + 1)];
+        let read: Vec<_> = block::entries(cut).map_while(Result::ok).collect();
+        prop_assert!(written.starts_with(&read));
+        let errors = block::entries(cut).filter(Result::is_err).count();
+        prop_assert_eq!(errors, usize::from(pack(&read).len() < cut.len()));
+    }
+
+    #[test]
+    fn whatever_decodes_from_garbage_encodes_back_to_it(garbage in vec(prop_oneof![9 => Just(0), 1 => any::<u8>()], 0..400)) {
+        let read: Vec<_> = block::entries(&garbage).map_while(Result::ok).collect();
+        prop_assert!(garbage.starts_with(&pack(&read)));
+    }
+
+    #[test]
+    fn a_damaged_frame_unpacks_to_its_claimed_length_or_fails(
+        records in records(), at in any::<prop::sample::Index>(), flip in 1..=255_u8,
+    ) {
+        let block = compressed(&pack(&records.iter().map(entry).collect::<Vec<_>>()));
+        let mut payload = block.payload.to_vec();
+        *at.get_mut(&mut payload) ^= flip;
+        if let Ok(raw) = block::unpack(&Block { payload: payload.into(), ..block }) {
+            prop_assert_eq!(raw.len(), block.raw_length as usize);
+        }
+    }
+}
+
+#[test]
+fn a_false_length_is_refused() {
+    for raw_length in [0, 99, 101, u32::MAX] {
+        assert!(
+            block::unpack(&Block {
+                raw_length,
+                ..compressed(&[7; 100])
+            })
+            .is_err()
+        );
+        assert!(
+            block::unpack(&Block {
+                raw_length,
+                payload: vec![7; 100].into(),
+                ..Block::default()
+            })
+            .is_err()
+        );
+    }
+}

@@ -1,0 +1,332 @@
+//! The front end over a scripted backend and a paused clock, for what takes minutes or needs an
+//! exact order of events.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use axum::Router;
+use axum::body::Body;
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::channel::mpsc::{UnboundedSender, unbounded};
+use prometheus_client::registry::Registry;
+use tidemark_etcd::{Authority, Backend, Error, Responder, Upstream};
+use tidemark_history::{History, HistoryId, Reader, Record, Revision, Snapshot};
+use tidemark_net::{Identity, Peer, Role};
+use tidemark_proto::etcdserverpb::kv_client::KvClient;
+use tidemark_proto::etcdserverpb::watch_client::WatchClient;
+use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
+use tidemark_proto::etcdserverpb::*;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tonic::transport::Channel;
+use tonic::{Code, Status, Streaming};
+use tower::ServiceExt;
+use tower::util::BoxCloneService;
+
+/// A cache of every key that is always fresh, and reaches back when the test lets it.
+struct Scripted {
+    history: Reader,
+    reached_back: CancellationToken,
+}
+
+#[async_trait]
+impl Backend for Scripted {
+    type Indexes = ();
+    fn history(&self) -> &Reader {
+        &self.history
+    }
+    fn responder(&self) -> Responder {
+        Responder::default()
+    }
+    async fn ready(&self) -> Result<(), Status> {
+        Ok(())
+    }
+    async fn barrier(&self) -> Result<(), Status> {
+        Ok(())
+    }
+    fn has_leader(&self) -> watch::Receiver<bool> {
+        watch::channel(true).1
+    }
+    async fn reach_back(&self, _: Revision) {
+        self.reached_back.cancelled().await;
+    }
+    fn authority(&self) -> Authority {
+        Authority::Upstream(Arc::new(NeverAsked))
+    }
+}
+
+struct NeverAsked;
+
+impl Upstream for NeverAsked {
+    fn prefix(&self) -> &[u8] {
+        b""
+    }
+    fn channel(&self) -> Channel {
+        panic!("a read fell through")
+    }
+    fn dedicated_channel(&self) -> Channel {
+        self.channel()
+    }
+}
+
+type Connection =
+    BoxCloneService<http::Request<tonic::body::Body>, http::Response<Body>, Infallible>;
+
+struct Server {
+    history: History,
+    backend: Arc<Scripted>,
+    routes: Router,
+}
+
+fn empty_history(identity: u64, revision: i64) -> History {
+    History::new(
+        HistoryId(identity),
+        Snapshot::from_sorted(Revision(revision), []),
+        (),
+    )
+}
+
+fn record(key: &str, value_bytes: usize, revision: i64) -> Arc<Record> {
+    Arc::new(Record {
+        value: vec![0; value_bytes].into(),
+        create_revision: Revision(revision),
+        version: 1,
+        ..Record::tombstone(key.as_bytes().into(), Revision(revision))
+    })
+}
+
+impl Server {
+    fn at(revision: i64) -> Self {
+        let history = empty_history(1, revision);
+        let backend = Arc::new(Scripted {
+            history: history.reader(),
+            reached_back: CancellationToken::new(),
+        });
+        let routes = tidemark_etcd::routes(
+            backend.clone(),
+            &mut Registry::default(),
+            CancellationToken::new(),
+        );
+        Self {
+            history,
+            backend,
+            routes,
+        }
+    }
+
+    fn put(&mut self, key: &str, value_bytes: usize) -> Arc<Record> {
+        let record = record(key, value_bytes, self.history.draft().revision().0 + 1);
+        self.history.change(record.clone());
+        self.history.publish();
+        record
+    }
+
+    fn connect(&self, name: &str) -> Connection {
+        let peer = Peer::detached(Identity::new(name, [Role::Admin]));
+        BoxCloneService::new(self.routes.clone().into_service().map_request(
+            move |mut request: http::Request<_>| {
+                request.extensions_mut().insert(peer.clone());
+                request
+            },
+        ))
+    }
+
+    /// One stream, with a watch on every key from each of `starts`.
+    async fn watch(
+        &self,
+        starts: &[i64],
+    ) -> (UnboundedSender<RequestUnion>, Streaming<WatchResponse>) {
+        let (requests, sent) = unbounded();
+        let sent = sent.map(|request| WatchRequest {
+            request_union: Some(request),
+        });
+        let mut responses = WatchClient::new(self.connect("watcher"))
+            .watch(sent)
+            .await
+            .unwrap()
+            .into_inner();
+        for &start_revision in starts {
+            let request = WatchCreateRequest {
+                range_end: vec![0].into(),
+                start_revision,
+                ..Default::default()
+            };
+            requests
+                .unbounded_send(RequestUnion::CreateRequest(request))
+                .unwrap();
+            assert!(next(&mut responses).await.created);
+        }
+        (requests, responses)
+    }
+}
+
+async fn next(responses: &mut Streaming<WatchResponse>) -> WatchResponse {
+    timeout(Duration::from_secs(60), responses.message())
+        .await
+        .unwrap()
+        .unwrap()
+        .unwrap()
+}
+
+fn everything() -> RangeRequest {
+    RangeRequest {
+        key: vec![0].into(),
+        range_end: vec![0].into(),
+        ..Default::default()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_watcher_pins_no_window_and_is_dropped_within_a_minute() {
+    let mut server = Server::at(1);
+    let _unread = server.watch(&[0]).await;
+    let versions: Vec<_> = (0..100)
+        .map(|_| Arc::downgrade(&server.put("a", 50_000)))
+        .collect();
+    sleep(Duration::from_secs(1)).await;
+    server.history.trim(Revision(i64::MAX));
+    server.history.publish();
+    assert!(
+        versions
+            .iter()
+            .filter(|version| version.strong_count() > 0)
+            .count()
+            <= 3
+    );
+    assert_eq!(server.backend.history.cursors(), 1);
+    sleep(Duration::from_secs(59)).await;
+    assert_eq!(server.backend.history.cursors(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_watcher_that_keeps_reading_is_kept() {
+    let mut server = Server::at(1);
+    let (_requests, mut responses) = server.watch(&[0]).await;
+    (0..40).for_each(|_| _ = server.put("a", 100_000));
+    for revision in 2..42 {
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(
+            next(&mut responses).await.events[0]
+                .kv
+                .as_ref()
+                .unwrap()
+                .mod_revision,
+            revision
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_that_waits_for_older_events_holds_back_progress_but_not_its_neighbours() {
+    let mut server = Server::at(10);
+    let (requests, mut responses) = server.watch(&[10, 11]).await;
+    requests
+        .unbounded_send(RequestUnion::ProgressRequest(WatchProgressRequest {}))
+        .unwrap();
+    server.put("new", 1);
+    assert_eq!(next(&mut responses).await.watch_id, 1);
+    assert!(
+        timeout(Duration::from_secs(30), responses.message())
+            .await
+            .is_err()
+    );
+
+    server
+        .history
+        .prepend(Revision(9), [(record("old", 1, 10), None)]);
+    server.history.publish();
+    server.backend.reached_back.cancel();
+    let (events, progress) = (next(&mut responses).await, next(&mut responses).await);
+    assert_eq!((events.watch_id, events.events.len()), (0, 2));
+    assert_eq!(
+        (progress.watch_id, progress.header.unwrap().revision),
+        (-1, 11)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_history_ends_every_watch_as_too_old() {
+    for revision in [5, 500] {
+        let mut server = Server::at(10);
+        let (requests, mut responses) = server.watch(&[0, 1000]).await;
+        requests
+            .unbounded_send(RequestUnion::ProgressRequest(WatchProgressRequest {}))
+            .unwrap();
+        server.history.replace(empty_history(2, revision));
+        for id in [0, 1] {
+            let response = next(&mut responses).await;
+            assert_eq!(
+                (
+                    response.watch_id,
+                    response.canceled,
+                    response.compact_revision
+                ),
+                (id, true, revision + 1)
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_client_cannot_take_every_slot_for_large_reads() {
+    let mut server = Server::at(1);
+    (0..5).for_each(|key| _ = server.put(&key.to_string(), 1 << 20));
+    let mut greedy = KvClient::new(server.connect("greedy"));
+    let mut unread = Vec::new();
+    let refusal = loop {
+        match greedy.range_stream(everything()).await {
+            Ok(stream) => unread.push(stream),
+            Err(status) => break status,
+        }
+    };
+    assert!(Error::TooManyRequests.is(&refusal), "{refusal}");
+    assert_eq!(
+        greedy
+            .range(RangeRequest {
+                limit: 1,
+                ..everything()
+            })
+            .await
+            .unwrap()
+            .get_ref()
+            .kvs
+            .len(),
+        1
+    );
+    let mut other = KvClient::new(server.connect("other")).max_decoding_message_size(usize::MAX);
+    assert_eq!(
+        other.range(everything()).await.unwrap().get_ref().kvs.len(),
+        5
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_that_cannot_be_served_are_refused_by_name() {
+    let server = Server::at(1);
+    for (path, bytes, code) in [
+        ("KV/Range", &[0, 0, 0, 0, 9, 1][..], Code::DeadlineExceeded),
+        ("KV/Range", &[0, 255, 255, 255, 255], Code::InvalidArgument),
+        ("KV/Range", &[0, 0, 0, 0, 1, 255], Code::InvalidArgument),
+        ("KV/Range", &[1, 0, 0, 0, 0], Code::Unimplemented),
+        ("Auth/UserList", &[0, 0, 0, 0, 0], Code::Unimplemented),
+    ] {
+        let never_finished = futures::stream::iter([Ok::<_, Infallible>(Bytes::from(bytes))])
+            .chain(futures::stream::pending());
+        let request = http::Request::post(format!("/etcdserverpb.{path}"))
+            .body(tonic::body::Body::new(Body::from_stream(never_finished)));
+        let response = server
+            .connect("client")
+            .oneshot(request.unwrap())
+            .await
+            .unwrap();
+        assert_eq!(
+            Status::from_header_map(response.headers()).unwrap().code(),
+            code,
+            "{path} {bytes:?}"
+        );
+    }
+}

@@ -1,0 +1,204 @@
+//! The promises hold through two levels of caches, and the store sees only the first.
+
+use futures::StreamExt;
+use tidemark_etcd::Error;
+use tidemark_proto::etcdserverpb::watch_client::WatchClient;
+use tidemark_proto::etcdserverpb::*;
+use tonic::Code;
+
+use super::{chain, range_of, revisions, rewrite};
+use crate::harness::{Cluster, Link, eventually, patiently, revision_of};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_cache_includes_every_acknowledged_write() {
+    let cluster = chain(Cluster::builder()).await;
+    let (store, last) = (cluster.stores[0].etcd(), &cluster.caches[1]);
+    let etcd = last.etcd();
+    for round in 0..200 {
+        store.put("/registry/a", round.to_string()).await;
+        assert_eq!(etcd.get("/registry/a").await, Some(round.to_string()));
+        let elsewhere = store.put("/outside", "x").await;
+        assert_eq!(
+            revision_of(&last.http().get("/api/v1/pods").await.json()),
+            elsewhere
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_store_does_no_more_work_for_a_second_level() {
+    let cluster = chain(Cluster::builder()).await;
+    let store = &cluster.stores[0];
+    let first = store.etcd().put("/registry/a", "x").await;
+    let scans = async || {
+        store
+            .metric("tidemark_etcd_requests_total{method=\"Scan\"}")
+            .await
+    };
+    let scans_before = scans().await;
+    cluster.caches[1].restart().await;
+    let etcd = cluster.caches[1].etcd();
+    let mut watches = Vec::new();
+    for _ in 0..50 {
+        watches.push(etcd.watch("/registry/", first + 1).await);
+        assert_eq!(etcd.list("/registry/").await.0.len(), 1);
+    }
+    assert_eq!(scans().await, scans_before);
+    assert_eq!(store.metric("tidemark_etcd_watches").await, 1.0);
+    assert_eq!(
+        cluster.caches[0]
+            .metric("tidemark_etcd_passed_on_total")
+            .await,
+        0.0
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chain_cut_from_the_store_vouches_for_nothing_and_then_catches_up() {
+    let cluster = chain(Cluster::builder()).await;
+    let (store, last) = (cluster.stores[0].etcd(), cluster.caches[1].etcd());
+    let old = store.put("/registry/a", "old").await;
+    let mut watch = last.watch("/registry/", 0).await;
+    let mut request = tonic::Request::new(futures::stream::pending::<WatchRequest>());
+    request
+        .metadata_mut()
+        .insert("hasleader", "true".parse().unwrap());
+    let mut needs_leader = WatchClient::new(last.channel.clone())
+        .watch(request)
+        .await
+        .unwrap()
+        .into_inner();
+
+    cluster.link(&cluster.caches[0], &cluster.stores[0], Link::Cut);
+    let written = rewrite(&store, "/registry/a", "new", 100).await;
+    assert_eq!(
+        last.try_get("/registry/a").await.unwrap_err().code(),
+        Code::Unavailable
+    );
+    assert_eq!(
+        last.try_put("/registry/b", "x").await.unwrap_err().code(),
+        Code::Unavailable
+    );
+    let stale = last
+        .try_range(RangeRequest {
+            serializable: true,
+            ..range_of("/registry/")
+        })
+        .await
+        .unwrap();
+    assert_eq!(
+        (stale.header.unwrap().revision, &stale.kvs[0].value[..]),
+        (old, &b"old"[..])
+    );
+    let ended = patiently("the stream to end", needs_leader.message())
+        .await
+        .unwrap_err();
+    assert!(Error::NoLeader.is(&ended), "{ended}");
+
+    cluster.heal();
+    assert_eq!(revisions(&watch.events(100).await), written);
+    let value = eventually("a consistent read", async || {
+        last.try_get("/registry/a").await.ok()
+    });
+    assert_eq!(value.await.as_deref(), Some("new"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watch_resumes_through_restarted_caches() {
+    let cluster = chain(Cluster::builder()).await;
+    let store = cluster.stores[0].etcd();
+    let written = rewrite(&store, "/registry/a", "x", 100).await;
+    cluster.caches.iter().for_each(|cache| cache.kill());
+    cluster.caches.iter().for_each(|cache| cache.start());
+    cluster.ready().await;
+    let last = cluster.caches[1].etcd();
+    assert_eq!(
+        revisions(&last.watch("/registry/", written[50]).await.events(50).await),
+        written[50..]
+    );
+    let past = last
+        .try_range(RangeRequest {
+            revision: written[9],
+            ..range_of("/registry/")
+        })
+        .await
+        .unwrap();
+    assert_eq!(past.kvs[0].version, 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leases_and_status_pass_through() {
+    let cluster = chain(Cluster::builder()).await;
+    for node in cluster.nodes() {
+        let etcd = node.etcd();
+        let id = etcd
+            .lease()
+            .lease_grant(LeaseGrantRequest { ttl: 600, id: 0 })
+            .await
+            .unwrap()
+            .into_inner()
+            .id;
+        let renewals =
+            futures::stream::iter([id, 12345, id].map(|id| LeaseKeepAliveRequest { id }));
+        let answers = etcd
+            .lease()
+            .lease_keep_alive(renewals)
+            .await
+            .unwrap()
+            .into_inner();
+        assert_eq!(
+            answers
+                .map(|answer| answer.unwrap().ttl)
+                .collect::<Vec<_>>()
+                .await,
+            [600, 0, 600]
+        );
+        let missing = etcd
+            .lease()
+            .lease_revoke(LeaseRevokeRequest { id: 12345 })
+            .await
+            .unwrap_err();
+        assert!(Error::LeaseNotFound.is(&missing), "{missing}");
+        let status = etcd
+            .maintenance()
+            .status(StatusRequest {})
+            .await
+            .unwrap()
+            .into_inner();
+        assert!(
+            status.db_size > 0 && status.version.starts_with("3.7."),
+            "{status:?}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn caches_that_name_each_other_settle_on_the_store() {
+    let cluster = Cluster::builder().caches(2).build();
+    let store = &cluster.stores[0];
+    for (cache, other) in cluster.caches.iter().zip(cluster.caches.iter().rev()) {
+        let mut arguments = cache.arguments.lock();
+        let upstream = arguments
+            .iter()
+            .position(|argument| argument == "--upstream")
+            .unwrap()
+            + 1;
+        arguments[upstream] = format!("{},{}", other.proxied_etcd_url, store.proxied_url);
+    }
+    cluster.nodes().for_each(|node| node.start());
+    cluster.ready().await;
+    // With the store gone, each has only the other left to try.
+    cluster.isolate(store, Link::Cut);
+    store.etcd().put("/registry/a", "new").await;
+    for cache in &cluster.caches {
+        assert!(cache.etcd().try_get("/registry/a").await.is_err());
+        assert!(cache.etcd().try_put("/registry/b", "x").await.is_err());
+    }
+    cluster.heal();
+    for cache in &cluster.caches {
+        let value = eventually("a consistent read", async || {
+            cache.etcd().try_get("/registry/a").await.ok()
+        });
+        assert_eq!(value.await.as_deref(), Some("new"));
+    }
+}
