@@ -3,6 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::Fatal;
+
+/// The election timeout, in ticks.
+pub(crate) const ELECTION_TICKS: u64 = 14;
+
 /// The largest command that can be proposed.
 pub const MAX_COMMAND_BYTES: usize = 32 << 20;
 
@@ -37,5 +42,35 @@ impl Config {
             request_timeout: Duration::from_secs(5),
             snapshot_log_bytes: 256 << 20,
         }
+    }
+
+    /// The unit in which the engine counts time.
+    pub(crate) fn tick(&self) -> Duration {
+        self.election_timeout / ELECTION_TICKS as u32
+    }
+
+    /// How long a peer may stay silent before its connection is given up.
+    pub(crate) fn silence_limit(&self) -> Duration {
+        self.election_timeout * 3
+    }
+
+    /// Where this member reaches another.
+    pub(crate) fn url_of<'a>(&'a self, name: &str, agreed_url: &'a str) -> &'a str {
+        self.members.get(name).map_or(agreed_url, String::as_str)
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Fatal> {
+        if !self.members.contains_key(&self.name) {
+            return Err(Fatal::Config(format!(
+                "the list of members lacks this member, {:?}",
+                self.name
+            )));
+        }
+        if self.tick() < Duration::from_millis(1) {
+            return Err(Fatal::Config(format!(
+                "the election timeout must be at least {ELECTION_TICKS} ms"
+            )));
+        }
+        Ok(())
     }
 }

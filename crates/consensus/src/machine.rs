@@ -4,6 +4,8 @@ use std::io;
 
 use bytes::Bytes;
 
+use crate::wire::Entry;
+
 /// A frozen state, cut into chunks. Each chunk is checksummed, stored and handed back whole.
 ///
 /// The iterator runs on a background thread, which may pause between chunks. Aim for 256 KiB to
@@ -31,8 +33,8 @@ pub trait StateMachine: Send + 'static {
 
     /// Names the history that the state belongs to, from the next [`publish`](Self::publish) on.
     ///
-    /// Called before the first command and before each [`restore`](Self::restore), often with the
-    /// same value. The value is never zero. It changes only through an operator's overrule.
+    /// Called before every group of commands and every [`restore`](Self::restore), so it must be
+    /// cheap. The value is never zero. It changes only through an operator's overrule.
     fn set_history(&mut self, history: u64);
 
     /// Captures the current state in O(1).
@@ -41,4 +43,21 @@ pub trait StateMachine: Send + 'static {
     /// Replaces the state with a frozen one. Must read `chunks` to its end, and must leave the
     /// state as it was if it returns an error.
     fn restore(&mut self, chunks: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()>;
+}
+
+pub(crate) type Machine<R> = Box<dyn StateMachine<Reply = R>>;
+
+/// Applies an entry of `history`, which is zero only for the empty entries of first boot.
+pub(crate) fn apply_entry<R: Send + 'static>(
+    machine: &mut Machine<R>,
+    history: u64,
+    entry: &Entry,
+    mut reply: impl FnMut(R),
+) {
+    if history != 0 {
+        machine.set_history(history);
+    }
+    for command in entry.commands() {
+        reply(machine.apply(command, entry.term));
+    }
 }

@@ -1,0 +1,84 @@
+//! Runs the state machine, apart from Raft so that a slow command costs no heartbeat.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use tokio::sync::{mpsc, oneshot};
+
+use crate::machine::{Machine, apply_entry};
+use crate::node::Shared;
+use crate::storage::snapshot::Snapshot;
+use crate::wire::Entry;
+use crate::{Chunks, Error};
+
+/// Publishing costs about as much as a command, so it is shared by all that are waiting, up to
+/// this many bytes.
+const PUBLISH_EVERY_BYTES: u64 = 1 << 20;
+
+pub type Replier<R> = oneshot::Sender<Result<R, Error>>;
+
+pub enum Job<R> {
+    /// `repliers` has one element for each command if they were proposed here, and none otherwise.
+    Apply {
+        entry: Entry,
+        history: u64,
+        repliers: Vec<Replier<R>>,
+    },
+    Restore(Box<Snapshot>),
+    Freeze(oneshot::Sender<Chunks>),
+    /// Runs once everything before it is published.
+    Then(Box<dyn FnOnce() + Send>),
+}
+
+/// Works until `jobs` is closed and empty, then gives the machine back.
+pub async fn run<R: Send + 'static>(
+    mut machine: Machine<R>,
+    mut jobs: mpsc::UnboundedReceiver<Job<R>>,
+    shared: Arc<Shared>,
+) -> io::Result<Machine<R>> {
+    let (mut replies, mut callbacks) = (Vec::new(), Vec::new());
+    while let Some(first) = jobs.recv().await {
+        let (mut next, mut bytes, mut applied) = (Some(first), 0, None);
+        while let Some(job) = next {
+            match job {
+                Job::Apply {
+                    entry,
+                    history,
+                    repliers,
+                } => {
+                    let mut repliers = repliers.into_iter();
+                    apply_entry(&mut machine, history, &entry, |reply| {
+                        replies.extend(repliers.next().map(|replier| (replier, reply)));
+                    });
+                    bytes += entry.weight();
+                    applied = Some(entry.index);
+                }
+                Job::Restore(snapshot) => {
+                    applied = Some(snapshot.position.index);
+                    snapshot.restore(&mut *machine)?;
+                }
+                Job::Freeze(sender) => {
+                    machine.publish();
+                    drop(sender.send(machine.freeze()));
+                }
+                Job::Then(callback) => callbacks.push(callback),
+            }
+            next = if bytes < PUBLISH_EVERY_BYTES {
+                jobs.try_recv().ok()
+            } else {
+                None
+            };
+        }
+        if let Some(index) = applied {
+            machine.publish();
+            shared.applied.store(index, Ordering::Release);
+            shared.unapplied_bytes.fetch_sub(bytes, Ordering::Relaxed);
+        }
+        callbacks.drain(..).for_each(|callback| callback());
+        for (replier, reply) in replies.drain(..) {
+            drop(replier.send(Ok(reply)));
+        }
+    }
+    Ok(machine)
+}

@@ -1,0 +1,77 @@
+//! The stream on which one peer's frames arrive.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tonic::{Code, Status};
+
+use super::Event;
+use crate::MemberId;
+use crate::node::Shared;
+use crate::wire::Subscription;
+
+pub struct Link {
+    pub shared: Arc<Shared>,
+    pub events: mpsc::UnboundedSender<Event>,
+    pub subscription: Subscription,
+    pub peer: MemberId,
+    pub url: String,
+    /// Tells this link's frames from those of one that it replaced.
+    pub number: u64,
+}
+
+impl Link {
+    /// Keeps one stream open, for ever.
+    pub async fn run(self) {
+        let mut last_failure = None;
+        loop {
+            let mut heard = false;
+            let Err(failure) = self.listen(&mut heard).await;
+            if heard || last_failure != Some(failure.code()) {
+                let cause =
+                    std::iter::successors(Some(&failure as &dyn std::error::Error), |error| {
+                        error.source()
+                    });
+                let cause = cause
+                    .skip(1)
+                    .last()
+                    .map_or(failure.message().to_owned(), ToString::to_string);
+                tracing::info!(url = self.url, cause, "cannot hear a member");
+            }
+            last_failure = Some(failure.code());
+            if !heard {
+                if failure.code() != Code::DeadlineExceeded {
+                    drop(self.events.send(Event::Refused(self.peer)));
+                }
+                tokio::time::sleep(self.shared.config.tick()).await;
+            }
+        }
+    }
+
+    async fn listen(&self, heard: &mut bool) -> Result<Infallible, Status> {
+        let limit = self.shared.config.silence_limit();
+        let silent = |_| Status::deadline_exceeded("it has gone silent");
+        let mut client = self.shared.dial(&self.url)?;
+        let opened = timeout(limit, client.subscribe(self.subscription.clone())).await;
+        let mut frames = opened.map_err(silent)??.into_inner();
+        loop {
+            let frame = timeout(limit, frames.message()).await.map_err(silent)??;
+            let frame = frame.ok_or_else(|| Status::unavailable("it closed the stream"))?;
+            // A kind of frame from a later version is skipped.
+            let Some(body) = frame.body else { continue };
+            if matches!(&body, crate::wire::frame::Body::Report(report) if report.id != self.peer) {
+                return Err(Status::failed_precondition(
+                    "another member answers at its address",
+                ));
+            }
+            *heard = true;
+            drop(self.events.send(Event::Frame {
+                from: self.peer,
+                link: self.number,
+                body,
+            }));
+        }
+    }
+}

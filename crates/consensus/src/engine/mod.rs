@@ -1,0 +1,410 @@
+//! The event loop around the Raft library. It never blocks and never touches the disk.
+//!
+//! A turn takes whatever has arrived and then flushes once, so batches grow with load and an idle
+//! member adds no delay. Each submodule adds one concern to [`Engine`].
+
+mod cached_log;
+mod election;
+mod link;
+mod members;
+mod peers;
+mod proposals;
+mod reads;
+mod replication;
+mod snapshots;
+mod standing;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use raft::{Raft, StateRole};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use tokio::sync::mpsc;
+use tokio::time::MissedTickBehavior;
+use tokio_util::sync::CancellationToken;
+
+use self::cached_log::CachedLog;
+use self::election::Election;
+use self::members::Changes;
+use self::peers::Peer;
+use self::proposals::Proposals;
+use self::reads::Reads;
+use self::replication::Writes;
+use self::snapshots::Snapshots;
+use crate::applier::Job;
+use crate::charter::random_id;
+use crate::config::ELECTION_TICKS;
+use crate::node::{ChangeReplier, Request, Shared};
+use crate::recovery::Trust;
+use crate::storage::segments::Segments;
+use crate::storage::snapshot::Snapshot;
+use crate::storage::{Loaded, fatal};
+use crate::wire::{Charter, Entry, Position, frame};
+use crate::workers::Workers;
+use crate::{Disk, Fatal, Member, MemberId, Phase};
+
+const HEARTBEAT_TICKS: u64 = 2;
+/// The most inputs of one kind in a turn, so that neither kind, nor the clock, is starved.
+const TURN_INPUTS: usize = 1_024;
+const APPEND_BYTES: u64 = 1 << 20;
+/// Appends that a follower may have unanswered: at most 128 MiB.
+const APPENDS_IN_FLIGHT: usize = 128;
+
+/// Why the engine ended.
+pub enum Exit {
+    Stopped,
+    Failed(Fatal),
+    /// An overrule elsewhere ended this history, in favour of the charter's.
+    Superseded(Charter),
+    /// An empty member took an id from a peer that did not know of its removal yet.
+    Misidentified,
+    Overruled(Box<Overrule>),
+}
+
+pub struct Overrule {
+    /// Still to be applied; the operator's command comes last.
+    pub uncommitted: Vec<Entry>,
+    pub position: Position,
+    pub charter: Charter,
+    pub replier: ChangeReplier<u64>,
+}
+
+/// What the engine's own links and workers tell it.
+enum Event {
+    Frame {
+        from: MemberId,
+        link: u64,
+        body: frame::Body,
+    },
+    /// A peer's address turned a connection away, so the peer is probably dead.
+    Refused(MemberId),
+    /// This many more batches are durable.
+    Synced(usize),
+    /// Entries read back from the disk, starting at the index given.
+    Read(u64, Vec<Entry>),
+    SnapshotSaved(io::Result<Box<Snapshot>>),
+    SnapshotFetched(io::Result<Box<Snapshot>>),
+    Trimmed,
+    /// The state machine has published all that this member had to recover.
+    CaughtUp,
+    DiskFailed(io::Error),
+}
+
+pub struct Engine<R> {
+    shared: Arc<Shared>,
+    disk: Arc<dyn Disk>,
+    workers: Workers,
+    random: StdRng,
+    events: mpsc::UnboundedSender<Event>,
+    inbox: mpsc::UnboundedReceiver<Event>,
+    applier: mpsc::UnboundedSender<Job<R>>,
+
+    id: MemberId,
+    incarnation: u64,
+    /// Ticks so far. A stalled process counts its stall as one, so it blames no peer for it.
+    now: u64,
+    /// `raft_log.applied` is the last entry handed to the applier.
+    raft: Raft<CachedLog>,
+    segments: Segments,
+    /// The newest charter known to be committed.
+    charter: Charter,
+    trust: Trust,
+    readiness: Readiness,
+    peers: BTreeMap<MemberId, Peer>,
+    reports_due: bool,
+
+    election: Election,
+    writes: Writes,
+    proposals: Proposals<R>,
+    reads: Reads,
+    snapshots: Snapshots,
+    changes: Changes,
+    /// Set on shutdown: the tick by which to stop even without a successor.
+    stop_by: Option<u64>,
+    exit: Option<Exit>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Readiness {
+    Behind,
+    Applying,
+    Serving,
+}
+
+impl<R: Send + 'static> Engine<R> {
+    pub fn new(
+        shared: Arc<Shared>,
+        disk: Arc<dyn Disk>,
+        id: MemberId,
+        loaded: Loaded,
+        applier: mpsc::UnboundedSender<Job<R>>,
+        seed: u64,
+    ) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (events, inbox) = mpsc::unbounded_channel();
+        let workers = Workers::new(disk.clone());
+        let writes = Writes::start(
+            &shared,
+            &disk,
+            &workers,
+            &loaded,
+            events.clone(),
+            random.fork(),
+        );
+        let config = raft::Config {
+            id,
+            applied: loaded.log.commit,
+            pre_vote: true,
+            check_quorum: true,
+            heartbeat_tick: HEARTBEAT_TICKS as usize,
+            election_tick: election::CHECK_QUORUM_TICKS,
+            // The library draws its timeouts from an unseeded source, so its timer never fires.
+            min_election_tick: usize::MAX / 2,
+            max_election_tick: usize::MAX,
+            max_size_per_msg: APPEND_BYTES,
+            max_inflight_msgs: APPENDS_IN_FLIGHT,
+            skip_bcast_commit: true,
+            ..raft::Config::default()
+        };
+        let log = CachedLog::new(&loaded);
+        let raft = Raft::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()));
+        shared.applied.store(loaded.log.commit, Ordering::Release);
+        let mut engine = Self {
+            id,
+            incarnation: random_id(&mut random),
+            now: 0,
+            raft: raft.expect("the settings are valid"),
+            segments: loaded.log.segments.clone(),
+            snapshots: Snapshots::new(&loaded),
+            charter: loaded.charter,
+            trust: Trust::Waiting(
+                "asking the other members whether this disk is current".to_owned(),
+            ),
+            readiness: Readiness::Behind,
+            peers: BTreeMap::new(),
+            reports_due: false,
+            election: Election::default(),
+            writes,
+            proposals: Proposals::default(),
+            reads: Reads::default(),
+            changes: Changes::default(),
+            stop_by: None,
+            exit: None,
+            shared,
+            disk,
+            workers,
+            random,
+            events,
+            inbox,
+            applier,
+        };
+        engine.announce_charter();
+        engine
+    }
+
+    pub async fn run(
+        &mut self,
+        requests: &mut mpsc::UnboundedReceiver<Request<R>>,
+        shutdown: &CancellationToken,
+    ) -> Exit {
+        let mut ticks = tokio::time::interval(self.shared.config.tick());
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut cancelled = std::pin::pin!(shutdown.cancelled());
+        loop {
+            if let Some(exit) = self.exit.take() {
+                return exit;
+            }
+            tokio::select! {
+                biased;
+                () = &mut cancelled, if self.stop_by.is_none() => self.begin_shutdown(),
+                _ = ticks.tick() => self.tick(),
+                Some(event) = self.inbox.recv() => self.handle_event(event),
+                Some(request) = requests.recv() => self.handle_request(request),
+            }
+            for _ in 0..TURN_INPUTS {
+                let Some(event) = self
+                    .exit
+                    .is_none()
+                    .then(|| self.inbox.try_recv().ok())
+                    .flatten()
+                else {
+                    break;
+                };
+                self.handle_event(event);
+            }
+            for _ in 0..TURN_INPUTS {
+                let Some(request) = self
+                    .exit
+                    .is_none()
+                    .then(|| requests.try_recv().ok())
+                    .flatten()
+                else {
+                    break;
+                };
+                self.handle_request(request);
+            }
+            if self.exit.is_none() {
+                self.flush();
+            }
+        }
+    }
+
+    /// Closes every link, and waits until nothing touches the disk.
+    pub async fn stop(mut self) {
+        self.peers.clear();
+        self.proposals.refuse_unsent(crate::Error::Stopped);
+        self.workers.stop().await;
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Frame { from, link, body } => self.handle_frame(from, link, body),
+            Event::Refused(peer) => self.suspect(peer),
+            Event::Synced(batches) => self.handle_synced(batches),
+            Event::Read(first, entries) => self.handle_entries_read(first, entries),
+            Event::SnapshotSaved(result) => self.handle_snapshot_saved(result),
+            Event::SnapshotFetched(result) => self.handle_snapshot_fetched(result),
+            Event::Trimmed => self.snapshots.trimming = false,
+            Event::CaughtUp => self.readiness = Readiness::Serving,
+            Event::DiskFailed(error) => self.exit = Some(Exit::Failed(fatal(error))),
+        }
+    }
+
+    fn handle_request(&mut self, request: Request<R>) {
+        match request {
+            Request::Propose(command, replier, permit) => {
+                self.queue_proposal(command, replier, permit)
+            }
+            Request::Barrier(replier, permit) => self.queue_barrier(replier, permit),
+            Request::Change(change, replier) => self.changes.queue.push_back((change, replier)),
+            Request::HandOver(successor, replier) => {
+                drop(replier.send(self.hand_over_to(successor)))
+            }
+            Request::Overrule(command, replier) => self.overrule(command, replier),
+            Request::Subscribe(subscription, outbox) => self.subscribe(subscription, outbox),
+            Request::SendSnapshot(sender) => self.send_snapshot(sender),
+        }
+    }
+
+    fn tick(&mut self) {
+        self.now += 1;
+        self.reports_due |= self.now.is_multiple_of(HEARTBEAT_TICKS);
+        self.tick_peers();
+        self.reconsider_trust();
+        self.tick_election();
+        self.tick_proposals();
+        self.tick_reads();
+        self.tick_snapshots();
+        self.tick_members();
+    }
+
+    /// Acts on the turn's inputs. Whatever readers and writers wait for goes first.
+    fn flush(&mut self) {
+        self.store_new_entries();
+        self.apply_committed();
+        if self.exit.is_some() {
+            return;
+        }
+        self.flush_reads();
+        self.flush_changes();
+        self.flush_proposals();
+        self.replicate();
+        self.update_standing();
+        if std::mem::take(&mut self.reports_due) {
+            self.send_reports();
+        }
+        self.publish_status();
+        self.finish_shutdown();
+    }
+
+    fn publish_status(&mut self) {
+        let shared = &self.shared;
+        shared
+            .committed
+            .store(self.raft.raft_log.committed, Ordering::Relaxed);
+        let (term, leader) = (self.raft.term, self.leader());
+        let changed = |status: &crate::Status| (status.term, status.leader) != (term, leader);
+        if changed(&shared.status.borrow()) {
+            shared
+                .status
+                .send_modify(|status| (status.term, status.leader) = (term, leader));
+            shared.metrics.term.set(term as i64);
+            shared.metrics.has_leader.set(leader.is_some().into());
+            shared.metrics.is_leader.set(self.is_leader().into());
+            if leader.is_some() && std::mem::replace(&mut self.election.last_led_term, term) != term
+            {
+                shared.metrics.leader_changes.inc();
+                tracing::info!(term, leader = self.charter.names(leader), "new leader");
+            }
+        }
+        shared.set_phase(match (&self.trust, self.readiness) {
+            (Trust::Waiting(reason), _) => Phase::Waiting(reason.clone()),
+            (_, Readiness::Serving) => Phase::Serving,
+            _ => Phase::CatchingUp,
+        });
+    }
+
+    /// Lets the rest of the process, and the links, follow the charter.
+    fn announce_charter(&mut self) {
+        *self.shared.charter.lock() = Some(self.charter.clone());
+        self.shared.status.send_modify(|status| {
+            status.id = self.id;
+            status.history = self.charter.history;
+            status.members = self.charter.seats.iter().map(Member::from).collect();
+        });
+        self.link_members();
+    }
+
+    fn is_leader(&self) -> bool {
+        self.raft.state == StateRole::Leader
+    }
+
+    fn leader(&self) -> Option<MemberId> {
+        Some(self.raft.leader_id).filter(|id| *id != raft::INVALID_ID)
+    }
+
+    fn position(&self, index: u64) -> Position {
+        Position {
+            term: self
+                .raft
+                .raft_log
+                .term(index)
+                .expect("the log knows its terms"),
+            index,
+        }
+    }
+
+    fn last_position(&self) -> Position {
+        self.position(self.raft.raft_log.last_index())
+    }
+
+    /// The tick at which a request that arrives now times out.
+    fn request_deadline(&self) -> u64 {
+        let config = &self.shared.config;
+        self.now
+            + config
+                .request_timeout
+                .div_duration_f64(config.tick())
+                .ceil() as u64
+    }
+
+    /// Whether an election has taken so long that callers had better try another member.
+    fn is_cut_off(&self) -> bool {
+        self.leader().is_none() && self.now > self.election.had_leader_at + 3 * ELECTION_TICKS
+    }
+
+    fn submit(&self, job: Job<R>) {
+        // Fails only after the applier has failed, which ends this engine too.
+        drop(self.applier.send(job));
+    }
+
+    /// Runs `work` off the loop, and takes its result as an event.
+    fn in_background(&self, name: &str, work: impl Future<Output = Event> + Send + 'static) {
+        let events = self.events.clone();
+        self.workers
+            .spawn(name, async move { drop(events.send(work.await)) });
+    }
+}

@@ -1,0 +1,301 @@
+//! Who this member talks to, and with which of their incarnations.
+//!
+//! Each start of a member is a new incarnation, which may have forgotten anything. A stream joins
+//! two incarnations, and nothing said by or meant for one ever reaches or passes for another.
+
+use rand::RngExt;
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::link::Link;
+use super::{Engine, Exit};
+use crate::config::ELECTION_TICKS;
+use crate::recovery::Trust;
+use crate::wire::{Frame, Promises, Report, Subscription, frame};
+use crate::{Fatal, MemberId};
+
+pub struct Peer {
+    pub url: String,
+    link_number: u64,
+    _link: AbortOnDropHandle<()>,
+    /// The stream that it opened to us, and the incarnation that did.
+    outbox: Option<(u64, mpsc::Sender<Frame>)>,
+    /// The latest report on our stream from it, which names its current incarnation.
+    pub report: Option<Report>,
+    heard_at: u64,
+    /// Whether its report shows that it keeps the same history.
+    pub is_compatible: bool,
+    pub farewell: Option<Farewell>,
+}
+
+/// What a peer said of itself as it stopped, to this member alone.
+pub struct Farewell {
+    promises: Promises,
+    /// It is void under any other charter.
+    charter_index: u64,
+    /// The next incarnation, once seen. No later one may use it.
+    heir: Option<u64>,
+}
+
+impl Peer {
+    fn incarnation(&self) -> Option<u64> {
+        self.report.as_ref().map(|report| report.incarnation)
+    }
+
+    /// The stream to its current incarnation.
+    fn current_outbox(&self) -> Option<&mpsc::Sender<Frame>> {
+        let (subscriber, outbox) = self.outbox.as_ref()?;
+        (Some(*subscriber) == self.incarnation() && !outbox.is_closed()).then_some(outbox)
+    }
+}
+
+impl<R: Send + 'static> Engine<R> {
+    pub(super) fn link_members(&mut self) {
+        for seat in self.charter.seats.clone() {
+            let url = self.shared.config.url_of(&seat.name, &seat.url).to_owned();
+            if seat.id != self.id && self.peers.get(&seat.id).is_none_or(|peer| peer.url != url) {
+                self.link(seat.id, url);
+            }
+        }
+    }
+
+    /// Dials a peer, in place of any earlier link to it.
+    fn link(&mut self, id: MemberId, url: String) {
+        let own_url = self.shared.config.members[&self.shared.config.name].clone();
+        let link_number = self.random.random();
+        let link = Link {
+            shared: self.shared.clone(),
+            events: self.events.clone(),
+            subscription: Subscription {
+                id: self.id,
+                incarnation: self.incarnation,
+                url: own_url,
+            },
+            peer: id,
+            url: url.clone(),
+            number: link_number,
+        };
+        let _link = AbortOnDropHandle::new(tokio::spawn(link.run()));
+        let peer = match self.peers.remove(&id) {
+            Some(peer) => Peer {
+                url,
+                link_number,
+                _link,
+                ..peer
+            },
+            None => Peer {
+                url,
+                link_number,
+                _link,
+                outbox: None,
+                report: None,
+                heard_at: self.now,
+                is_compatible: true,
+                farewell: None,
+            },
+        };
+        self.peers.insert(id, peer);
+    }
+
+    pub(super) fn subscribe(
+        &mut self,
+        Subscription {
+            id,
+            incarnation,
+            url,
+        }: Subscription,
+        outbox: mpsc::Sender<Frame>,
+    ) {
+        if id == self.id {
+            return;
+        }
+        match self.peers.get(&id) {
+            // This member's charter, or the caller's, is out of date. Their reports will settle it.
+            None => self.link(id, url),
+            Some(peer) => {
+                let subscriber = peer.outbox.as_ref().map(|(subscriber, _)| *subscriber);
+                if ![subscriber, peer.incarnation()].contains(&Some(incarnation)) {
+                    // It has restarted, and our stream from it may be half-open.
+                    self.link(id, peer.url.clone());
+                }
+            }
+        }
+        drop(outbox.try_send(Frame {
+            body: Some(frame::Body::Report(self.report().into())),
+        }));
+        self.peers.get_mut(&id).expect("linked above").outbox = Some((incarnation, outbox));
+    }
+
+    /// Returns whether the frame was queued. It may still be lost.
+    pub(super) fn send(&self, to: MemberId, body: frame::Body) -> bool {
+        let outbox = self
+            .peers
+            .get(&to)
+            .filter(|peer| peer.is_compatible)
+            .and_then(Peer::current_outbox);
+        outbox.is_some_and(|outbox| outbox.try_send(Frame { body: Some(body) }).is_ok())
+    }
+
+    pub(super) fn can_send(&self, to: MemberId) -> bool {
+        self.peers
+            .get(&to)
+            .and_then(Peer::current_outbox)
+            .is_some_and(|outbox| outbox.capacity() > 0)
+    }
+
+    /// The report of a peer of this history that was heard lately.
+    pub(super) fn live_report(&self, id: MemberId) -> Option<&Report> {
+        let peer = self.peers.get(&id)?;
+        let is_live =
+            peer.is_compatible && self.now < peer.heard_at + ELECTION_TICKS && self.can_send(id);
+        peer.report.as_ref().filter(|_| is_live)
+    }
+
+    pub(super) fn is_healthy(&self, id: MemberId) -> bool {
+        id == self.id || self.live_report(id).is_some_and(|report| report.trusted)
+    }
+
+    pub(super) fn tick_peers(&mut self) {
+        let is_wanted = |id: &MemberId, peer: &mut Peer| {
+            self.charter.seat(*id).is_some()
+                || peer
+                    .outbox
+                    .as_ref()
+                    .is_some_and(|(_, outbox)| !outbox.is_closed())
+        };
+        self.peers.retain(is_wanted);
+    }
+
+    pub(super) fn report(&self) -> Report {
+        Report {
+            id: self.id,
+            incarnation: self.incarnation,
+            name: self.shared.config.name.clone(),
+            charter: Some(self.charter.clone()),
+            proposed: self.proposed_charters(),
+            term: self.raft.term,
+            last: Some(self.last_position()),
+            trusted: self.trust.is_trusted(),
+            blank: self.is_blank(),
+            seen: self.peers.values().filter_map(Peer::incarnation).collect(),
+            needs_term: self.trust.promises().map_or(0, |promises| promises.term),
+            fetching_snapshot: self.snapshots.fetching,
+            voucher: None,
+        }
+    }
+
+    fn is_blank(&self) -> bool {
+        matches!(self.trust, Trust::Waiting(_)) && self.raft.term == 0
+    }
+
+    pub(super) fn send_reports(&self) {
+        let report = self.report();
+        for peer in self.peers.values() {
+            let Some((subscriber, outbox)) = &peer.outbox else {
+                continue;
+            };
+            let is_valid = |farewell: &&Farewell| {
+                farewell.heir == Some(*subscriber)
+                    && farewell.charter_index == self.charter.index
+                    && report.proposed.is_empty()
+            };
+            let voucher = peer
+                .farewell
+                .as_ref()
+                .filter(is_valid)
+                .map(|farewell| farewell.promises);
+            let report = Box::new(Report {
+                voucher,
+                ..report.clone()
+            });
+            drop(outbox.try_send(Frame {
+                body: Some(frame::Body::Report(report)),
+            }));
+        }
+    }
+
+    pub(super) fn handle_frame(&mut self, from: MemberId, link_number: u64, body: frame::Body) {
+        let Some(peer) = self
+            .peers
+            .get_mut(&from)
+            .filter(|peer| peer.link_number == link_number)
+        else {
+            return;
+        };
+        peer.heard_at = self.now;
+        match body {
+            frame::Body::Report(report) => self.handle_report(*report),
+            _ if !peer.is_compatible => {}
+            frame::Body::Raft(message) => self.handle_raft(from, message),
+            frame::Body::Forward(entry) => self.handle_forwarded(entry),
+            frame::Body::Probe(probe) => self.answer_probe(from, probe),
+            frame::Body::ProbeAnswer(answer) => self.handle_probe_answer(from, answer),
+            frame::Body::Farewell(promises) => {
+                peer.farewell = Some(Farewell {
+                    promises,
+                    charter_index: self.charter.index,
+                    heir: None,
+                });
+                self.suspect(from);
+            }
+        }
+    }
+
+    fn handle_report(&mut self, report: Report) {
+        let (from, needs_term) = (report.id, report.needs_term);
+        let charter = report.charter.clone().unwrap_or_default();
+        let peer = self
+            .peers
+            .get_mut(&from)
+            .expect("the frame came on its link");
+        let has_restarted = peer.incarnation() != Some(report.incarnation);
+        if has_restarted {
+            let unused = peer
+                .farewell
+                .take()
+                .filter(|farewell| farewell.heir.is_none());
+            peer.farewell = unused.map(|farewell| Farewell {
+                heir: Some(report.incarnation),
+                ..farewell
+            });
+        }
+        let is_compatible = self.charter.is_compatible(&charter);
+        if std::mem::replace(&mut peer.is_compatible, is_compatible) && !is_compatible {
+            tracing::warn!(
+                member = report.name,
+                "a member keeps another history than this one"
+            );
+        }
+        peer.report = Some(report);
+        if has_restarted {
+            self.forget_progress(from);
+            self.reports_due = true;
+        }
+
+        if charter.superseded.contains(&self.charter.history) {
+            let is_member = charter.seat(self.id).is_some();
+            self.exit = Some(if is_member {
+                Exit::Superseded(charter)
+            } else {
+                Exit::Failed(Fatal::Removed)
+            });
+        } else if is_compatible {
+            let is_newer = charter.index > self.charter.index;
+            if is_newer && charter.seat(self.id).is_none() {
+                self.exit = Some(if self.is_blank() {
+                    Exit::Misidentified
+                } else {
+                    Exit::Failed(Fatal::Removed)
+                });
+                return;
+            }
+            if is_newer && !self.trust.is_trusted() {
+                self.adopt_charter(charter);
+            }
+            if self.is_leader() && needs_term > self.raft.term {
+                self.renew_term();
+            }
+            self.reconsider_trust();
+        }
+    }
+}

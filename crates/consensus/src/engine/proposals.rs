@@ -1,0 +1,211 @@
+//! Commands on their way from this member to the log.
+//!
+//! The commands of one turn share an entry, which is offered to the leader of one term only. Once
+//! an entry of a later term is committed, any that has not appeared never will, so its commands can
+//! be sent again without being applied twice.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::{Engine, Readiness};
+use crate::Error;
+use crate::applier::Replier;
+use crate::wire::{Entry, frame};
+
+/// An entry grows to this size, or to that of a single command.
+const ENTRY_BYTES: usize = 256 << 10;
+
+struct Proposal<R> {
+    command: Bytes,
+    replier: Replier<R>,
+    deadline: u64,
+    _room: OwnedSemaphorePermit,
+}
+
+struct Sent<R> {
+    term: u64,
+    proposals: Vec<Proposal<R>>,
+}
+
+pub struct Proposals<R> {
+    /// Known not to be in any log that could commit.
+    unsent: VecDeque<Proposal<R>>,
+    /// By sequence number, and so by term.
+    sent: BTreeMap<u64, Sent<R>>,
+    next_sequence: u64,
+    /// On the leader: entries to append, each with the tick at which its proposer gives up.
+    offered: VecDeque<(Entry, u64)>,
+}
+
+impl<R> Default for Proposals<R> {
+    fn default() -> Self {
+        Self {
+            unsent: VecDeque::new(),
+            sent: BTreeMap::new(),
+            next_sequence: 0,
+            offered: VecDeque::new(),
+        }
+    }
+}
+
+impl<R> Proposals<R> {
+    pub fn has_sent(&self) -> bool {
+        !self.sent.is_empty()
+    }
+
+    /// Gives up on everything sent, because a snapshot hides whether it was applied.
+    pub fn abandon_sent(&mut self) {
+        std::mem::take(&mut self.sent)
+            .into_values()
+            .for_each(|sent| fail(sent.proposals, Error::Unknown));
+    }
+
+    pub fn refuse_unsent(&mut self, error: Error) {
+        fail(self.unsent.drain(..), error);
+    }
+
+    fn next_entry(&mut self) -> Vec<Proposal<R>> {
+        let (mut proposals, mut bytes) = (Vec::new(), 0);
+        while let Some(next) = self
+            .unsent
+            .pop_front_if(|next| bytes == 0 || bytes + next.command.len() <= ENTRY_BYTES)
+        {
+            bytes += next.command.len() + 1;
+            proposals.push(next);
+        }
+        proposals
+    }
+}
+
+fn fail<R>(proposals: impl IntoIterator<Item = Proposal<R>>, error: Error) {
+    proposals
+        .into_iter()
+        .for_each(|proposal| drop(proposal.replier.send(Err(error))));
+}
+
+impl<R: Send + 'static> Engine<R> {
+    pub(super) fn queue_proposal(
+        &mut self,
+        command: Bytes,
+        replier: Replier<R>,
+        room: OwnedSemaphorePermit,
+    ) {
+        match self.refusal() {
+            Some(error) => drop(replier.send(Err(error))),
+            None => {
+                let deadline = self.request_deadline();
+                self.proposals.unsent.push_back(Proposal {
+                    command,
+                    replier,
+                    deadline,
+                    _room: room,
+                });
+            }
+        }
+    }
+
+    /// Why no new request can be taken now.
+    pub(super) fn refusal(&self) -> Option<Error> {
+        if self.stop_by.is_some() {
+            Some(Error::Stopped)
+        } else if self.readiness != Readiness::Serving {
+            Some(Error::Recovering)
+        } else {
+            self.is_cut_off().then_some(Error::NoLeader)
+        }
+    }
+
+    pub(super) fn handle_forwarded(&mut self, entry: Entry) {
+        if self.is_leader() && entry.term == self.raft.term {
+            self.proposals
+                .offered
+                .push_back((entry, self.request_deadline()));
+        }
+    }
+
+    pub(super) fn flush_proposals(&mut self) {
+        let term = self.raft.term;
+        let leader_has_room =
+            self.is_leader() && self.raft.lead_transferee.is_none() && !self.is_backlogged();
+        while !self.proposals.unsent.is_empty()
+            && let Some(leader) = self
+                .leader()
+                .filter(|leader| leader_has_room || self.can_send(*leader))
+        {
+            let proposals = self.proposals.next_entry();
+            let sequence = self.proposals.next_sequence;
+            self.proposals.next_sequence += 1;
+            let commands = proposals
+                .iter()
+                .map(|proposal| proposal.command.clone())
+                .collect();
+            let entry = Entry {
+                term,
+                ..Entry::with_commands(self.incarnation, sequence, commands)
+            };
+            self.proposals
+                .sent
+                .insert(sequence, Sent { term, proposals });
+            if leader_has_room {
+                self.handle_forwarded(entry);
+            } else {
+                self.send(leader, frame::Body::Forward(entry));
+            }
+        }
+        if leader_has_room && !self.proposals.offered.is_empty() {
+            let offered = self
+                .proposals
+                .offered
+                .drain(..)
+                .filter(|(entry, _)| entry.term == term);
+            let mut entries: Vec<_> = offered.map(|(entry, _)| entry.into()).collect();
+            assert!(
+                self.raft.append_entry(&mut entries),
+                "the library has no limit set"
+            );
+        }
+    }
+
+    /// Takes note of a committed entry, and returns who waits for its replies.
+    pub(super) fn settle_proposals(&mut self, entry: &Entry) -> Vec<Replier<R>> {
+        let Proposals { sent, unsent, .. } = &mut self.proposals;
+        while let Some(dropped) = sent
+            .first_entry()
+            .filter(|oldest| oldest.get().term < entry.term)
+        {
+            unsent.extend(dropped.remove().proposals);
+        }
+        let ours = entry
+            .sequence_from(self.incarnation)
+            .and_then(|sequence| sent.remove(&sequence));
+        ours.into_iter()
+            .flat_map(|sent| sent.proposals)
+            .map(|proposal| proposal.replier)
+            .collect()
+    }
+
+    pub(super) fn tick_proposals(&mut self) {
+        let (now, is_cut_off) = (self.now, self.is_cut_off());
+        let unsent_error = if self.is_leader() {
+            Error::Overloaded
+        } else {
+            Error::NoLeader
+        };
+        let Proposals {
+            unsent,
+            sent,
+            offered,
+            ..
+        } = &mut self.proposals;
+        let is_due = |proposal: &Proposal<R>| is_cut_off || proposal.deadline <= now;
+        let (due, waiting): (VecDeque<_>, _) = unsent.drain(..).partition(is_due);
+        *unsent = waiting;
+        fail(due, unsent_error);
+        for (_, due) in sent.extract_if(.., |_, sent| sent.proposals.iter().any(is_due)) {
+            fail(due.proposals, Error::Unknown);
+        }
+        offered.retain(|(_, deadline)| *deadline > now);
+    }
+}

@@ -1,0 +1,296 @@
+//! Moves entries between the Raft library, the disk, the peers and the applier.
+//!
+//! The leader sends entries while it syncs them, and counts itself only afterwards. A follower
+//! acknowledges only what it has synced. Both apply what is committed without waiting for their own
+//! disk, since a majority has it.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use raft::eraftpb::{Message, MessageType};
+use rand::rngs::StdRng;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use super::{Engine, Event};
+use crate::applier::Job;
+use crate::node::Shared;
+use crate::storage::Loaded;
+use crate::storage::log::LogWriter;
+use crate::wire::{Batch, Entry, Position, frame};
+use crate::workers::Workers;
+use crate::{Disk, MemberId};
+
+/// Bytes waiting for the disk, or for the applier, at which a member takes no more entries.
+const BACKLOG_BYTES: u64 = 256 << 20;
+const GROUP_COMMIT_BYTES: u64 = 16 << 20;
+const READ_BACK_BYTES: u64 = 4 << 20;
+
+/// The batches on their way to the disk.
+pub struct Writes {
+    writer: mpsc::UnboundedSender<Batch>,
+    unsynced: VecDeque<Unsynced>,
+    unsynced_bytes: u64,
+    /// The term and vote last given to the writer, and last synced.
+    written_vote: (u64, MemberId),
+    synced_vote: (u64, MemberId),
+    /// What the next batch will carry.
+    entries: Vec<Entry>,
+    pub restart_after: Option<Position>,
+    /// The commit index that the followers were last told.
+    announced_commit: u64,
+    /// Indexes being read back.
+    reading: BTreeSet<u64>,
+}
+
+struct Unsynced {
+    vote: (u64, MemberId),
+    last: Option<Position>,
+    bytes: u64,
+    /// Messages that promise this batch, or an earlier one, is durable.
+    held: Vec<Message>,
+}
+
+impl Writes {
+    pub(super) fn start(
+        shared: &Shared,
+        disk: &Arc<dyn Disk>,
+        workers: &Workers,
+        loaded: &Loaded,
+        events: mpsc::UnboundedSender<Event>,
+        random: StdRng,
+    ) -> Self {
+        let (writer, mut batches) = mpsc::unbounded_channel::<Batch>();
+        let mut log = LogWriter::new(
+            disk.clone(),
+            &loaded.log,
+            shared.config.snapshot_log_bytes / 4,
+            random,
+        );
+        let metrics = shared.metrics.clone();
+        workers.spawn("log", async move {
+            while let Some(first) = batches.recv().await {
+                let mut bytes = weight(&first.entries);
+                let mut group = vec![first];
+                while bytes < GROUP_COMMIT_BYTES
+                    && let Ok(batch) = batches.try_recv()
+                {
+                    bytes += weight(&batch.entries);
+                    group.push(batch);
+                }
+                let start = Instant::now();
+                match log.commit(&group).await {
+                    Ok(written) => metrics.log_written_bytes.inc_by(written),
+                    Err(error) => return drop(events.send(Event::DiskFailed(error))),
+                };
+                drop(events.send(Event::Synced(group.len())));
+                metrics.fsync_seconds.observe(start.elapsed().as_secs_f64());
+            }
+        });
+        let vote = (loaded.log.term, loaded.log.vote);
+        Self {
+            writer,
+            unsynced: VecDeque::new(),
+            unsynced_bytes: 0,
+            written_vote: vote,
+            synced_vote: vote,
+            entries: Vec::new(),
+            restart_after: loaded.restart_after,
+            announced_commit: 0,
+            reading: BTreeSet::new(),
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.unsynced.is_empty()
+    }
+
+    pub fn is_disk_backlogged(&self) -> bool {
+        self.unsynced_bytes > BACKLOG_BYTES
+    }
+
+    /// Forgets entries not yet written, because a snapshot has replaced the log.
+    pub fn restart(&mut self, position: Position) {
+        self.entries.clear();
+        self.restart_after = Some(position);
+    }
+}
+
+fn weight(entries: &[Entry]) -> u64 {
+    entries.iter().map(Entry::weight).sum()
+}
+
+impl<R: Send + 'static> Engine<R> {
+    pub(super) fn is_backlogged(&self) -> bool {
+        self.writes.is_disk_backlogged()
+            || self.shared.unapplied_bytes.load(Ordering::Relaxed) > BACKLOG_BYTES
+    }
+
+    /// Takes the library's new entries into our log, to be written at the end of the turn.
+    pub(super) fn store_new_entries(&mut self) {
+        let log = &mut self.raft.raft_log;
+        let new: Vec<Entry> = log
+            .unstable_entries()
+            .iter()
+            .cloned()
+            .map(Entry::from)
+            .collect();
+        let (Some(first), Some(last)) = (new.first(), new.last()) else {
+            return;
+        };
+        log.stable_entries(last.index, last.term);
+        self.writes
+            .entries
+            .retain(|entry| entry.index < first.index);
+        for entry in new {
+            log.store.append(entry.clone());
+            self.writes.entries.push(entry);
+        }
+    }
+
+    pub(super) fn apply_committed(&mut self) {
+        while self.raft.raft_log.applied < self.raft.raft_log.committed && self.exit.is_none() {
+            let log = &mut self.raft.raft_log;
+            log.applied += 1;
+            let entry = log
+                .store
+                .recent_from(log.applied)
+                .next()
+                .expect("unapplied entries stay in memory")
+                .clone();
+            log.store.applied = Position::of(&entry);
+            if let Some(charter) = entry.charter() {
+                self.commit_charter(charter);
+            }
+            let repliers = self.settle_proposals(&entry);
+            self.shared
+                .unapplied_bytes
+                .fetch_add(entry.weight(), Ordering::Relaxed);
+            self.submit(Job::Apply {
+                entry,
+                history: self.charter.history,
+                repliers,
+            });
+        }
+        let log = &mut self.raft.raft_log;
+        log.store.evict(
+            log.applied.min(log.persisted),
+            self.shared.config.snapshot_log_bytes / 8,
+        );
+    }
+
+    /// Starts the turn's write, and sends or holds its messages.
+    pub(super) fn replicate(&mut self) {
+        self.store_new_entries();
+        let committed = self.raft.raft_log.committed;
+        // One broadcast a turn carries both the new entries and the new commit index.
+        if self.is_leader()
+            && (!self.writes.entries.is_empty() || self.writes.announced_commit < committed)
+        {
+            self.raft.bcast_append();
+            self.writes.announced_commit = committed;
+        }
+        self.write_batch();
+
+        let vote_is_synced = self.writes.synced_vote == self.writes.written_vote;
+        for message in std::mem::take(&mut self.raft.msgs) {
+            use MessageType::{
+                MsgAppend, MsgHeartbeat, MsgHeartbeatResponse, MsgSnapshot, MsgTimeoutNow,
+            };
+            let promises_nothing = match message.msg_type {
+                MsgHeartbeatResponse => true,
+                // A sole voter leads before its term is durable, and must not reuse that term.
+                MsgAppend | MsgHeartbeat | MsgSnapshot | MsgTimeoutNow => vote_is_synced,
+                _ => false,
+            };
+            match self.writes.unsynced.back_mut() {
+                Some(batch) if !promises_nothing => batch.held.push(message),
+                _ => self.send_raft(message),
+            }
+        }
+        self.read_back_missed();
+    }
+
+    fn write_batch(&mut self) {
+        let writes = &mut self.writes;
+        let vote = (self.raft.term, self.raft.vote);
+        // The commit index alone is not worth a write: it can be learned again.
+        if writes.entries.is_empty()
+            && writes.restart_after.is_none()
+            && vote == writes.written_vote
+        {
+            return;
+        }
+        let entries = std::mem::take(&mut writes.entries);
+        let bytes = weight(&entries);
+        writes.unsynced.push_back(Unsynced {
+            vote,
+            last: entries.last().map(Position::of),
+            bytes,
+            held: Vec::new(),
+        });
+        writes.unsynced_bytes += bytes;
+        writes.written_vote = vote;
+        let (commit, restart_after) = (self.raft.raft_log.committed, writes.restart_after.take());
+        drop(writes.writer.send(Batch {
+            term: vote.0,
+            vote: vote.1,
+            commit,
+            restart_after,
+            entries,
+        }));
+    }
+
+    pub(super) fn handle_synced(&mut self, batches: usize) {
+        let mut held: Vec<Message> = Vec::new();
+        for batch in self.writes.unsynced.drain(..batches) {
+            self.writes.unsynced_bytes -= batch.bytes;
+            self.writes.synced_vote = batch.vote;
+            if let Some(last) = batch.last {
+                self.raft.on_persist_entries(last.index, last.term);
+            }
+            for message in batch.held {
+                held.pop_if(|earlier| supersedes(&message, earlier));
+                held.push(message);
+            }
+        }
+        held.into_iter().for_each(|message| self.send_raft(message));
+    }
+
+    pub(super) fn send_raft(&mut self, message: Message) {
+        self.send(message.to, frame::Body::Raft(message.into()));
+    }
+
+    fn read_back_missed(&mut self) {
+        let last = self.raft.store().first_recent_index() - 1;
+        for first in self.raft.store().missed.take() {
+            if self.writes.reading.insert(first) {
+                let segments = self.segments.clone();
+                self.in_background("read-log", async move {
+                    let entries = segments.read(first, last, READ_BACK_BYTES);
+                    entries.map_or_else(Event::DiskFailed, |entries| Event::Read(first, entries))
+                });
+            }
+        }
+    }
+
+    pub(super) fn handle_entries_read(&mut self, first: u64, entries: Vec<Entry>) {
+        self.writes.reading.remove(&first);
+        if entries.is_empty() || !self.is_leader() {
+            return;
+        }
+        self.raft.mut_store().keep_read_back(entries);
+        self.raft.bcast_append();
+    }
+}
+
+/// Whether an acknowledgement makes an earlier one needless.
+fn supersedes(later: &Message, earlier: &Message) -> bool {
+    let acknowledges =
+        |message: &Message| message.msg_type == MessageType::MsgAppendResponse && !message.reject;
+    acknowledges(later)
+        && acknowledges(earlier)
+        && (later.to, later.term) == (earlier.to, earlier.term)
+        && later.index >= earlier.index
+}

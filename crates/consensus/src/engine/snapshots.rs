@@ -1,0 +1,395 @@
+//! Taking snapshots, trimming the log behind them, and catching a follower up with one.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use raft::eraftpb::{Message, MessageType};
+use raft::{INVALID_ID, ProgressState, StateRole};
+use rand::RngExt;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout};
+
+use super::cached_log::describe_snapshot;
+use super::{Engine, Event};
+use crate::applier::Job;
+use crate::config::ELECTION_TICKS;
+use crate::node::Shared;
+use crate::storage::Loaded;
+use crate::storage::segments::{Retention, Segments};
+use crate::storage::snapshot::{Snapshot, SnapshotWriter};
+use crate::wire::snapshot_piece::Body;
+use crate::wire::{Charter, SnapshotHeader, SnapshotPiece, SnapshotRequest};
+use crate::{Chunks, Disk, MemberId};
+
+const RETRY_TICKS: u64 = 5 * ELECTION_TICKS;
+/// How long either end of a transfer waits for the other to move one chunk.
+const TRANSFER_PATIENCE: Duration = Duration::from_secs(5);
+/// Shorter rests than this are saved up, since a timer cannot keep them.
+const MIN_REST: Duration = Duration::from_millis(2);
+
+pub struct Snapshots {
+    /// The newest on disk.
+    index: u64,
+    bytes: u64,
+    saving: bool,
+    save_after: u64,
+    pub trimming: bool,
+    pub fetching: bool,
+    /// On the leader: for each invited follower, ticks since it was last seen fetching.
+    idle_ticks: BTreeMap<MemberId, u64>,
+}
+
+impl Snapshots {
+    pub fn new(loaded: &Loaded) -> Self {
+        Self {
+            index: loaded.snapshot_index,
+            bytes: loaded.snapshot_bytes,
+            saving: false,
+            save_after: 0,
+            trimming: false,
+            fetching: false,
+            idle_ticks: BTreeMap::new(),
+        }
+    }
+
+    fn note(&mut self, snapshot: &Snapshot) {
+        if snapshot.position.index > self.index {
+            (self.index, self.bytes) = (snapshot.position.index, snapshot.size);
+        }
+    }
+}
+
+impl<R: Send + 'static> Engine<R> {
+    pub(super) fn tick_snapshots(&mut self) {
+        let snapshots = &self.snapshots;
+        self.shared.disk_bytes.store(
+            self.segments.bytes_after(0) + snapshots.bytes,
+            Ordering::Relaxed,
+        );
+        // Writing the state costs at most half as much as writing the log that it replaces.
+        let threshold = self
+            .shared
+            .config
+            .snapshot_log_bytes
+            .max(2 * snapshots.bytes);
+        let is_due = self.segments.bytes_after(snapshots.index) >= threshold
+            && self.now >= snapshots.save_after;
+        let has_news = self.raft.raft_log.applied > snapshots.index && self.charter.history != 0;
+        if is_due && has_news && !snapshots.saving && !snapshots.fetching {
+            self.save_snapshot(threshold);
+        }
+        if !self.snapshots.trimming {
+            self.trim_log(threshold);
+        }
+        self.watch_invited_followers();
+    }
+
+    /// The state as of the last entry handed to the applier.
+    fn freeze(&self) -> (SnapshotHeader, oneshot::Receiver<Chunks>) {
+        let (sender, chunks) = oneshot::channel();
+        self.submit(Job::Freeze(sender));
+        (
+            SnapshotHeader {
+                position: Some(self.raft.store().applied),
+                charter: Some(self.charter.clone()),
+            },
+            chunks,
+        )
+    }
+
+    fn save_snapshot(&mut self, threshold: u64) {
+        self.snapshots.saving = true;
+        let (header, chunks) = self.freeze();
+        let pace = Pace {
+            segments: self.segments.clone(),
+            index: self.raft.raft_log.applied,
+            hurry_bytes: threshold / 2,
+        };
+        let (disk, salt, seconds) = (
+            self.disk.clone(),
+            self.random.random(),
+            self.shared.metrics.snapshot_seconds.clone(),
+        );
+        self.in_background("snapshot", async move {
+            let start = Instant::now();
+            let saved = async {
+                save(
+                    &*disk,
+                    &header,
+                    chunks.await.map_err(io::Error::other)?,
+                    salt,
+                    pace,
+                )
+                .await
+            }
+            .await;
+            seconds.observe(start.elapsed().as_secs_f64());
+            Event::SnapshotSaved(saved.map(Box::new))
+        });
+    }
+
+    pub(super) fn handle_snapshot_saved(&mut self, result: io::Result<Box<Snapshot>>) {
+        self.snapshots.saving = false;
+        match result {
+            Ok(snapshot) => {
+                tracing::info!(
+                    index = snapshot.position.index,
+                    bytes = snapshot.size,
+                    "saved a snapshot"
+                );
+                self.snapshots.note(&snapshot);
+            }
+            Err(error) => {
+                tracing::error!(%error, "could not save a snapshot; the log grows until one succeeds");
+                self.shared.metrics.snapshot_failures.inc();
+                self.snapshots.save_after = self.now + RETRY_TICKS;
+            }
+        }
+    }
+
+    fn trim_log(&mut self, threshold: u64) {
+        let followers = self
+            .raft
+            .prs()
+            .iter()
+            .filter(|(id, _)| self.is_leader() && self.live_report(**id).is_some());
+        let held = followers.map(|(_, progress)| match progress.state {
+            ProgressState::Snapshot => progress.pending_snapshot,
+            ProgressState::Probe => progress.next_idx - 1,
+            ProgressState::Replicate => progress.matched,
+        });
+        let log = &self.raft.raft_log;
+        let (names, last_index) = self.segments.release(&Retention {
+            snapshot_index: self.snapshots.index.min(log.applied).min(log.persisted),
+            min_bytes: self.shared.config.snapshot_log_bytes / 2,
+            follower_index: held.min().unwrap_or(u64::MAX),
+            max_bytes: 4 * threshold,
+        });
+        if names.is_empty() {
+            return;
+        }
+        self.raft.mut_store().outline.trim(last_index);
+        self.snapshots.trimming = true;
+        let disk = self.disk.clone();
+        self.in_background("trim-log", async move {
+            remove_in_order(&*disk, names)
+                .await
+                .map_or_else(Event::DiskFailed, |()| Event::Trimmed)
+        });
+    }
+
+    /// Invites a follower again if its invitation was lost or its fetch failed.
+    fn watch_invited_followers(&mut self) {
+        let earlier = std::mem::take(&mut self.snapshots.idle_ticks);
+        let invited = self
+            .raft
+            .prs()
+            .iter()
+            .filter(|(_, progress)| progress.state == ProgressState::Snapshot);
+        for follower in invited
+            .map(|(id, _)| *id)
+            .collect::<std::collections::BTreeSet<_>>()
+        {
+            let is_fetching = self
+                .live_report(follower)
+                .is_some_and(|report| report.fetching_snapshot);
+            let idle = if is_fetching {
+                0
+            } else {
+                earlier.get(&follower).map_or(0, |idle| idle + 1)
+            };
+            self.snapshots.idle_ticks.insert(follower, idle);
+            if idle >= ELECTION_TICKS {
+                let progress = self.raft.mut_prs().get_mut(follower).expect("listed above");
+                progress.snapshot_failure();
+                progress.become_probe();
+            }
+        }
+    }
+
+    pub(super) fn send_snapshot(&mut self, sender: mpsc::Sender<SnapshotPiece>) {
+        if self.charter.history == 0 || self.raft.raft_log.applied == 0 {
+            return;
+        }
+        let (header, chunks) = self.freeze();
+        self.workers.spawn("send-snapshot", async move {
+            let Ok(chunks) = chunks.await else { return };
+            for body in [Body::Header(header)]
+                .into_iter()
+                .chain(chunks.map(Body::Chunk))
+                .chain([Body::End(true)])
+            {
+                if sender
+                    .send_timeout(SnapshotPiece { body: Some(body) }, TRANSFER_PATIENCE)
+                    .await
+                    .is_err()
+                {
+                    return;
+                }
+            }
+        });
+    }
+
+    pub(super) fn accept_snapshot_invitation(&mut self, leader: MemberId, index: u64) {
+        if index <= self.raft.raft_log.committed {
+            return self.acknowledge_committed();
+        }
+        if std::mem::replace(&mut self.snapshots.fetching, true) {
+            return;
+        }
+        tracing::info!("fetching a snapshot from the leader");
+        self.reports_due = true;
+        let (shared, disk, url) = (
+            self.shared.clone(),
+            self.disk.clone(),
+            self.peers[&leader].url.clone(),
+        );
+        let (charter, salt) = (self.charter.clone(), self.random.random());
+        self.in_background("fetch-snapshot", async move {
+            Event::SnapshotFetched(
+                fetch(shared, &*disk, &url, &charter, salt)
+                    .await
+                    .map(Box::new),
+            )
+        });
+    }
+
+    pub(super) fn handle_snapshot_fetched(&mut self, result: io::Result<Box<Snapshot>>) {
+        self.snapshots.fetching = false;
+        let snapshot = match result {
+            Ok(snapshot) => snapshot,
+            Err(error) => {
+                tracing::warn!(%error, "could not fetch a snapshot");
+                self.shared.metrics.snapshot_failures.inc();
+                return;
+            }
+        };
+        self.snapshots.note(&snapshot);
+        let position = snapshot.position;
+        if self.is_leader() || position.index <= self.raft.raft_log.committed {
+            return self.acknowledge_committed();
+        }
+        if self.raft.state != StateRole::Follower || position.term > self.raft.term {
+            self.raft
+                .become_follower(self.raft.term.max(position.term), INVALID_ID);
+        }
+        self.store_new_entries();
+        self.commit_charter(snapshot.charter.clone());
+        let mut description = describe_snapshot(position);
+        description
+            .mut_metadata()
+            .set_conf_state(self.charter.conf_state());
+        // Declined if the log reaches the snapshot by now, in which case it is merely committed.
+        if self.exit.is_none() && self.raft.restore(description) {
+            let log = &mut self.raft.raft_log;
+            log.stable_snap(position.index);
+            log.store.restart_after(position);
+            (log.applied, log.persisted) = (position.index, position.index);
+            self.writes.restart(position);
+            self.proposals.abandon_sent();
+            self.shared.metrics.snapshots_installed.inc();
+            self.submit(Job::Restore(snapshot));
+        }
+        self.acknowledge_committed();
+    }
+
+    /// Tells the leader where to go on from. Committed entries match those of every leader.
+    fn acknowledge_committed(&mut self) {
+        if let Some(to) = self.leader().filter(|leader| *leader != self.id) {
+            let (msg_type, term, index) = (
+                MessageType::MsgAppendResponse,
+                self.raft.term,
+                self.raft.raft_log.committed,
+            );
+            self.raft.msgs.push(Message {
+                msg_type,
+                to,
+                term,
+                index,
+                ..Message::default()
+            });
+        }
+    }
+}
+
+/// A snapshot rests for as long as it works, unless the log has grown by `hurry_bytes` meanwhile.
+struct Pace {
+    segments: Segments,
+    index: u64,
+    hurry_bytes: u64,
+}
+
+async fn save(
+    disk: &dyn Disk,
+    header: &SnapshotHeader,
+    chunks: Chunks,
+    salt: u64,
+    pace: Pace,
+) -> io::Result<Snapshot> {
+    let mut writer = SnapshotWriter::create(disk, header, salt)?;
+    let mut rested_at = Instant::now();
+    for chunk in chunks {
+        writer.push(&chunk).await?;
+        let worked = rested_at.elapsed();
+        if worked >= MIN_REST {
+            if pace.segments.bytes_after(pace.index) < pace.hurry_bytes {
+                tokio::time::sleep(worked).await;
+            }
+            rested_at = Instant::now();
+        }
+        // Lets a shutdown through.
+        tokio::task::yield_now().await;
+    }
+    writer.finish().await
+}
+
+/// A gap among the segments would look like damage, so each removal is durable before the next.
+async fn remove_in_order(disk: &dyn Disk, names: Vec<String>) -> io::Result<()> {
+    for name in names {
+        disk.remove(&name)?;
+        disk.sync_names().await?;
+    }
+    Ok(())
+}
+
+async fn fetch(
+    shared: Arc<Shared>,
+    disk: &dyn Disk,
+    url: &str,
+    charter: &Charter,
+    salt: u64,
+) -> io::Result<Snapshot> {
+    let mut client = shared.dial(url).map_err(io::Error::other)?;
+    let opened = timeout(TRANSFER_PATIENCE, client.fetch_snapshot(SnapshotRequest {})).await?;
+    let mut pieces = opened.map_err(io::Error::other)?.into_inner();
+    let mut writer = None;
+    loop {
+        let piece = timeout(TRANSFER_PATIENCE, pieces.message())
+            .await?
+            .map_err(io::Error::other)?;
+        let is_ours = |header: &SnapshotHeader| {
+            header
+                .charter
+                .as_ref()
+                .is_some_and(|its| its.is_compatible(charter))
+        };
+        writer = match (piece.and_then(|piece| piece.body), writer) {
+            (Some(Body::Header(header)), None) if is_ours(&header) => {
+                Some(SnapshotWriter::create(disk, &header, salt)?)
+            }
+            (Some(Body::Chunk(chunk)), Some(mut writer)) => {
+                writer.push(&chunk).await?;
+                Some(writer)
+            }
+            (Some(Body::End(_)), Some(writer)) => return writer.finish().await,
+            _ => {
+                return Err(io::Error::other(
+                    "the stream ended early or holds another history",
+                ));
+            }
+        };
+    }
+}

@@ -1,0 +1,91 @@
+//! Prometheus metrics.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+#[derive(Clone)]
+pub struct Metrics {
+    pub fsync_seconds: Histogram,
+    pub log_written_bytes: Counter,
+    pub snapshot_seconds: Histogram,
+    pub snapshot_failures: Counter,
+    pub snapshots_installed: Counter,
+    pub leader_changes: Counter,
+    pub term: Gauge,
+    pub has_leader: Gauge,
+    pub is_leader: Gauge,
+    pub recovering: Gauge,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        let recovering = Gauge::default();
+        recovering.set(1);
+        Self {
+            fsync_seconds: Histogram::new(exponential_buckets(0.000_125, 2.0, 17)),
+            log_written_bytes: Counter::default(),
+            snapshot_seconds: Histogram::new(exponential_buckets(0.125, 2.0, 13)),
+            snapshot_failures: Counter::default(),
+            snapshots_installed: Counter::default(),
+            leader_changes: Counter::default(),
+            term: Gauge::default(),
+            has_leader: Gauge::default(),
+            is_leader: Gauge::default(),
+            recovering,
+        }
+    }
+}
+
+impl Metrics {
+    pub fn register(self, registry: &mut Registry) {
+        let raft = registry.sub_registry_with_prefix("raft");
+        raft.register(
+            "fsync_seconds",
+            "Time to write and sync one group commit",
+            self.fsync_seconds,
+        );
+        raft.register(
+            "log_written_bytes",
+            "Bytes appended to the log",
+            self.log_written_bytes,
+        );
+        raft.register(
+            "snapshot_seconds",
+            "Time to write a snapshot",
+            self.snapshot_seconds,
+        );
+        raft.register(
+            "snapshot_failures",
+            "Snapshots not written or not fetched",
+            self.snapshot_failures,
+        );
+        raft.register(
+            "snapshots_installed",
+            "Snapshots taken over from a leader",
+            self.snapshots_installed,
+        );
+        raft.register(
+            "leader_changes",
+            "Elections whose winner this member saw",
+            self.leader_changes,
+        );
+        raft.register("term", "The current term", self.term);
+        raft.register(
+            "has_leader",
+            "Whether this member knows a leader",
+            self.has_leader,
+        );
+        raft.register(
+            "is_leader",
+            "Whether this member believes that it leads",
+            self.is_leader,
+        );
+        raft.register(
+            "recovering",
+            "Whether this member has yet to catch up after starting",
+            self.recovering,
+        );
+    }
+}

@@ -1,0 +1,294 @@
+//! The handle through which a store uses its member.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use tidemark_net::Dialer;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+
+use crate::applier::Replier;
+use crate::metrics::Metrics;
+use crate::service::{PeerHandler, PeerService};
+use crate::wire::peer_client::PeerClient;
+use crate::wire::{Change, Charter, Frame, Role, Seat, SnapshotPiece, Subscription, change};
+use crate::{
+    ChangeError, Config, Disk, Error, MAX_COMMAND_BYTES, Member, MemberId, Phase, Progress, Runner,
+    StateMachine, Status,
+};
+
+/// The bytes of proposals, and separately of barriers, that may wait on one member.
+const WAITING_BYTES: usize = 128 << 20;
+/// What a waiting request costs beside its command, which allows half a million of each kind.
+const REQUEST_OVERHEAD_BYTES: usize = 256;
+
+/// State shared by the handles, the peer service and the running member.
+pub(crate) struct Shared {
+    pub config: Config,
+    pub dialer: Dialer,
+    pub metrics: Metrics,
+    pub status: watch::Sender<Status>,
+    /// `None` while the disk is empty or unread.
+    pub charter: Mutex<Option<Charter>>,
+    pub committed: AtomicU64,
+    pub applied: AtomicU64,
+    pub unapplied_bytes: AtomicU64,
+    pub disk_bytes: AtomicU64,
+}
+
+impl Shared {
+    pub fn set_phase(&self, phase: Phase) {
+        if self.status.borrow().phase == phase {
+            return;
+        }
+        match &phase {
+            Phase::Waiting(reason) => tracing::warn!("{reason}"),
+            _ => tracing::info!("{phase}"),
+        }
+        self.metrics
+            .recovering
+            .set(i64::from(phase != Phase::Serving));
+        self.status.send_modify(|status| {
+            status.leader = status
+                .leader
+                .filter(|_| !matches!(phase, Phase::Loading | Phase::Stopped));
+            status.phase = phase;
+        });
+    }
+
+    /// A client with a connection of its own.
+    pub fn dial(&self, url: &str) -> Result<PeerClient<tonic::transport::Channel>, tonic::Status> {
+        let channel = self
+            .dialer
+            .channel(url)
+            .map_err(|error| tonic::Status::invalid_argument(format!("{error:#}")))?;
+        Ok(PeerClient::new(channel).max_decoding_message_size(crate::wire::MAX_MESSAGE_BYTES))
+    }
+}
+
+pub(crate) type ChangeReplier<T> = oneshot::Sender<Result<T, ChangeError>>;
+
+pub(crate) enum Request<R> {
+    Propose(Bytes, Replier<R>, OwnedSemaphorePermit),
+    Barrier(Replier<()>, OwnedSemaphorePermit),
+    Change(change::Body, ChangeReplier<Seat>),
+    Overrule(Bytes, ChangeReplier<u64>),
+    HandOver(MemberId, ChangeReplier<()>),
+    Subscribe(Subscription, mpsc::Sender<Frame>),
+    SendSnapshot(mpsc::Sender<SnapshotPiece>),
+}
+
+/// A handle to one member, whose state machine replies with `R`. Cheap to clone.
+pub struct Node<R> {
+    pub(crate) shared: Arc<Shared>,
+    requests: mpsc::UnboundedSender<Request<R>>,
+    proposal_room: Arc<Semaphore>,
+    barrier_room: Arc<Semaphore>,
+}
+
+impl<R> Clone for Node<R> {
+    fn clone(&self) -> Self {
+        Self {
+            shared: self.shared.clone(),
+            requests: self.requests.clone(),
+            proposal_room: self.proposal_room.clone(),
+            barrier_room: self.barrier_room.clone(),
+        }
+    }
+}
+
+impl<R: Send + 'static> Node<R> {
+    /// Prepares a member. Nothing happens until the runner is [run](Runner::run).
+    pub fn new(
+        config: Config,
+        machine: impl StateMachine<Reply = R>,
+        disk: Arc<dyn Disk>,
+        dialer: Dialer,
+    ) -> (Self, Runner<R>) {
+        let shared = Arc::new(Shared {
+            config,
+            dialer,
+            metrics: Metrics::default(),
+            status: watch::Sender::default(),
+            charter: Mutex::default(),
+            committed: AtomicU64::default(),
+            applied: AtomicU64::default(),
+            unapplied_bytes: AtomicU64::default(),
+            disk_bytes: AtomicU64::default(),
+        });
+        let (requests, receiver) = mpsc::unbounded_channel();
+        let runner = Runner {
+            shared: shared.clone(),
+            machine: Box::new(machine),
+            disk,
+            requests: receiver,
+        };
+        let room = || Arc::new(Semaphore::new(WAITING_BYTES));
+        (
+            Self {
+                shared,
+                requests,
+                proposal_room: room(),
+                barrier_room: room(),
+            },
+            runner,
+        )
+    }
+
+    /// Commits `command`, and returns its reply once this member has applied and published it.
+    ///
+    /// It is applied at most once. If an election provably drops it, it is sent again unasked.
+    pub async fn propose(&self, command: Bytes) -> Result<R, Error> {
+        if command.len() > MAX_COMMAND_BYTES {
+            return Err(Error::TooLarge);
+        }
+        let permit = self.admit(&self.proposal_room, command.len())?;
+        let (replier, reply) = oneshot::channel();
+        self.send(Request::Propose(command, replier, permit))?;
+        reply.await.unwrap_or(Err(Error::Unknown))
+    }
+
+    /// Returns once this member has published every command committed before the call.
+    pub async fn read_barrier(&self) -> Result<(), Error> {
+        let permit = self.admit(&self.barrier_room, 0)?;
+        let (replier, reply) = oneshot::channel();
+        self.send(Request::Barrier(replier, permit))?;
+        reply.await.unwrap_or(Err(Error::Stopped))
+    }
+
+    /// Follows the phase, the leader and the members.
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.shared.status.subscribe()
+    }
+
+    /// How far the log has come.
+    pub fn progress(&self) -> Progress {
+        Progress {
+            applied: self.shared.applied.load(Ordering::Acquire),
+            committed: self.shared.committed.load(Ordering::Relaxed),
+            disk_bytes: self.shared.disk_bytes.load(Ordering::Relaxed),
+        }
+    }
+
+    /// The gRPC service that the other members call. It refuses every other identity.
+    pub fn peer_service(&self) -> PeerService<R> {
+        PeerService::new(PeerHandler(self.clone()))
+    }
+
+    /// Adds the metrics, with names that start with `raft_`.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.shared.metrics.clone().register(registry);
+    }
+
+    /// Adds a member, as a learner so that a wrong URL costs no quorum. It gets its vote once it
+    /// has caught up, unless `stay_learner`. An empty `name` is filled in when it starts.
+    pub async fn add_member(
+        &self,
+        name: String,
+        url: String,
+        stay_learner: bool,
+    ) -> Result<Member, ChangeError> {
+        let role = if stay_learner {
+            Role::Learner
+        } else {
+            Role::Joining
+        };
+        let seat = self
+            .change(change::Body::Add(Seat {
+                id: 0,
+                name,
+                url,
+                role: role.into(),
+            }))
+            .await?;
+        Ok(Member::from(&seat))
+    }
+
+    /// Removes a member, which then stops. Refused if the rest would have no live majority.
+    pub async fn remove_member(&self, id: MemberId) -> Result<(), ChangeError> {
+        self.change(change::Body::Remove(id)).await.map(drop)
+    }
+
+    /// Gives a vote to a learner that has caught up.
+    pub async fn promote_member(&self, id: MemberId) -> Result<(), ChangeError> {
+        self.change(change::Body::Promote(id)).await.map(drop)
+    }
+
+    /// Makes a healthy voter the leader. Only the leader takes this request.
+    pub async fn transfer_leadership(&self, id: MemberId) -> Result<(), ChangeError> {
+        let (replier, reply) = oneshot::channel();
+        self.send(Request::HandOver(id, replier))?;
+        reply.await.unwrap_or(Err(Error::Stopped.into()))?;
+        let mut status = self.status();
+        let taken_over = status.wait_for(|status| status.leader == Some(id));
+        let taken_over = tokio::time::timeout(self.shared.config.request_timeout, taken_over).await;
+        taken_over.map(drop).map_err(|_| Error::Unknown.into())
+    }
+
+    /// Starts a new history from this member's whole log followed by `command`, and returns its
+    /// identity. **Writes that only other members hold are lost.** Those members set their data
+    /// aside and rejoin by themselves.
+    ///
+    /// Refused while this member has a leader, or can reach a member with a longer log.
+    pub async fn overrule(&self, command: Bytes) -> Result<u64, ChangeError> {
+        let (replier, reply) = oneshot::channel();
+        self.send(Request::Overrule(command, replier))?;
+        reply.await.unwrap_or(Err(Error::Unknown.into()))
+    }
+
+    async fn change(&self, body: change::Body) -> Result<Seat, ChangeError> {
+        self.read_barrier().await?;
+        let Status {
+            id,
+            leader,
+            members,
+            ..
+        } = self.shared.status.borrow().clone();
+        let leader = members
+            .iter()
+            .find(|member| Some(member.id) == leader)
+            .ok_or(Error::NoLeader)?;
+        if leader.id == id {
+            return self.change_here(body).await;
+        }
+        let config = &self.shared.config;
+        let forwarded = async {
+            let mut client = self.shared.dial(config.url_of(&leader.name, &leader.url))?;
+            client.change_members(Change { body: Some(body) }).await
+        };
+        let Ok(Ok(outcome)) = tokio::time::timeout(config.request_timeout, forwarded).await else {
+            return Err(Error::Unknown.into());
+        };
+        let seat = Result::from(outcome.into_inner())?;
+        // Lets this member's status show the change, which stands even if this fails.
+        let _ = self.read_barrier().await;
+        Ok(seat)
+    }
+
+    pub(crate) async fn change_here(&self, body: change::Body) -> Result<Seat, ChangeError> {
+        let (replier, reply) = oneshot::channel();
+        self.send(Request::Change(body, replier))?;
+        let reply = tokio::time::timeout(self.shared.config.request_timeout, reply).await;
+        reply
+            .ok()
+            .and_then(Result::ok)
+            .unwrap_or(Err(Error::Unknown.into()))
+    }
+
+    fn admit(&self, room: &Arc<Semaphore>, bytes: usize) -> Result<OwnedSemaphorePermit, Error> {
+        match self.shared.status.borrow().phase {
+            Phase::Serving => {}
+            Phase::Stopped => return Err(Error::Stopped),
+            _ => return Err(Error::Recovering),
+        }
+        room.clone()
+            .try_acquire_many_owned((bytes + REQUEST_OVERHEAD_BYTES) as u32)
+            .map_err(|_| Error::Overloaded)
+    }
+
+    pub(crate) fn send(&self, request: Request<R>) -> Result<(), Error> {
+        self.requests.send(request).map_err(|_| Error::Stopped)
+    }
+}

@@ -1,0 +1,172 @@
+//! Decides when a member that has just started may trust its disk again.
+//!
+//! A disk cannot show that it is old, so every start begins by bounding, from the other members'
+//! reports, what this member's earlier incarnations may have promised. `journal/recovery.md` has
+//! the argument for each rule.
+
+use std::collections::BTreeMap;
+
+use crate::MemberId;
+use crate::wire::{Charter, Position, Promises, Report};
+
+const OVERRULE_HINT: &str = "if they are gone for good, see `tidemark overrule --help`";
+
+/// How far a member has come in proving its disk.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Trust {
+    /// Takes no part in Raft, for the reason given.
+    Waiting(String),
+    /// Follows only leaders of at least the promised term, and votes only in later terms and for
+    /// logs that reach the promised position. Neither campaigns nor confirms reads.
+    Bounded(Promises),
+    /// Its synced log has reached the promised position.
+    Trusted(Promises),
+}
+
+impl Trust {
+    pub fn promises(&self) -> Option<Promises> {
+        match self {
+            Self::Waiting(_) => None,
+            Self::Bounded(promises) | Self::Trusted(promises) => Some(*promises),
+        }
+    }
+
+    pub fn is_trusted(&self) -> bool {
+        matches!(self, Self::Trusted(_))
+    }
+}
+
+impl Promises {
+    pub fn position(&self) -> Position {
+        self.log.unwrap_or_default()
+    }
+}
+
+/// What a member has heard since it started.
+pub struct Poll<'a> {
+    pub me: MemberId,
+    /// The newest charter known to be committed.
+    pub charter: &'a Charter,
+    /// The latest report of each member of this history, `me` included.
+    pub reports: BTreeMap<MemberId, &'a Report>,
+    /// Whether absent members have had time to connect. Doing without them costs an election.
+    pub waited: bool,
+}
+
+impl Poll<'_> {
+    /// The bound on this member's promises, or why there is none yet.
+    pub fn conclude(&self) -> Result<Promises, String> {
+        // Any charter in anyone's log may turn out to have been committed.
+        let proposed = self.reports.values().flat_map(|report| &report.proposed);
+        let charters: Vec<_> = proposed
+            .filter(|charter| charter.index > self.charter.index)
+            .chain([self.charter])
+            .collect();
+        let term = self
+            .reports
+            .values()
+            .map(|report| report.term)
+            .max()
+            .unwrap_or(0);
+        let log = self
+            .reports
+            .values()
+            .filter_map(|report| report.last)
+            .max()
+            .unwrap_or_default();
+
+        let absent: Vec<_> = charters
+            .iter()
+            .flat_map(|charter| self.absent(charter))
+            .collect();
+        if absent.is_empty() {
+            self.check_enough_disks_remain(log)?;
+            return Ok(Promises {
+                term,
+                log: Some(log),
+            });
+        }
+        if let Some(voucher) = self.reports.values().find_map(|report| report.voucher) {
+            return Ok(voucher);
+        }
+        if self.waited
+            && charters
+                .iter()
+                .all(|charter| self.has_trusted_majority(charter))
+        {
+            // An absent member may hold this one's vote for the next term, or its acknowledgement
+            // of entries that nobody present has yet. A leader of a later term settles both.
+            return Ok(Promises {
+                term: term + 1,
+                log: Some(Position {
+                    term: term + 1,
+                    index: 0,
+                }),
+            });
+        }
+        let mut absent = absent;
+        absent.sort_unstable();
+        absent.dedup();
+        Err(format!(
+            "waiting for {}: this member's disk could be an old copy, and only they could tell; {OVERRULE_HINT}",
+            self.charter.names(absent)
+        ))
+    }
+
+    /// Those whose word is needed under `charter` and is missing.
+    fn absent(&self, charter: &Charter) -> Vec<MemberId> {
+        // A sole voter may since have promoted its learners, and nobody else would know.
+        let alone = charter.voters().eq([self.me]);
+        let needed: Vec<_> = charter
+            .seats
+            .iter()
+            .filter(|seat| alone || seat.votes())
+            .map(|seat| seat.id)
+            .collect();
+        // A report must be younger than every untrusted process. Otherwise an entry could pass
+        // from a member's previous incarnation to one that has already reported.
+        let untrusted = || {
+            let reports = needed
+                .iter()
+                .chain([&self.me])
+                .filter_map(|id| self.reports.get(id));
+            reports.filter(|report| !report.trusted)
+        };
+        let is_current = |report: &&Report| {
+            untrusted()
+                .all(|other| other.id == report.id || report.seen.contains(&other.incarnation))
+        };
+        needed
+            .iter()
+            .copied()
+            .filter(|id| !self.reports.get(id).is_some_and(is_current))
+            .collect()
+    }
+
+    fn has_trusted_majority(&self, charter: &Charter) -> bool {
+        let incarnation = self.reports[&self.me].incarnation;
+        let vouches = |report: &&&Report| report.trusted && report.seen.contains(&incarnation);
+        let vouching = charter
+            .voters()
+            .filter_map(|id| self.reports.get(&id).filter(vouches));
+        vouching.count() >= charter.majority()
+    }
+
+    /// Old disks go unnoticed, but empty ones do not: a majority of them may have held a write.
+    fn check_enough_disks_remain(&self, log: Position) -> Result<(), String> {
+        let blank: Vec<_> = self
+            .charter
+            .voters()
+            .filter(|id| self.reports[id].blank)
+            .collect();
+        let is_first_boot = log.index == 0 && self.charter.history == 0;
+        if is_first_boot || blank.len() < self.charter.majority() {
+            return Ok(());
+        }
+        Err(format!(
+            "waiting for the data of {}: a majority has lost its disks, so acknowledged writes may be \
+             missing; {OVERRULE_HINT}",
+            self.charter.names(blank)
+        ))
+    }
+}

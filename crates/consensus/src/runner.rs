@@ -1,0 +1,272 @@
+//! A member's life from start to stop, and the founding of new histories.
+
+use std::io;
+use std::sync::Arc;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+
+use crate::charter::{founder_id, random_id};
+use crate::engine::{Engine, Exit, Overrule};
+use crate::machine::{Machine, apply_entry};
+use crate::node::{Request, Shared};
+use crate::storage::{self, Loaded, fatal, snapshot};
+use crate::wire::{Charter, Identity, Position, SnapshotHeader};
+use crate::workers::Workers;
+use crate::{Chunks, Config, Disk, Error, Fatal, Phase, applier, discovery};
+
+/// Where a restored history starts: past anything that a first boot writes before it has chosen
+/// its identity, so that no such log can pass for this one.
+const RESTORED_POSITION: Position = Position {
+    term: 1,
+    index: 1 << 16,
+};
+
+/// Prepares an empty data directory to start a new history from `state`, and returns the
+/// history's identity. The other members in `config` must start with empty directories.
+pub async fn found(config: &Config, disk: &dyn Disk, state: Chunks) -> Result<u64, Fatal> {
+    config.check()?;
+    if storage::read_identity(disk).map_err(fatal)?.is_some() {
+        return Err(Fatal::Config("the data directory is not empty".to_owned()));
+    }
+    let mut random = StdRng::seed_from_u64(config.seed);
+    let (id, history) = (founder_id(&config.name), random_id(&mut random));
+    let charter =
+        Some(Charter::founding(&config.members).refounded(id, RESTORED_POSITION.index, history));
+    let header = SnapshotHeader {
+        position: Some(RESTORED_POSITION),
+        charter: charter.clone(),
+    };
+    snapshot::write(disk, &header, state, random.random()).await?;
+    storage::write_identity(
+        disk,
+        &Identity {
+            id,
+            name: config.name.clone(),
+            charter,
+        },
+    )
+    .await?;
+    Ok(history)
+}
+
+/// Runs one member. Dropping it, or its future, stops the member as a crash would.
+pub struct Runner<R> {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) machine: Machine<R>,
+    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) requests: mpsc::UnboundedReceiver<Request<R>>,
+}
+
+struct StopOnDrop(Arc<Shared>);
+
+impl Drop for StopOnDrop {
+    fn drop(&mut self) {
+        self.0.set_phase(Phase::Stopped);
+    }
+}
+
+impl<R: Send + 'static> Runner<R> {
+    /// Runs until `shutdown` or a fatal error. On shutdown it first hands over its leadership, so
+    /// keep serving [`Node::peer_service`](crate::Node::peer_service) until this returns.
+    pub async fn run(self, shutdown: CancellationToken) -> Result<(), Fatal> {
+        let Self {
+            shared,
+            mut machine,
+            disk,
+            mut requests,
+        } = self;
+        let _stop = StopOnDrop(shared.clone());
+        shared.config.check()?;
+        let mut random = StdRng::seed_from_u64(shared.config.seed);
+        let workers = Workers::new(disk.clone());
+        let mut founded_at = None;
+
+        // Each turn is one incarnation. Only a change of history or identity starts another.
+        loop {
+            let opening = open(shared.clone(), disk.clone(), machine, founded_at, &workers);
+            let (identity, loaded, loaded_machine) = tokio::select! {
+                biased;
+                () = shutdown.cancelled() => return Ok(()),
+                opened = opening => opened?,
+                () = refuse(&mut requests) => return Ok(()),
+            };
+            let (jobs, job_receiver) = mpsc::unbounded_channel();
+            let mut applier = Box::pin(workers.run(
+                "apply",
+                applier::run(loaded_machine, job_receiver, shared.clone()),
+            ));
+            let seed = random.random();
+            let mut engine = Engine::new(
+                shared.clone(),
+                disk.clone(),
+                identity.id,
+                loaded,
+                jobs,
+                seed,
+            );
+            if founded_at.take().is_some() {
+                engine.trust_disk();
+            }
+            let exit = tokio::select! {
+                biased;
+                exit = engine.run(&mut requests, &shutdown) => exit,
+                ended = &mut applier => Exit::Failed(ended.err().map(fatal).expect("the engine holds its queue open")),
+            };
+            engine.stop().await;
+
+            let disk = disk.clone();
+            match exit {
+                Exit::Stopped => return Ok(()),
+                Exit::Failed(error) => return Err(error),
+                Exit::Superseded(charter) => {
+                    tracing::warn!(
+                        "an overrule has ended this member's history; setting its data aside"
+                    );
+                    shared.set_phase(Phase::Loading);
+                    let identity = Identity {
+                        charter: Some(charter),
+                        ..identity
+                    };
+                    let rejoin = async move {
+                        storage::set_aside(&*disk).await?;
+                        storage::write_identity(&*disk, &identity).await
+                    };
+                    machine = applier.await.map_err(fatal)?;
+                    workers.run("rejoin", rejoin).await?;
+                }
+                Exit::Misidentified => {
+                    shared.set_phase(Phase::Loading);
+                    machine = applier.await.map_err(fatal)?;
+                    workers
+                        .run(
+                            "rejoin",
+                            async move { storage::forget_identity(&*disk).await },
+                        )
+                        .await?;
+                }
+                Exit::Overruled(overrule) => {
+                    shared.set_phase(Phase::Loading);
+                    founded_at = Some(overrule.position.index);
+                    let current = applier.await.map_err(fatal)?;
+                    machine = workers
+                        .run("overrule", refound(disk, current, identity, *overrule))
+                        .await?;
+                }
+            }
+        }
+    }
+}
+
+/// Answers requests while no engine runs.
+async fn refuse<R>(requests: &mut mpsc::UnboundedReceiver<Request<R>>) {
+    while let Some(request) = requests.recv().await {
+        match request {
+            Request::Propose(_, replier, _) => drop(replier.send(Err(Error::Recovering))),
+            Request::Barrier(replier, _) => drop(replier.send(Err(Error::Recovering))),
+            Request::Change(_, replier) => drop(replier.send(Err(Error::Recovering.into()))),
+            Request::HandOver(_, replier) => drop(replier.send(Err(Error::Recovering.into()))),
+            Request::Overrule(_, replier) => {
+                let reason =
+                    "this member has no data loaded; overrule on another, or restore a backup";
+                drop(replier.send(Err(crate::ChangeError::Refused(reason.to_owned()))));
+            }
+            Request::Subscribe(..) | Request::SendSnapshot(_) => {}
+        }
+    }
+}
+
+/// Finds out who this member is, and reads its disk into `machine`.
+async fn open<R: Send + 'static>(
+    shared: Arc<Shared>,
+    disk: Arc<dyn Disk>,
+    mut machine: Machine<R>,
+    founded_at: Option<u64>,
+    workers: &Workers,
+) -> Result<(Identity, Loaded, Machine<R>), Fatal> {
+    let reader = disk.clone();
+    let stored = workers
+        .run("load", async move { storage::read_identity(&*reader) })
+        .await
+        .map_err(fatal)?;
+    *shared.charter.lock() = stored
+        .as_ref()
+        .and_then(|identity| identity.charter.clone());
+    let is_new = stored.is_none();
+    let identity = match stored {
+        Some(identity) => identity,
+        None => discovery::discover(&shared).await,
+    };
+    if identity.name != shared.config.name {
+        let (owner, name) = (&identity.name, &shared.config.name);
+        return Err(Fatal::Config(format!(
+            "the data directory belongs to member {owner}, not to {name}"
+        )));
+    }
+    let loading = async move {
+        if is_new {
+            storage::write_identity(&*disk, &identity).await?;
+        }
+        let charter = identity.charter.clone().unwrap_or_default();
+        let others_hold_a_copy = charter.voters().any(|voter| voter != identity.id);
+        let loaded = match storage::load(
+            &*disk,
+            charter.clone(),
+            &mut machine,
+            founded_at.unwrap_or(0),
+        )
+        .await
+        {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData && others_hold_a_copy => {
+                tracing::error!(
+                    "{error}; setting the data aside to fetch it from the other members"
+                );
+                storage::set_aside(&*disk).await?;
+                storage::load(&*disk, charter, &mut machine, 0).await?
+            }
+            loaded => loaded?,
+        };
+        Ok((identity, loaded, machine))
+    };
+    workers.run("load", loading).await.map_err(fatal)
+}
+
+/// Carries out an overrule. The snapshot's rename is the moment at which the new history begins;
+/// nothing of it is published before the load that follows.
+async fn refound<R: Send + 'static>(
+    disk: Arc<dyn Disk>,
+    mut machine: Machine<R>,
+    identity: Identity,
+    Overrule {
+        uncommitted,
+        position,
+        charter,
+        replier,
+    }: Overrule,
+) -> io::Result<Machine<R>> {
+    let history = charter.history;
+    tracing::warn!(
+        history = format!("{history:x}"),
+        "overruled: starting a new history from this member's log"
+    );
+    for entry in &uncommitted {
+        apply_entry(&mut machine, history, entry, drop);
+    }
+    let header = SnapshotHeader {
+        position: Some(position),
+        charter: Some(charter),
+    };
+    snapshot::write(&*disk, &header, machine.freeze(), history).await?;
+    storage::write_identity(
+        &*disk,
+        &Identity {
+            charter: header.charter,
+            ..identity
+        },
+    )
+    .await?;
+    drop(replier.send(Ok(history)));
+    Ok(machine)
+}

@@ -1,0 +1,107 @@
+//! The gRPC service that members call on each other.
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use tokio::sync::mpsc;
+use tonic::{Request, Response, Status};
+
+use crate::wire::peer_server::{Peer, PeerServer};
+use crate::wire::{
+    Change, ChangeOutcome, DescribeRequest, Description, Frame, SnapshotPiece, SnapshotRequest,
+    Subscription,
+};
+use crate::{Node, Phase, node};
+
+/// Frames that may wait for one peer; more are dropped, as a network would. Their bytes are
+/// bounded by Raft's window of appends and by the room for proposals.
+const OUTBOX_FRAMES: usize = 8_192;
+const SNAPSHOT_PIECES: usize = 4;
+
+/// The service to mount on a store's endpoint.
+pub type PeerService<R> = PeerServer<PeerHandler<R>>;
+
+/// The implementation behind [`PeerService`].
+pub struct PeerHandler<R>(pub(crate) Node<R>);
+
+impl<R: Send + 'static> PeerHandler<R> {
+    fn admit<T>(&self, request: Request<T>) -> Result<T, Status> {
+        let peer = request.extensions().get::<tidemark_net::Peer>();
+        if !peer.is_some_and(|peer| peer.identity.is_member()) {
+            return Err(Status::permission_denied(
+                "only members of the store may call this",
+            ));
+        }
+        match &self.0.shared.status.borrow().phase {
+            phase @ (Phase::Loading | Phase::Stopped) => {
+                Err(Status::unavailable(phase.to_string()))
+            }
+            _ => Ok(request.into_inner()),
+        }
+    }
+
+    fn stream<T: Send + 'static>(
+        &self,
+        capacity: usize,
+        request: impl FnOnce(mpsc::Sender<T>) -> node::Request<R>,
+    ) -> Result<Response<Stream<T>>, Status> {
+        let (sender, mut receiver) = mpsc::channel(capacity);
+        self.0
+            .send(request(sender))
+            .map_err(|error| Status::unavailable(error.to_string()))?;
+        Ok(Response::new(
+            futures::stream::poll_fn(move |context| receiver.poll_recv(context))
+                .map(Ok)
+                .boxed(),
+        ))
+    }
+}
+
+type Stream<T> = BoxStream<'static, Result<T, Status>>;
+
+#[tonic::async_trait]
+impl<R: Send + 'static> Peer for PeerHandler<R> {
+    type SubscribeStream = Stream<Frame>;
+    type FetchSnapshotStream = Stream<SnapshotPiece>;
+
+    async fn describe(
+        &self,
+        request: Request<DescribeRequest>,
+    ) -> Result<Response<Description>, Status> {
+        self.admit(request)?;
+        let shared = &self.0.shared;
+        Ok(Response::new(Description {
+            name: shared.config.name.clone(),
+            founders: shared.config.members.keys().cloned().collect(),
+            charter: shared.charter.lock().clone(),
+        }))
+    }
+
+    async fn subscribe(
+        &self,
+        request: Request<Subscription>,
+    ) -> Result<Response<Stream<Frame>>, Status> {
+        let subscription = self.admit(request)?;
+        self.stream(OUTBOX_FRAMES, |sender| {
+            node::Request::Subscribe(subscription, sender)
+        })
+    }
+
+    async fn fetch_snapshot(
+        &self,
+        request: Request<SnapshotRequest>,
+    ) -> Result<Response<Stream<SnapshotPiece>>, Status> {
+        self.admit(request)?;
+        self.stream(SNAPSHOT_PIECES, node::Request::SendSnapshot)
+    }
+
+    async fn change_members(
+        &self,
+        request: Request<Change>,
+    ) -> Result<Response<ChangeOutcome>, Status> {
+        let body = self
+            .admit(request)?
+            .body
+            .ok_or_else(|| Status::invalid_argument("unknown change"))?;
+        Ok(Response::new(self.0.change_here(body).await.into()))
+    }
+}

@@ -1,0 +1,179 @@
+//! The durable log: appending with group commit, and reading it back after a crash.
+//!
+//! A record's mark says how much of its file was synced when it was written, and each sync is
+//! followed by an empty record. So a bad record was either never synced (a torn tail, which is cut
+//! off), or a later mark shows that it was (damage, which is reported).
+
+use std::io;
+use std::sync::Arc;
+
+use prost::Message;
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use super::outline::Outline;
+use super::record::{FILE_HEADER_BYTES, RecordFile, damaged, decode};
+use super::segments::{SEGMENTS, Segments};
+use crate::Disk;
+use crate::wire::{Batch, Position};
+
+/// What the log's files hold.
+#[derive(Default)]
+pub struct Scan {
+    pub segments: Segments,
+    /// The term of its base is unknown (zero) if the log was trimmed.
+    pub outline: Outline,
+    pub term: u64,
+    pub vote: u64,
+    pub commit: u64,
+    pub next_segment: u64,
+}
+
+impl Scan {
+    /// Checks every record, and cuts off a torn tail.
+    pub async fn of(disk: &dyn Disk) -> io::Result<Self> {
+        let numbers = SEGMENTS.list(disk)?;
+        let mut scan = Self {
+            next_segment: numbers.first().copied().unwrap_or(0),
+            ..Self::default()
+        };
+        for number in &numbers {
+            if *number != scan.next_segment {
+                return Err(damaged(format!(
+                    "{} is missing",
+                    SEGMENTS.name(scan.next_segment)
+                )));
+            }
+            scan.next_segment += 1;
+            let file = Arc::new(RecordFile::open(disk, &SEGMENTS.name(*number))?);
+            let size = file.file.size()?;
+            let intact = scan.read_segment(&file, size)?;
+            let is_newest = Some(number) == numbers.last();
+            if intact < size {
+                if !is_newest || file.greatest_mark_from(intact, size)? > intact {
+                    return Err(file.damage_at(intact));
+                }
+                tracing::warn!(
+                    file = file.name,
+                    bytes = size - intact,
+                    "dropping the log's torn tail"
+                );
+                file.file.truncate(intact)?;
+            }
+            if is_newest {
+                // A killed process leaves writes that were read just now but never synced.
+                file.file.sync().await?;
+            }
+        }
+        Ok(scan)
+    }
+
+    /// Returns where the intact records end.
+    fn read_segment(&mut self, file: &Arc<RecordFile>, size: u64) -> io::Result<u64> {
+        self.segments.push(file.clone());
+        let mut offset = FILE_HEADER_BYTES;
+        while let Some(record) = file.try_read(offset, size)? {
+            if !record.payload.is_empty() {
+                let batch = decode(record.payload)?;
+                self.replay(&batch)
+                    .map_err(|what| damaged(format!("{}: {what}", file.name)))?;
+                self.segments.note(&batch, offset, record.end);
+            }
+            offset = record.end;
+        }
+        Ok(offset)
+    }
+
+    fn replay(&mut self, batch: &Batch) -> Result<(), String> {
+        (self.term, self.vote, self.commit) = (batch.term, batch.vote, batch.commit);
+        if let Some(base) = batch.restart_after {
+            self.outline = Outline::after(base);
+        }
+        for entry in &batch.entries {
+            let before = entry.index.checked_sub(1).ok_or("an entry has index 0")?;
+            if self.outline.last_index == 0 || before < self.outline.base.index {
+                // What came before was in segments that have been trimmed.
+                self.outline = Outline::after(Position {
+                    term: 0,
+                    index: before,
+                });
+            } else if before > self.outline.last_index {
+                return Err(format!(
+                    "entries {} to {before} are missing",
+                    self.outline.last_index + 1
+                ));
+            }
+            self.outline.append(entry);
+        }
+        Ok(())
+    }
+}
+
+/// Appends to the log. After an error the file's state is unknown, so drop it.
+pub struct LogWriter {
+    disk: Arc<dyn Disk>,
+    segments: Segments,
+    segment_bytes: u64,
+    next_segment: u64,
+    random: StdRng,
+    /// The newest segment and its size; `None` when the next write starts a new one.
+    open: Option<(Arc<RecordFile>, u64)>,
+    synced_size: u64,
+    buffer: Vec<u8>,
+}
+
+impl LogWriter {
+    pub fn new(disk: Arc<dyn Disk>, scan: &Scan, segment_bytes: u64, random: StdRng) -> Self {
+        Self {
+            disk,
+            segments: scan.segments.clone(),
+            segment_bytes,
+            next_segment: scan.next_segment,
+            random,
+            open: None,
+            synced_size: 0,
+            buffer: Vec::new(),
+        }
+    }
+
+    /// Makes `batches` durable with one write and one sync. Returns the bytes written.
+    pub async fn commit(&mut self, batches: &[Batch]) -> io::Result<u64> {
+        let (file, start) = match self.open.take() {
+            Some(open) => open,
+            None => self.start_segment().await?,
+        };
+        self.buffer.clear();
+        let mut bounds = vec![start];
+        for batch in batches {
+            file.encode(&mut self.buffer, start, self.synced_size, |buffer| {
+                batch.encode(buffer).expect("a vector grows");
+            });
+            bounds.push(start + self.buffer.len() as u64);
+        }
+        file.file.write_at(start, &self.buffer)?;
+        file.file.sync().await?;
+        self.synced_size = start + self.buffer.len() as u64;
+        for (batch, bounds) in batches.iter().zip(bounds.windows(2)) {
+            self.segments.note(batch, bounds[0], bounds[1]);
+        }
+
+        self.open = Some(if self.synced_size < self.segment_bytes {
+            let size = file.write(self.synced_size, self.synced_size, &[])?;
+            (file, size)
+        } else {
+            // A full segment must end with synced bytes, so its successor vouches for it instead.
+            self.start_segment().await?
+        });
+        Ok(self.buffer.len() as u64)
+    }
+
+    async fn start_segment(&mut self) -> io::Result<(Arc<RecordFile>, u64)> {
+        let name = SEGMENTS.name(self.next_segment);
+        let file = Arc::new(RecordFile::create(&*self.disk, name, self.random.random())?);
+        file.publish(&*self.disk).await?;
+        self.segments.push(file.clone());
+        self.next_segment += 1;
+        self.synced_size = FILE_HEADER_BYTES;
+        Ok((file, FILE_HEADER_BYTES))
+    }
+}

@@ -1,0 +1,186 @@
+//! The data directory: the member's identity, its newest snapshot and its log.
+
+pub mod log;
+pub mod outline;
+mod record;
+pub mod segments;
+pub mod snapshot;
+
+use std::io;
+
+use prost::Message;
+
+use self::log::Scan;
+use self::outline::Outline;
+use self::record::{FILE_HEADER_BYTES, RecordFile, TEMPORARY_PREFIX, damaged, decode};
+use self::segments::SEGMENTS;
+use self::snapshot::{SNAPSHOTS, Snapshot};
+use crate::machine::{Machine, apply_entry};
+use crate::wire::{Charter, Entry, Identity, Position};
+use crate::{Disk, Fatal};
+
+const IDENTITY_FILE: &str = "member";
+const ASIDE_PREFIX: &str = "aside-";
+const REPLAY_BYTES: u64 = 4 << 20;
+
+/// Sorts a storage error into damage and a failing disk.
+pub fn fatal(error: io::Error) -> Fatal {
+    match error.kind() {
+        io::ErrorKind::InvalidData => Fatal::Damaged(error.to_string()),
+        io::ErrorKind::Unsupported => Fatal::Config(error.to_string()),
+        _ => Fatal::Disk(error),
+    }
+}
+
+/// `None` if the directory holds no member.
+pub fn read_identity(disk: &dyn Disk) -> io::Result<Option<Identity>> {
+    if !disk.list()?.iter().any(|name| name == IDENTITY_FILE) {
+        let is_empty = SEGMENTS.list(disk)?.is_empty() && SNAPSHOTS.list(disk)?.is_empty();
+        return if is_empty {
+            Ok(None)
+        } else {
+            Err(damaged(format!("the file `{IDENTITY_FILE}` is missing")))
+        };
+    }
+    let file = RecordFile::open(disk, IDENTITY_FILE)?;
+    decode(file.read(FILE_HEADER_BYTES, file.file.size()?)?.payload).map(Some)
+}
+
+pub async fn write_identity(disk: &dyn Disk, identity: &Identity) -> io::Result<()> {
+    let file = RecordFile::create(disk, IDENTITY_FILE.to_owned(), identity.id)?;
+    file.write(FILE_HEADER_BYTES, 0, &identity.encode_to_vec())?;
+    file.publish(disk).await
+}
+
+/// Turns the directory back into an empty one. It must hold no entries.
+pub async fn forget_identity(disk: &dyn Disk) -> io::Result<()> {
+    set_aside(disk).await?;
+    disk.remove(IDENTITY_FILE)?;
+    disk.sync_names().await
+}
+
+/// Takes the log and snapshot out of use, but keeps them for the operator in place of any kept
+/// before. Newest first, so that a crash leaves what is merely an old disk.
+pub async fn set_aside(disk: &dyn Disk) -> io::Result<()> {
+    remove_all(disk, ASIDE_PREFIX)?;
+    for series in [SEGMENTS, SNAPSHOTS] {
+        for name in series
+            .list(disk)?
+            .into_iter()
+            .rev()
+            .map(|number| series.name(number))
+        {
+            disk.rename(&name, &format!("{ASIDE_PREFIX}{name}"))?;
+        }
+    }
+    disk.sync_names().await
+}
+
+fn remove_all(disk: &dyn Disk, prefix: &str) -> io::Result<()> {
+    disk.list()?
+        .iter()
+        .filter(|name| name.starts_with(prefix))
+        .try_for_each(|name| disk.remove(name))
+}
+
+/// A data directory after its committed part has been applied.
+pub struct Loaded {
+    pub charter: Charter,
+    /// Its `commit` has been applied.
+    pub log: Scan,
+    /// The entries after `log.commit`.
+    pub uncommitted: Vec<Entry>,
+    /// Set if the snapshot replaced the log, which the next batch must record.
+    pub restart_after: Option<Position>,
+    pub snapshot_index: u64,
+    pub snapshot_bytes: u64,
+}
+
+/// Reads the directory into `machine`, which is left alone if there is damage. `held_index` is
+/// the index of a snapshot that the machine holds already, or zero.
+pub async fn load<R: Send + 'static>(
+    disk: &dyn Disk,
+    mut charter: Charter,
+    machine: &mut Machine<R>,
+    held_index: u64,
+) -> io::Result<Loaded> {
+    remove_all(disk, TEMPORARY_PREFIX)?;
+    // A killed process may have renamed a file without making that durable.
+    disk.sync_names().await?;
+    let mut log = Scan::of(disk).await?;
+    let snapshot = Snapshot::open_newest(disk)?;
+    let (position, snapshot_bytes) = snapshot
+        .as_ref()
+        .map(|file| (file.position, file.size))
+        .unwrap_or_default();
+    let restart_after = join(&mut log, position)?;
+    if let Some(snapshot) = snapshot {
+        charter = std::cmp::max_by_key(charter, snapshot.charter.clone(), Charter::recency);
+        if position.index != held_index {
+            snapshot.restore(&mut **machine)?;
+        }
+        snapshot::remove_older(disk, position.index)?;
+    }
+
+    let (mut uncommitted, mut next) = (Vec::new(), position.index + 1);
+    while next <= log.outline.last_index {
+        // The machine has changed by now, so damage can no longer be repaired in this process.
+        let entries = log
+            .segments
+            .read(next, log.outline.last_index, REPLAY_BYTES)
+            .map_err(io::Error::other)?;
+        next = entries.last().expect("the scan found this entry").index + 1;
+        for entry in entries {
+            if entry.index > log.commit {
+                uncommitted.push(entry);
+                continue;
+            }
+            if let Some(newer) = entry
+                .charter()
+                .filter(|logged| logged.index > charter.index)
+            {
+                charter = newer;
+            }
+            apply_entry(machine, charter.history, &entry, drop);
+        }
+    }
+    log.outline
+        .charters
+        .retain(|logged| logged.index > charter.index.max(log.commit));
+    machine.publish();
+    Ok(Loaded {
+        charter,
+        log,
+        uncommitted,
+        restart_after,
+        snapshot_index: position.index,
+        snapshot_bytes,
+    })
+}
+
+/// Fits the log to the snapshot at `position`. Returns that position if the log is void.
+fn join(log: &mut Scan, position: Position) -> io::Result<Option<Position>> {
+    let outline = &mut log.outline;
+    let base = outline.base.index;
+    if base > position.index {
+        return Err(damaged(format!(
+            "entries {} to {base} are in no snapshot or log",
+            position.index + 1
+        )));
+    }
+    let mut restart_after = None;
+    if base == position.index {
+        outline.base = position;
+    } else if outline.position(position.index) == Some(position) {
+        // The first entry becomes the base, whose term Raft must know.
+        outline.trim(base + 1);
+    } else {
+        *outline = Outline::after(position);
+        restart_after = Some(position);
+    }
+    log.commit = log.commit.clamp(position.index, outline.last_index);
+    if log.term < position.term {
+        (log.term, log.vote) = (position.term, 0);
+    }
+    Ok(restart_after)
+}

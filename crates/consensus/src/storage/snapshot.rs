@@ -1,0 +1,156 @@
+//! Snapshot files: a header record, the state machine's chunks, and an end record.
+
+use std::io;
+
+use bytes::Bytes;
+use prost::Message;
+
+use super::record::{FILE_HEADER_BYTES, RecordFile, Series, decode, temporary_name};
+use crate::wire::{Charter, Position, SnapshotHeader};
+use crate::{Chunks, Disk, MAX_CHUNK_BYTES, StateMachine};
+
+pub const SNAPSHOTS: Series = Series("snapshot");
+const MORE: u64 = 0;
+const END: u64 = 1;
+/// A log sync can queue behind whatever else is dirty on the device, so little is left dirty.
+const SYNC_EVERY_BYTES: u64 = 2 << 20;
+
+/// Writes a snapshot. Dropping it unfinished removes what it wrote.
+pub struct SnapshotWriter<'a> {
+    disk: &'a dyn Disk,
+    _cleanup: Cleanup<'a>,
+    file: RecordFile,
+    index: u64,
+    size: u64,
+    synced_size: u64,
+}
+
+struct Cleanup<'a>(&'a dyn Disk, String);
+
+impl Drop for Cleanup<'_> {
+    fn drop(&mut self) {
+        // Fails once the file has its real name. Any other leftover goes at the next start.
+        let _ = self.0.remove(&self.1);
+    }
+}
+
+impl<'a> SnapshotWriter<'a> {
+    pub fn create(disk: &'a dyn Disk, header: &SnapshotHeader, salt: u64) -> io::Result<Self> {
+        let index = header.position.unwrap_or_default().index;
+        let name = SNAPSHOTS.name(index);
+        let cleanup = Cleanup(disk, temporary_name(&name, salt));
+        let file = RecordFile::create(disk, name, salt)?;
+        let size = file.write(FILE_HEADER_BYTES, MORE, &header.encode_to_vec())?;
+        Ok(Self {
+            disk,
+            _cleanup: cleanup,
+            file,
+            index,
+            size,
+            synced_size: 0,
+        })
+    }
+
+    pub async fn push(&mut self, chunk: &[u8]) -> io::Result<()> {
+        assert!(
+            chunk.len() <= MAX_CHUNK_BYTES,
+            "a snapshot chunk of {} bytes",
+            chunk.len()
+        );
+        self.size = self.file.write(self.size, MORE, chunk)?;
+        if self.size - self.synced_size >= SYNC_EVERY_BYTES {
+            self.file.file.sync().await?;
+            self.synced_size = self.size;
+        }
+        Ok(())
+    }
+
+    /// Makes the snapshot durable, and removes older ones.
+    pub async fn finish(self) -> io::Result<Snapshot> {
+        self.file.write(self.size, END, &[])?;
+        self.file.publish(self.disk).await?;
+        remove_older(self.disk, self.index)?;
+        Snapshot::from_file(self.file)
+    }
+}
+
+/// Writes a whole snapshot as fast as the disk allows.
+pub async fn write(
+    disk: &dyn Disk,
+    header: &SnapshotHeader,
+    chunks: Chunks,
+    salt: u64,
+) -> io::Result<Snapshot> {
+    let mut writer = SnapshotWriter::create(disk, header, salt)?;
+    for chunk in chunks {
+        writer.push(&chunk).await?;
+    }
+    writer.finish().await
+}
+
+pub fn remove_older(disk: &dyn Disk, index: u64) -> io::Result<()> {
+    let older = SNAPSHOTS
+        .list(disk)?
+        .into_iter()
+        .filter(|older| *older < index);
+    older
+        .into_iter()
+        .try_for_each(|older| disk.remove(&SNAPSHOTS.name(older)))
+}
+
+/// An open snapshot, whose chunks are checked as they are read.
+pub struct Snapshot {
+    pub position: Position,
+    pub charter: Charter,
+    pub size: u64,
+    file: RecordFile,
+    /// `None` after the end or an error.
+    next_offset: Option<u64>,
+}
+
+impl Snapshot {
+    pub fn open_newest(disk: &dyn Disk) -> io::Result<Option<Self>> {
+        let open = |index| Self::from_file(RecordFile::open(disk, &SNAPSHOTS.name(index))?);
+        SNAPSHOTS.list(disk)?.pop().map(open).transpose()
+    }
+
+    fn from_file(file: RecordFile) -> io::Result<Self> {
+        let size = file.file.size()?;
+        let record = file.read(FILE_HEADER_BYTES, size)?;
+        let header: SnapshotHeader = decode(record.payload)?;
+        let (position, charter) = (
+            header.position.unwrap_or_default(),
+            header.charter.unwrap_or_default(),
+        );
+        Ok(Self {
+            position,
+            charter,
+            size,
+            file,
+            next_offset: Some(record.end),
+        })
+    }
+
+    pub fn restore<R: Send + 'static>(
+        mut self,
+        machine: &mut dyn StateMachine<Reply = R>,
+    ) -> io::Result<()> {
+        machine.set_history(self.charter.history);
+        machine.restore(&mut self)
+    }
+}
+
+impl Iterator for Snapshot {
+    type Item = io::Result<Bytes>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        match self.file.read(self.next_offset.take()?, self.size) {
+            Ok(record) if record.mark == END => None,
+            Ok(record) => {
+                self.next_offset = Some(record.end);
+                Some(Ok(record.payload))
+            }
+            Err(error) => Some(Err(error)),
+        }
+    }
+}

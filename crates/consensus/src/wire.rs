@@ -1,0 +1,207 @@
+//! The generated messages, and their conversions to and from the Raft library's.
+
+use bytes::Bytes;
+use prost::Message as _;
+use raft::eraftpb::{self, MessageType};
+
+use crate::{ChangeError, Error, MAX_CHUNK_BYTES, MemberId};
+
+#[allow(missing_docs, clippy::large_enum_variant)]
+mod generated {
+    tonic::include_proto!("tidemark.consensus.v1");
+}
+pub use generated::*;
+
+/// Room for the largest chunk or command, and its envelope.
+pub const MAX_MESSAGE_BYTES: usize = MAX_CHUNK_BYTES + (1 << 20);
+
+impl Position {
+    pub fn of(entry: &Entry) -> Self {
+        Self {
+            term: entry.term,
+            index: entry.index,
+        }
+    }
+}
+
+impl Ord for Position {
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        (self.term, self.index).cmp(&(other.term, other.index))
+    }
+}
+
+impl PartialOrd for Position {
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+const CHARTER_TAG: &[u8] = b"charter";
+
+impl Entry {
+    /// Commands, tagged so that the process that proposed them recognises them once committed.
+    pub fn with_commands(incarnation: u64, sequence: u64, commands: Vec<Bytes>) -> Self {
+        let tag = [incarnation.to_le_bytes(), sequence.to_le_bytes()]
+            .concat()
+            .into();
+        Self {
+            data: Commands { commands }.encode_to_vec().into(),
+            tag,
+            ..Self::default()
+        }
+    }
+
+    pub fn with_charter(charter: &Charter) -> Self {
+        let tag = Bytes::from_static(CHARTER_TAG);
+        Self {
+            data: charter.encode_to_vec().into(),
+            tag,
+            ..Self::default()
+        }
+    }
+
+    /// The sequence number, if `incarnation` proposed this entry.
+    pub fn sequence_from(&self, incarnation: u64) -> Option<u64> {
+        let sequence = self.tag.strip_prefix(&incarnation.to_le_bytes())?;
+        Some(u64::from_le_bytes(sequence.try_into().ok()?))
+    }
+
+    pub fn charter(&self) -> Option<Charter> {
+        let decode = || Charter::decode(self.data.clone()).expect("members log valid charters");
+        (self.tag == CHARTER_TAG).then(decode)
+    }
+
+    pub fn commands(&self) -> Vec<Bytes> {
+        if self.tag == CHARTER_TAG {
+            return Vec::new();
+        }
+        Commands::decode(self.data.clone())
+            .expect("members log valid commands")
+            .commands
+    }
+
+    /// Roughly what it takes in memory.
+    pub fn weight(&self) -> u64 {
+        (self.data.len() + size_of::<Self>()) as u64
+    }
+}
+
+impl From<eraftpb::Entry> for Entry {
+    fn from(entry: eraftpb::Entry) -> Self {
+        Self {
+            term: entry.term,
+            index: entry.index,
+            data: entry.data,
+            tag: entry.context,
+        }
+    }
+}
+
+impl From<Entry> for eraftpb::Entry {
+    fn from(
+        Entry {
+            term,
+            index,
+            data,
+            tag,
+        }: Entry,
+    ) -> Self {
+        Self {
+            term,
+            index,
+            data,
+            context: tag,
+            ..Self::default()
+        }
+    }
+}
+
+impl From<eraftpb::Message> for RaftMessage {
+    fn from(message: eraftpb::Message) -> Self {
+        let is_snapshot = message.msg_type == MessageType::MsgSnapshot;
+        Self {
+            kind: message.msg_type as i32,
+            term: message.term,
+            log_term: message.log_term,
+            index: if is_snapshot {
+                message.get_snapshot().get_metadata().index
+            } else {
+                message.index
+            },
+            commit: message.commit,
+            reject: message.reject,
+            reject_hint: message.reject_hint,
+            context: message.context,
+            entries: message.entries.into_iter().map(Entry::from).collect(),
+        }
+    }
+}
+
+impl RaftMessage {
+    /// `None` for a kind that members never send each other.
+    ///
+    /// `commit_term` stays behind on purpose. With it, the library commits through vote messages
+    /// and then reads the log synchronously, which ours cannot always do.
+    pub fn into_library(self, from: MemberId, to: MemberId) -> Option<eraftpb::Message> {
+        use MessageType::*;
+        let kinds = [
+            MsgAppend,
+            MsgAppendResponse,
+            MsgHeartbeat,
+            MsgHeartbeatResponse,
+            MsgRequestPreVote,
+            MsgRequestPreVoteResponse,
+            MsgRequestVote,
+            MsgRequestVoteResponse,
+            MsgSnapshot,
+            MsgTimeoutNow,
+        ];
+        Some(eraftpb::Message {
+            msg_type: kinds.into_iter().find(|kind| *kind as i32 == self.kind)?,
+            from,
+            to,
+            term: self.term,
+            log_term: self.log_term,
+            index: self.index,
+            commit: self.commit,
+            reject: self.reject,
+            reject_hint: self.reject_hint,
+            context: self.context,
+            entries: self.entries.into_iter().map(eraftpb::Entry::from).collect(),
+            ..eraftpb::Message::default()
+        })
+    }
+}
+
+impl From<Result<Seat, ChangeError>> for ChangeOutcome {
+    fn from(result: Result<Seat, ChangeError>) -> Self {
+        use change_outcome::Body;
+        let body = match result {
+            Ok(seat) => Some(Body::Changed(seat)),
+            Err(ChangeError::NotFound(id)) => Some(Body::NotFound(id)),
+            Err(ChangeError::Exists) => Some(Body::Exists(true)),
+            Err(ChangeError::NotLearner) => Some(Body::NotLearner(true)),
+            Err(ChangeError::LearnerBehind) => Some(Body::LearnerBehind(true)),
+            Err(ChangeError::Refused(reason)) => Some(Body::Refused(reason)),
+            Err(ChangeError::Request(Error::Unknown)) => None,
+            Err(ChangeError::Request(_)) => Some(Body::NoLeader(true)),
+        };
+        Self { body }
+    }
+}
+
+impl From<ChangeOutcome> for Result<Seat, ChangeError> {
+    fn from(outcome: ChangeOutcome) -> Self {
+        use change_outcome::Body;
+        Err(match outcome.body {
+            Some(Body::Changed(seat)) => return Ok(seat),
+            Some(Body::NotFound(id)) => ChangeError::NotFound(id),
+            Some(Body::Exists(_)) => ChangeError::Exists,
+            Some(Body::NotLearner(_)) => ChangeError::NotLearner,
+            Some(Body::LearnerBehind(_)) => ChangeError::LearnerBehind,
+            Some(Body::Refused(reason)) => ChangeError::Refused(reason),
+            Some(Body::NoLeader(_)) => Error::NoLeader.into(),
+            None => Error::Unknown.into(),
+        })
+    }
+}
