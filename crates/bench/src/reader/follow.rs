@@ -62,7 +62,9 @@ impl Reader {
             let ended = matches!(cause, Interruption::Closed | Interruption::Broken);
             let resumable =
                 ended || matches!(cause, Interruption::Unreachable | Interruption::Refused(_));
-            let resumes = resumable && class.after_break == AfterBreak::Resume;
+            // No client relists after a clean close, which is how kube-apiserver sheds a slow watcher.
+            let resumes = cause == Interruption::Closed
+                || (resumable && class.after_break == AfterBreak::Resume);
             position = position
                 .filter(|_| resumes)
                 .map(|position| position.resume_point(&cause));
