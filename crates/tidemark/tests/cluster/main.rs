@@ -4,4 +4,5 @@ pub mod harness;
 
 mod cli;
 mod etcd_api;
+mod http_api;
 mod up;

@@ -1,0 +1,127 @@
+//! Stored values that are odd, broken or in another encoding.
+
+use super::*;
+use crate::harness::Cluster;
+
+#[tokio::test]
+async fn json_as_people_write_it_is_selected_and_sent_as_one_line() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, http) = (cluster.stores[0].etcd(), cluster.caches[0].http());
+    let value = "{\r\n\t\"spec\": {\"node\\u004eame\": \"n\\u0031\", \"text\": \"a\\nb\"},\r\n\t\"metadata\": {\r\n\t\t\"resourceVersion\": \"999\"\r\n\t}\r\n}\r\n";
+    let mut watch = http
+        .watch(&watch_path(
+            store.revision().await,
+            "fieldSelector=spec.nodeName=n1",
+        ))
+        .await;
+    let revision = store.put(&pod_key("a"), value).await;
+
+    let object = expect_change(&mut watch, "ADDED", "a", revision).await;
+    assert!(
+        object["kind"] == "Pod" && object["spec"]["text"] == "a\nb",
+        "{object}"
+    );
+    assert_eq!(http.json(&pod_path("a")).await, object);
+}
+
+/// kube-rs/kube#774
+#[tokio::test]
+async fn a_malformed_value_fails_only_the_answers_that_would_hold_it_until_it_heals() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let (http, key) = (cache.http(), &pod_key("b"));
+    store.put_pod("a", "n1").await;
+    store.put_pod("b", "n2").await;
+    let good = store.put_pod("c", "n1").await;
+    let (on_n1, on_n2) = (
+        "fieldSelector=spec.nodeName=n1",
+        "fieldSelector=spec.nodeName=n2",
+    );
+    let mut everything = http.watch(&watch_path(good, "")).await;
+    let mut holder = http.watch(&watch_path(good, on_n2)).await;
+    let mut bystander = http.watch(&watch_path(good, on_n1)).await;
+
+    store.put(key, "{garbage").await;
+    let updated = store.put_pod("c", "n1").await;
+    assert!(expect_error(&mut everything, 500).await.contains(key));
+    assert!(expect_error(&mut holder, 500).await.contains(key));
+    expect_change(&mut bystander, "MODIFIED", "c", updated).await;
+
+    for _ in ["before a restart", "after it"] {
+        assert_eq!(cache.etcd().get(key).await.unwrap(), "{garbage");
+        for path in [
+            PODS,
+            &pod_path("b"),
+            &format!("{PODS}?labelSelector=!app"),
+            &format!("{PODS}?limit=2"),
+            &watch_path(0, ""),
+        ] {
+            assert!(
+                expect_status(&http.get(path).await, 500).contains(key),
+                "{path}"
+            );
+        }
+        let others = http.get(&format!("{PODS}?{on_n1}")).await;
+        assert_eq!(versions(&others.json()).len(), 2);
+        assert!(others.headers["warning"].to_str().unwrap().contains(key));
+        assert!(http.names(&format!("{PODS}?{on_n2}")).await.is_empty());
+        assert_eq!(http.names(&format!("{PODS}?limit=1")).await, ["a"]);
+        let mut resumed = http.watch(&watch_path(good, on_n2)).await;
+        assert!(expect_error(&mut resumed, 500).await.contains(key));
+        cache.restart().await;
+    }
+
+    store.delete(key).await;
+    let healed = http.get(PODS).await;
+    assert_eq!(versions(&healed.json()).len(), 2);
+    assert!(!healed.headers.contains_key("warning"));
+}
+
+#[tokio::test]
+async fn a_value_that_heals_is_added_for_the_watchers_it_now_matches() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, http) = (cluster.stores[0].etcd(), cluster.caches[0].http());
+    let broken = store.put(&pod_key("a"), b"\xff").await;
+    let mut watch = http
+        .watch(&watch_path(broken, "fieldSelector=spec.nodeName=n1"))
+        .await;
+    expect_change(&mut watch, "ADDED", "a", store.put_pod("a", "n1").await).await;
+}
+
+#[tokio::test]
+async fn a_value_in_another_encoding_fails_its_whole_collection_and_no_other() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, http) = (cluster.stores[0].etcd(), cluster.caches[0].http());
+    let (key, selector) = ("/registry/pods/other/b", "fieldSelector=spec.nodeName=n1");
+    store.put_pod("a", "n1").await;
+    for (value, cause) in [
+        ("k8s\0\n\t", "protobuf"),
+        ("k8s:enc:aescbc:v1:key:", "encrypted"),
+    ] {
+        let mut watch = http
+            .watch(&watch_path(store.revision().await, selector))
+            .await;
+        let written = store.put(key, value).await;
+
+        let mut messages = vec![expect_error(&mut watch, 500).await];
+        for path in [
+            &format!("{PODS}?{selector}"),
+            "/api/v1/namespaces/default/pods",
+            &pod_path("a"),
+            &watch_path(0, selector),
+            &watch_path(written, selector),
+        ] {
+            messages.push(expect_status(&http.get(path).await, 500));
+        }
+        assert!(
+            messages
+                .iter()
+                .all(|message| message.contains(key) && message.contains(cause)),
+            "{messages:?}"
+        );
+        assert!(http.names("/api/v1/nodes").await.is_empty());
+
+        store.delete(key).await;
+        assert_eq!(http.names(PODS).await, ["a"]);
+    }
+}
