@@ -25,6 +25,16 @@ pub enum Outcome {
     Txn(TxnOutcome),
 }
 
+impl Outcome {
+    /// The store's revision after the command.
+    pub fn revision(&self) -> Revision {
+        match self {
+            Self::Done(revision) | Self::Lease(_, revision) => *revision,
+            Self::Txn(txn) => txn.revision,
+        }
+    }
+}
+
 /// Everything that the machine held after some command. Cloning is O(1).
 #[derive(Clone)]
 pub struct State {

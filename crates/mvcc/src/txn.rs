@@ -29,7 +29,7 @@ enum Step {
 pub struct TxnOutcome {
     succeeded: bool,
     /// Zero in a nested transaction, as in etcd.
-    revision: Revision,
+    pub(crate) revision: Revision,
     results: Vec<StepResult>,
 }
 

@@ -1,0 +1,77 @@
+//! Puts a member together.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use prometheus_client::registry::Registry;
+use tidemark_consensus::{Config, Disk, Fatal, Node};
+use tidemark_net::{Dialer, monitoring};
+use tidemark_proto::tidemark::v1::operator_server::OperatorServer;
+use tokio_util::sync::CancellationToken;
+use tonic::service::Routes;
+
+use crate::member::Member;
+use crate::replica::Replica;
+use crate::service::Service;
+use crate::{expiry, metrics, retention};
+
+/// How much a store keeps. Give every member the same: the leader's history limits are the ones
+/// in force, and each member applies its own quota to the writes that it takes.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// History older than this is compacted.
+    pub history_age: Duration,
+    /// The oldest history is compacted once it takes more memory than this.
+    pub history_bytes: usize,
+    /// Writes that would grow the live data beyond this are refused.
+    pub quota_bytes: usize,
+}
+
+/// Returns everything that a member serves, and the future that runs it.
+///
+/// The routes expect a [`tidemark_net::Peer`] in each request. Keep serving them until the future
+/// completes: after `shutdown` a leader first hands over to another member.
+pub fn assemble(
+    config: Config,
+    limits: Limits,
+    disk: Arc<dyn Disk>,
+    dialer: Dialer,
+    shutdown: CancellationToken,
+) -> (Router, impl Future<Output = Result<(), Fatal>> + Send) {
+    let replica = Replica::default();
+    let published = replica.0.published();
+    let (seed, election_timeout) = (config.seed, config.election_timeout);
+    let (node, runner) = Node::new(config, replica, disk, dialer);
+    let member = Arc::new(Member::new(node, published));
+    let service = Service::new(member.clone(), limits.quota_bytes, seed);
+
+    let mut registry = Registry::default();
+    member.node.register_metrics(&mut registry);
+    metrics::register(&mut registry, &service);
+    let stopped = CancellationToken::new();
+    let probed = member.clone();
+    let routes = Routes::from(tidemark_etcd::routes(
+        Arc::new(service.clone()),
+        &mut registry,
+        stopped.clone(),
+    ))
+    .add_service(member.node.peer_service())
+    .add_service(OperatorServer::from_arc(member.clone()))
+    .into_axum_router()
+    .merge(monitoring::routes(registry, move || {
+        probed.clone().readiness()
+    }));
+
+    let run = async move {
+        let _end_streams = stopped.drop_guard();
+        tokio::select! {
+            biased;
+            outcome = runner.run(shutdown) => outcome,
+            never = member.watch_quorum(election_timeout) => match never {},
+            never = expiry::run(&member, service.countdowns()) => match never {},
+            never = retention::run(&member, limits) => match never {},
+        }
+    };
+    (routes, run)
+}

@@ -1,0 +1,133 @@
+//! Counts leases down. Every member counts, so any can say how long is left; the leader acts.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_mvcc::{Command, Expiry, Lease, LeaseStamp};
+use tokio::time::{Instant, sleep};
+
+use crate::member::Member;
+
+const TICK: Duration = Duration::from_millis(200);
+/// A longer gap between ticks means that this process was frozen, and could take no renewals.
+const LONGEST_COUNTED_GAP: Duration = Duration::from_secs(1);
+/// Lets 10,000 leases end each second, without one command holding up writes for long.
+const EXPIRIES_PER_TICK: usize = 2000;
+
+/// How long each lease has gone without renewal. A countdown starts only once its renewal has been
+/// applied here, so it can end late but never early.
+#[derive(Default)]
+pub(crate) struct Countdowns {
+    /// In order of id.
+    running: Vec<(Lease, Duration)>,
+}
+
+impl Countdowns {
+    /// Rounded down as etcd does, so a lease that was just renewed shows one second less.
+    pub fn whole_seconds_left(&self, lease: Lease) -> i64 {
+        let position = self
+            .running
+            .partition_point(|(known, _)| known.id < lease.id);
+        let running = self
+            .running
+            .get(position)
+            .filter(|(known, _)| *known == lease);
+        let spent = running.map_or(0, |(_, spent)| spent.as_secs() as i64);
+        (lease.ttl_seconds - spent - 1).max(0)
+    }
+
+    /// Adds `elapsed` to each of `leases`, which are in order of id, unless it is new or renewed.
+    fn advance(&mut self, leases: impl Iterator<Item = Lease>, elapsed: Duration) {
+        let mut before = std::mem::take(&mut self.running).into_iter().peekable();
+        self.running.extend(leases.map(|lease| {
+            while before.next_if(|(known, _)| known.id < lease.id).is_some() {}
+            let same = before.next_if(|(known, _)| *known == lease);
+            (
+                lease,
+                same.map_or(Duration::ZERO, |(_, spent)| spent + elapsed),
+            )
+        }));
+    }
+
+    fn expired(&self) -> impl Iterator<Item = LeaseStamp> {
+        self.running
+            .iter()
+            .filter(|(lease, spent)| spent.as_secs() as i64 >= lease.ttl_seconds)
+            .map(|(lease, _)| LeaseStamp {
+                id: lease.id,
+                stamp: lease.stamp,
+            })
+    }
+}
+
+pub(crate) async fn run(member: &Member, countdowns: &Mutex<Countdowns>) -> Infallible {
+    let (mut counted_until, mut counted_term) = (Instant::now(), 0);
+    loop {
+        sleep(TICK).await;
+        let term = member.status.borrow().term;
+        let leases = member.published.state().leases.clone();
+        let now = Instant::now();
+        let expired: Vec<_> = {
+            let mut countdowns = countdowns.lock();
+            // Nobody could renew without a leader, so every lease starts afresh after one.
+            if term != counted_term || !*member.has_quorum.borrow() {
+                *countdowns = Countdowns::default();
+            }
+            let elapsed = (now - counted_until).min(LONGEST_COUNTED_GAP);
+            countdowns.advance(leases.all().iter().copied(), elapsed);
+            countdowns.expired().take(EXPIRIES_PER_TICK).collect()
+        };
+        (counted_until, counted_term) = (now, term);
+        if !expired.is_empty() && member.leading_term() == Some(term) {
+            // Whatever this leaves undone is found again at the next tick.
+            _ = member
+                .propose(Command::Expire(Expiry {
+                    term,
+                    leases: expired,
+                }))
+                .await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn lease(id: i64, stamp: u64) -> Lease {
+        Lease {
+            id,
+            ttl_seconds: 10,
+            stamp,
+        }
+    }
+
+    fn expired_after(countdowns: &mut Countdowns, leases: &[Lease], seconds: u64) -> Vec<i64> {
+        countdowns.advance(leases.iter().copied(), Duration::from_secs(seconds));
+        countdowns.expired().map(|expired| expired.id).collect()
+    }
+
+    #[test]
+    fn time_before_a_lease_was_seen_does_not_count() {
+        let (mut countdowns, leases) = (Countdowns::default(), [lease(1, 1)]);
+        assert_eq!(expired_after(&mut countdowns, &leases, 60), []);
+        assert_eq!(countdowns.whole_seconds_left(leases[0]), 9);
+        assert_eq!(expired_after(&mut countdowns, &leases, 9), []);
+        assert_eq!(countdowns.whole_seconds_left(leases[0]), 0);
+        assert_eq!(expired_after(&mut countdowns, &leases, 1), [1]);
+    }
+
+    #[test]
+    fn a_renewal_restarts_only_its_own_countdown() {
+        let mut countdowns = Countdowns::default();
+        let granted = [lease(1, 1), lease(2, 2), lease(3, 3), lease(4, 4)];
+        expired_after(&mut countdowns, &granted, 0);
+        expired_after(&mut countdowns, &granted, 9);
+        assert_eq!(countdowns.whole_seconds_left(lease(2, 5)), 9);
+        assert_eq!(
+            expired_after(&mut countdowns, &[lease(2, 5), lease(4, 4)], 1),
+            [4]
+        );
+    }
+}

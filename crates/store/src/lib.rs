@@ -1,0 +1,21 @@
+//! A member of the store: the MVCC state machine, replicated by Raft, behind the etcd front end.
+//!
+//! [`run`] is the process. [`assemble`] is the same member without a socket or a real disk, for a
+//! simulator to drive. [`backup`] and [`restore`] are the operator's way back from a lost cluster.
+
+mod admission;
+mod assembly;
+pub mod backup;
+mod expiry;
+mod member;
+mod metrics;
+mod operator;
+mod process;
+mod replica;
+pub mod restore;
+mod retention;
+mod service;
+
+pub use assembly::{Limits, assemble};
+pub use operator::NewHistory;
+pub use process::{Options, run};

@@ -1,0 +1,134 @@
+//! One member's two ways to the cluster, a proposal and a read barrier, with etcd's errors.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_consensus::{self as consensus, ChangeError, Node, Phase};
+use tidemark_etcd::Error;
+use tidemark_mvcc::{Command, Published};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tonic::Status;
+
+use crate::replica::Reply;
+
+/// Under the one second that a Kubernetes probe waits by default, so that it sees the reason.
+const READINESS_TIMEOUT: Duration = Duration::from_millis(900);
+const QUORUM_RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// etcd's figure. It leaves room for one split vote.
+const ELECTIONS_BEFORE_LEADERLESS: u32 = 3;
+
+pub(crate) struct Member {
+    pub node: Node<Reply>,
+    pub published: Published,
+    pub status: watch::Receiver<consensus::Status>,
+    /// Whether a read barrier passed lately. A cut-off leader still takes itself for one, so
+    /// Raft's own opinion is no evidence.
+    pub has_quorum: watch::Sender<bool>,
+}
+
+impl Member {
+    pub fn new(node: Node<Reply>, published: Published) -> Self {
+        Self {
+            status: node.status(),
+            node,
+            published,
+            has_quorum: watch::Sender::new(false),
+        }
+    }
+
+    /// The outer error is the cluster's, the inner one the command's.
+    pub async fn propose(&self, command: Command) -> Result<Reply, Status> {
+        let encoded = command.encode();
+        drop(command);
+        self.node
+            .propose(encoded)
+            .await
+            .map_err(|error| self.refusal(error))
+    }
+
+    pub async fn barrier(&self) -> Result<(), Status> {
+        self.node
+            .read_barrier()
+            .await
+            .map_err(|error| self.refusal(error))?;
+        self.set_quorum(true);
+        Ok(())
+    }
+
+    /// Fails while this member's state may be older than one that it has served before.
+    pub fn serving(&self) -> Result<(), Status> {
+        if self.status.borrow().phase == Phase::Serving {
+            Ok(())
+        } else {
+            Err(self.refusal(consensus::Error::Recovering))
+        }
+    }
+
+    /// The current term, if this member takes itself for its leader.
+    pub fn leading_term(&self) -> Option<u64> {
+        let status = self.status.borrow();
+        (status.is_leader() && status.phase == Phase::Serving).then_some(status.term)
+    }
+
+    /// Ready means able to prove freshness, so it is proven anew each time.
+    pub async fn readiness(self: Arc<Self>) -> Result<(), String> {
+        self.serving()
+            .map_err(|status| status.message().to_owned())?;
+        match timeout(READINESS_TIMEOUT, self.barrier()).await {
+            Ok(outcome) => outcome.map_err(|status| status.message().to_owned()),
+            Err(_) => {
+                Err("no majority confirms a leader, or this member lags behind it".to_owned())
+            }
+        }
+    }
+
+    pub async fn watch_quorum(&self, election_timeout: Duration) -> Infallible {
+        loop {
+            let proof = async {
+                while self.barrier().await.is_err() {
+                    sleep(QUORUM_RETRY_PAUSE).await;
+                }
+            };
+            match timeout(election_timeout * ELECTIONS_BEFORE_LEADERLESS, proof).await {
+                Ok(()) => sleep(election_timeout / 2).await,
+                Err(_) => self.set_quorum(false),
+            }
+        }
+    }
+
+    fn set_quorum(&self, has_quorum: bool) {
+        if *self.has_quorum.borrow() != has_quorum {
+            self.has_quorum.send_replace(has_quorum);
+            tracing::info!(has_quorum, "contact with a majority changed");
+        }
+    }
+
+    fn refusal(&self, error: consensus::Error) -> Status {
+        match error {
+            consensus::Error::NoLeader => Error::NoLeader.into(),
+            consensus::Error::Overloaded => Error::TooManyRequests.into(),
+            consensus::Error::TooLarge => Error::RequestTooLarge.into(),
+            consensus::Error::Stopped => Error::Stopped.into(),
+            consensus::Error::Unknown => Error::Timeout.into(),
+            consensus::Error::Recovering => {
+                let phase = &self.status.borrow().phase;
+                Status::unavailable(format!("tidemark: this member is not serving yet: {phase}"))
+            }
+        }
+    }
+
+    pub fn change_refusal(&self, error: ChangeError) -> Status {
+        match error {
+            ChangeError::NotFound(_) => Error::MemberNotFound.into(),
+            ChangeError::Exists => Error::PeerUrlExists.into(),
+            ChangeError::NotLearner => Error::MemberNotLearner.into(),
+            ChangeError::LearnerBehind => Error::LearnerNotReady.into(),
+            ChangeError::Refused(reason) => {
+                Status::failed_precondition(format!("tidemark: {reason}"))
+            }
+            ChangeError::Request(error) => self.refusal(error),
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Starting a new history, which both a restore and an overrule do.
+
+use std::time::SystemTime;
+
+use anyhow::Context;
+use async_trait::async_trait;
+use tidemark_etcd::Error;
+use tidemark_history::Revision;
+use tidemark_mvcc::Command;
+use tidemark_net::Peer;
+use tidemark_proto::etcdserverpb::ResponseHeader;
+use tidemark_proto::tidemark::v1::operator_server::Operator;
+use tidemark_proto::tidemark::v1::{OverruleRequest, OverruleResponse};
+use tonic::{Request, Response, Status};
+
+use crate::member::Member;
+
+/// Leaves a million writes a second room for a hundred thousand years.
+const HIGHEST_START: Revision = Revision(1 << 62);
+
+/// Where a new history starts.
+///
+/// The revisions that the old one issued are lost with it, and a second restore of one backup
+/// knows nothing of the first. Only time orders them all: no store issues a million revisions a
+/// second, so none has ever reached the number of microseconds since 1970.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct NewHistory {
+    /// First revision of the new history, above any ever issued [default: microseconds since 1970]
+    #[arg(long)]
+    revision: Option<i64>,
+}
+
+impl NewHistory {
+    /// The revision to start at.
+    pub fn revision(self) -> anyhow::Result<Revision> {
+        let now = SystemTime::UNIX_EPOCH
+            .elapsed()
+            .context("the clock is set before 1970")?;
+        Ok(Revision(self.revision.unwrap_or(now.as_micros() as i64)))
+    }
+}
+
+/// The command that starts a new history at `revision`, from a state that has reached `reached`.
+pub(crate) fn raise(reached: Revision, revision: Revision) -> Result<Command, String> {
+    if revision <= reached {
+        Err(format!(
+            "the new history would start at revision {revision}, but the old one reached {reached}; \
+             correct this machine's clock, or give a --revision above any ever issued"
+        ))
+    } else if revision > HIGHEST_START {
+        Err(format!("--revision is at most {HIGHEST_START}"))
+    } else {
+        Ok(Command::Raise(revision))
+    }
+}
+
+#[async_trait]
+impl Operator for Member {
+    async fn overrule(
+        &self,
+        request: Request<OverruleRequest>,
+    ) -> Result<Response<OverruleResponse>, Status> {
+        let peer = request.extensions().get::<Peer>();
+        let operator = peer
+            .filter(|peer| peer.identity.is_admin())
+            .ok_or(Error::PermissionDenied)?;
+        let reached = self.published.state().view.revision();
+        let command = raise(reached, Revision(request.get_ref().revision))
+            .map_err(Status::invalid_argument)?;
+        let overruled = self.node.overrule(command.encode()).await;
+        let history = overruled.map_err(|error| self.change_refusal(error))?;
+        let revision = self.published.state().view.revision().0;
+        tracing::warn!(
+            operator = operator.identity.name(),
+            history,
+            revision,
+            "overruled: a new history starts"
+        );
+        let header = ResponseHeader {
+            cluster_id: history,
+            revision,
+            ..Default::default()
+        };
+        Ok(Response::new(OverruleResponse {
+            header: Some(header),
+        }))
+    }
+}

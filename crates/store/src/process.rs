@@ -1,0 +1,125 @@
+//! `tidemark store`: one member on a real socket and a real disk.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use tidemark_consensus::{Config, Directory};
+use tidemark_net::{SecurityArgs, parse_url};
+use tokio_util::sync::CancellationToken;
+
+use crate::{Limits, assemble};
+
+/// The flags of `tidemark store`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    seat: Seat,
+    /// Address for clients, other members, /metrics, /livez and /readyz
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400")]
+    listen: String,
+    /// Compact history that is older than this
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, default_value = "10m")]
+    history_age: Duration,
+    /// Compact the oldest history once it takes more memory than this
+    #[arg(long, value_name = "SIZE", default_value = "2GiB")]
+    history_bytes: ByteSize,
+    /// Refuse writes that would grow the live data beyond this
+    #[arg(long, value_name = "SIZE", default_value = "16GiB")]
+    quota_bytes: ByteSize,
+    /// Write a snapshot once the log has grown by this, or by twice the last snapshot if that is more
+    #[arg(long, value_name = "SIZE", default_value = "256MiB")]
+    snapshot_log_bytes: ByteSize,
+    /// The least silence from a leader before an election [default: 840ms]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    election_timeout: Option<Duration>,
+    #[command(flatten)]
+    security: SecurityArgs,
+}
+
+/// Which member of which cluster this is, and where its files are.
+#[derive(Clone, Debug, clap::Args)]
+pub(crate) struct Seat {
+    /// This member's name in --members
+    #[arg(long, default_value = "store-1")]
+    name: String,
+    /// Every member, this one included [default: this member alone, at --listen]
+    #[arg(long, value_name = "NAME=URL,..", value_delimiter = ',', value_parser = parse_member)]
+    members: Vec<(String, String)>,
+    /// Directory for this member's log and snapshots
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: PathBuf,
+}
+
+impl Seat {
+    /// `own_url` stands in for a missing `--members`.
+    pub fn config(&self, own_url: Option<String>) -> anyhow::Result<Config> {
+        let mut members = BTreeMap::new();
+        for (name, url) in &self.members {
+            ensure!(
+                !members.values().any(|other| other == url),
+                "--members has the URL {url} twice"
+            );
+            ensure!(
+                members.insert(name.clone(), url.clone()).is_none(),
+                "--members has the name {name} twice"
+            );
+        }
+        if members.is_empty() {
+            members.insert(self.name.clone(), own_url.context("--members is required")?);
+        }
+        ensure!(
+            members.contains_key(&self.name),
+            "--members does not have this member's --name, {}",
+            self.name
+        );
+        Ok(Config::new(&self.name, members, rand::random()))
+    }
+
+    pub fn open_disk(&self) -> anyhow::Result<Directory> {
+        Directory::open(&self.data_dir)
+            .with_context(|| format!("cannot use the data directory {}", self.data_dir.display()))
+    }
+}
+
+fn parse_member(text: &str) -> anyhow::Result<(String, String)> {
+    let (name, url) = text
+        .split_once('=')
+        .filter(|(name, _)| !name.is_empty())
+        .context("expected NAME=URL")?;
+    Ok((name.to_owned(), parse_url(url)?))
+}
+
+/// Runs a member until `shutdown`, or until it must stop by itself.
+pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Result<()> {
+    let security = options.security.load()?;
+    let listener = security.bind(&options.listen)?;
+    let own_url = format!("{}://{}", security.scheme(), listener.local_addr());
+    let mut config = options.seat.config(Some(own_url))?;
+    config.snapshot_log_bytes = options.snapshot_log_bytes.as_u64();
+    config.election_timeout = options.election_timeout.unwrap_or(config.election_timeout);
+    let limits = Limits {
+        history_age: options.history_age,
+        history_bytes: options.history_bytes.as_u64() as usize,
+        quota_bytes: options.quota_bytes.as_u64() as usize,
+    };
+    let disk = Arc::new(options.seat.open_disk()?);
+    tracing::info!(name = config.name, address = %listener.local_addr(), "store listening");
+
+    let (routes, member) = assemble(config, limits, disk, security.dialer(), shutdown);
+    // The port outlives the member, which needs it to hand over its leadership.
+    let stopped = CancellationToken::new();
+    let member = async {
+        let outcome = member.await;
+        stopped.cancel();
+        anyhow::Ok(outcome)
+    };
+    let (outcome, ()) = tokio::try_join!(
+        member,
+        tidemark_net::serve(listener, routes, stopped.clone())
+    )?;
+    Ok(outcome?)
+}

@@ -1,0 +1,40 @@
+//! The MVCC machine, in the shape that Raft drives.
+
+use std::io;
+
+use bytes::Bytes;
+use tidemark_consensus::{Chunks, StateMachine};
+use tidemark_etcd::Error;
+use tidemark_history::HistoryId;
+use tidemark_mvcc::{Command, Machine, Outcome};
+
+pub(crate) type Reply = Result<Outcome, Error>;
+
+#[derive(Default)]
+pub(crate) struct Replica(pub Machine);
+
+impl StateMachine for Replica {
+    type Reply = Reply;
+
+    fn apply(&mut self, command: Bytes, term: u64) -> Reply {
+        // Skipping it would leave this member different from those that can read it.
+        let command = Command::decode(command).expect("a committed command must be readable");
+        self.0.apply(command, term)
+    }
+
+    fn publish(&mut self) {
+        self.0.publish();
+    }
+
+    fn set_history(&mut self, history: u64) {
+        self.0.set_identity(HistoryId(history));
+    }
+
+    fn freeze(&mut self) -> Chunks {
+        Box::new(self.0.state().chunks())
+    }
+
+    fn restore(&mut self, chunks: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {
+        self.0.restore(chunks)
+    }
+}

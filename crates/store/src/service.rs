@@ -1,0 +1,351 @@
+//! The store as the etcd front end sees it.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use tidemark_consensus::{self as consensus, Phase};
+use tidemark_etcd::query::header;
+use tidemark_etcd::{Authority, Backend, Error, Responder, Store};
+use tidemark_history::{Reader, Revision};
+use tidemark_mvcc::{Command, Outcome};
+use tidemark_net::parse_url;
+use tidemark_proto::etcdserverpb as pb;
+use tokio::sync::watch;
+use tokio::time::Instant;
+use tonic::Status;
+
+use crate::admission::{Admission, BYTES_PER_ITEM, live_bytes};
+use crate::backup;
+use crate::expiry::Countdowns;
+use crate::member::Member;
+
+#[derive(Clone)]
+pub(crate) struct Service(pub Arc<Requests>);
+
+pub(crate) struct Requests {
+    pub member: Arc<Member>,
+    pub admission: Admission,
+    pub write_seconds: Histogram,
+    countdowns: Mutex<Countdowns>,
+    lease_ids: Mutex<SmallRng>,
+}
+
+impl Service {
+    pub fn new(member: Arc<Member>, quota_bytes: usize, seed: u64) -> Self {
+        Self(Arc::new(Requests {
+            member,
+            admission: Admission::new(quota_bytes),
+            write_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 15)),
+            countdowns: Mutex::default(),
+            lease_ids: Mutex::new(SmallRng::seed_from_u64(seed)),
+        }))
+    }
+
+    pub fn countdowns(&self) -> &Mutex<Countdowns> {
+        &self.0.countdowns
+    }
+}
+
+#[async_trait]
+impl Backend for Service {
+    type Indexes = ();
+
+    fn history(&self) -> &Reader {
+        self.0.member.published.history()
+    }
+
+    fn responder(&self) -> Responder {
+        let status = self.0.member.status.borrow();
+        Responder {
+            member_id: status.id,
+            raft_term: status.term,
+        }
+    }
+
+    async fn ready(&self) -> Result<(), Status> {
+        self.0.member.serving()
+    }
+
+    async fn barrier(&self) -> Result<(), Status> {
+        self.0.member.barrier().await
+    }
+
+    fn has_leader(&self) -> watch::Receiver<bool> {
+        self.0.member.has_quorum.subscribe()
+    }
+
+    fn authority(&self) -> Authority {
+        Authority::Local(self.0.clone())
+    }
+}
+
+#[async_trait]
+impl Store for Requests {
+    async fn txn(&self, request: pb::TxnRequest) -> Result<pb::TxnResponse, Status> {
+        let started = Instant::now();
+        let _waiting = self
+            .admission
+            .admit_txn(&self.member.published.state(), &request)?;
+        let Outcome::Txn(outcome) = self.member.propose(Command::Txn(request)).await?? else {
+            unreachable!("a transaction has a transaction's outcome");
+        };
+        self.write_seconds.observe(started.elapsed().as_secs_f64());
+        Ok(outcome.into_response()?)
+    }
+
+    async fn compact(
+        &self,
+        request: pb::CompactionRequest,
+    ) -> Result<pb::CompactionResponse, Status> {
+        let outcome = self
+            .member
+            .propose(Command::Compact(Revision(request.revision)))
+            .await??;
+        Ok(pb::CompactionResponse {
+            header: header(outcome.revision()),
+        })
+    }
+
+    async fn lease_grant(
+        &self,
+        mut request: pb::LeaseGrantRequest,
+    ) -> Result<pb::LeaseGrantResponse, Status> {
+        let _waiting = self
+            .admission
+            .admit(&self.member.published.state(), 0, BYTES_PER_ITEM)?;
+        if request.id == 0 {
+            request.id = self.lease_ids.lock().random_range(1..=i64::MAX);
+        }
+        let outcome = self.member.propose(Command::Grant(request)).await??;
+        Ok(pb::LeaseGrantResponse {
+            header: header(outcome.revision()),
+            id: request.id,
+            ttl: ttl_seconds(&outcome),
+            error: String::new(),
+        })
+    }
+
+    async fn lease_revoke(
+        &self,
+        request: pb::LeaseRevokeRequest,
+    ) -> Result<pb::LeaseRevokeResponse, Status> {
+        let outcome = self.member.propose(Command::Revoke(request.id)).await??;
+        Ok(pb::LeaseRevokeResponse {
+            header: header(outcome.revision()),
+        })
+    }
+
+    // Renewals skip admission: refusing them under load would delete their holders' keys.
+    async fn lease_keep_alive(
+        &self,
+        request: pb::LeaseKeepAliveRequest,
+    ) -> Result<pb::LeaseKeepAliveResponse, Status> {
+        let (header, ttl) = match self.member.propose(Command::Renew(request.id)).await? {
+            Ok(outcome) => (header(outcome.revision()), ttl_seconds(&outcome)),
+            Err(Error::LeaseNotFound) => (None, 0),
+            Err(error) => return Err(error.into()),
+        };
+        Ok(pb::LeaseKeepAliveResponse {
+            header,
+            id: request.id,
+            ttl,
+        })
+    }
+
+    async fn lease_time_to_live(
+        &self,
+        request: pb::LeaseTimeToLiveRequest,
+    ) -> Result<pb::LeaseTimeToLiveResponse, Status> {
+        self.member.barrier().await?;
+        let state = self.member.published.state();
+        let mut response = pb::LeaseTimeToLiveResponse {
+            header: header(state.view.revision()),
+            id: request.id,
+            ttl: -1,
+            ..Default::default()
+        };
+        if let Some(lease) = state.leases.get(request.id) {
+            response.ttl = self.countdowns.lock().whole_seconds_left(lease);
+            response.granted_ttl = lease.ttl_seconds;
+            if request.keys {
+                let keys = state.leases.keys(lease.id);
+                response.keys = keys.map(|key| Bytes::copy_from_slice(key)).collect();
+            }
+        }
+        Ok(response)
+    }
+
+    async fn lease_leases(
+        &self,
+        _: pb::LeaseLeasesRequest,
+    ) -> Result<pb::LeaseLeasesResponse, Status> {
+        self.member.barrier().await?;
+        let state = self.member.published.state();
+        let leases = state.leases.all().iter();
+        Ok(pb::LeaseLeasesResponse {
+            header: header(state.view.revision()),
+            leases: leases
+                .map(|lease| pb::LeaseStatus { id: lease.id })
+                .collect(),
+        })
+    }
+
+    async fn member_list(
+        &self,
+        request: pb::MemberListRequest,
+    ) -> Result<pb::MemberListResponse, Status> {
+        if request.linearizable {
+            self.member.barrier().await?;
+        }
+        Ok(pb::MemberListResponse {
+            header: None,
+            members: self.members(),
+        })
+    }
+
+    async fn member_add(
+        &self,
+        request: pb::MemberAddRequest,
+    ) -> Result<pb::MemberAddResponse, Status> {
+        let [url] = &request.peer_ur_ls[..] else {
+            return Err(Error::MemberBadUrls.into());
+        };
+        let url = parse_url(url).map_err(|_| Error::MemberBadUrls)?;
+        let added = self
+            .member
+            .node
+            .add_member(String::new(), url, request.is_learner);
+        let (added, members) = self.changed(added.await).await?;
+        Ok(pb::MemberAddResponse {
+            header: None,
+            member: Some(describe(&added)),
+            members,
+        })
+    }
+
+    async fn member_remove(
+        &self,
+        request: pb::MemberRemoveRequest,
+    ) -> Result<pb::MemberRemoveResponse, Status> {
+        let ((), members) = self
+            .changed(self.member.node.remove_member(request.id).await)
+            .await?;
+        Ok(pb::MemberRemoveResponse {
+            header: None,
+            members,
+        })
+    }
+
+    async fn member_promote(
+        &self,
+        request: pb::MemberPromoteRequest,
+    ) -> Result<pb::MemberPromoteResponse, Status> {
+        let ((), members) = self
+            .changed(self.member.node.promote_member(request.id).await)
+            .await?;
+        Ok(pb::MemberPromoteResponse {
+            header: None,
+            members,
+        })
+    }
+
+    async fn move_leader(
+        &self,
+        request: pb::MoveLeaderRequest,
+    ) -> Result<pb::MoveLeaderResponse, Status> {
+        self.member.leading_term().ok_or(Error::NotLeader)?;
+        let votes = |member: &pb::Member| member.id == request.target_id && !member.is_learner;
+        if !self.members().iter().any(votes) {
+            return Err(Error::BadLeaderTransferee.into());
+        }
+        let moved = self
+            .member
+            .node
+            .transfer_leadership(request.target_id)
+            .await;
+        moved.map_err(|error| self.member.change_refusal(error))?;
+        Ok(pb::MoveLeaderResponse::default())
+    }
+
+    async fn status(&self, _: pb::StatusRequest) -> Result<pb::StatusResponse, Status> {
+        let status = self.member.status.borrow().clone();
+        let (progress, state) = (self.member.node.progress(), self.member.published.state());
+        let has_quorum = *self.member.has_quorum.borrow();
+        let mut errors = Vec::new();
+        if status.phase != Phase::Serving {
+            errors.push(status.phase.to_string());
+        } else if !has_quorum {
+            errors.push(Error::NoLeader.to_string());
+        }
+        let memory_bytes = (live_bytes(&state) + state.view.window_bytes) as i64;
+        Ok(pb::StatusResponse {
+            db_size: memory_bytes,
+            db_size_in_use: live_bytes(&state) as i64,
+            db_size_quota: self.admission.quota_bytes as i64,
+            leader: status.leader.filter(|_| has_quorum).unwrap_or(0),
+            raft_index: progress.committed,
+            raft_applied_index: progress.applied,
+            raft_term: status.term,
+            is_learner: status
+                .members
+                .iter()
+                .any(|member| member.id == status.id && member.is_learner),
+            errors,
+            ..Default::default()
+        })
+    }
+
+    async fn snapshot(&self) -> Result<BoxStream<'static, Result<Bytes, Status>>, Status> {
+        self.member.barrier().await?;
+        Ok(backup::stream(Arc::unwrap_or_clone(
+            self.member.published.state(),
+        )))
+    }
+}
+
+impl Requests {
+    fn members(&self) -> Vec<pb::Member> {
+        self.member
+            .status
+            .borrow()
+            .members
+            .iter()
+            .map(describe)
+            .collect()
+    }
+
+    /// Adds the members as they stand after a change.
+    async fn changed<T>(
+        &self,
+        outcome: Result<T, consensus::ChangeError>,
+    ) -> Result<(T, Vec<pb::Member>), Status> {
+        let outcome = outcome.map_err(|error| self.member.change_refusal(error))?;
+        // The change is made even if this fails, as it does on a member that removed itself.
+        _ = self.member.barrier().await;
+        Ok((outcome, self.members()))
+    }
+}
+
+fn ttl_seconds(outcome: &Outcome) -> i64 {
+    match outcome {
+        Outcome::Lease(lease, _) => lease.ttl_seconds,
+        _ => unreachable!("a grant or renewal returns its lease"),
+    }
+}
+
+/// Clients and peers share one endpoint.
+fn describe(member: &consensus::Member) -> pb::Member {
+    pb::Member {
+        id: member.id,
+        name: member.name.clone(),
+        peer_ur_ls: vec![member.url.clone()],
+        client_ur_ls: vec![member.url.clone()],
+        is_learner: member.is_learner,
+    }
+}
