@@ -1,0 +1,215 @@
+//! Cases that the random commands do not reach.
+
+use std::io;
+
+use bytes::Bytes;
+use tidemark_etcd::Error;
+use tidemark_history::{HistoryId, Revision};
+use tidemark_mvcc::{Command, Expiry, LeaseStamp, Machine};
+use tidemark_proto::etcdserverpb as pb;
+use tidemark_proto::etcdserverpb::request_op::Request;
+
+const LEASE: i64 = 5;
+const TERM: u64 = 3;
+
+fn txn(request: Request) -> pb::TxnRequest {
+    pb::TxnRequest {
+        success: vec![pb::RequestOp {
+            request: Some(request),
+        }],
+        ..Default::default()
+    }
+}
+
+fn put(key: impl Into<Bytes>, value: impl Into<Bytes>, lease: i64) -> Command {
+    let put = pb::PutRequest {
+        key: key.into(),
+        value: value.into(),
+        lease,
+        ..Default::default()
+    };
+    Command::Txn(txn(Request::RequestPut(put)))
+}
+
+fn grant(id: i64) -> Command {
+    Command::Grant(pb::LeaseGrantRequest { id, ttl: 10 })
+}
+
+fn apply(machine: &mut Machine, commands: impl IntoIterator<Item = Command>) {
+    for command in commands {
+        machine.apply(command, TERM).unwrap();
+    }
+}
+
+fn keys(machine: &Machine) -> usize {
+    machine.state().view.head.records().len()
+}
+
+/// Two keys on a lease, and the finding that it has run out.
+fn expiring() -> (Machine, Command) {
+    let mut machine = Machine::default();
+    apply(
+        &mut machine,
+        [grant(LEASE), put("b", "", LEASE), put("a", "", LEASE)],
+    );
+    let stamp = machine.state().leases.get(LEASE).unwrap().stamp;
+    let leases = vec![LeaseStamp { id: LEASE, stamp }];
+    (machine, Command::Expire(Expiry { term: TERM, leases }))
+}
+
+#[test]
+fn an_expiry_deletes_the_keys_once_in_one_revision() {
+    let (mut machine, expire) = expiring();
+    apply(&mut machine, [expire.clone(), expire]);
+    let state = machine.state();
+    assert_eq!((keys(&machine), state.view.revision()), (0, Revision(4)));
+    assert_eq!(state.leases.get(LEASE), None);
+}
+
+#[test]
+fn an_expiry_decided_in_an_earlier_term_is_void() {
+    let (mut machine, expire) = expiring();
+    assert_eq!(
+        machine.apply(expire, TERM + 1).err(),
+        Some(Error::LeaderChanged)
+    );
+    assert_eq!(keys(&machine), 2);
+}
+
+#[test]
+fn an_expiry_overtaken_by_a_renewal_is_void() {
+    let (mut machine, expire) = expiring();
+    apply(&mut machine, [Command::Renew(LEASE), expire]);
+    assert_eq!(keys(&machine), 2);
+}
+
+#[test]
+fn an_expiry_spares_a_new_lease_with_the_same_id() {
+    let (mut machine, expire) = expiring();
+    apply(
+        &mut machine,
+        [
+            Command::Revoke(LEASE),
+            grant(LEASE),
+            put("c", "", LEASE),
+            expire,
+        ],
+    );
+    assert_eq!(keys(&machine), 1);
+}
+
+#[test]
+fn nothing_is_visible_before_it_is_published() {
+    let mut machine = Machine::default();
+    let published = machine.published();
+    let seen = || {
+        (
+            published.history().view().identity,
+            published.history().view().revision(),
+        )
+    };
+    machine.set_identity(HistoryId(9));
+    apply(
+        &mut machine,
+        [
+            put("a", "", 0),
+            Command::Raise(Revision(50)),
+            put("b", "", 0),
+        ],
+    );
+    assert_eq!(seen(), (HistoryId(0), Revision(1)));
+    machine.publish();
+    assert_eq!(seen(), (HistoryId(9), Revision(51)));
+}
+
+#[test]
+fn a_value_does_not_pin_the_buffer_that_it_arrived_in() {
+    let (mut machine, logged) = (Machine::default(), put("a", "value", 0).encode());
+    apply(&mut machine, [Command::decode(logged.clone()).unwrap()]);
+    assert!(logged.is_unique());
+}
+
+#[test]
+fn any_transaction_that_a_server_can_decode_is_readable_from_the_log() {
+    let mut request = pb::TxnRequest::default();
+    while <pb::TxnRequest as prost::Message>::decode(&prost::Message::encode_to_vec(&request)[..])
+        .is_ok()
+    {
+        Command::decode(Command::Txn(request.clone()).encode()).unwrap();
+        request = txn(Request::RequestTxn(request));
+    }
+}
+
+#[test]
+fn a_command_from_a_newer_version_is_refused() {
+    for command in [&[2, 1][..], &[1, 200], &[1], &[]] {
+        assert!(Command::decode(Bytes::from_static(command)).is_err());
+    }
+}
+
+/// Leases, records and events each span several blocks.
+fn large() -> Machine {
+    let mut machine = Machine::default();
+    apply(&mut machine, (1..=30_000).map(grant));
+    apply(
+        &mut machine,
+        (0..9000).map(|n| put(format!("{}", n % 3000), format!("{n:>500}"), n % 7)),
+    );
+    apply(
+        &mut machine,
+        [
+            Command::Compact(Revision(4000)),
+            Command::Trim(Revision(3500)),
+        ],
+    );
+    machine
+}
+
+#[test]
+fn a_snapshot_of_many_blocks_restores_everything() {
+    let (original, mut restored) = (large().state(), Machine::default());
+    restored.restore(original.clone().chunks().map(Ok)).unwrap();
+    let restored = restored.state();
+    assert!(
+        restored
+            .leases
+            .all()
+            .iter()
+            .eq(original.leases.all().iter())
+    );
+    assert!(restored.leases.keys(3).eq(original.leases.keys(3)));
+    assert_eq!(
+        (restored.view.floor, restored.view.compacted),
+        (Revision(3500), Revision(4000))
+    );
+    for revision in [3500, 6000, 9001].map(Revision) {
+        let [restored, original] =
+            [&restored, &original].map(|state| state.view.snapshot_at(revision).unwrap());
+        assert!(restored.records().iter().eq(original.records().iter()));
+    }
+}
+
+#[test]
+fn a_snapshot_that_is_cut_short_or_overlong_leaves_the_state_alone() {
+    let chunks: Vec<_> = large().state().chunks().collect();
+    let (mut machine, _) = expiring();
+    let (last, all_but_last) = chunks.split_last().unwrap();
+    let endings = [
+        vec![],
+        vec![last.slice(..last.len() - 1)],
+        vec![last.clone(), last.clone()],
+    ];
+    for ending in endings {
+        assert!(
+            machine
+                .restore(all_but_last.iter().cloned().chain(ending).map(Ok))
+                .is_err()
+        );
+    }
+    let unverified = chunks
+        .into_iter()
+        .map(Ok)
+        .chain([Err(io::Error::other("checksum"))]);
+    assert!(machine.restore(unverified).is_err());
+    assert_eq!(keys(&machine), 2);
+}

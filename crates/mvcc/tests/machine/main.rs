@@ -1,0 +1,5 @@
+//! The state machine against a simple model, and at its boundaries.
+
+mod boundaries;
+mod model;
+mod random;
