@@ -147,6 +147,13 @@ impl<I: Indexes> History<I> {
         self.draft.floor = self.draft.floor.min(floor);
     }
 
+    /// Adds states from the part of the window that [`History::prepend`] added, oldest first, so
+    /// that reading the past there need not undo every event since.
+    pub fn prepend_checkpoints(&mut self, states: impl IntoIterator<Item = Snapshot<I::Note>>) {
+        let later = self.draft.checkpoints.iter().cloned();
+        self.draft.checkpoints = states.into_iter().chain(later).collect();
+    }
+
     /// Shows readers everything so far. The last revision must be complete.
     pub fn publish(&mut self) {
         self.hub

@@ -143,7 +143,10 @@ impl Machine {
         match self.outgoing.take() {
             Some(followed) => {
                 let replacement = std::mem::replace(&mut self.history, followed);
+                let old = self.history.draft().clone();
                 self.history.replace(replacement);
+                // Freeing a whole history takes seconds, which no write should wait for.
+                rayon::spawn(move || drop(old));
             }
             None => self.history.publish(),
         }

@@ -55,15 +55,15 @@ fn pieces(state: State) -> impl Iterator<Item = Bytes> + Send {
     })
 }
 
-/// Checks a whole backup against its checksum, then returns its chunks.
-pub fn open(path: &Path) -> anyhow::Result<impl Iterator<Item = io::Result<Bytes>> + use<>> {
+/// The chunks of a backup that passes [`verify`].
+pub(crate) fn open(path: &Path) -> anyhow::Result<impl Iterator<Item = io::Result<Bytes>> + use<>> {
     let mut file =
         verify(path).with_context(|| format!("cannot use the backup {}", path.display()))?;
     Ok(iter::from_fn(move || next_chunk(&mut file).transpose()))
 }
 
-/// Leaves the file at its first chunk.
-fn verify(path: &Path) -> anyhow::Result<BufReader<File>> {
+/// Checks a whole backup against its checksum, and leaves the file at its first chunk.
+pub fn verify(path: &Path) -> anyhow::Result<BufReader<File>> {
     let file = File::open(path)?;
     let body_bytes = file.metadata()?.len().saturating_sub(DIGEST_BYTES);
     let mut file = BufReader::with_capacity(1 << 20, file);

@@ -6,7 +6,7 @@ use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::logging::Logging;
-use crate::{certs, client, config, up};
+use crate::{certs, client, config, operate, up};
 
 /// A watch cache that proves its answers fresh, and the replicated store behind it
 #[derive(Parser)]
@@ -47,6 +47,11 @@ pub enum Command {
         after_help = "Example:\n  tidemark cache --upstream http://127.0.0.1:7400,http://127.0.0.1:7401 --listen 127.0.0.1:7420"
     )]
     Cache(tidemark_cache::Options),
+    /// Run one member of the replicated store
+    #[command(
+        after_help = "Examples:\n  tidemark store --data-dir /tmp/store\n  tidemark store --name a --listen 10.0.0.1:7400 --data-dir /var/lib/tidemark \\\n      --members a=https://10.0.0.1:7400,b=https://10.0.0.2:7400,c=https://10.0.0.3:7400 \\\n      --ca ca.crt --cert a.crt --key a.key"
+    )]
+    Store(tidemark_store::Options),
     /// Write a value
     #[command(
         after_help = "Examples:\n  tidemark put /registry/configmaps/default/hello '{\"metadata\":{\"name\":\"hello\",\"namespace\":\"default\"}}'\n  tidemark put /registry/pods/default/web < pod.json"
@@ -68,6 +73,22 @@ pub enum Command {
         after_help = "Example:\n  tidemark certs --dir pki --store store-1=10.0.0.1 --cache cache-1=10.0.0.4,cache.example \\\n      --admin admin --writer scheduler --reader dashboard --node worker-17"
     )]
     Certs(certs::Options),
+    /// List, add, promote, remove or replace members of the store
+    #[command(subcommand, after_help = "Example:\n  tidemark member list")]
+    Member(operate::Member),
+    /// Save the store's keys and leases to a file, while it serves
+    #[command(after_help = "Example:\n  tidemark backup monday.backup")]
+    Backup(operate::Backup),
+    /// Found a new cluster from a backup. Run it for one member; the others copy from that one
+    #[command(
+        after_help = "Example:\n  tidemark restore monday.backup --name a --data-dir /var/lib/tidemark \\\n      --members a=https://10.0.0.1:7400,b=https://10.0.0.2:7400,c=https://10.0.0.3:7400"
+    )]
+    Restore(tidemark_store::restore::Options),
+    /// Make a member that waits for lost ones go on with what it has, in a new history
+    #[command(
+        after_help = "Example:\n  tidemark overrule --endpoints https://10.0.0.1:7400 --accept-data-loss"
+    )]
+    Overrule(operate::Overrule),
 }
 
 impl Cli {

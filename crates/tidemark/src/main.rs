@@ -7,6 +7,7 @@ mod config;
 mod endpoints;
 mod logging;
 mod manifest;
+mod operate;
 mod up;
 
 use std::io::ErrorKind;
@@ -59,6 +60,11 @@ async fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Up(options) => up::run(options, &cli.logging, on_signal()?).await,
         Command::Bench(options) => tidemark_bench::run(*options, on_signal()?).await,
         Command::Cache(options) => tidemark_cache::run(options, on_signal()?).await,
+        Command::Store(options) => tidemark_store::run(options, on_signal()?).await,
+        Command::Backup(options) => operate::backup(options).await,
+        Command::Restore(options) => operate::restore(options).await,
+        Command::Overrule(options) => operate::overrule(options).await,
+        Command::Member(command) => operate::member(command).await,
         Command::Put(options) => client::put(options).await,
         Command::Get(options) => client::get(options).await,
         Command::Delete(options) => client::delete(options).await,

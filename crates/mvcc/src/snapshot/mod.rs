@@ -6,6 +6,7 @@
 //! stores the chunks checksums them.
 
 mod read;
+mod rebuild;
 mod write;
 
 pub(crate) use read::read;

@@ -7,9 +7,9 @@ use std::sync::{Arc, mpsc};
 use bytes::Bytes;
 use prost::Message;
 use tidemark_etcd::block;
-use tidemark_history::{History, HistoryId, Record, Revision, Snapshot};
+use tidemark_history::{History, HistoryId, Record, Revision};
 
-use super::{FORMAT_VERSION, Header};
+use super::{FORMAT_VERSION, Header, rebuild};
 use crate::{Lease, Leases};
 
 /// Keeps every core of a large machine busy, for about 32 MiB.
@@ -42,19 +42,13 @@ pub(crate) fn read(
 
     let leases = (0..header.leases).map(|_| entries.require().map(|entry| lease(&entry)));
     let leases = leases.collect::<io::Result<_>>()?;
-    let base = (0..header.records).map(|_| entries.require());
-    let base = Snapshot::from_sorted(
-        Revision(header.floor),
-        base.collect::<io::Result<Vec<_>>>()?,
-    );
-    let mut history = History::new(identity, base, ());
-    for _ in 0..header.events {
-        history.change(entries.require()?);
-    }
+    let versions = (0..header.records + header.events).map(|_| entries.require());
+    let versions = versions.collect::<io::Result<Vec<_>>>()?;
     if entries.next()?.is_some() {
         return Err(damaged("goes on after its end"));
     }
-    history.advance(Revision(header.revision));
+    let (floor, head) = (Revision(header.floor), Revision(header.revision));
+    let mut history = rebuild::history(identity, &versions, header.records as usize, floor, head);
     history.compact(Revision(header.compacted));
 
     let live = history

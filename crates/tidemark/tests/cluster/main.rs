@@ -5,4 +5,5 @@ pub mod harness;
 mod cli;
 mod etcd_api;
 mod http_api;
+mod store;
 mod up;

@@ -1,0 +1,83 @@
+//! Turns an old state and the events since into a history, without replaying them.
+//!
+//! Replaying costs a tree search and a copied path for each event, on one core. Here every key
+//! gets a slot in a flat array, the events are run over plain numbers, and trees are bulk-loaded.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use tidemark_history::{History, HistoryId, Record, Revision, Snapshot};
+
+/// Each checkpoint here is a whole tree, so there are few. Until these events are trimmed, a read
+/// of the past may undo as many as lie between two.
+const MOST_CHECKPOINTS: usize = 32;
+/// Bulk-loading this many keys costs about as much as handling one event.
+const KEYS_PER_EVENT: usize = 8;
+
+/// A position in the list of all versions.
+type Version = u32;
+const ABSENT: Version = Version::MAX;
+
+/// The first `live_at_floor` of `versions` are in key order, and the rest are events in theirs.
+pub(super) fn history(
+    identity: HistoryId,
+    versions: &[Arc<Record>],
+    live_at_floor: usize,
+    floor: Revision,
+    head: Revision,
+) -> History {
+    assert!(versions.len() < ABSENT as usize, "too many versions");
+    let (slot_of, slot_count) = slots(versions, live_at_floor);
+    let events = &versions[live_at_floor..];
+    let spacing = (events.len() / MOST_CHECKPOINTS).max(slot_count / KEYS_PER_EVENT);
+
+    let mut latest = vec![ABSENT; slot_count];
+    let mut replaced = Vec::with_capacity(versions.len());
+    let (mut states, mut next_checkpoint) = (Vec::new(), live_at_floor + spacing);
+    for (position, &slot) in slot_of.iter().enumerate() {
+        if position > next_checkpoint {
+            let completed = versions[position - 1].mod_revision;
+            if completed < versions[position].mod_revision {
+                states.push((completed, latest.clone()));
+                next_checkpoint = position + spacing;
+            }
+        }
+        replaced.push(std::mem::replace(&mut latest[slot], position as Version));
+    }
+    states.push((head, latest));
+
+    let live = |&version: &Version| versions.get(version as usize).filter(|record| !record.is_tombstone()).cloned();
+    let mut states: Vec<_> = states
+        .into_par_iter()
+        .map(|(revision, latest)| Snapshot::from_sorted(revision, latest.iter().filter_map(live)))
+        .collect();
+    let previous: Vec<_> = replaced[live_at_floor..].par_iter().map(live).collect();
+
+    let mut history = History::new(identity, states.pop().expect("the head was pushed"), ());
+    history.prepend(floor, events.iter().cloned().zip(previous));
+    history.prepend_checkpoints(states);
+    history
+}
+
+/// The rank of each version's key among all keys, and the number of keys.
+fn slots(versions: &[Arc<Record>], live_at_floor: usize) -> (Vec<usize>, usize) {
+    if versions.len() == live_at_floor {
+        return ((0..live_at_floor).collect(), live_at_floor);
+    }
+    let (old, events) = versions.split_at(live_at_floor);
+    let mut keys: Vec<&[u8]> = old.iter().map(|record| &*record.key).collect();
+    let mut rank: HashMap<&[u8], usize> = keys.iter().copied().zip(0..).collect();
+    let created = events.par_iter().filter(|record| record.version == 1).map(|record| &*record.key);
+    let mut created: Vec<_> = created.filter(|key| !rank.contains_key(key)).collect();
+    if !created.is_empty() {
+        created.par_sort_unstable();
+        created.dedup();
+        keys.extend(created);
+        // A stable sort finds the two sorted runs, and only merges them.
+        keys.sort();
+        rank.extend(keys.iter().copied().zip(0..));
+    }
+    let slot_of = versions.par_iter().map(|record| rank[&*record.key]).collect();
+    (slot_of, keys.len())
+}

@@ -1,0 +1,294 @@
+//! The operator's commands for the store: backups, a new history, and membership.
+
+use std::io::{Write, stdout};
+use std::path::PathBuf;
+
+use anyhow::{Context, bail};
+use tidemark_net::parse_url;
+use tidemark_proto::etcdserverpb as pb;
+use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
+use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
+use tidemark_proto::tidemark::v1::OverruleRequest;
+use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
+use tidemark_store::{NewHistory, backup, restore};
+use tonic::transport::Channel;
+
+use crate::endpoints::{Endpoints, explain};
+
+#[derive(clap::Args)]
+pub struct Backup {
+    /// Where to write it. A file of this name is replaced only by a complete backup
+    file: PathBuf,
+    #[command(flatten)]
+    cluster: Endpoints,
+}
+
+#[derive(clap::Args)]
+pub struct Overrule {
+    /// Confirms that writes which this member lacks are lost for good
+    #[arg(long, required = true)]
+    accept_data_loss: bool,
+    #[command(flatten)]
+    history: NewHistory,
+    #[command(flatten)]
+    cluster: Endpoints,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Member {
+    /// Print every member
+    #[command(after_help = "Example:\n  tidemark member list")]
+    List(Endpoints),
+    /// Add a member. It votes once it has been started and has caught up
+    #[command(after_help = "Example:\n  tidemark member add store-4 https://10.0.0.4:7400")]
+    Add {
+        #[command(flatten)]
+        newcomer: Newcomer,
+        /// Keep it from voting until `tidemark member promote`
+        #[arg(long)]
+        learner: bool,
+        #[command(flatten)]
+        cluster: Endpoints,
+    },
+    /// Give a learner its vote
+    #[command(after_help = "Example:\n  tidemark member promote store-4")]
+    Promote(Existing),
+    /// Remove a member. If it is running, it stops
+    #[command(after_help = "Example:\n  tidemark member remove store-2")]
+    Remove(Existing),
+    /// Remove a lost member, and add another in its place
+    #[command(
+        after_help = "Example:\n  tidemark member replace store-2 store-4 https://10.0.0.4:7400"
+    )]
+    Replace {
+        #[command(flatten)]
+        lost: Existing,
+        #[command(flatten)]
+        newcomer: Newcomer,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Existing {
+    /// The member's name, URL or id
+    member: String,
+    #[command(flatten)]
+    cluster: Endpoints,
+}
+
+#[derive(clap::Args)]
+pub struct Newcomer {
+    /// The new member's name
+    name: String,
+    /// Where the other members and clients will reach it
+    #[arg(value_parser = parse_url)]
+    url: String,
+}
+
+pub async fn backup(options: Backup) -> anyhow::Result<()> {
+    let mut client = MaintenanceClient::new(options.cluster.locate()?.connect().await?);
+    let mut pieces = client
+        .snapshot(pb::SnapshotRequest {})
+        .await
+        .map_err(explain)?
+        .into_inner();
+    let path = std::path::absolute(&options.file)?;
+    let directory = path.parent().context("a backup needs a file name")?;
+    // Readable by its owner alone, as it holds the secrets too.
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    while let Some(piece) = pieces.message().await.map_err(explain)? {
+        file.write_all(&piece.blob)
+            .context("cannot write the backup")?;
+    }
+    file.as_file().sync_all()?;
+    backup::verify(file.path()).context("the download is unusable")?;
+    let bytes = file.persist(&path)?.metadata()?.len();
+    std::fs::File::open(directory)?.sync_all()?;
+    Ok(writeln!(
+        stdout(),
+        "wrote {} ({})",
+        options.file.display(),
+        bytesize::ByteSize(bytes)
+    )?)
+}
+
+pub async fn restore(options: restore::Options) -> anyhow::Result<()> {
+    let restore::Restored {
+        keys,
+        backup_revision,
+        history,
+        revision,
+    } = restore::run(options).await?;
+    Ok(writeln!(
+        stdout(),
+        "restored {keys} keys from revision {backup_revision} as history {history:x}, at revision {revision}\n\
+         Now start this member, and every other with an empty data directory."
+    )?)
+}
+
+pub async fn overrule(options: Overrule) -> anyhow::Result<()> {
+    let cluster = options.cluster.locate()?;
+    let [url] = &cluster.endpoints[..] else {
+        bail!("give --endpoints the URL of exactly one member: the one whose data is to survive");
+    };
+    let request = OverruleRequest {
+        revision: options.history.revision()?.0,
+    };
+    let mut client = OperatorClient::new(cluster.security.dialer().channel(url)?);
+    let response = client
+        .overrule(request)
+        .await
+        .map_err(explain)?
+        .into_inner();
+    let header = response.header.unwrap_or_default();
+    Ok(writeln!(
+        stdout(),
+        "{url} goes on as history {:x}, at revision {}",
+        header.cluster_id,
+        header.revision
+    )?)
+}
+
+pub async fn member(command: Member) -> anyhow::Result<()> {
+    match command {
+        Member::List(cluster) => print(&Members::of(cluster).await?.list),
+        Member::Add {
+            newcomer,
+            learner,
+            cluster,
+        } => {
+            let members = Members::of(cluster).await?;
+            members.check_is_new(&newcomer, None)?;
+            members.add(newcomer, learner).await
+        }
+        Member::Promote(existing) => {
+            let (mut members, id) = existing.find().await?;
+            let promoted = members
+                .client
+                .member_promote(pb::MemberPromoteRequest { id })
+                .await;
+            print(&promoted.map_err(explain)?.into_inner().members)
+        }
+        Member::Remove(existing) => {
+            let (mut members, id) = existing.find().await?;
+            print(&members.remove(id).await?)
+        }
+        Member::Replace { lost, newcomer } => {
+            let (mut members, id) = lost.find().await?;
+            members.check_is_new(&newcomer, Some(id))?;
+            members.remove(id).await?;
+            let added = members.add(newcomer, false).await;
+            added.context("the old member is removed; finish with `tidemark member add`")
+        }
+    }
+}
+
+struct Members {
+    client: ClusterClient<Channel>,
+    list: Vec<pb::Member>,
+}
+
+impl Existing {
+    async fn find(self) -> anyhow::Result<(Members, u64)> {
+        let members = Members::of(self.cluster).await?;
+        let wanted = self.member;
+        let matches = |member: &&pb::Member| {
+            member.name == wanted
+                || member.peer_ur_ls.contains(&wanted)
+                || format!("{:x}", member.id) == wanted
+        };
+        let found = members.list.iter().find(matches);
+        let id = found
+            .with_context(|| format!("no member has the name, URL or id {wanted}"))?
+            .id;
+        Ok((members, id))
+    }
+}
+
+impl Members {
+    async fn of(cluster: Endpoints) -> anyhow::Result<Self> {
+        let mut client = ClusterClient::new(cluster.locate()?.connect().await?);
+        let listed = client
+            .member_list(pb::MemberListRequest { linearizable: true })
+            .await;
+        Ok(Self {
+            client,
+            list: listed.map_err(explain)?.into_inner().members,
+        })
+    }
+
+    fn check_is_new(&self, newcomer: &Newcomer, leaving: Option<u64>) -> anyhow::Result<()> {
+        let clashes = |member: &&pb::Member| {
+            member.name == newcomer.name || member.peer_ur_ls.contains(&newcomer.url)
+        };
+        match self
+            .list
+            .iter()
+            .filter(|member| Some(member.id) != leaving)
+            .find(clashes)
+        {
+            Some(member) => bail!("member {:x} already has this name or URL", member.id),
+            None => Ok(()),
+        }
+    }
+
+    async fn remove(&mut self, id: u64) -> anyhow::Result<Vec<pb::Member>> {
+        let removed = self
+            .client
+            .member_remove(pb::MemberRemoveRequest { id })
+            .await;
+        Ok(removed.map_err(explain)?.into_inner().members)
+    }
+
+    /// etcd's request carries no name: a member announces its own when it starts.
+    async fn add(
+        mut self,
+        Newcomer { name, url }: Newcomer,
+        is_learner: bool,
+    ) -> anyhow::Result<()> {
+        let request = pb::MemberAddRequest {
+            peer_ur_ls: vec![url.clone()],
+            is_learner,
+        };
+        let members = self
+            .client
+            .member_add(request)
+            .await
+            .map_err(explain)?
+            .into_inner()
+            .members;
+        print(&members)?;
+        let named = members
+            .iter()
+            .filter(|member| !member.name.is_empty() && member.name != name);
+        let others: String = named
+            .map(|member| format!("{}={},", member.name, member.peer_ur_ls.concat()))
+            .collect();
+        Ok(writeln!(
+            stdout(),
+            "Start it with an empty data directory and:\n  --name {name} --members {others}{name}={url}"
+        )?)
+    }
+}
+
+fn print(members: &[pb::Member]) -> anyhow::Result<()> {
+    for member in members {
+        let name = if member.name.is_empty() {
+            "(not started)"
+        } else {
+            &member.name
+        };
+        let role = if member.is_learner {
+            "learner"
+        } else {
+            "voter"
+        };
+        writeln!(
+            stdout(),
+            "{:<16x}  {name:<13}  {role:<7}  {}",
+            member.id,
+            member.peer_ur_ls.concat()
+        )?;
+    }
+    Ok(())
+}

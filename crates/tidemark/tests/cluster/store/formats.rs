@@ -1,0 +1,1 @@
+//! Files that an earlier version wrote must still open.

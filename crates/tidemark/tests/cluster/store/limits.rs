@@ -1,0 +1,123 @@
+//! Memory and disk stay bounded, and a member that cannot prove freshness says so.
+
+use std::fs;
+
+use tidemark_etcd::Error;
+
+use super::*;
+
+fn disk_bytes(store: &Node) -> u64 {
+    let entries = fs::read_dir(&store.data_dir).unwrap().flatten();
+    entries
+        .filter_map(|entry| entry.metadata().ok())
+        .map(|file| file.len())
+        .sum()
+}
+
+#[tokio::test]
+async fn memory_and_disk_level_off_under_endless_writes() {
+    const MIB: u64 = 1 << 20;
+    let cluster = stores(3, &[&SMALL_LOG[..], &["--history-bytes", "2MiB"]].concat()).await;
+    let etcd = cluster.stores[0].etcd();
+    let values: Vec<_> = (0..50).map(|_| noise(20_000)).collect();
+    // 40 MB a round, over 1 MB of live data.
+    for _round in 0..6 {
+        for _ in 0..40 {
+            etcd.put_all(
+                values
+                    .iter()
+                    .enumerate()
+                    .map(|(key, value)| (format!("/{key}"), value.clone())),
+            )
+            .await;
+        }
+        for store in &cluster.stores {
+            until("history to be freed", async || {
+                store.metric("tidemark_store_history_bytes").await <= 4.0 * MIB as f64
+            })
+            .await;
+        }
+    }
+    for store in &cluster.stores {
+        // A snapshot may hold one round, the log twice that, and the next snapshot be under way.
+        until("the disk to hold less than was written", async || {
+            disk_bytes(store) < 170 * MIB
+        })
+        .await;
+    }
+    assert!(too_old(&etcd, 2).await > 200);
+    assert_eq!(agreed_keys(&cluster.stores).await.len(), 50);
+}
+
+#[tokio::test]
+async fn old_history_is_compacted_without_cancelling_a_live_watch() {
+    let cluster = stores(3, &["--history-age", "1s"]).await;
+    let etcd = cluster.stores[0].etcd();
+    etcd.put("/a", "first").await;
+    let revision = etcd.put("/a", "second").await;
+    let mut watch = etcd.watch("/", revision + 1).await;
+    for store in &cluster.stores {
+        until("a compaction", async || {
+            store.metric("tidemark_store_compacted_revision").await == revision as f64
+        })
+        .await;
+        assert_eq!(too_old(&store.etcd(), revision - 1).await, revision);
+    }
+    etcd.put("/a", "third").await;
+    assert_eq!(watch.events(1).await[0].kv.as_ref().unwrap().value, "third");
+}
+
+#[tokio::test]
+async fn a_full_store_refuses_growth_but_takes_updates_and_deletes() {
+    let cluster = stores(1, &["--quota-bytes", "1MB"]).await;
+    let (etcd, value) = (cluster.stores[0].etcd(), noise(300_000));
+    for key in ["/a", "/b", "/c"] {
+        etcd.put(key, &value).await;
+    }
+    assert!(Error::NoSpace.is(&etcd.try_put("/d", &value).await.unwrap_err()));
+    assert!(Error::NoSpace.is(&etcd.try_put("/a", noise(500_000)).await.unwrap_err()));
+    assert_eq!(etcd.put("/a", noise(300_000)).await, 5);
+    etcd.delete("/b").await;
+    etcd.put("/d", &value).await;
+    assert_eq!(
+        cluster.stores[0]
+            .metric("tidemark_store_refused_for_space_total")
+            .await,
+        2.0
+    );
+}
+
+#[tokio::test]
+async fn a_cut_off_leader_vouches_for_nothing() {
+    let cluster = stores(3, &[]).await;
+    let old = cluster.leader().await;
+    old.etcd().put("/a", "1").await;
+    cluster.isolate(old, Link::BlackHole);
+    cluster.stores_except(old)[0]
+        .etcd()
+        .put_eventually("/a", "2")
+        .await;
+
+    let etcd = old.etcd();
+    let mut maintenance = etcd.maintenance();
+    let (ready, read, backup) = tokio::join!(
+        old.is_ready(),
+        etcd.try_get("/a"),
+        maintenance.snapshot(pb::SnapshotRequest {})
+    );
+    assert!(!ready && read.is_err() && backup.is_err());
+    until("its status to name no leader", async || {
+        let status = maintenance
+            .status(pb::StatusRequest {})
+            .await
+            .unwrap()
+            .into_inner();
+        status.leader == 0 && !status.errors.is_empty()
+    })
+    .await;
+    assert_eq!(old.http().get("/livez").await.status, 200);
+
+    cluster.heal();
+    old.ready().await;
+    assert_eq!(etcd.get("/a").await.unwrap(), "2");
+}

@@ -1,0 +1,170 @@
+//! Members come and go while the store serves.
+
+use super::*;
+
+/// Adds a store to the layout, with the `--members` that `tidemark member add` would print.
+fn lay_out_newcomer(cluster: &mut Cluster) {
+    cluster.add_store(&SMALL_LOG);
+    let members: Vec<_> = cluster
+        .stores
+        .iter()
+        .map(|store| format!("{}={}", store.name, store.proxied_url))
+        .collect();
+    let newcomer = cluster.stores.last().unwrap();
+    newcomer
+        .arguments
+        .lock()
+        .extend(["--members".to_owned(), members.join(",")]);
+}
+
+async fn until_members_are(cluster: &Cluster, expected: &[(&Node, &str)]) {
+    let mut expected: Vec<_> = expected
+        .iter()
+        .map(|(store, role)| format!("{} {role}", store.name))
+        .collect();
+    expected.sort();
+    until(&format!("the members to be {expected:?}"), async || {
+        let listed = cluster.cli(&["member", "list"]).await.stdout;
+        let name_and_role = |line: &str| {
+            line.split_whitespace()
+                .skip(1)
+                .take(2)
+                .collect::<Vec<_>>()
+                .join(" ")
+        };
+        let mut members: Vec<_> = listed.lines().map(name_and_role).collect();
+        members.sort();
+        members == expected
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_member_joins_and_the_leader_leaves_under_load() {
+    let mut cluster = stores(3, &SMALL_LOG).await;
+    lay_out_newcomer(&mut cluster);
+    let (leader, newcomer) = (cluster.leader().await, &cluster.stores[3]);
+    let survivors = cluster.stores_except(leader);
+    loses_no_write(&cluster, &survivors, async {
+        let told = cluster
+            .cli(&["member", "add", &newcomer.name, &newcomer.proxied_url])
+            .await
+            .success();
+        assert!(
+            told.contains(&format!("store-4={}", newcomer.proxied_url)),
+            "{told}"
+        );
+        newcomer.start();
+        until_members_are(
+            &cluster,
+            &Vec::from_iter(cluster.stores.iter().map(|store| (store, "voter"))),
+        )
+        .await;
+
+        cluster
+            .cli(&["member", "remove", &leader.name])
+            .await
+            .success();
+        leader.exited().await;
+        assert!(leader.log().contains("removed from the cluster"));
+        until_members_are(
+            &cluster,
+            &Vec::from_iter(survivors.iter().map(|&store| (store, "voter"))),
+        )
+        .await;
+    })
+    .await;
+
+    // Only with the newcomer's vote is there still a majority.
+    survivors[0].kill();
+    newcomer.etcd().put_eventually("/after", "").await;
+}
+
+#[tokio::test]
+async fn a_dead_member_is_replaced() {
+    let mut cluster = stores(3, &SMALL_LOG).await;
+    lay_out_newcomer(&mut cluster);
+    let [dead, b, c, newcomer] = &cluster.stores[..] else {
+        unreachable!()
+    };
+    loses_no_write(&cluster, &[b, c, newcomer], async {
+        dead.kill();
+        cluster.leader().await;
+        cluster
+            .cli(&[
+                "member",
+                "replace",
+                &dead.name,
+                &newcomer.name,
+                &newcomer.proxied_url,
+            ])
+            .await
+            .success();
+        newcomer.start();
+        until_members_are(&cluster, &[(b, "voter"), (c, "voter"), (newcomer, "voter")]).await;
+        dead.start();
+        dead.exited().await;
+        b.restart().await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_learner_votes_only_once_promoted() {
+    let mut cluster = stores(1, &[]).await;
+    lay_out_newcomer(&mut cluster);
+    let [first, learner] = &cluster.stores[..] else {
+        unreachable!()
+    };
+    first.etcd().put("/a", "").await;
+    cluster
+        .cli(&[
+            "member",
+            "add",
+            &learner.name,
+            &learner.proxied_url,
+            "--learner",
+        ])
+        .await
+        .success();
+    let refused = cluster
+        .cli(&["member", "promote", &learner.proxied_url])
+        .await
+        .failure();
+    assert!(refused.contains("in sync with leader"), "{refused}");
+
+    learner.start();
+    assert_eq!(agreed_keys(&cluster.stores).await, ["/a"]);
+    until_members_are(&cluster, &[(first, "voter"), (learner, "learner")]).await;
+    until("the promotion", async || {
+        cluster
+            .cli(&["member", "promote", &learner.name])
+            .await
+            .succeeded
+    })
+    .await;
+    until_members_are(&cluster, &[(first, "voter"), (learner, "voter")]).await;
+}
+
+#[tokio::test]
+async fn a_mistaken_change_is_refused_and_says_why() {
+    let cluster = stores(1, &[]).await;
+    let only = &cluster.stores[0];
+    let mistakes: [(&[&str], _); 4] = [
+        (&["member", "remove", "nobody"], "no member has"),
+        (&["member", "remove", &only.name], "last"),
+        (
+            &["member", "promote", &only.name],
+            "can only promote a learner",
+        ),
+        (
+            &["member", "add", "other", &only.proxied_url],
+            "already has",
+        ),
+    ];
+    for (arguments, reason) in mistakes {
+        let refused = cluster.cli(arguments).await.failure();
+        assert!(refused.contains(reason), "{refused}");
+    }
+    only.etcd().put("/a", "").await;
+}

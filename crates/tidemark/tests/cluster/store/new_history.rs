@@ -1,0 +1,206 @@
+//! A restore or an overrule starts a new history, and nobody mistakes it for the old one.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use tidemark_net::Role;
+use tidemark_net::pki::Subject;
+use tidemark_proto::tidemark::v1::OverruleRequest;
+use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
+
+use super::*;
+
+async fn back_up(cluster: &Cluster) -> PathBuf {
+    let file = cluster.path().join("backup");
+    cluster
+        .cli(&["backup", file.to_str().unwrap()])
+        .await
+        .success();
+    file
+}
+
+pub async fn run_restore(cluster: &Cluster, file: &Path, further: &[&str]) -> Output {
+    let members: Vec<_> = cluster
+        .stores
+        .iter()
+        .map(|store| format!("{}={}", store.name, store.proxied_url))
+        .collect();
+    let store = cluster.stores.last().unwrap();
+    let (file, data_dir) = (file.to_str().unwrap(), store.data_dir.to_str().unwrap());
+    let arguments = [
+        "restore",
+        file,
+        "--name",
+        &store.name,
+        "--data-dir",
+        data_dir,
+        "--members",
+        &members.join(","),
+    ];
+    tidemark([&arguments, further].concat()).await
+}
+
+async fn restore(cluster: &Cluster, file: &Path) {
+    cluster.stores.iter().for_each(Node::wipe);
+    run_restore(cluster, file, &[]).await.success();
+    cluster.stores.iter().for_each(Node::start);
+    cluster.ready().await;
+}
+
+async fn header(store: &Node) -> pb::ResponseHeader {
+    let probe = pb::RangeRequest {
+        key: "probe".into(),
+        ..Default::default()
+    };
+    store.etcd().try_range(probe).await.unwrap().header.unwrap()
+}
+
+async fn assert_new_history(store: &Node, old: pb::ResponseHeader) {
+    let new = header(store).await;
+    assert_ne!(new.cluster_id, old.cluster_id);
+    let compacted = too_old(&store.etcd(), old.revision + 1).await;
+    assert!(old.revision < compacted && compacted <= new.revision);
+}
+
+#[tokio::test]
+async fn restoring_twice_never_reuses_a_revision() {
+    let cluster = stores(3, &[]).await;
+    let store = &cluster.stores[0];
+    let lease = grant(&store.etcd(), 1000).await;
+    put_on_lease(&store.etcd(), "/leased", lease).await;
+    for number in 0..30 {
+        store
+            .etcd()
+            .put(&format!("/{number}"), noise(100_000))
+            .await;
+    }
+    let (contents, _) = agreed_contents(&cluster.stores).await;
+    let file = back_up(&cluster).await;
+
+    for _ in 0..2 {
+        store.etcd().put("/lost", "").await;
+        let old = header(store).await;
+        restore(&cluster, &file).await;
+        assert!(agreed_contents(&cluster.stores).await.0 == contents);
+        assert_new_history(store, old).await;
+        assert_eq!(time_to_live(&store.etcd(), lease).await.keys, ["/leased"]);
+    }
+}
+
+#[tokio::test]
+async fn a_backup_under_load_holds_exactly_one_revision() {
+    let (cluster, other) = (stores(3, &[]).await, stores(1, &[]).await);
+    let etcd = cluster.stores[0].etcd();
+    let acknowledged = etcd.put("/first", "").await;
+    loses_no_write(&cluster, &[&cluster.stores[0]], async {
+        _ = back_up(&cluster).await
+    })
+    .await;
+    restore(&other, &cluster.path().join("backup")).await;
+
+    let (restored, _) = agreed_contents(&other.stores).await;
+    let revision = restored.iter().map(|kv| kv.mod_revision).max().unwrap();
+    let original = pb::RangeRequest {
+        key: "/".into(),
+        range_end: prefix_end("/"),
+        revision,
+        ..Default::default()
+    };
+    assert!(revision >= acknowledged);
+    assert_eq!(etcd.try_range(original).await.unwrap().kvs, restored);
+}
+
+#[tokio::test]
+async fn a_restore_refuses_damage_a_used_directory_and_a_low_revision() {
+    let cluster = stores(1, &[]).await;
+    let store = &cluster.stores[0];
+    store.etcd().put("/a", noise(10_000)).await;
+    let file = back_up(&cluster).await;
+    store.etcd().put("/b", "").await;
+    store.kill();
+    assert!(
+        run_restore(&cluster, &file, &[])
+            .await
+            .failure()
+            .contains("not empty")
+    );
+    store.restart().await;
+    assert_eq!(agreed_keys([store]).await, ["/a", "/b"]);
+
+    store.wipe();
+    assert!(
+        run_restore(&cluster, &file, &["--revision=2"])
+            .await
+            .failure()
+            .contains("the old one reached 2")
+    );
+    let good = fs::read(&file).unwrap();
+    let mut flipped = good.clone();
+    flipped[5000] ^= 1;
+    for (bytes, reason) in [
+        (&flipped[..], "checksum"),
+        (&good[..5000], "checksum"),
+        (b"", "not a Tidemark backup"),
+    ] {
+        fs::write(&file, bytes).unwrap();
+        assert!(
+            run_restore(&cluster, &file, &[])
+                .await
+                .failure()
+                .contains(reason)
+        );
+    }
+}
+
+#[tokio::test]
+async fn an_overrule_lets_a_waiting_member_go_on_and_the_others_rejoin() {
+    let cluster = Cluster::builder().stores(3).caches(0).tls().start().await;
+    let [survivor, b, c] = &cluster.stores[..] else {
+        unreachable!()
+    };
+    let overrule = async || {
+        let arguments = [
+            "overrule",
+            "--accept-data-loss",
+            "--endpoints",
+            &survivor.url,
+        ]
+        .map(String::from);
+        tidemark(arguments.into_iter().chain(cluster.administrator.flags())).await
+    };
+    survivor.etcd().put("/kept", "").await;
+    // A healthy cluster is not overruled.
+    overrule().await.failure();
+    survivor.kill();
+    b.etcd().put_eventually("/lost", "").await;
+    let old = header(b).await;
+    b.kill();
+    c.kill();
+    survivor.start();
+    until("the survivor to wait", async || {
+        survivor
+            .http()
+            .try_get("/readyz")
+            .await
+            .is_ok_and(|reply| reply.text().contains(&b.name))
+    })
+    .await;
+
+    let writer = Etcd::new(
+        &cluster.credentials(&Subject::client("writer", &[Role::Writer])),
+        &survivor.url,
+    );
+    let refused = OperatorClient::new(writer.channel)
+        .overrule(OverruleRequest { revision: 1000 })
+        .await;
+    assert_eq!(refused.unwrap_err().code(), tonic::Code::PermissionDenied);
+
+    overrule().await.success();
+    survivor.ready().await;
+    survivor.etcd().put("/new", "").await;
+    assert_new_history(survivor, old).await;
+    b.start();
+    c.start();
+    assert_eq!(agreed_keys(&cluster.stores).await, ["/kept", "/new"]);
+    assert_new_history(b, old).await;
+}
