@@ -1,14 +1,19 @@
 //! Shares the process's file descriptors, so that clients can never take those that the log, the
 //! upstream connections or a refusal need.
 
+use std::collections::HashMap;
 use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Request, Response, StatusCode, header};
 use http_body_util::Full;
+use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::Identity;
+use crate::monitoring::COUNTERS;
 
 /// The most that Linux grants by default, and more than one process should carry.
 const MOST_DESCRIPTORS: u64 = 1 << 20;
@@ -16,7 +21,8 @@ const MOST_DESCRIPTORS: u64 = 1 << 20;
 const RESERVED: usize = 384;
 /// How long a connection over the limit waits for its turn to be told why.
 const REFUSAL_QUEUE_WAIT: Duration = Duration::from_millis(2);
-const REFUSAL_MESSAGE: &str = "too many connections: the server is out of file descriptors";
+const REFUSAL_MESSAGE: &str =
+    "too many connections: the server has no more file descriptors for this client";
 
 /// Raises the soft limit on open files to the hard one, and grows the descriptor table to match.
 ///
@@ -40,6 +46,7 @@ pub(crate) struct Capacity {
     pub limit: usize,
     served: Semaphore,
     refused: Semaphore,
+    held: Mutex<HashMap<Identity, usize>>,
 }
 
 pub(crate) static CAPACITY: LazyLock<Capacity> = LazyLock::new(|| {
@@ -52,13 +59,45 @@ pub(crate) static CAPACITY: LazyLock<Capacity> = LazyLock::new(|| {
         limit,
         served: Semaphore::new(limit),
         refused: Semaphore::new(reserved / 2),
+        held: Mutex::default(),
     }
 });
 
 /// The right to hold a descriptor, given back on drop.
 pub(crate) struct Slot {
     pub refused: bool,
+    holder: Option<Identity>,
     _permit: SemaphorePermit<'static>,
+}
+
+impl Slot {
+    /// Counts the slot against a named client, and refuses one that would leave no room for others.
+    pub fn assign(&mut self, identity: &Identity) {
+        if self.refused || identity.is_anonymous() {
+            return;
+        }
+        let mut held = CAPACITY.held.lock();
+        let count = held.entry(identity.clone()).or_default();
+        self.refused = *count >= CAPACITY.limit / 4 * 3;
+        if self.refused {
+            COUNTERS.refused.inc();
+        } else {
+            *count += 1;
+            self.holder = Some(identity.clone());
+        }
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        let Some(holder) = &self.holder else { return };
+        let mut held = CAPACITY.held.lock();
+        let count = held.get_mut(holder).expect("it was counted");
+        *count -= 1;
+        if *count == 0 {
+            held.remove(holder);
+        }
+    }
 }
 
 impl Capacity {
@@ -71,12 +110,14 @@ impl Capacity {
         if let Ok(permit) = self.served.try_acquire() {
             return Some(Slot {
                 refused: false,
+                holder: None,
                 _permit: permit,
             });
         }
         let permit = tokio::time::timeout(REFUSAL_QUEUE_WAIT, self.refused.acquire()).await;
         Some(Slot {
             refused: true,
+            holder: None,
             _permit: permit.ok()?.ok()?,
         })
     }

@@ -9,7 +9,7 @@ use http::{StatusCode, header};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -31,6 +31,8 @@ pub(crate) struct Counters {
     pub accepted: Counter,
     pub refused: Counter,
     pub failed_handshakes: Counter,
+    /// Zero without TLS.
+    pub certificate_expiry: Gauge,
 }
 
 pub(crate) static COUNTERS: LazyLock<Counters> = LazyLock::new(Counters::default);
@@ -98,6 +100,13 @@ impl Collector for Process {
             "User and system CPU time.",
             &ConstCounter::new(cpu_seconds),
         )?;
+        if COUNTERS.certificate_expiry.get() != 0 {
+            emit(
+                "tidemark_certificate_expiry_time_seconds",
+                "When the certificate in use expires, in Unix time.",
+                &COUNTERS.certificate_expiry,
+            )?;
+        }
         if let Some(bytes) = resident_bytes() {
             emit(
                 "process_resident_memory_bytes",

@@ -143,7 +143,7 @@ impl<S: Service> Port<S> {
         let Accepted {
             stream,
             address,
-            slot,
+            mut slot,
         } = accepted;
         let socket = Socket::new(stream, address.port())?.reset_when(connection.aborted.clone());
         // Each phase is boxed apart, so that an idle watcher holds only the one that it is in.
@@ -156,6 +156,7 @@ impl<S: Service> Port<S> {
             self.greet(socket),
         ));
         let (io, is_http2, identity) = greeting.await.context("no request in time")??;
+        slot.assign(&identity);
         let peer = Peer {
             identity,
             address,
@@ -216,18 +217,22 @@ async fn speak<S: Service>(
     }
     let mut http = Box::new(http1_settings().serve_connection(TokioIo::new(io), service));
     let outcome = finish(&mut *http, &closing, http1::Connection::graceful_shutdown).await;
-    if outcome.as_ref().is_err_and(hyper::Error::is_timeout) {
-        let http1::Parts {
-            io,
-            read_buf: unread,
-            ..
-        } = http.into_parts();
-        // With nothing read, it was only an idle connection.
-        if !unread.is_empty() {
-            timeout(REFUSAL_TIMEOUT, io.into_inner().write_all(REQUEST_TIMEOUT)).await??;
-        }
+    let Err(error) = outcome else { return Ok(()) };
+    let http1::Parts { io, read_buf, .. } = http.into_parts();
+    let mut io = io.into_inner();
+    // With nothing read, a timeout only ends an idle connection.
+    if error.is_timeout() && !read_buf.is_empty() {
+        Box::pin(timeout(REFUSAL_TIMEOUT, io.write_all(REQUEST_TIMEOUT))).await??;
+    } else if error.is_parse() {
+        // Closing with bytes unread is a reset, which would destroy the refusal that hyper sent.
+        let mut sink = tokio::io::sink();
+        Box::pin(timeout(
+            REFUSAL_TIMEOUT,
+            tokio::io::copy(&mut io, &mut sink),
+        ))
+        .await??;
     }
-    Ok(outcome?)
+    Err(error.into())
 }
 
 /// Drives a connection to its end, calling `wind_down` on the way if it is asked to close.

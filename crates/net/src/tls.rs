@@ -13,6 +13,8 @@ use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::monitoring::COUNTERS;
+
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Files {
@@ -37,15 +39,20 @@ impl Files {
                 .with_context(|| format!("bad certificate in {}", self.ca.display()))?;
         }
         let chain = certificates(cert, &self.cert)?;
+        let (_, leaf) = x509_parser::parse_x509_certificate(&chain[0])
+            .with_context(|| format!("bad certificate in {}", self.cert.display()))?;
+        let expiry = leaf.validity().not_after;
         let key = PrivateKeyDer::from_pem_slice(key)
             .with_context(|| format!("no private key in {}", self.key.display()))?;
-        Configs::new(Arc::new(roots), chain, key).with_context(|| {
+        let configs = Configs::new(Arc::new(roots), chain, key).with_context(|| {
             format!(
                 "cannot use {} with {}",
                 self.cert.display(),
                 self.key.display()
             )
-        })
+        })?;
+        COUNTERS.certificate_expiry.set(expiry.timestamp());
+        Ok(configs)
     }
 }
 
