@@ -1,0 +1,70 @@
+# Prometheus rules. docs/runbook.md says what to do about each.
+groups:
+  - name: tidemark
+    rules:
+      - alert: TidemarkNodeDown
+        expr: up{job=~"tidemark.*"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: TidemarkNoQuorum
+        expr: tidemark_store_has_quorum == 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} cannot reach a leader with a majority"}
+      - alert: TidemarkMemberRecovering
+        expr: tidemark_raft_recovering == 1
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} is waiting for other members before it votes"}
+      - alert: TidemarkFrequentElections
+        expr: increase(tidemark_raft_leader_changes_total[15m]) > 3
+        labels: {severity: ticket}
+        annotations: {summary: "The store's leader keeps changing"}
+      - alert: TidemarkSlowDisk
+        expr: histogram_quantile(0.99, rate(tidemark_raft_fsync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Syncs on {{ $labels.instance }} take over 100 ms"}
+      - alert: TidemarkSnapshotsFailing
+        expr: increase(tidemark_raft_snapshot_failures_total[15m]) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} cannot write snapshots, so its log grows"}
+      - alert: TidemarkNearQuota
+        expr: tidemark_store_live_bytes / tidemark_store_quota_bytes > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The store is within a fifth of its quota"}
+      - alert: TidemarkCacheStale
+        expr: tidemark_cache_staleness_seconds > 5
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} cannot prove freshness, and refuses consistent reads"}
+      - alert: TidemarkSlowBarrier
+        expr: histogram_quantile(0.99, rate(tidemark_cache_barrier_wait_seconds_bucket[5m])) > 0.25
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Consistent reads on {{ $labels.instance }} wait over 250 ms"}
+      - alert: TidemarkShedding
+        expr: rate(tidemark_cache_refusals_total{reason="TooManyRequests"}[5m]) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} keeps asking clients to retry"}
+      - alert: TidemarkForcedRelists
+        expr: rate(tidemark_cache_refusals_total{reason="Expired"}[5m]) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Clients of {{ $labels.instance }} keep falling out of its window"}
+      - alert: TidemarkRefillLoop
+        expr: increase(tidemark_cache_refills_total[15m]) > 3
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} keeps copying the whole store"}
+      - alert: TidemarkNearConnectionLimit
+        expr: tidemark_connections / tidemark_connections_limit > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is running out of file descriptors"}
+      - alert: TidemarkCertificateExpiring
+        expr: tidemark_certificate_expiry_time_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within two weeks"}
