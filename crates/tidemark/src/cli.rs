@@ -6,7 +6,7 @@ use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::logging::Logging;
-use crate::{certs, client, config, operate, up};
+use crate::{certs, client, config, operate, status, up};
 
 /// A watch cache that proves its answers fresh, and the replicated store behind it
 #[derive(Parser)]
@@ -52,6 +52,11 @@ pub enum Command {
         after_help = "Examples:\n  tidemark store --data-dir /tmp/store\n  tidemark store --name a --listen 10.0.0.1:7400 --data-dir /var/lib/tidemark \\\n      --members a=https://10.0.0.1:7400,b=https://10.0.0.2:7400,c=https://10.0.0.3:7400 \\\n      --ca ca.crt --cert a.crt --key a.key"
     )]
     Store(tidemark_store::Options),
+    /// Show the members, the leader, and each cache's lag, window and watchers
+    #[command(
+        after_help = "Examples:\n  tidemark status\n  tidemark status --endpoints http://127.0.0.1:7400 --cache-urls http://127.0.0.1:7420"
+    )]
+    Status(status::Options),
     /// Write a value
     #[command(
         after_help = "Examples:\n  tidemark put /registry/configmaps/default/hello '{\"metadata\":{\"name\":\"hello\",\"namespace\":\"default\"}}'\n  tidemark put /registry/pods/default/web < pod.json"

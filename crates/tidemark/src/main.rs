@@ -8,6 +8,7 @@ mod endpoints;
 mod logging;
 mod manifest;
 mod operate;
+mod status;
 mod up;
 
 use std::io::ErrorKind;
@@ -65,6 +66,7 @@ async fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Restore(options) => operate::restore(options).await,
         Command::Overrule(options) => operate::overrule(options).await,
         Command::Member(command) => operate::member(command).await,
+        Command::Status(options) => status::run(options).await,
         Command::Put(options) => client::put(options).await,
         Command::Get(options) => client::get(options).await,
         Command::Delete(options) => client::delete(options).await,

@@ -127,3 +127,56 @@ async fn a_misspelt_key_is_refused_by_name() {
         .failure();
     assert!(error.contains("unknown key `cache.upstrem`"), "{error}");
 }
+
+#[tokio::test]
+async fn status_shows_the_leader_the_watchers_and_what_is_down() {
+    let cluster = Cluster::start(3, 1).await;
+    let cache = &cluster.caches[0];
+    let mut watch = cache.http().stream("/api/v1/pods").await;
+    let revision = cluster.stores[0].etcd().put_pod("web", "n1").await;
+    watch.next_change().await;
+    let row = |table: &str, first: &str| -> Vec<String> {
+        let line = table
+            .lines()
+            .find(|line| line.starts_with(first))
+            .expect(table);
+        line.split("  ")
+            .map(str::trim)
+            .filter(|cell| !cell.is_empty())
+            .map(Into::into)
+            .collect()
+    };
+
+    // One endpoint is enough to find every member.
+    let leader = cluster.leader().await;
+    let arguments = [
+        "status",
+        "--endpoints",
+        &leader.url,
+        "--cache-urls",
+        &cache.url,
+    ];
+    let table = tidemark(arguments).await.success();
+    for store in &cluster.stores {
+        let role = if store.name == leader.name {
+            "leader"
+        } else {
+            "follower"
+        };
+        assert_eq!(row(&table, &store.name)[2], role, "{table}");
+    }
+    let cells = row(&table, &cache.url);
+    assert_eq!(
+        [&cells[1], &cells[5], &cells[6]],
+        [&revision.to_string(), "1", "ready"]
+    );
+
+    let follower = cluster.stores_except(leader)[0];
+    follower.kill();
+    let output = tidemark(arguments).await;
+    assert!(
+        row(&output.stdout, &follower.name)[6].starts_with("unreachable"),
+        "{output:?}"
+    );
+    assert!(output.failure().contains("not ready"));
+}

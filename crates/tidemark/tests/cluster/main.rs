@@ -3,7 +3,11 @@
 pub mod harness;
 
 mod cli;
+mod deploy;
 mod etcd_api;
+mod etcd_rights;
 mod http_api;
+mod limits;
+mod security;
 mod store;
 mod up;

@@ -1,0 +1,223 @@
+//! `tidemark status`: what each node says about itself.
+
+use std::io::{Write, stdout};
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use futures::future::join_all;
+use tidemark_cache::Report;
+use tidemark_net::{Security, parse_url};
+use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
+use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
+use tidemark_proto::etcdserverpb::{Member, MemberListRequest, StatusRequest, StatusResponse};
+use tokio::time::timeout;
+
+use crate::endpoints::{ANSWER_TIMEOUT, Endpoints, explain, fetch};
+
+const READY: &str = "ready";
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The caches' HTTP addresses [default: those of --cluster]
+    #[arg(long, value_name = "URL,..", value_delimiter = ',', value_parser = parse_url)]
+    cache_urls: Vec<String>,
+    #[command(flatten)]
+    cluster: Endpoints,
+}
+
+/// Fails unless every node is ready, so that scripts can wait on it.
+pub async fn run(options: Options) -> anyhow::Result<()> {
+    let cluster = options.cluster.locate()?;
+    let caches = if options.cache_urls.is_empty() {
+        &cluster.caches
+    } else {
+        &options.cache_urls
+    };
+    let (stores, caches) = tokio::join!(
+        store_rows(&cluster.security, &cluster.endpoints),
+        join_all(caches.iter().map(|url| cache_row(&cluster.security, url))),
+    );
+    print(
+        ["STORE", "URL", "ROLE", "TERM", "REVISION", "DATA", "STATE"],
+        &stores,
+    )?;
+    if !caches.is_empty() {
+        writeln!(stdout())?;
+        print(
+            [
+                "CACHE", "REVISION", "LAG", "OBJECTS", "WINDOW", "WATCHERS", "STATE",
+            ],
+            &caches,
+        )?;
+    }
+    let unready = stores
+        .iter()
+        .chain(&caches)
+        .filter(|[.., state]| state != READY)
+        .count();
+    ensure!(
+        unready == 0,
+        "{unready} of {} nodes are not ready",
+        stores.len() + caches.len()
+    );
+    Ok(())
+}
+
+/// Its last cell is the node's state.
+type Row = [String; 7];
+
+struct Answer {
+    status: StatusResponse,
+    members: Vec<Member>,
+    state: String,
+}
+
+impl Answer {
+    fn member_id(&self) -> u64 {
+        self.status.header.unwrap_or_default().member_id
+    }
+}
+
+/// The given endpoints, then the members that they know of and that were not given.
+async fn store_rows(security: &Security, endpoints: &[String]) -> Vec<Row> {
+    let ask_all = async |urls: Vec<String>| {
+        join_all(
+            urls.into_iter()
+                .map(async |url| (ask(security, &url).await, url)),
+        )
+        .await
+    };
+    let mut answers = ask_all(endpoints.to_vec()).await;
+    let answered = || {
+        answers
+            .iter()
+            .filter_map(|(answer, _)| answer.as_ref().ok())
+    };
+    let newest = answered().max_by_key(|answer| answer.status.raft_index);
+    let members = newest
+        .map(|answer| answer.members.clone())
+        .unwrap_or_default();
+    let unseen = members
+        .iter()
+        .filter(|member| answered().all(|answer| answer.member_id() != member.id));
+    let others = unseen
+        .filter_map(|member| member.peer_ur_ls.first())
+        .filter(|url| !endpoints.contains(url));
+    let others = others.cloned().collect();
+    answers.extend(ask_all(others).await);
+    answers
+        .into_iter()
+        .map(|(answer, url)| store_row(url, answer, &members))
+        .collect()
+}
+
+async fn ask(security: &Security, url: &str) -> anyhow::Result<Answer> {
+    let channel = security.dialer().channel(url)?;
+    let asking = async {
+        let status = MaintenanceClient::new(channel.clone())
+            .status(StatusRequest {})
+            .await?;
+        let listed = ClusterClient::new(channel)
+            .member_list(MemberListRequest {
+                linearizable: false,
+            })
+            .await?;
+        Ok((status.into_inner(), listed.into_inner().members))
+    };
+    let (answer, state) = tokio::join!(timeout(ANSWER_TIMEOUT, asking), state(security, url));
+    let (status, members) = answer.ok().context("no answer")?.map_err(explain)?;
+    Ok(Answer {
+        status,
+        members,
+        state,
+    })
+}
+
+fn store_row(url: String, answer: anyhow::Result<Answer>, members: &[Member]) -> Row {
+    let id = answer.as_ref().ok().map(Answer::member_id);
+    let member = members
+        .iter()
+        .find(|member| Some(member.id) == id || member.peer_ur_ls.contains(&url));
+    let name = member.map_or("-", |member| &member.name).to_owned();
+    let Answer { status, state, .. } = match answer {
+        Ok(answer) => answer,
+        Err(error) => return unreachable_row([name, url], &error),
+    };
+    let role = match status.is_learner {
+        true => "learner",
+        false if status.leader != 0 && Some(status.leader) == id => "leader",
+        false => "follower",
+    };
+    let revision = status.header.unwrap_or_default().revision;
+    let data = ByteSize(status.db_size_in_use as u64);
+    [
+        name,
+        url,
+        role.to_owned(),
+        status.raft_term.to_string(),
+        revision.to_string(),
+        data.to_string(),
+        state,
+    ]
+}
+
+async fn cache_row(security: &Security, url: &str) -> Row {
+    let report = async {
+        anyhow::Ok(serde_json::from_str::<Report>(
+            &fetch(security, url, "/tidemark/status").await?.1,
+        )?)
+    };
+    match tokio::join!(report, state(security, url)) {
+        (Err(error), _) => unreachable_row([url.to_owned()], &error),
+        (Ok(report), state) => [
+            url.to_owned(),
+            report.revision.to_string(),
+            format!(
+                "{} ({:.1}s)",
+                report.lag_revisions, report.staleness_seconds
+            ),
+            format!(
+                "{} ({})",
+                report.objects,
+                ByteSize(report.live_bytes as u64)
+            ),
+            format!(
+                "from {} ({})",
+                report.window_floor,
+                ByteSize(report.window_bytes as u64)
+            ),
+            report.watchers.to_string(),
+            state,
+        ],
+    }
+}
+
+async fn state(security: &Security, url: &str) -> String {
+    match fetch(security, url, "/readyz").await {
+        Ok((status, _)) if status.is_success() => READY.to_owned(),
+        Ok((_, reason)) => reason,
+        Err(error) => format!("unreachable: {}", error.root_cause()),
+    }
+}
+
+fn unreachable_row(known: impl IntoIterator<Item = String>, error: &anyhow::Error) -> Row {
+    let mut known = known.into_iter();
+    let mut row: Row = std::array::from_fn(|_| known.next().unwrap_or_else(|| "-".to_owned()));
+    let [.., state] = &mut row;
+    *state = format!("unreachable: {}", error.root_cause());
+    row
+}
+
+fn print(titles: [&str; 7], rows: &[Row]) -> std::io::Result<()> {
+    let titles = titles.map(str::to_owned);
+    let all = || std::iter::once(&titles).chain(rows);
+    let width = |column: usize| all().map(|row| row[column].len()).max().unwrap_or(0);
+    for row in all() {
+        let cells = row
+            .iter()
+            .enumerate()
+            .map(|(column, cell)| format!("{cell:0$}  ", width(column)));
+        writeln!(stdout(), "{}", cells.collect::<String>().trim_end())?;
+    }
+    Ok(())
+}

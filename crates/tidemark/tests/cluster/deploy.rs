@@ -1,0 +1,47 @@
+//! The files under `deploy/` fit the binary.
+
+use crate::harness::*;
+
+const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
+
+#[tokio::test]
+async fn every_metric_in_the_alert_rules_is_exported() {
+    let cluster = Cluster::builder().tls().start().await;
+    // A family appears with its first sample.
+    cluster.caches[0]
+        .http()
+        .get("/api/v1/no-such-collection")
+        .await;
+    let mut exported = String::new();
+    for node in cluster.nodes() {
+        exported += &node.http().get("/metrics").await.text();
+    }
+    let rules = std::fs::read_to_string(format!("{DEPLOY}/alerts.yml")).unwrap();
+    let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    let names: Vec<_> = words.filter(|word| word.starts_with("tidemark_")).collect();
+    assert!(names.len() > 10);
+    for name in names {
+        assert!(
+            exported
+                .lines()
+                .any(|line| line.split([' ', '{']).next() == Some(name)),
+            "{name} is not exported"
+        );
+    }
+}
+
+#[tokio::test]
+async fn the_example_settings_are_complete_for_both_servers() {
+    for server in ["store", "cache"] {
+        // The certificates are the first thing to be opened once every setting is accepted.
+        let error = tidemark([
+            server,
+            "--config",
+            &format!("{DEPLOY}/tidemark.toml"),
+            "--ca=/no/such/ca.crt",
+        ])
+        .await
+        .failure();
+        assert!(error.contains("cannot read /no/such/ca.crt"), "{error}");
+    }
+}
