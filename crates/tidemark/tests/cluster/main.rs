@@ -2,6 +2,8 @@
 
 pub mod harness;
 
+mod cache_faults;
+mod cache_load;
 mod cli;
 mod deploy;
 mod etcd_api;

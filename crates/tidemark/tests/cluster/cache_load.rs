@@ -1,0 +1,164 @@
+//! Crowds, stalled readers and uneven load cost the store nothing and the healthy readers little.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+
+use crate::harness::*;
+
+const PODS: &str = "/api/v1/pods";
+
+fn padded(name: &str, node: &str, bytes: usize) -> (String, String) {
+    let mut pod = pod(name, node);
+    pod["padding"] = "x".repeat(bytes).into();
+    (pod_key(name), pod.to_string())
+}
+
+/// Writes `count` pods over a hundred nodes.
+async fn load(store: &Etcd, count: usize, bytes: usize) {
+    for batch in 0..count / 100 {
+        store.put_all((0..100).map(|node| padded(&format!("p{batch}-{node}"), &format!("n{node}"), bytes))).await;
+    }
+}
+
+async fn reads_and_watches_served(store: &Node) -> f64 {
+    let served = async |method| store.metric(&format!("tidemark_etcd_sent_bytes_total{{method=\"{method}\"}}")).await;
+    served("Range").await + served("Scan").await + served("Watch").await
+}
+
+/// kubernetes#138728.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relist_storm_costs_the_store_one_copy() {
+    const DATA_BYTES: f64 = 2_000.0 * 5_000.0;
+    let cluster = Cluster::start(1, 1).await;
+    let (member, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    cache.kill();
+    load(&member.etcd(), 2_000, 5_000).await;
+    let before = reads_and_watches_served(member).await;
+    cache.start();
+    until("the port to open", async || cache.http().try_get("/livez").await.is_ok()).await;
+    let sync = async |selector: String| cache.http().stream(&format!("{PODS}?{selector}")).await.initial_state().await.0.len();
+    let agents = join_all((0..400).map(|agent| sync(format!("fieldSelector=spec.nodeName=n{}", agent % 100))));
+    let (agents, controllers) = tokio::join!(agents, join_all((0..5).map(|_| sync(String::new()))));
+    assert_eq!((agents, controllers), (vec![20; 400], vec![2_000; 5]));
+    let sent = reads_and_watches_served(member).await - before;
+    assert!((DATA_BYTES..1.2 * DATA_BYTES).contains(&sent), "the store sent {sent} bytes");
+}
+
+/// etcd#16839.
+#[tokio::test(flavor = "multi_thread")]
+async fn stalled_readers_are_dropped_and_hold_up_nobody() {
+    let cluster = Cluster::builder().cache_args(&["--stall-timeout", "3s", "--window-bytes", "64MiB"]).start().await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    load(&store, 400, 100_000).await;
+    let (start, http) = (store.revision().await, cache.http());
+    let (from_now, with_state) = (format!("{PODS}?watch=true&resourceVersion={start}"), format!("{PODS}?watch=true"));
+    let mut stalled = join_all((0..200).map(|_| http.watch(&from_now))).await;
+    stalled.extend(join_all((0..30).map(|_| http.watch(&with_state))).await);
+    stalled.push(http.clone().http2().watch(&with_state).await);
+    let mut healthy = http.watch(&from_now).await;
+    // Each stalled reader is owed 30 MB or more: 7 GB if they had queues.
+    for _ in 0..1_000 {
+        let (key, value) = padded("big", "n1", 30_000);
+        let revision = store.put(&key, value).await;
+        assert_eq!(revision_of(&healthy.next().await["object"]), revision);
+    }
+    assert_eq!(http.names(&format!("{PODS}?fieldSelector=spec.nodeName=n2")).await.len(), 4);
+    until("the stalled readers to go", async || cache.metric("tidemark_cache_watchers").await == 1.0).await;
+    assert!(cache.peak_memory_bytes() < 700 << 20, "{} bytes", cache.peak_memory_bytes());
+
+    // What one of them had been sent before that has no gap.
+    let mut expected = start;
+    while let Ok(Some(event)) = stalled[0].try_next().await {
+        expected += 1;
+        assert_eq!(revision_of(&event["object"]), expected);
+    }
+    assert!(expected < start + 1_000);
+}
+
+/// typha#614.
+#[tokio::test]
+async fn a_slow_reader_that_keeps_up_is_kept() {
+    let cluster = Cluster::builder().cache_args(&["--stall-timeout", "3s"]).start().await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    load(&store, 600, 30_000).await;
+    let mut slow = cache.http().stream(PODS).await;
+    let mut written = Vec::new();
+    for read in 0..600 {
+        assert_eq!(slow.next().await["type"], "ADDED");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        if read % 2 == 0 {
+            written.push(store.put_pod("changing", "n1").await);
+        }
+    }
+    assert_eq!(slow.initial_state().await.0.len(), 0);
+    for revision in written {
+        assert_eq!(revision_of(&slow.next_change().await["object"]), revision);
+    }
+}
+
+#[tokio::test]
+async fn a_watcher_that_falls_out_of_the_window_gets_an_unbroken_run_and_then_too_old() {
+    let cluster = Cluster::builder().cache_args(&["--window-bytes", "1MiB"]).start().await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let mut behind = cache.http().stream(PODS).await;
+    let (_, mut expected) = behind.initial_state().await;
+    for _ in 0..600 {
+        let (key, value) = padded("big", "n1", 100_000);
+        store.put(&key, value).await;
+    }
+    let error = loop {
+        let event = behind.next_change().await;
+        if event["type"] == "ERROR" {
+            break event;
+        }
+        expected += 1;
+        assert_eq!(revision_of(&event["object"]), expected);
+    };
+    assert_eq!(error["object"]["code"], 410);
+}
+
+/// kubernetes#48610, with the test as a round-robin balancer.
+#[tokio::test(flavor = "multi_thread")]
+async fn watchers_that_all_began_on_one_cache_spread_out_and_miss_nothing() {
+    let cluster = Cluster::builder().caches(3).cache_args(&["--rebalance-period", "3s"]).start().await;
+    let store = cluster.stores[0].etcd();
+    let start = store.revision().await;
+    let path = |from| format!("{PODS}?watch=true&allowWatchBookmarks=true&timeoutSeconds=3600&resourceVersion={from}");
+    let watchers = join_all((0..90).map(async |watcher: usize| {
+        let (mut position, mut seen) = (start, Vec::new());
+        let mut first = cluster.caches[0].http().watch(&path(position)).await;
+        while let Some(event) = first.try_next().await.unwrap() {
+            position = revision_of(&event["object"]);
+            seen.extend((event["type"] != "BOOKMARK").then_some(position));
+        }
+        let mut second = cluster.caches[watcher % 3].http().watch(&path(position)).await;
+        seen.push(revision_of(&second.next_change().await["object"]));
+        assert!(seen.iter().copied().eq((start + 1..).take(seen.len())), "{seen:?}");
+    }));
+    let writer = async {
+        loop {
+            store.put_pod("a", "n1").await;
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        _ = patiently("every watcher to move", watchers) => {}
+        () = writer => {}
+    }
+}
+
+#[tokio::test]
+async fn watches_beyond_the_limit_are_refused_with_spread_out_hints() {
+    let cluster = Cluster::builder().cache_args(&["--max-watches", "5"]).start().await;
+    let (http, path) = (cluster.caches[0].http(), format!("{PODS}?watch=true"));
+    let mut open = Vec::new();
+    for _ in 0..5 {
+        open.push(http.watch(&path).await);
+    }
+    let refusals = join_all((0..50).map(|_| http.get(&path))).await;
+    assert!(refusals.iter().all(|reply| reply.status == 429));
+    assert!(refusals.iter().any(|reply| reply.headers["retry-after"] != refusals[0].headers["retry-after"]));
+    open.pop();
+    until("room for one more", async || http.try_send("GET", &path).await.unwrap().status() == 200).await;
+}
