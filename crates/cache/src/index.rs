@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tidemark_etcd::block::Entry;
-use tidemark_history::{Indexes, Key, Topic, Tree};
+use tidemark_history::{Indexes, Key, Revision, Topic, Tree};
 use tidemark_kube::{Catalog, Collection, Decoded, Term, TermKind, decode};
 
 /// What the cache learnt from a value; `None` outside the served collections.
@@ -60,6 +60,8 @@ pub struct Index {
     catalog: Arc<Catalog>,
     /// Sorted by topic, then key.
     postings: Tree<Posting>,
+    /// No event after this revision replaced an unreadable value.
+    pub last_healed: Revision,
 }
 
 impl Index {
@@ -68,6 +70,7 @@ impl Index {
         let mut index = Self {
             catalog,
             postings: Tree::default(),
+            last_healed: state.revision,
         };
         let records: Vec<&Arc<Record>> = state.records().iter().collect();
         let mut postings: Vec<Posting> = (records.par_iter())
@@ -133,6 +136,11 @@ impl Indexes for Index {
 
     fn update(&mut self, event: &Event) {
         let key = &event.record.key;
+        if let Some(Decoded::Malformed(_) | Decoded::Foreign(_)) =
+            event.previous.as_ref().and_then(|old| old.note.as_ref())
+        {
+            self.last_healed = event.revision;
+        }
         let before = self.topics_of(event.previous.as_deref());
         let after = self.topics_of(Some(&event.record));
         for &topic in before

@@ -12,7 +12,8 @@ use crate::index::{Record, Snapshot, View, foreign_topic, malformed_topic, term_
 const LOOKUP_COST: usize = 8;
 /// Testing a record costs about as much as sending this many bytes.
 const SCAN_COST_BYTES: usize = 64;
-const SAMPLES: usize = 8;
+const MIN_SAMPLES: usize = 8;
+const MAX_SAMPLES: usize = 512;
 /// Candidates to test between two chances for other tasks to run: about 0.2 ms.
 pub const SCAN_STEP: usize = 2048;
 
@@ -50,13 +51,18 @@ impl Selection {
 
     /// Estimates what taking up to `limit` matches costs, as bytes to send.
     pub fn cost_bytes(&self, limit: usize) -> usize {
-        let stride = self.rest.len().div_ceil(SAMPLES).max(1);
+        let samples = (self.rest.len() / SCAN_STEP * 4).clamp(MIN_SAMPLES, MAX_SAMPLES);
+        let stride = self.rest.len().div_ceil(samples).max(1);
         let sampled = self
             .rest
             .clone()
             .step_by(stride)
-            .filter_map(|at| self.matching(at));
-        let (count, bytes) = sampled.fold((0, 0), |(count, bytes), record| {
+            .filter_map(|at| self.candidate(at));
+        // The first counts as a match in any case, since matches may lie between the samples.
+        let matching = sampled
+            .enumerate()
+            .filter(|(nth, record)| *nth == 0 || self.passes(record));
+        let (count, bytes) = matching.fold((0, 0), |(count, bytes), (_, record)| {
             (count + stride, bytes + stride * record.value.len())
         });
         let whole = bytes + self.rest.len() * SCAN_COST_BYTES;
@@ -122,12 +128,11 @@ impl Selection {
         self.rest.end = later.rest.start;
     }
 
-    fn matching(&self, candidate: usize) -> Option<&Arc<Record>> {
-        let record = match &self.indexed {
-            Some(keys) => self.snapshot.get(&keys[candidate]),
-            None => self.snapshot.records().get(candidate),
-        };
-        record.filter(|record| self.passes(record))
+    fn candidate(&self, at: usize) -> Option<&Arc<Record>> {
+        match &self.indexed {
+            Some(keys) => self.snapshot.get(&keys[at]),
+            None => self.snapshot.records().get(at),
+        }
     }
 
     fn passes(&self, record: &Record) -> bool {
@@ -199,10 +204,12 @@ fn maybe_on_topic<'a>(
     read: &'a Read,
     topic: Topic,
 ) -> impl Iterator<Item = &'a Arc<Record>> {
+    // Spares each page of a list a scan of the window, when nothing in it was unreadable.
+    let healed = snapshot.revision..view.indexes.last_healed;
     let keys = view
         .indexes
         .all_keys(topic)
-        .chain(changed_since(view, snapshot.revision, topic));
+        .chain(changed_in(view, healed, topic));
     keys.filter(|key| key.starts_with(read.collection().prefix.as_bytes()))
         .filter_map(|key| snapshot.get(key))
 }
@@ -248,7 +255,7 @@ fn candidates(view: &View, revision: Revision, topic: Topic, read: &Read) -> Vec
         .collect();
     if revision < view.revision() {
         keys.extend(
-            changed_since(view, revision, topic)
+            changed_in(view, revision..view.revision(), topic)
                 .filter(|key| read.keys.contains(key))
                 .cloned(),
         );
@@ -259,8 +266,8 @@ fn candidates(view: &View, revision: Revision, topic: Topic, read: &Read) -> Vec
 }
 
 /// The index describes only the head. A key that has left a topic since did so in an event.
-fn changed_since(view: &View, revision: Revision, topic: Topic) -> impl Iterator<Item = &Key> {
-    let events = view.events(revision, view.revision());
+fn changed_in(view: &View, span: Range<Revision>, topic: Topic) -> impl Iterator<Item = &Key> {
+    let events = view.events(span.start, span.end);
     events
         .filter(move |event| event.may_concern(topic))
         .map(|event| &event.record.key)
