@@ -22,9 +22,18 @@ fn put(key: usize, value_bytes: usize, random: &mut SmallRng) -> Command {
     let mut value = vec![b' '; value_bytes];
     value[..value_bytes / 4].fill_with(|| random.random_range(b'0'..=b'z'));
     let key = format!("/registry/pods/default/pod-{key:09}").into();
-    let put = PutRequest { key, value: value.into(), ..Default::default() };
-    let success = vec![RequestOp { request: Some(Request::RequestPut(put)) }];
-    Command::Txn(TxnRequest { success, ..Default::default() })
+    let put = PutRequest {
+        key,
+        value: value.into(),
+        ..Default::default()
+    };
+    let success = vec![RequestOp {
+        request: Some(Request::RequestPut(put)),
+    }];
+    Command::Txn(TxnRequest {
+        success,
+        ..Default::default()
+    })
 }
 
 fn apply(machine: &mut Machine, batch: Vec<Command>) -> Duration {
@@ -37,7 +46,8 @@ fn apply(machine: &mut Machine, batch: Vec<Command>) -> Duration {
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let numbers: Result<Vec<usize>, _> = std::env::args().skip(1).map(|text| text.parse()).collect();
+    let numbers: Result<Vec<usize>, _> =
+        std::env::args().skip(1).map(|text| text.parse()).collect();
     let [keys, value_bytes, events] = numbers?[..] else {
         return Err("usage: timings KEYS VALUE_BYTES EVENTS".into());
     };
@@ -46,11 +56,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         machine.apply(put(key, value_bytes, &mut random), 1)?;
     }
     let loaded = machine.state().view.revision();
-    apply(&mut machine, vec![Command::Compact(loaded - 1), Command::Trim(loaded)]);
+    apply(
+        &mut machine,
+        vec![Command::Compact(loaded - 1), Command::Trim(loaded)],
+    );
 
     let mut applying = Duration::ZERO;
     for _ in 0..events / WRITES_PER_BATCH {
-        let batch = (0..WRITES_PER_BATCH).map(|_| put(random.random_range(0..keys), value_bytes, &mut random));
+        let batch = (0..WRITES_PER_BATCH)
+            .map(|_| put(random.random_range(0..keys), value_bytes, &mut random));
         applying += apply(&mut machine, batch.collect());
     }
     println!("apply     {:?} a write", applying / events.max(1) as u32);
@@ -64,16 +78,21 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     restored.restore(chunks.into_iter().map(Ok))?;
     println!("restore   {:?}", started.elapsed());
 
+    let started = Instant::now();
+    restored.state().view.snapshot_at(loaded)?;
+    println!("rewind    {:?} to the oldest revision", started.elapsed());
+
     let head = machine.state().view.revision();
     apply(&mut machine, vec![Command::Compact(head)]);
     let steps = (loaded.0..head.0).step_by(EVENTS_PER_TRIM as usize);
-    let mut pauses: Vec<_> = steps.map(|through| apply(&mut machine, vec![Command::Trim(Revision(through))])).collect();
+    let mut pauses: Vec<_> = steps
+        .map(|through| apply(&mut machine, vec![Command::Trim(Revision(through))]))
+        .collect();
     pauses.sort();
-    println!("trim      {:?} median, {:?} worst", pauses.get(pauses.len() / 2), pauses.last());
-
-    let head = restored.state().view.revision();
-    restored.publish();
-    let at_once = apply(&mut restored, vec![Command::Raise(head)]);
-    println!("free all  {at_once:?}");
+    println!(
+        "trim      {:?} median, {:?} worst",
+        pauses.get(pauses.len() / 2),
+        pauses.last()
+    );
     Ok(())
 }

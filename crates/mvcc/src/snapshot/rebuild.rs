@@ -47,7 +47,12 @@ pub(super) fn history(
     }
     states.push((head, latest));
 
-    let live = |&version: &Version| versions.get(version as usize).filter(|record| !record.is_tombstone()).cloned();
+    let live = |&version: &Version| {
+        versions
+            .get(version as usize)
+            .filter(|record| !record.is_tombstone())
+            .cloned()
+    };
     let mut states: Vec<_> = states
         .into_par_iter()
         .map(|(revision, latest)| Snapshot::from_sorted(revision, latest.iter().filter_map(live)))
@@ -68,7 +73,10 @@ fn slots(versions: &[Arc<Record>], live_at_floor: usize) -> (Vec<usize>, usize) 
     let (old, events) = versions.split_at(live_at_floor);
     let mut keys: Vec<&[u8]> = old.iter().map(|record| &*record.key).collect();
     let mut rank: HashMap<&[u8], usize> = keys.iter().copied().zip(0..).collect();
-    let created = events.par_iter().filter(|record| record.version == 1).map(|record| &*record.key);
+    let created = events
+        .par_iter()
+        .filter(|record| record.version == 1)
+        .map(|record| &*record.key);
     let mut created: Vec<_> = created.filter(|key| !rank.contains_key(key)).collect();
     if !created.is_empty() {
         created.par_sort_unstable();
@@ -78,6 +86,9 @@ fn slots(versions: &[Arc<Record>], live_at_floor: usize) -> (Vec<usize>, usize) 
         keys.sort();
         rank.extend(keys.iter().copied().zip(0..));
     }
-    let slot_of = versions.par_iter().map(|record| rank[&*record.key]).collect();
+    let slot_of = versions
+        .par_iter()
+        .map(|record| rank[&*record.key])
+        .collect();
     (slot_of, keys.len())
 }
