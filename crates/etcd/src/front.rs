@@ -50,6 +50,7 @@ pub fn routes<B: Backend>(
         response_budget: Arc::new(Semaphore::new(RESPONSE_BUDGET_BYTES)),
         large_reads: Slots::new(LARGE_READS),
         scans: Slots::new(SCANS),
+        frames: refill::SharedFrames::default(),
         last_compaction: Mutex::default(),
     });
     let methods = [
@@ -104,6 +105,7 @@ pub struct Front<B> {
     pub response_budget: Arc<Semaphore>,
     pub large_reads: Slots,
     pub scans: Slots,
+    pub frames: refill::SharedFrames,
     /// The last compaction asked for through this server. No watch tells a cache of one.
     pub last_compaction: Mutex<(HistoryId, Revision)>,
     /// The keys that the backend's history holds.

@@ -1,5 +1,7 @@
 //! Split and Scan, with which a cache copies a key range over many streams at once.
 
+mod frames;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,12 +12,14 @@ use tidemark_proto::etcdserverpb::ResponseHeader;
 use tidemark_proto::tidemark::v1::{Block, ScanRequest, SplitRequest, SplitResponse};
 use tonic::Status;
 
-use crate::block::{self, Entry};
+use crate::block::Entry;
 use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::protobuf::{field_len, put_field};
 use crate::grpc::{self, Outlet, Reply};
 use crate::{Backend, Error, access, bulk};
+pub use frames::SharedFrames;
+use frames::{Frames, Lineage};
 
 const MAX_PARTS: u32 = 4096;
 /// `Block.payload`.
@@ -73,12 +77,19 @@ pub async fn scan<B: Backend>(mut call: Call<B>) -> Reply {
         call.front.header(view.identity, view.revision()),
     );
     let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
+    let lineage = (view.identity.0, call.front.backend.replaced_head());
+    let frames = request
+        .compress
+        .then(|| (call.front.frames.join(), lineage));
     bulk::runtime().spawn(async move {
         let positions = snapshot.positions(&keys);
-        let sending = send_blocks(&mut outlet, header, snapshot, positions, request.compress);
+        let sending = send_blocks(&mut outlet, header, snapshot, positions, frames.as_ref());
         let outcome = bulk::within_lifetime(sending).await;
         outlet.finish(outcome).await;
         drop(slot);
+        if let Some((frames, _)) = frames {
+            frames.linger().await;
+        }
     });
     Ok(response)
 }
@@ -99,42 +110,41 @@ async fn view_from<B: Backend>(
     }
 }
 
+/// Sends the records at `positions`, compressed if there are `frames` to share.
 async fn send_blocks<N>(
     outlet: &mut Outlet,
     header: Option<ResponseHeader>,
     snapshot: Snapshot<N>,
     positions: Range<usize>,
-    compress: bool,
+    frames: Option<&(Arc<Frames>, Lineage)>,
 ) -> Result<(), Status> {
     let mut records = snapshot.records().slice(positions);
     let (mut entries, mut scratch) = (Vec::new(), Vec::new());
     loop {
-        // Measuring first lets the records' cache misses overlap, and sizes the buffer exactly.
         let mut raw_length = 0;
-        while raw_length < block::TARGET_BYTES
-            && let Some(record) = records.next()
-        {
-            let entry = Entry::from(&**record);
+        entries.clear();
+        for entry in records.by_ref().map(|record| Entry::from(&**record)) {
             raw_length += entry.encoded_len();
             entries.push(entry);
+            if frames::ends_block(&entry, raw_length) {
+                break;
+            }
         }
+        let payload = match frames {
+            Some((frames, lineage)) => frames.compress(*lineage, &entries, &mut scratch).await,
+            None => {
+                let mut raw = Vec::with_capacity(raw_length);
+                entries.iter().for_each(|entry| entry.encode(&mut raw));
+                raw.into()
+            }
+        };
         let block = Block {
             header,
             revision: snapshot.revision.0,
             count: entries.len() as u32,
             raw_length: raw_length as u32,
-            compressed: compress,
+            compressed: frames.is_some(),
             payload: Bytes::new(),
-        };
-        scratch.clear();
-        scratch.reserve_exact(raw_length);
-        entries
-            .drain(..)
-            .for_each(|entry| entry.encode(&mut scratch));
-        let payload = if compress {
-            block::compress(&scratch)
-        } else {
-            std::mem::take(&mut scratch)
         };
         grpc::put_prefix(
             &mut outlet.buffer,
@@ -142,7 +152,7 @@ async fn send_blocks<N>(
         )?;
         block.encode_raw(&mut outlet.buffer);
         put_field(&mut outlet.buffer, PAYLOAD, payload.len());
-        outlet.send(payload.into()).await?;
+        outlet.send(payload).await?;
         if records.len() == 0 {
             return Ok(());
         }
