@@ -7,7 +7,7 @@ use tidemark_proto::etcdserverpb::*;
 use tonic::Code;
 
 use super::{chain, range_of, revisions, rewrite};
-use crate::harness::{Cluster, Link, eventually, patiently, revision_of};
+use crate::harness::{Cluster, Link, eventually, patiently, revision_of, until};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_last_cache_includes_every_acknowledged_write() {
@@ -44,13 +44,15 @@ async fn the_store_does_no_more_work_for_a_second_level() {
         assert_eq!(etcd.list("/registry/").await.0.len(), 1);
     }
     assert_eq!(scans().await, scans_before);
-    assert_eq!(store.metric("tidemark_etcd_watches").await, 1.0);
-    assert_eq!(
-        cluster.caches[0]
-            .metric("tidemark_etcd_passed_on_total")
-            .await,
-        0.0
-    );
+    until("one watch on the store", async || {
+        store.metric("tidemark_etcd_watches").await == 1.0
+    })
+    .await;
+    // Only Status goes through, once for each start of the second cache, to check the version.
+    for method in ["Range", "Watch", "Split", "Scan"] {
+        let passed_on = format!("tidemark_etcd_passed_on_total{{method=\"{method}\"}}");
+        assert_eq!(cluster.caches[0].metric(&passed_on).await, 0.0, "{method}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
