@@ -52,17 +52,23 @@ impl Dialer {
     }
 }
 
-fn channel(security: &Security, url: &str) -> anyhow::Result<Channel> {
+/// The windows and keepalives of a channel to `url`. It needs a connector.
+pub fn endpoint(url: &str) -> anyhow::Result<Endpoint> {
     let target = Target::parse(url)?;
-    security.check(&target)?;
     // The connector does the TLS, so tonic is shown a plain address.
-    let endpoint = Endpoint::from_shared(target.url("http"))?
+    Ok(Endpoint::from_shared(target.url("http"))?
         .origin(target.url(target.scheme()).parse()?)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(FRAME_BYTES)
         .http2_keep_alive_interval(PING_INTERVAL)
-        .keep_alive_timeout(PING_TIMEOUT);
+        .keep_alive_timeout(PING_TIMEOUT))
+}
+
+fn channel(security: &Security, url: &str) -> anyhow::Result<Channel> {
+    let target = Target::parse(url)?;
+    security.check(&target)?;
+    let endpoint = endpoint(url)?;
     let security = security.clone();
     Ok(
         endpoint.connect_with_connector_lazy(tower::service_fn(move |_| {

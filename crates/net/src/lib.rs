@@ -20,10 +20,10 @@ mod tls;
 pub use accept::Listener;
 pub use capacity::raise_open_file_limit;
 pub use connection::{Connection, Peer};
-pub use dialer::{Dialer, is_loopback, parse_url};
+pub use dialer::{Dialer, endpoint, is_loopback, parse_url};
 pub use identity::{Identity, Role};
 pub use security::{Security, SecurityArgs};
-pub use server::{Service, serve};
+pub use server::{Service, serve, serve_stream};
 pub use socket::Io;
 
 type BoxError = Box<dyn std::error::Error + Send + Sync>;

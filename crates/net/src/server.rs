@@ -118,6 +118,18 @@ pub async fn serve(
     Ok(())
 }
 
+/// Serves one connection that no listener accepted, such as a simulated one, until it ends.
+pub async fn serve_stream(io: impl Io, service: impl Service, peer: Peer) -> anyhow::Result<()> {
+    let aborted = peer.connection.aborted.clone();
+    let conversation = async {
+        let mut io = Sniffed::new(Box::new(io));
+        let is_http2 = timeout(HEAD_TIMEOUT, io.is_http2()).await??;
+        speak(io, is_http2, service, peer).await
+    };
+    let outcome = aborted.run_until_cancelled(conversation).await;
+    outcome.unwrap_or(Ok(()))
+}
+
 struct Port<S> {
     service: S,
     tls: Option<Arc<Tls>>,
