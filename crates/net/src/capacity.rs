@@ -38,7 +38,8 @@ pub fn raise_open_file_limit() -> std::io::Result<()> {
             maximum,
         },
     )?;
-    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), current.min(1 << 17) as i32 - 1)?;
+    // This fails only if that descriptor is taken, and then the table is large enough.
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), current.min(1 << 17) as i32 - 1);
     Ok(())
 }
 

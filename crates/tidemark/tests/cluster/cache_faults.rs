@@ -17,7 +17,11 @@ fn on_node(node: &str) -> String {
 fn summary(event: &Value) -> (String, String, i64) {
     assert_ne!(event["type"], "ERROR", "{event}");
     let object = &event["object"];
-    (event["type"].as_str().unwrap().to_owned(), name_of(object), revision_of(object))
+    (
+        event["type"].as_str().unwrap().to_owned(),
+        name_of(object),
+        revision_of(object),
+    )
 }
 
 fn change(kind: &str, name: &str, revision: i64) -> (String, String, i64) {
@@ -31,12 +35,21 @@ async fn fresh_names(cache: &Node, query: &str) -> Vec<String> {
         assert!(matches!(reply.status, 200 | 429), "{reply:?}");
         (reply.status == 200).then(|| reply.json())
     });
-    list.await["items"].as_array().unwrap().iter().map(name_of).collect()
+    list.await["items"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(name_of)
+        .collect()
 }
 
 async fn upstream_of<'a>(cluster: &'a Cluster, cache: &Node) -> &'a Node {
     let status = cache.http().json("/tidemark/status").await;
-    cluster.stores.iter().find(|store| status["upstream"] == store.proxied_etcd_url).unwrap()
+    cluster
+        .stores
+        .iter()
+        .find(|store| status["upstream"] == store.proxied_etcd_url)
+        .unwrap()
 }
 
 async fn refills(cache: &Node) -> f64 {
@@ -54,15 +67,29 @@ async fn a_cut_off_cache_refuses_consistent_reads_and_dates_the_others() {
         cluster.isolate(cache, link);
         store.put_pod("p", "n2").await;
 
-        let streamed = "watch=true&sendInitialEvents=true&resourceVersionMatch=NotOlderThan&resourceVersion=0";
-        for path in [format!("{PODS}?{}", on_node("n1")), format!("{PODS}?{streamed}"), "/api/v1/namespaces/default/pods/p".into()] {
+        let streamed =
+            "watch=true&sendInitialEvents=true&resourceVersionMatch=NotOlderThan&resourceVersion=0";
+        for path in [
+            format!("{PODS}?{}", on_node("n1")),
+            format!("{PODS}?{streamed}"),
+            "/api/v1/namespaces/default/pods/p".into(),
+        ] {
             let reply = cache.http().get(&path).await;
             assert_eq!(reply.status, 429, "{path}");
-            assert_eq!(reply.headers["retry-after"], reply.json()["details"]["retryAfterSeconds"].to_string());
+            assert_eq!(
+                reply.headers["retry-after"],
+                reply.json()["details"]["retryAfterSeconds"].to_string()
+            );
         }
         assert!(!cache.is_ready().await);
-        let stale = cache.http().json(&format!("{PODS}?resourceVersion=0")).await;
-        assert_eq!((revision_of(&stale), &stale["items"][0]["spec"]["nodeName"]), (before, &"n1".into()));
+        let stale = cache
+            .http()
+            .json(&format!("{PODS}?resourceVersion=0"))
+            .await;
+        assert_eq!(
+            (revision_of(&stale), &stale["items"][0]["spec"]["nodeName"]),
+            (before, &"n1".into())
+        );
 
         cluster.heal();
         assert_eq!(fresh_names(cache, &on_node("n2")).await, ["p"]);
@@ -88,7 +115,10 @@ async fn a_cache_leaves_a_member_that_dies_freezes_or_lags_and_nobody_relists() 
         others[0].etcd().put_eventually("/outside", fault).await;
         let revision = others[0].etcd().put_pod(fault, fault).await;
         assert_eq!(fresh_names(cache, &on_node(fault)).await, [fault]);
-        assert_eq!(summary(&watch.next_change().await), change("ADDED", fault, revision));
+        assert_eq!(
+            summary(&watch.next_change().await),
+            change("ADDED", fault, revision)
+        );
         match fault {
             "killed" => member.start(),
             "frozen" => member.resume(),
@@ -133,10 +163,17 @@ async fn a_watch_on_contents_that_must_be_refilled_ends_too_old() {
     cluster.isolate(cache, Link::Cut);
     watches.push(cache.http().watch(&resume(&on_node("n1"), start)).await);
     member.etcd().delete(&pod_key("a")).await;
-    member.etcd().compact(member.etcd().put_pod("b", "n1").await).await;
+    member
+        .etcd()
+        .compact(member.etcd().put_pod("b", "n1").await)
+        .await;
     cluster.heal();
     until("the refill", async || {
-        let response = cache.http().try_send("GET", &resume("", start)).await.unwrap();
+        let response = cache
+            .http()
+            .try_send("GET", &resume("", start))
+            .await
+            .unwrap();
         watches.extend((response.status() == 200).then(|| Events::from(response.into_body())));
         refills(cache).await == 2.0
     })
@@ -146,12 +183,17 @@ async fn a_watch_on_contents_that_must_be_refilled_ends_too_old() {
         // One that was sent off for want of proof resumes, as a client would.
         let error = loop {
             match watch.try_next().await.unwrap() {
-                Some(event) if event["type"] == "BOOKMARK" => assert_eq!(revision_of(&event["object"]), start),
+                Some(event) if event["type"] == "BOOKMARK" => {
+                    assert_eq!(revision_of(&event["object"]), start)
+                }
                 Some(event) => break event,
                 None => watch = cache.http().watch(&resume("", start)).await,
             }
         };
-        assert_eq!((&error["type"], &error["object"]["code"]), (&"ERROR".into(), &410.into()));
+        assert_eq!(
+            (&error["type"], &error["object"]["code"]),
+            (&"ERROR".into(), &410.into())
+        );
     }
 }
 
@@ -179,38 +221,72 @@ async fn a_restarted_cache_resumes_watchers_from_the_stores_history() {
     let event = left.next_change().await;
     assert_eq!(summary(&event), change("DELETED", "a", moved));
     assert_eq!(event["object"]["spec"]["nodeName"], "n1");
-    assert_eq!(summary(&entered.next_change().await), change("ADDED", "a", moved));
-    assert_eq!(summary(&entered.next_change().await), change("DELETED", "a", deleted));
-    let exact = format!("{PODS}?resourceVersionMatch=Exact&resourceVersion={start}&{}", on_node("n1"));
+    assert_eq!(
+        summary(&entered.next_change().await),
+        change("ADDED", "a", moved)
+    );
+    assert_eq!(
+        summary(&entered.next_change().await),
+        change("DELETED", "a", deleted)
+    );
+    let exact = format!(
+        "{PODS}?resourceVersionMatch=Exact&resourceVersion={start}&{}",
+        on_node("n1")
+    );
     assert_eq!(cache.http().names(&exact).await, ["a"]);
 
     store.compact(deleted).await;
     cache.restart().await;
-    assert_eq!(cache.http().watch(&resume("", start)).await.next().await["object"]["code"], 410);
+    assert_eq!(
+        cache.http().watch(&resume("", start)).await.next().await["object"]["code"],
+        410
+    );
 }
 
 #[tokio::test]
 async fn neither_compaction_nor_the_windows_end_makes_an_idle_watcher_relist() {
-    let cluster = Cluster::builder().cache_args(&["--window-age", "1s"]).start().await;
+    let cluster = Cluster::builder()
+        .cache_args(&["--window-age", "1s"])
+        .start()
+        .await;
     let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
     let start = store.put_pod("busy", "n2").await;
     // With no bookmarks, nothing ever wakes it.
-    let mut idle = cache.http().watch(&format!("{PODS}?watch=true&resourceVersion={start}&{}", on_node("n1"))).await;
+    let mut idle = cache
+        .http()
+        .watch(&format!(
+            "{PODS}?watch=true&resourceVersion={start}&{}",
+            on_node("n1")
+        ))
+        .await;
     until("the window to move past the watcher", async || {
         store.compact(store.put_pod("busy", "n2").await).await;
         cache.metric("tidemark_cache_window_floor").await > (start + 5) as f64
     })
     .await;
     let revision = store.put_pod("mine", "n1").await;
-    assert_eq!(summary(&idle.next().await), change("ADDED", "mine", revision));
-    assert_eq!(cache.http().watch(&resume("", start)).await.next().await["object"]["code"], 410);
+    assert_eq!(
+        summary(&idle.next().await),
+        change("ADDED", "mine", revision)
+    );
+    assert_eq!(
+        cache.http().watch(&resume("", start)).await.next().await["object"]["code"],
+        410
+    );
 }
 
 #[tokio::test]
 async fn a_stopping_cache_bookmarks_its_watchers_and_they_go_on_elsewhere() {
     let cluster = Cluster::start(1, 2).await;
-    let (store, stopping, other) = (cluster.stores[0].etcd(), &cluster.caches[0], &cluster.caches[1]);
-    let mut watch = stopping.http().stream(&format!("{PODS}?{}", on_node("n1"))).await;
+    let (store, stopping, other) = (
+        cluster.stores[0].etcd(),
+        &cluster.caches[0],
+        &cluster.caches[1],
+    );
+    let mut watch = stopping
+        .http()
+        .stream(&format!("{PODS}?{}", on_node("n1")))
+        .await;
     watch.initial_state().await;
     let unrelated = store.put_pod("elsewhere", "n2").await;
     fresh_names(stopping, "").await;
@@ -219,10 +295,16 @@ async fn a_stopping_cache_bookmarks_its_watchers_and_they_go_on_elsewhere() {
     while let Some(event) = watch.try_next().await.unwrap() {
         last = event;
     }
-    assert_eq!((&last["type"], revision_of(&last["object"])), (&"BOOKMARK".into(), unrelated));
+    assert_eq!(
+        (&last["type"], revision_of(&last["object"])),
+        (&"BOOKMARK".into(), unrelated)
+    );
     let revision = store.put_pod("mine", "n1").await;
     let mut resumed = other.http().watch(&resume(&on_node("n1"), unrelated)).await;
-    assert_eq!(summary(&resumed.next_change().await), change("ADDED", "mine", revision));
+    assert_eq!(
+        summary(&resumed.next_change().await),
+        change("ADDED", "mine", revision)
+    );
 }
 
 #[tokio::test]
@@ -259,22 +341,37 @@ async fn a_revision_of_several_events_is_closed_by_a_bookmark_and_can_be_read_ag
     // A client cut off inside the revision resumes from the one before it.
     let resumed = cache.http().watch(&resume("", revision - 1)).await;
     for mut watch in [live, resumed] {
-        assert_eq!(summary(&watch.next_change().await), change("ADDED", &names[0], revision));
+        assert_eq!(
+            summary(&watch.next_change().await),
+            change("ADDED", &names[0], revision)
+        );
         for name in &names[1..] {
-            assert_eq!(summary(&watch.next().await), change("ADDED", name, revision));
+            assert_eq!(
+                summary(&watch.next().await),
+                change("ADDED", name, revision)
+            );
         }
         let closing = watch.next().await;
-        assert_eq!((&closing["type"], revision_of(&closing["object"])), (&"BOOKMARK".into(), revision));
+        assert_eq!(
+            (&closing["type"], revision_of(&closing["object"])),
+            (&"BOOKMARK".into(), revision)
+        );
     }
     let mut after = cache.http().watch(&resume("", revision)).await;
     let next = store.put_pod("next", "n1").await;
-    assert_eq!(summary(&after.next_change().await), change("ADDED", "next", next));
+    assert_eq!(
+        summary(&after.next_change().await),
+        change("ADDED", "next", next)
+    );
 }
 
 /// etcd#20221.
 #[tokio::test]
 async fn a_watch_from_the_future_hears_nothing_from_before_it() {
-    let cluster = Cluster::builder().cache_args(&["--window-age", "200ms"]).start().await;
+    let cluster = Cluster::builder()
+        .cache_args(&["--window-age", "200ms"])
+        .start()
+        .await;
     let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
     let future = store.revision().await + 20;
     let mut watch = cache.http().watch(&resume("", future)).await;
@@ -298,9 +395,15 @@ async fn a_starting_cache_holds_requests_until_it_has_filled() {
     cache.kill();
     cluster.isolate(cache, Link::Cut);
     cache.start();
-    until("the port to open", async || cache.http().try_get("/livez").await.is_ok()).await;
+    until("the port to open", async || {
+        cache.http().try_get("/livez").await.is_ok()
+    })
+    .await;
     let heal = async {
-        until("both to be held", async || cache.metric("tidemark_cache_waiting_reads").await == 2.0).await;
+        until("both to be held", async || {
+            cache.metric("tidemark_cache_waiting_reads").await == 2.0
+        })
+        .await;
         cluster.heal();
     };
     let (http, any) = (cache.http(), format!("{PODS}?resourceVersion=0"));
@@ -316,7 +419,13 @@ async fn a_refill_under_writes_outlives_compaction_and_a_member_that_stops_answe
     let store = leader.etcd();
     let name = |pod: usize| format!("p{:04}", pod * 7919 % 5000);
     for batch in 0..50 {
-        store.put_all((0..100).map(|at| name(batch * 100 + at)).map(|name| (pod_key(&name), pod(&name, "n1").to_string()))).await;
+        store
+            .put_all(
+                (0..100)
+                    .map(|at| name(batch * 100 + at))
+                    .map(|name| (pod_key(&name), pod(&name, "n1").to_string())),
+            )
+            .await;
     }
     cache.kill();
     cluster.link(cache, cluster.stores_except(leader)[0], Link::Frozen);
@@ -325,13 +434,23 @@ async fn a_refill_under_writes_outlives_compaction_and_a_member_that_stops_answe
     until("the refill", async || {
         step += 2;
         store.delete(&pod_key(&name(step))).await;
-        store.compact(store.put_pod(&name(step + 1), "n2").await).await;
+        store
+            .compact(store.put_pod(&name(step + 1), "n2").await)
+            .await;
         cache.is_ready().await
     })
     .await;
     let (stored, _) = store.list("/registry/pods/").await;
     let list = cache.http().json(PODS).await;
-    let served = list["items"].as_array().unwrap().iter().map(|pod| (pod_key(&name_of(pod)), revision_of(pod)));
-    assert!(served.eq(stored.iter().map(|kv| (String::from_utf8(kv.key.to_vec()).unwrap(), kv.mod_revision))));
+    let served = list["items"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|pod| (pod_key(&name_of(pod)), revision_of(pod)));
+    assert!(
+        served.eq(stored
+            .iter()
+            .map(|kv| (String::from_utf8(kv.key.to_vec()).unwrap(), kv.mod_revision)))
+    );
     assert_eq!(fresh_names(cache, &on_node("n2")).await.len(), step / 2);
 }

@@ -17,12 +17,23 @@ fn padded(name: &str, node: &str, bytes: usize) -> (String, String) {
 /// Writes `count` pods over a hundred nodes.
 async fn load(store: &Etcd, count: usize, bytes: usize) {
     for batch in 0..count / 100 {
-        store.put_all((0..100).map(|node| padded(&format!("p{batch}-{node}"), &format!("n{node}"), bytes))).await;
+        store
+            .put_all(
+                (0..100)
+                    .map(|node| padded(&format!("p{batch}-{node}"), &format!("n{node}"), bytes)),
+            )
+            .await;
     }
 }
 
 async fn reads_and_watches_served(store: &Node) -> f64 {
-    let served = async |method| store.metric(&format!("tidemark_etcd_sent_bytes_total{{method=\"{method}\"}}")).await;
+    let served = async |method| {
+        store
+            .metric(&format!(
+                "tidemark_etcd_sent_bytes_total{{method=\"{method}\"}}"
+            ))
+            .await
+    };
     served("Range").await + served("Scan").await + served("Watch").await
 }
 
@@ -36,23 +47,46 @@ async fn a_relist_storm_costs_the_store_one_copy() {
     load(&member.etcd(), 2_000, 5_000).await;
     let before = reads_and_watches_served(member).await;
     cache.start();
-    until("the port to open", async || cache.http().try_get("/livez").await.is_ok()).await;
-    let sync = async |selector: String| cache.http().stream(&format!("{PODS}?{selector}")).await.initial_state().await.0.len();
-    let agents = join_all((0..400).map(|agent| sync(format!("fieldSelector=spec.nodeName=n{}", agent % 100))));
+    until("the port to open", async || {
+        cache.http().try_get("/livez").await.is_ok()
+    })
+    .await;
+    let sync = async |selector: String| {
+        cache
+            .http()
+            .stream(&format!("{PODS}?{selector}"))
+            .await
+            .initial_state()
+            .await
+            .0
+            .len()
+    };
+    let agents = join_all(
+        (0..400).map(|agent| sync(format!("fieldSelector=spec.nodeName=n{}", agent % 100))),
+    );
     let (agents, controllers) = tokio::join!(agents, join_all((0..5).map(|_| sync(String::new()))));
     assert_eq!((agents, controllers), (vec![20; 400], vec![2_000; 5]));
     let sent = reads_and_watches_served(member).await - before;
-    assert!((DATA_BYTES..1.2 * DATA_BYTES).contains(&sent), "the store sent {sent} bytes");
+    assert!(
+        (DATA_BYTES..1.2 * DATA_BYTES).contains(&sent),
+        "the store sent {sent} bytes"
+    );
 }
 
 /// etcd#16839.
 #[tokio::test(flavor = "multi_thread")]
 async fn stalled_readers_are_dropped_and_hold_up_nobody() {
-    let cluster = Cluster::builder().cache_args(&["--stall-timeout", "3s", "--window-bytes", "64MiB"]).start().await;
+    let cluster = Cluster::builder()
+        .cache_args(&["--stall-timeout", "3s", "--window-bytes", "64MiB"])
+        .start()
+        .await;
     let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
     load(&store, 400, 100_000).await;
     let (start, http) = (store.revision().await, cache.http());
-    let (from_now, with_state) = (format!("{PODS}?watch=true&resourceVersion={start}"), format!("{PODS}?watch=true"));
+    let (from_now, with_state) = (
+        format!("{PODS}?watch=true&resourceVersion={start}"),
+        format!("{PODS}?watch=true"),
+    );
     let mut stalled = join_all((0..200).map(|_| http.watch(&from_now))).await;
     stalled.extend(join_all((0..30).map(|_| http.watch(&with_state))).await);
     stalled.push(http.clone().http2().watch(&with_state).await);
@@ -63,9 +97,21 @@ async fn stalled_readers_are_dropped_and_hold_up_nobody() {
         let revision = store.put(&key, value).await;
         assert_eq!(revision_of(&healthy.next().await["object"]), revision);
     }
-    assert_eq!(http.names(&format!("{PODS}?fieldSelector=spec.nodeName=n2")).await.len(), 4);
-    until("the stalled readers to go", async || cache.metric("tidemark_cache_watchers").await == 1.0).await;
-    assert!(cache.peak_memory_bytes() < 700 << 20, "{} bytes", cache.peak_memory_bytes());
+    assert_eq!(
+        http.names(&format!("{PODS}?fieldSelector=spec.nodeName=n2"))
+            .await
+            .len(),
+        4
+    );
+    until("the stalled readers to go", async || {
+        cache.metric("tidemark_cache_watchers").await == 1.0
+    })
+    .await;
+    assert!(
+        cache.peak_memory_bytes() < 700 << 20,
+        "{} bytes",
+        cache.peak_memory_bytes()
+    );
 
     // What one of them had been sent before that has no gap.
     let mut expected = start;
@@ -79,7 +125,10 @@ async fn stalled_readers_are_dropped_and_hold_up_nobody() {
 /// typha#614.
 #[tokio::test]
 async fn a_slow_reader_that_keeps_up_is_kept() {
-    let cluster = Cluster::builder().cache_args(&["--stall-timeout", "3s"]).start().await;
+    let cluster = Cluster::builder()
+        .cache_args(&["--stall-timeout", "3s"])
+        .start()
+        .await;
     let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
     load(&store, 600, 30_000).await;
     let mut slow = cache.http().stream(PODS).await;
@@ -99,7 +148,10 @@ async fn a_slow_reader_that_keeps_up_is_kept() {
 
 #[tokio::test]
 async fn a_watcher_that_falls_out_of_the_window_gets_an_unbroken_run_and_then_too_old() {
-    let cluster = Cluster::builder().cache_args(&["--window-bytes", "1MiB"]).start().await;
+    let cluster = Cluster::builder()
+        .cache_args(&["--window-bytes", "1MiB"])
+        .start()
+        .await;
     let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
     let mut behind = cache.http().stream(PODS).await;
     let (_, mut expected) = behind.initial_state().await;
@@ -121,10 +173,18 @@ async fn a_watcher_that_falls_out_of_the_window_gets_an_unbroken_run_and_then_to
 /// kubernetes#48610, with the test as a round-robin balancer.
 #[tokio::test(flavor = "multi_thread")]
 async fn watchers_that_all_began_on_one_cache_spread_out_and_miss_nothing() {
-    let cluster = Cluster::builder().caches(3).cache_args(&["--rebalance-period", "3s"]).start().await;
+    let cluster = Cluster::builder()
+        .caches(3)
+        .cache_args(&["--rebalance-period", "3s"])
+        .start()
+        .await;
     let store = cluster.stores[0].etcd();
     let start = store.revision().await;
-    let path = |from| format!("{PODS}?watch=true&allowWatchBookmarks=true&timeoutSeconds=3600&resourceVersion={from}");
+    let path = |from| {
+        format!(
+            "{PODS}?watch=true&allowWatchBookmarks=true&timeoutSeconds=3600&resourceVersion={from}"
+        )
+    };
     let watchers = join_all((0..90).map(async |watcher: usize| {
         let (mut position, mut seen) = (start, Vec::new());
         let mut first = cluster.caches[0].http().watch(&path(position)).await;
@@ -132,9 +192,15 @@ async fn watchers_that_all_began_on_one_cache_spread_out_and_miss_nothing() {
             position = revision_of(&event["object"]);
             seen.extend((event["type"] != "BOOKMARK").then_some(position));
         }
-        let mut second = cluster.caches[watcher % 3].http().watch(&path(position)).await;
+        let mut second = cluster.caches[watcher % 3]
+            .http()
+            .watch(&path(position))
+            .await;
         seen.push(revision_of(&second.next_change().await["object"]));
-        assert!(seen.iter().copied().eq((start + 1..).take(seen.len())), "{seen:?}");
+        assert!(
+            seen.iter().copied().eq((start + 1..).take(seen.len())),
+            "{seen:?}"
+        );
     }));
     let writer = async {
         loop {
@@ -150,7 +216,10 @@ async fn watchers_that_all_began_on_one_cache_spread_out_and_miss_nothing() {
 
 #[tokio::test]
 async fn watches_beyond_the_limit_are_refused_with_spread_out_hints() {
-    let cluster = Cluster::builder().cache_args(&["--max-watches", "5"]).start().await;
+    let cluster = Cluster::builder()
+        .cache_args(&["--max-watches", "5"])
+        .start()
+        .await;
     let (http, path) = (cluster.caches[0].http(), format!("{PODS}?watch=true"));
     let mut open = Vec::new();
     for _ in 0..5 {
@@ -158,7 +227,14 @@ async fn watches_beyond_the_limit_are_refused_with_spread_out_hints() {
     }
     let refusals = join_all((0..50).map(|_| http.get(&path))).await;
     assert!(refusals.iter().all(|reply| reply.status == 429));
-    assert!(refusals.iter().any(|reply| reply.headers["retry-after"] != refusals[0].headers["retry-after"]));
+    assert!(
+        refusals
+            .iter()
+            .any(|reply| reply.headers["retry-after"] != refusals[0].headers["retry-after"])
+    );
     open.pop();
-    until("room for one more", async || http.try_send("GET", &path).await.unwrap().status() == 200).await;
+    until("room for one more", async || {
+        http.try_send("GET", &path).await.unwrap().status() == 200
+    })
+    .await;
 }

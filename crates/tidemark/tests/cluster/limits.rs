@@ -240,7 +240,7 @@ async fn watches_over_the_limit_of_one_stream_are_cancelled_with_the_reason() {
         for _ in 0..10_000 {
             let response = watch.next().await;
             assert!(
-                !response.canceled || response.cancel_reason.contains("too many"),
+                !response.canceled || response.cancel_reason.contains("100000 watches"),
                 "{response:?}"
             );
             accepted += usize::from(!response.canceled);
