@@ -39,6 +39,8 @@ pub enum Observation {
         answer: Option<Answer>,
         took: Micros,
     },
+    /// A read was still waiting, this long after it was due, when its reader was stopped.
+    Abandoned(Micros),
     /// The bytes received since this was last said, before decompression.
     Received(u64),
     /// How long an attempt waited for the coordinator's acknowledged revision.

@@ -8,7 +8,7 @@ use super::fleet::Fleet;
 use super::{Run, wait_until};
 use crate::clock::{self, Micros};
 use crate::report::{Figures, Played};
-use crate::workload::Phase;
+use crate::workload::{Action, Class, Phase};
 
 const PROGRESS_SECONDS: f64 = 2.0;
 
@@ -45,6 +45,22 @@ impl Run<'_> {
                 faults,
             });
         }
+        // Only followers have anything left to prove.
+        let last = self
+            .workload
+            .phases
+            .last()
+            .into_iter()
+            .flat_map(|phase| phase.readers.values());
+        let following = |class: &Class| Class {
+            count: if class.action == Action::Follow {
+                class.count
+            } else {
+                0
+            },
+            ..class.clone()
+        };
+        fleet.enter(&last.map(following).collect::<Vec<_>>(), loaded);
         Ok(played)
     }
 

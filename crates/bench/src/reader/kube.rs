@@ -12,7 +12,7 @@ use crate::observation::{Demand, Interruption};
 use crate::workload::Kind;
 
 /// Where Tidemark states the revision of the snapshot that a get was answered from.
-const REVISION_HEADER: &str = "x-tidemark-revision";
+const REVISION_HEADER: &str = "tidemark-revision";
 
 fn collection_path(collection: &Collection, filter: Filter) -> String {
     let root = if collection.group.is_empty() {

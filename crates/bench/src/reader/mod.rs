@@ -156,15 +156,20 @@ impl Reader {
 
     pub async fn run(mut self, stop: CancellationToken) {
         match self.class.action {
-            Action::Follow => stop.run_until_cancelled(Box::pin(self.follow())).await,
-            _ => stop.run_until_cancelled(Box::pin(self.poll())).await,
-        };
+            Action::Follow => _ = stop.run_until_cancelled(Box::pin(self.follow())).await,
+            _ => {
+                let mut due = clock::local();
+                stop.run_until_cancelled(Box::pin(self.poll(&mut due)))
+                    .await;
+                self.record(Observation::Abandoned(clock::local() - due));
+            }
+        }
         self.record_received();
         self.record(Observation::Stopped);
     }
 
     /// Reads over and over. A read that the last one delayed is timed from when it was due.
-    async fn poll(&mut self) -> Infallible {
+    async fn poll(&mut self, due: &mut Micros) -> Infallible {
         let interval = |class: &Class| {
             if class.rate > 0.0 {
                 f64::from(class.readers()) / class.rate
@@ -172,13 +177,12 @@ impl Reader {
                 0.0
             }
         };
-        let mut due =
-            clock::local() + clock::micros(interval(&self.class) * self.random.random::<f64>());
+        *due += clock::micros(interval(&self.class) * self.random.random::<f64>());
         loop {
             let class = self.current_class();
-            if due > clock::local() {
-                clock::sleep_seconds(clock::seconds(due - clock::local())).await;
-                due = clock::local();
+            if *due > clock::local() {
+                clock::sleep_seconds(clock::seconds(*due - clock::local())).await;
+                *due = clock::local();
             }
             let selector = self
                 .context
@@ -196,11 +200,11 @@ impl Reader {
             };
             self.record(Observation::Read {
                 answer,
-                took: clock::local() - due - waited,
+                took: clock::local() - *due - waited,
             });
             self.record_received();
-            due = if class.rate > 0.0 {
-                due + clock::micros(interval(&class))
+            *due = if class.rate > 0.0 {
+                *due + clock::micros(interval(&class))
             } else {
                 clock::local()
             };

@@ -17,6 +17,8 @@ use crate::writer::Writers;
 const NOTICE: Micros = SECOND;
 /// A follower that is fresh only this long after the writes stopped did not manage it under load.
 const GRACE: Micros = 5 * SECOND;
+/// A read that its phase's end cut short is endless if it had already waited this long.
+const ABANDONED_COUNTS_AFTER: Micros = 2 * SECOND;
 const ERRORS_KEPT: usize = 10;
 
 /// One class in one phase.
@@ -145,13 +147,20 @@ impl<'a> Measurer<'a> {
                 .delivery
                 .record(at - sent);
         }
-        let Some(phase) = self.phase_at(at) else {
+        let due = match observation {
+            Observation::Read { took, .. } | Observation::Abandoned(took) => at - took,
+            _ => at,
+        };
+        let Some(phase) = self.phase_at(due) else {
             return;
         };
         let tally = &mut phase.classes[usize::from(reader.class)];
         match observation {
             Observation::Event(_) => tally.events += 1,
             Observation::Read { took, .. } => tally.reads.record(*took),
+            Observation::Abandoned(waited) if *waited > ABANDONED_COUNTS_AFTER => {
+                tally.reads.endless += 1
+            }
             Observation::Dropped(after) => tally.dropped.record(*after),
             Observation::Received(bytes) => tally.bytes += bytes,
             Observation::WaitedForFloor(waited) => phase.floor_wait.record(*waited),
@@ -207,16 +216,19 @@ impl<'a> Measurer<'a> {
             .iter()
             .copied()
             .find(|start| (noticed..ended.unwrap_or(deadline)).contains(start));
-        let Some(phase) = self.phase_at(spell.began) else {
-            return;
-        };
-        let tally = &mut phase.classes[usize::from(reader.class)];
-        if let Some(origin) = restart.or(spell.first.then_some(spell.began)) {
-            tally
-                .fresh
-                .record_or_endless(ended.map(|ended| ended - origin));
+        let class = usize::from(reader.class);
+        for origin in restart
+            .into_iter()
+            .chain(spell.first.then_some(spell.began))
+        {
+            if let Some(phase) = self.phase_at(origin) {
+                phase.classes[class]
+                    .fresh
+                    .record_or_endless(ended.map(|ended| ended - origin));
+            }
         }
-        if !spell.first {
+        if let (false, Some(phase)) = (spell.first, self.phase_at(spell.began)) {
+            let tally = &mut phase.classes[class];
             tally
                 .interruption
                 .record_or_endless(ended.map(|ended| ended - spell.began));
@@ -314,7 +326,11 @@ impl Tally {
         figures.set_unless_zero("events_per_s", self.events as f64 / seconds);
         self.delivery
             .describe("delivery", Unit::Milliseconds, &mut figures);
-        figures.set_unless_zero("reads_per_s", self.reads.count() as f64 / seconds);
+        figures.set_unless_zero(
+            "reads_per_s",
+            (self.reads.count() - self.reads.endless) as f64 / seconds,
+        );
+        figures.set_unless_zero("reads_unfinished", self.reads.endless as f64);
         self.reads
             .describe("read", Unit::Milliseconds, &mut figures);
         self.dropped

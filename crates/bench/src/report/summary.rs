@@ -7,31 +7,46 @@ use super::figures::{Spans, Unit};
 use crate::clock::{self, Micros};
 use crate::writer::Writers;
 
+/// Writes due this close to a new term, on either side, are set aside with the election. It covers
+/// an election and one attempt's timeout on the old leader.
+const AROUND_ELECTION: Micros = 3 * clock::SECOND;
+
 pub fn writes(writers: &Writers, span: &Range<Micros>) -> Figures {
     let (mut latency, mut calm, mut lateness) =
         (Spans::default(), Spans::default(), Spans::default());
-    let mut acknowledged = 0;
+    let elections = writers.elections.lock();
+    let mut acknowledged = vec![span.start, span.end];
     for sample in writers.samples.lock().iter() {
-        acknowledged += u64::from(
+        acknowledged.extend(
             sample
                 .latency
-                .is_some_and(|latency| span.contains(&(sample.due + latency))),
+                .map(|latency| sample.due + latency)
+                .filter(|at| span.contains(at)),
         );
         if span.contains(&sample.due) {
             lateness.record(sample.lateness);
             latency.record_or_endless(sample.latency);
-            if !sample.across_election {
+            if elections
+                .iter()
+                .all(|at| (sample.due - at).abs() > AROUND_ELECTION)
+            {
                 calm.record_or_endless(sample.latency);
             }
         }
     }
+    acknowledged.sort_unstable();
+    let longest_gap = acknowledged
+        .array_windows()
+        .map(|[before, after]| after - before)
+        .max()
+        .unwrap_or(0);
     let mut figures = Figures::default();
     if latency.count() == 0 {
         return figures;
     }
     figures.set(
         "per_s",
-        acknowledged as f64 / clock::seconds(span.end - span.start),
+        (acknowledged.len() - 2) as f64 / clock::seconds(span.end - span.start),
     );
     figures.set(
         "committed_percent",
@@ -50,13 +65,9 @@ pub fn writes(writers: &Writers, span: &Range<Micros>) -> Figures {
     }
     figures.set(
         "elections",
-        writers
-            .elections
-            .lock()
-            .iter()
-            .filter(|at| span.contains(at))
-            .count() as f64,
+        elections.iter().filter(|at| span.contains(at)).count() as f64,
     );
+    figures.set("longest_gap_ms", longest_gap as f64 / 1e3);
     figures.set("lateness_p99_ms", lateness.quantile(0.99) / 1e3);
     figures
 }

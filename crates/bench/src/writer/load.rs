@@ -6,9 +6,9 @@ use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt};
 use tidemark_proto::etcdserverpb::DeleteRangeRequest;
 
-use super::Writers;
-use super::store::PATIENCE;
-use crate::clock;
+use super::store::{PATIENCE, REQUEST_TIMEOUT};
+use super::{Timeouts, Writers};
+
 use crate::objects::{Collection, NAMESPACE_PREFIX, namespace_name};
 use crate::workload::Kind;
 
@@ -17,6 +17,10 @@ const BATCH_OBJECTS: u32 = 128;
 /// Leaves room under etcd's 1.5 MiB for a batch of larger than average objects.
 const BATCH_BYTES: u32 = 640 << 10;
 const BATCHES_IN_FLIGHT: usize = 24;
+const LOADING: Timeouts = Timeouts {
+    attempt: REQUEST_TIMEOUT.saturating_mul(4),
+    overall: PATIENCE,
+};
 
 /// The first key after all those that start with `prefix`, which ends in ASCII punctuation.
 fn prefix_end(prefix: &str) -> String {
@@ -46,8 +50,7 @@ impl Writers {
         let send = |batch: Vec<_>| {
             let writers = self.clone();
             tokio::spawn(async move {
-                let deadline = clock::local() + clock::micros(PATIENCE.as_secs_f64());
-                anyhow::Ok(writers.commit(writers.prepare(&batch)?, deadline).await?)
+                anyhow::Ok(writers.commit(writers.prepare(&batch)?, LOADING).await?)
             })
         };
         let sent = futures::stream::iter(batches)

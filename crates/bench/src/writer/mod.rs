@@ -42,6 +42,19 @@ const MAX_IN_FLIGHT: usize = 100_000;
 /// How soon the pacer notices a new phase.
 const PACER_NAP: Duration = Duration::from_millis(10);
 
+#[derive(Clone, Copy)]
+struct Timeouts {
+    attempt: Duration,
+    /// No attempt begins after this.
+    overall: Duration,
+}
+
+/// An attempt gets twice the p99 that a valid run may have, so retries add no load to such a run.
+const OFFERED: Timeouts = Timeouts {
+    attempt: Duration::from_secs(2),
+    overall: Duration::from_secs(5),
+};
+
 /// How one offered write went.
 #[derive(Clone, Copy)]
 pub struct Sample {
@@ -49,8 +62,6 @@ pub struct Sample {
     pub lateness: Micros,
     /// From when it was due, retries included. `None` if it was never acknowledged.
     pub latency: Option<Micros>,
-    /// The store's term changed while it waited.
-    pub across_election: bool,
 }
 
 #[derive(Default)]
@@ -188,25 +199,20 @@ impl Writers {
     }
 
     async fn offer(self: Arc<Self>, due: Micros) {
-        let term = self.term.load(Ordering::Relaxed);
         let mut sample = Sample {
             due,
             lateness: clock::local() - due,
             latency: None,
-            across_election: false,
         };
         if self.in_flight.len() < MAX_IN_FLIGHT {
             let operations = self.planner.lock().next();
             if let Ok(prepared) = self.prepare(&operations)
-                && self
-                    .commit(prepared, due + REQUEST_TIMEOUT.as_micros() as Micros)
-                    .await
-                    .is_ok()
+                && self.commit(prepared, OFFERED).await.is_ok()
             {
                 sample.latency = Some(clock::local() - due);
             }
         }
-        sample.across_election = self.term.load(Ordering::Relaxed) != term;
+
         self.samples.lock().push(sample);
     }
 
@@ -258,8 +264,9 @@ impl Writers {
         Ok(Prepared { requests, effects })
     }
 
-    /// Tries until `deadline`. Each failed attempt may still be applied, so each goes in the ledger.
-    async fn commit(&self, prepared: Prepared, deadline: Micros) -> Result<(), Status> {
+    /// Each failed attempt may still be applied, so each goes in the ledger.
+    async fn commit(&self, prepared: Prepared, timeouts: Timeouts) -> Result<(), Status> {
+        let began = tokio::time::Instant::now();
         loop {
             let mut write = Write {
                 sent: clock::now(),
@@ -268,7 +275,9 @@ impl Writers {
             };
             match self
                 .store
-                .call(|channel| send(channel, &prepared.requests))
+                .call(timeouts.attempt, |channel| {
+                    send(channel, &prepared.requests)
+                })
                 .await
             {
                 Ok(response) => {
@@ -289,7 +298,7 @@ impl Writers {
                 }
                 Err(status) => {
                     self.ledger.lock().give_up(write);
-                    if clock::local() > deadline {
+                    if began.elapsed() > timeouts.overall {
                         return Err(status);
                     }
                     tokio::time::sleep(RETRY_PAUSE).await;

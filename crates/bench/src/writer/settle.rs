@@ -12,15 +12,16 @@ use tidemark_proto::mvccpb::event::EventType;
 use tonic::Status;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Writers;
 use super::store::{PATIENCE, REQUEST_TIMEOUT, RETRY_PAUSE};
+use super::{OFFERED, Writers};
 use crate::check::Witnessed;
 use crate::objects::{Revision, key_of};
 use crate::reader::etcd::watch_stream;
 
 const TICK: Duration = Duration::from_secs(1);
 /// By then, every write that was in flight has been answered or given up.
-const TICKS_UNTIL_EXCUSED: usize = 3 * REQUEST_TIMEOUT.as_secs() as usize;
+const TICKS_UNTIL_EXCUSED: usize =
+    2 * (OFFERED.overall.as_secs() + OFFERED.attempt.as_secs()) as usize;
 const TICKS_REMEMBERED: usize = 600;
 
 impl Writers {
@@ -49,9 +50,9 @@ impl Writers {
                 // The next tick makes up for one that fails, and "already compacted" is no fault of the member's.
                 _ = self
                     .store
-                    .call(
-                        |channel| async move { Ok(KvClient::new(channel).compact(request).await) },
-                    )
+                    .call(REQUEST_TIMEOUT, |channel| async move {
+                        Ok(KvClient::new(channel).compact(request).await)
+                    })
                     .await;
             }
         }
@@ -70,7 +71,9 @@ impl Writers {
             }
             match self
                 .store
-                .call(|channel| self.witness(channel, span.clone()))
+                .call(REQUEST_TIMEOUT, |channel| {
+                    self.witness(channel, span.clone())
+                })
                 .await
             {
                 Ok(true) => {}

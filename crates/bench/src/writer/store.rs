@@ -44,7 +44,11 @@ impl Store {
     }
 
     /// Makes one request to the next member that has not just failed.
-    pub async fn call<T, F>(&self, request: impl FnOnce(Channel) -> F) -> Result<T, Status>
+    pub async fn call<T, F>(
+        &self,
+        timeout: Duration,
+        request: impl FnOnce(Channel) -> F,
+    ) -> Result<T, Status>
     where
         F: Future<Output = Result<T, Status>>,
     {
@@ -54,15 +58,19 @@ impl Store {
             |turn: &usize| self.shunned_until[turn % members].load(Ordering::Relaxed) <= now;
         let turn = (first..first + members).find(healthy).unwrap_or(first);
         let outcome = tokio::time::timeout(
-            REQUEST_TIMEOUT,
+            timeout,
             request(self.channels[turn % self.channels.len()].clone()),
         );
         let outcome = outcome
             .await
             .unwrap_or_else(|_| Err(Status::deadline_exceeded("no answer")));
+        // A member that is slow to fail costs more to try again, so it is avoided for longer.
         outcome.inspect_err(|_| {
-            self.shunned_until[turn % members]
-                .store(clock::local() + SHUNNED_AFTER_FAILURE, Ordering::Relaxed);
+            let failed = clock::local();
+            self.shunned_until[turn % members].fetch_max(
+                failed + SHUNNED_AFTER_FAILURE.max(failed - now),
+                Ordering::Relaxed,
+            );
         })
     }
 
@@ -73,7 +81,10 @@ impl Store {
     {
         let deadline = tokio::time::Instant::now() + PATIENCE;
         loop {
-            match self.call(|channel| request(KvClient::new(channel))).await {
+            match self
+                .call(REQUEST_TIMEOUT, |channel| request(KvClient::new(channel)))
+                .await
+            {
                 Err(_) if tokio::time::Instant::now() < deadline => {
                     tokio::time::sleep(RETRY_PAUSE).await
                 }
