@@ -43,8 +43,9 @@ impl Shared {
         if self.status.borrow().phase == phase {
             return;
         }
-        match &phase {
-            Phase::Waiting(reason) => tracing::warn!("{reason}"),
+        // Every start waits briefly. A second reason means that the wait is not routine.
+        match (&self.status.borrow().phase, &phase) {
+            (Phase::Waiting(_), Phase::Waiting(reason)) => tracing::warn!("{reason}"),
             _ => tracing::info!("{phase}"),
         }
         self.metrics

@@ -232,8 +232,11 @@ impl<R: Send + 'static> Engine<R> {
         }
     }
 
-    /// Forgets what a peer's previous incarnation acknowledged, since its disk may have too.
+    /// Forgets what a peer's previous incarnation acknowledged, since its disk may have too, and
+    /// the unsent messages that build on it.
     pub(super) fn forget_progress(&mut self, follower: MemberId) {
+        self.raft.msgs.retain(|message| message.to != follower);
+        self.writes.drop_held_for(follower);
         let next_index = self.raft.raft_log.last_index() + 1;
         if let Some(progress) = self.raft.mut_prs().get_mut(follower) {
             progress.matched = 0;

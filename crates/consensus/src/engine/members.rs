@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use raft::ProgressState;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use tokio::sync::mpsc;
 
@@ -232,8 +231,7 @@ impl<R: Send + 'static> Engine<R> {
 
     fn keeps_up(&self, id: MemberId) -> bool {
         let is_current = |progress: &raft::Progress| {
-            progress.state == ProgressState::Replicate
-                && progress.matched >= self.changes.recent_commits.0
+            progress.matched >= self.changes.recent_commits.0.max(self.charter.index)
         };
         self.is_healthy(id) && self.raft.prs().get(id).is_some_and(is_current)
     }

@@ -110,6 +110,12 @@ impl Writes {
         self.unsynced_bytes > BACKLOG_BYTES
     }
 
+    pub fn drop_held_for(&mut self, peer: MemberId) {
+        self.unsynced
+            .iter_mut()
+            .for_each(|batch| batch.held.retain(|message| message.to != peer));
+    }
+
     /// Forgets entries not yet written, because a snapshot has replaced the log.
     pub fn restart(&mut self, position: Position) {
         self.entries.clear();

@@ -1,0 +1,136 @@
+//! Power loss, damage, full disks and failed syncs.
+
+use std::time::Duration;
+
+use tidemark_consensus::{Disk, DiskFault, Fatal};
+use tokio::time::sleep;
+
+use crate::harness::ledger::command;
+use crate::harness::{Cluster, seconds};
+
+fn flip_a_bit(cluster: &Cluster, member: usize, prefix: &str) {
+    let file = cluster.members[member]
+        .disk
+        .open(&cluster.files(member, prefix)[0])
+        .unwrap();
+    let offset = file.size().unwrap() / 2;
+    file.write_at(offset, &[file.read_at(offset, 1).unwrap()[0] ^ 1])
+        .unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn power_lost_by_all_just_after_an_acknowledgement_loses_nothing() {
+    for size in [1, 3, 5] {
+        let mut cluster = Cluster::start(size, 1).await;
+        for round in 0..30 {
+            cluster
+                .members
+                .iter()
+                .for_each(|member| member.disk.set_sync_delay(Duration::from_millis(50)));
+            cluster.write(round % size, 1 + round as u64).await;
+            for member in 0..size {
+                cluster.cut_power(member).await;
+            }
+            cluster.start_all();
+            cluster.assert_holds_all_writes().await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_torn_tail_is_dropped() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for seed in 0..40 {
+        let mut cluster = Cluster::start(1, seed).await;
+        cluster.write(0, 2).await;
+        cluster.members[0]
+            .disk
+            .set_sync_delay(Duration::from_millis(100));
+        let client = cluster.client(0);
+        let unanswered = tokio::spawn(async move { client.node.propose(command(2, 8)).await });
+        sleep(Duration::from_millis(50)).await;
+        assert_eq!(
+            cluster.client(0).read().await.unwrap(),
+            [0, 1],
+            "nothing is seen before it is durable"
+        );
+        cluster.cut_power(0).await;
+        assert!(unanswered.await.unwrap().is_err());
+        cluster.boot(0);
+        cluster.settle().await;
+        outcomes.insert(cluster.client(0).read().await.unwrap());
+    }
+    assert!(outcomes.contains(&vec![0, 1]));
+    assert!(
+        outcomes.is_subset(&[vec![0, 1], vec![0, 1, 2]].into()),
+        "{outcomes:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_is_repaired_from_the_others_or_else_reported() {
+    for (size, prefix) in [
+        (1, "log-"),
+        (1, "snapshot-"),
+        (3, "log-"),
+        (3, "snapshot-"),
+        (3, "member"),
+    ] {
+        let mut cluster = Cluster::start(size, 1).await;
+        cluster.write(0, 200).await;
+        sleep(seconds(1)).await;
+        cluster.kill(0).await;
+        flip_a_bit(&cluster, 0, prefix);
+        cluster.boot(0);
+        if size == 1 || prefix == "member" {
+            let error = cluster.exit_of(0).await.unwrap_err();
+            assert!(
+                matches!(&error, Fatal::Damaged(what) if what.contains(prefix)),
+                "{error}"
+            );
+        } else {
+            cluster.assert_holds_all_writes().await;
+            assert!(!cluster.files(0, "aside-").is_empty());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_on_every_disk_does_not_pass_for_a_first_boot() {
+    let mut cluster = Cluster::start(3, 1).await;
+    cluster.write(0, 10).await;
+    sleep(seconds(1)).await;
+    for member in 0..3 {
+        cluster.kill(member).await;
+        flip_a_bit(&cluster, member, "log-");
+    }
+    cluster.start_all();
+    assert!(cluster.assert_waits(0).await.contains("lost its disks"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_or_failed_sync_stops_that_member_only() {
+    for fault in [DiskFault::Full, DiskFault::FailedSync] {
+        let mut cluster = Cluster::start(3, 1).await;
+        let (leader, follower, _) = cluster.roles().await;
+        cluster.write(follower, 3).await;
+        cluster.members[leader].disk.set_fault(Some(fault));
+        cluster.write(follower, 3).await;
+        assert!(matches!(cluster.exit_of(leader).await, Err(Fatal::Disk(_))));
+        cluster.members[leader].disk.set_fault(None);
+        cluster.boot(leader);
+        cluster.assert_holds_all_writes().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sole_member_acknowledges_nothing_that_its_disk_refused() {
+    for fault in [DiskFault::Full, DiskFault::FailedSync] {
+        let mut cluster = Cluster::start(1, 1).await;
+        sleep(seconds(1)).await;
+        cluster.members[0].disk.set_fault(Some(fault));
+        assert!(cluster.node(0).propose(command(0, 100)).await.is_err());
+        assert!(cluster.client(0).published.lock().values.is_empty());
+        assert!(matches!(cluster.exit_of(0).await, Err(Fatal::Disk(_))));
+    }
+}

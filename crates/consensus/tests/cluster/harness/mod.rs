@@ -1,0 +1,352 @@
+//! A cluster whose members are numbered from 0.
+
+pub mod ledger;
+pub mod network;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tidemark_consensus::{Config, Disk, Fatal, MemoryDisk, Node, Phase, Status};
+use tidemark_net::Identity;
+use tokio::sync::watch;
+
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
+
+use self::ledger::{Ledger, Page, command};
+use self::network::{Network, url};
+
+/// Small, so that a few hundred writes bring snapshots and trimming.
+pub const SNAPSHOT_LOG_BYTES: u64 = 32 << 10;
+pub const COMMAND_BYTES: usize = 200;
+/// Simulated time within which anything that should happen does.
+pub const PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct Cluster {
+    pub network: Network,
+    pub random: StdRng,
+    pub members: Vec<Member>,
+    next_value: u64,
+}
+
+pub struct Member {
+    pub disk: MemoryDisk,
+    /// Its command line's list.
+    listed: BTreeMap<String, String>,
+    process: Option<Process>,
+}
+
+struct Process {
+    client: Client,
+    shutdown: CancellationToken,
+    frozen: watch::Sender<bool>,
+    runner: AbortOnDropHandle<Result<(), Fatal>>,
+    _server: AbortOnDropHandle<()>,
+}
+
+#[derive(Clone)]
+pub struct Client {
+    pub node: Node<usize>,
+    pub published: Arc<Mutex<Page>>,
+}
+
+impl Client {
+    pub async fn read(&self) -> Result<Vec<u64>, tidemark_consensus::Error> {
+        self.node.read_barrier().await?;
+        Ok(self.published.lock().values.clone())
+    }
+}
+
+pub fn name(member: usize) -> String {
+    format!("m{member}")
+}
+
+pub fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+impl Cluster {
+    /// A cluster of which no member runs yet.
+    pub fn stopped(size: usize, seed: u64) -> Self {
+        drop(
+            tracing_subscriber::fmt()
+                .with_test_writer()
+                .without_time()
+                .try_init(),
+        );
+        let random = StdRng::seed_from_u64(seed);
+        let mut cluster = Self {
+            network: Network::new(seed),
+            random,
+            members: Vec::new(),
+            next_value: 0,
+        };
+        for _ in 0..size {
+            cluster.prepare_member(size);
+        }
+        cluster
+    }
+
+    pub async fn start(size: usize, seed: u64) -> Self {
+        let mut cluster = Self::stopped(size, seed);
+        cluster.start_all();
+        cluster.settle().await;
+        cluster
+    }
+
+    /// Adds a machine whose command line lists members `0..listed`.
+    pub fn prepare_member(&mut self, listed: usize) -> usize {
+        let disk = MemoryDisk::default();
+        disk.set_sync_delay(Duration::from_millis(2));
+        let listed = (0..listed)
+            .map(|member| (name(member), url(member)))
+            .collect();
+        self.members.push(Member {
+            disk,
+            listed,
+            process: None,
+        });
+        self.members.len() - 1
+    }
+
+    pub fn config(&mut self, member: usize) -> Config {
+        let config = Config::new(
+            name(member),
+            self.members[member].listed.clone(),
+            self.random.random(),
+        );
+        Config {
+            snapshot_log_bytes: SNAPSHOT_LOG_BYTES,
+            ..config
+        }
+    }
+
+    pub fn start_all(&mut self) {
+        for member in 0..self.members.len() {
+            if !self.is_running(member) {
+                self.boot(member);
+            }
+        }
+    }
+
+    pub fn boot(&mut self, member: usize) {
+        self.boot_serving(member, Identity::anonymous());
+    }
+
+    /// Starts a member that sees all its callers as `identity`.
+    pub fn boot_serving(&mut self, member: usize, identity: Identity) {
+        assert!(!self.is_running(member));
+        let ledger = Ledger::default();
+        let published = ledger.published.clone();
+        let disk = Arc::new(self.members[member].disk.clone());
+        let (node, runner) = Node::new(
+            self.config(member),
+            ledger,
+            disk,
+            self.network.dialer(member),
+        );
+        let _server =
+            AbortOnDropHandle::new(tokio::spawn(self.network.serve(member, &node, identity)));
+        let (shutdown, frozen) = (CancellationToken::new(), watch::Sender::new(false));
+        let running = freezable(runner.run(shutdown.clone()), frozen.subscribe());
+        let runner = AbortOnDropHandle::new(tokio::spawn(
+            running.instrument(tracing::info_span!("m", member)),
+        ));
+        self.members[member].process = Some(Process {
+            client: Client { node, published },
+            shutdown,
+            frozen,
+            runner,
+            _server,
+        });
+    }
+
+    /// Ends the process; what it wrote stays in the page cache.
+    pub async fn kill(&mut self, member: usize) {
+        let process = self.members[member].process.take().expect("it is running");
+        process.runner.abort();
+        if let Err(error) = process.runner.await {
+            assert!(error.is_cancelled(), "member {member} panicked");
+        }
+    }
+
+    pub async fn cut_power(&mut self, member: usize) {
+        self.kill(member).await;
+        self.members[member].disk.lose_power(self.random.random());
+    }
+
+    /// Stops the member as SIGTERM does.
+    pub async fn stop(&mut self, member: usize) {
+        self.process(member).shutdown.cancel();
+        self.exit_of(member).await.unwrap();
+    }
+
+    /// Waits for the member to end by itself.
+    pub async fn exit_of(&mut self, member: usize) -> Result<(), Fatal> {
+        let mut process = self.members[member].process.take().expect("it is running");
+        timeout(PATIENCE, &mut process.runner)
+            .await
+            .expect("it should have stopped")
+            .unwrap()
+    }
+
+    pub fn set_frozen(&self, member: usize, frozen: bool) {
+        self.process(member).frozen.send_replace(frozen);
+    }
+
+    pub fn wipe(&mut self, member: usize) {
+        self.members[member].disk = MemoryDisk::default();
+    }
+
+    pub fn isolate(&self, member: usize) {
+        for other in 0..self.members.len() {
+            self.network.cut(member, other);
+            self.network.cut(other, member);
+        }
+    }
+
+    fn process(&self, member: usize) -> &Process {
+        self.members[member]
+            .process
+            .as_ref()
+            .expect("it is running")
+    }
+
+    pub fn is_running(&self, member: usize) -> bool {
+        self.members[member].process.is_some()
+    }
+
+    pub fn running(&self) -> Vec<usize> {
+        (0..self.members.len())
+            .filter(|member| self.is_running(*member))
+            .collect()
+    }
+
+    pub fn client(&self, member: usize) -> Client {
+        self.process(member).client.clone()
+    }
+
+    pub fn node(&self, member: usize) -> Node<usize> {
+        self.client(member).node
+    }
+
+    pub fn status(&self, member: usize) -> Status {
+        self.node(member).status().borrow().clone()
+    }
+
+    pub fn files(&self, member: usize, prefix: &str) -> Vec<String> {
+        self.members[member]
+            .disk
+            .list()
+            .unwrap()
+            .into_iter()
+            .filter(|name| name.starts_with(prefix))
+            .collect()
+    }
+
+    pub async fn until(&self, what: &str, holds: impl Fn() -> bool) {
+        let waiting = async {
+            while !holds() {
+                sleep(Duration::from_millis(5)).await;
+            }
+        };
+        if timeout(PATIENCE, waiting).await.is_err() {
+            let describe = |member| (member, self.status(member), self.node(member).progress());
+            panic!(
+                "never happened: {what}\n{:#?}",
+                self.running().into_iter().map(describe).collect::<Vec<_>>()
+            );
+        }
+    }
+
+    /// Waits until all running members serve under one running leader, and returns it.
+    pub async fn settle(&self) -> usize {
+        let leader = || {
+            let leader = self
+                .running()
+                .into_iter()
+                .find(|member| self.status(*member).is_leader())?;
+            let follows = |member| {
+                let status = self.status(member);
+                status.phase == Phase::Serving && status.leader == Some(self.status(leader).id)
+            };
+            self.running().into_iter().all(follows).then_some(leader)
+        };
+        self.until("all serve under one leader", || leader().is_some())
+            .await;
+        leader().unwrap()
+    }
+
+    /// The leader and two followers.
+    pub async fn roles(&self) -> (usize, usize, usize) {
+        let (leader, size) = (self.settle().await, self.members.len());
+        (leader, (leader + 1) % size, (leader + 2) % size)
+    }
+
+    /// Writes the next `count` of the values 0, 1, 2, ...
+    pub async fn write(&mut self, member: usize, count: u64) {
+        for value in self.next_value..self.next_value + count {
+            self.node(member)
+                .propose(command(value, COMMAND_BYTES))
+                .await
+                .unwrap();
+        }
+        self.next_value += count;
+    }
+
+    /// Checks that every running member holds exactly what [`write`](Self::write) wrote.
+    pub async fn assert_holds_all_writes(&self) {
+        self.assert_holds(&(0..self.next_value).collect::<Vec<_>>())
+            .await;
+    }
+
+    pub async fn assert_holds(&self, values: &[u64]) {
+        let history = self.status(self.settle().await).history;
+        for member in self.running() {
+            assert_eq!(
+                self.client(member).read().await.unwrap(),
+                values,
+                "member {member}"
+            );
+            assert_eq!(
+                self.client(member).published.lock().history,
+                history,
+                "member {member}"
+            );
+        }
+    }
+
+    /// Checks that a member goes on refusing everything, and returns its reason.
+    pub async fn assert_waits(&self, member: usize) -> String {
+        sleep(PATIENCE).await;
+        let refused = Some(tidemark_consensus::Error::Recovering);
+        assert_eq!(self.node(member).read_barrier().await.err(), refused);
+        assert_eq!(
+            self.node(member).propose(command(0, 8)).await.err(),
+            refused
+        );
+        match self.status(member).phase {
+            Phase::Waiting(reason) => reason,
+            phase => panic!("member {member} is {phase}"),
+        }
+    }
+}
+
+/// Stops polling `work` while `frozen`, so that its inputs pile up as they do under SIGSTOP.
+async fn freezable<T>(work: impl Future<Output = T>, mut frozen: watch::Receiver<bool>) -> T {
+    let mut work = std::pin::pin!(work);
+    loop {
+        tokio::select! {
+            biased;
+            Ok(()) = async { frozen.wait_for(|frozen| *frozen).await.map(drop) } => {}
+            output = &mut work => return output,
+        }
+        drop(frozen.wait_for(|frozen| !frozen).await);
+    }
+}

@@ -1,0 +1,149 @@
+//! Connections in memory, with delays and partitions.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tidemark_consensus::Node;
+use tidemark_net::{Dialer, Identity, Peer};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
+use tokio::sync::mpsc;
+use tonic::transport::{Endpoint, Server};
+
+const BUFFER_BYTES: usize = 64 << 10;
+
+#[derive(Clone)]
+pub struct Network(Arc<Inner>);
+
+struct Inner {
+    listeners: Mutex<BTreeMap<usize, mpsc::UnboundedSender<DuplexStream>>>,
+    /// Directions in which bytes wait, as they do in TCP, until the cut heals.
+    cuts: Mutex<BTreeSet<(usize, usize)>>,
+    random: Mutex<StdRng>,
+}
+
+pub fn url(member: usize) -> String {
+    format!("http://member:{member}")
+}
+
+impl Network {
+    pub fn new(seed: u64) -> Self {
+        let random = Mutex::new(StdRng::seed_from_u64(seed));
+        Self(Arc::new(Inner {
+            listeners: Mutex::default(),
+            cuts: Mutex::default(),
+            random,
+        }))
+    }
+
+    pub fn cut(&self, from: usize, to: usize) {
+        self.0.cuts.lock().insert((from, to));
+    }
+
+    pub fn heal(&self) {
+        self.0.cuts.lock().clear();
+    }
+
+    /// Serves `node` to callers of `identity` until the future is dropped.
+    pub fn serve(
+        &self,
+        member: usize,
+        node: &Node<usize>,
+        identity: Identity,
+    ) -> impl Future<Output = ()> + use<> {
+        let (listener, mut accepted) = mpsc::unbounded_channel();
+        self.0.listeners.lock().insert(member, listener);
+        let identify = move |mut request: tonic::Request<()>| {
+            request
+                .extensions_mut()
+                .insert(Peer::detached(identity.clone()));
+            Ok(request)
+        };
+        let service =
+            tonic::service::interceptor::InterceptedService::new(node.peer_service(), identify);
+        let incoming = futures::stream::poll_fn(move |context| accepted.poll_recv(context))
+            .map(io::Result::Ok);
+        async move {
+            Server::builder()
+                .serve_with_incoming(service, incoming)
+                .await
+                .unwrap()
+        }
+    }
+
+    pub fn dialer(&self, from: usize) -> Dialer {
+        let network = self.clone();
+        Dialer::from_fn(move |url| {
+            let (network, to) = (
+                network.clone(),
+                url.rsplit(':').next().unwrap().parse().unwrap(),
+            );
+            let connect = tower::service_fn(move |_| network.clone().connect(from, to));
+            Endpoint::from_shared(url.to_owned())
+                .unwrap()
+                .connect_with_connector_lazy(connect)
+        })
+    }
+
+    async fn connect(self, from: usize, to: usize) -> io::Result<TokioIo<DuplexStream>> {
+        self.travel(from, to).await;
+        self.travel(to, from).await;
+        let ((client, near), (server, far)) = (
+            tokio::io::duplex(BUFFER_BYTES),
+            tokio::io::duplex(BUFFER_BYTES),
+        );
+        let accepted = self
+            .0
+            .listeners
+            .lock()
+            .get(&to)
+            .is_some_and(|listener| listener.send(server).is_ok());
+        if !accepted {
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
+        let ((near_reader, near_writer), (far_reader, far_writer)) =
+            (tokio::io::split(near), tokio::io::split(far));
+        tokio::spawn(self.clone().carry(from, to, near_reader, far_writer));
+        tokio::spawn(self.carry(to, from, far_reader, near_writer));
+        Ok(TokioIo::new(client))
+    }
+
+    async fn carry(
+        self,
+        from: usize,
+        to: usize,
+        mut reader: impl AsyncRead + Unpin,
+        mut writer: impl AsyncWrite + Unpin,
+    ) {
+        let mut buffer = vec![0; BUFFER_BYTES];
+        while let Ok(length @ 1..) = reader.read(&mut buffer).await {
+            self.travel(from, to).await;
+            if writer.write_all(&buffer[..length]).await.is_err() {
+                return;
+            }
+        }
+        self.travel(from, to).await;
+        drop(writer.shutdown().await);
+    }
+
+    async fn travel(&self, from: usize, to: usize) {
+        let millis = {
+            let mut random = self.0.random.lock();
+            if random.random_bool(0.01) {
+                random.random_range(0..60)
+            } else {
+                random.random_range(0..3)
+            }
+        };
+        tokio::time::sleep(Duration::from_millis(millis)).await;
+        while self.0.cuts.lock().contains(&(from, to)) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Adding, removing and replacing members.
+
+use tidemark_consensus::{ChangeError, Fatal};
+use tokio::time::sleep;
+
+use crate::harness::network::url;
+use crate::harness::{Cluster, name, seconds};
+
+/// Adds and starts one more member, and waits for its vote.
+async fn grow(cluster: &mut Cluster, through: usize) -> usize {
+    let new = cluster.prepare_member(cluster.members.len() + 1);
+    let id = cluster
+        .node(through)
+        .add_member(String::new(), url(new), false)
+        .await
+        .unwrap()
+        .id;
+    cluster.boot(new);
+    let has_joined = || {
+        let is_it = |member: &tidemark_consensus::Member| {
+            member.id == id && member.name == name(new) && !member.is_learner
+        };
+        cluster
+            .running()
+            .into_iter()
+            .all(|member| cluster.status(member).members.iter().any(is_it))
+    };
+    cluster.until("it is named and promoted", has_joined).await;
+    cluster.settle().await;
+    new
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_member_is_replaced_in_turn_while_serving() {
+    for seed in 0..5 {
+        let mut cluster = Cluster::start(3, seed).await;
+        for old in 0..3 {
+            let new = grow(&mut cluster, old).await;
+            cluster.write(new, 100).await;
+            cluster
+                .node(new)
+                .remove_member(cluster.status(old).id)
+                .await
+                .unwrap();
+            assert!(matches!(cluster.exit_of(old).await, Err(Fatal::Removed)));
+            cluster.write(new, 100).await;
+        }
+        for member in 3..6 {
+            cluster.cut_power(member).await;
+        }
+        cluster.wipe(4);
+        (3..6).for_each(|member| cluster.boot(member));
+        cluster.assert_holds_all_writes().await;
+        assert_eq!(cluster.status(4).members.len(), 3);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_member_is_replaced_under_its_own_name() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (_, follower, dead) = cluster.roles().await;
+    let old_id = cluster.status(dead).id;
+    cluster.kill(dead).await;
+    cluster.write(follower, 3).await;
+    cluster.node(follower).remove_member(old_id).await.unwrap();
+    let new_id = cluster
+        .node(follower)
+        .add_member(name(dead), url(dead), false)
+        .await
+        .unwrap()
+        .id;
+
+    cluster.boot(dead);
+    assert!(matches!(cluster.exit_of(dead).await, Err(Fatal::Removed)));
+    cluster.wipe(dead);
+    cluster.boot(dead);
+    cluster.assert_holds_all_writes().await;
+    assert_eq!(cluster.status(dead).id, new_id);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_founder_that_comes_back_with_its_first_disk_does_not_rule_alone() {
+    let mut cluster = Cluster::start(1, 1).await;
+    cluster.write(0, 1).await;
+    let first_disk = cluster.members[0].disk.copy();
+    grow(&mut cluster, 0).await;
+    grow(&mut cluster, 1).await;
+    for disk in [first_disk, Default::default()] {
+        cluster.write(2, 3).await;
+        cluster.kill(0).await;
+        cluster.members[0].disk = disk;
+        cluster.boot(0);
+        cluster.assert_holds_all_writes().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_learner_reads_and_writes_but_votes_only_once_promoted() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (_, follower, _) = cluster.roles().await;
+    let (node, learner) = (cluster.node(follower), cluster.prepare_member(4));
+    cluster.boot(learner);
+    assert!(cluster.assert_waits(learner).await.contains("add it first"));
+    cluster.kill(learner).await;
+
+    let id = node
+        .add_member(name(learner), url(learner), true)
+        .await
+        .unwrap()
+        .id;
+    assert_eq!(
+        node.promote_member(id).await,
+        Err(ChangeError::LearnerBehind)
+    );
+    cluster.boot(learner);
+    cluster.settle().await;
+    cluster.write(learner, 3).await;
+    cluster.assert_holds_all_writes().await;
+    sleep(seconds(2)).await;
+    assert_eq!(
+        cluster
+            .status(follower)
+            .members
+            .iter()
+            .filter(|member| member.is_learner)
+            .count(),
+        1
+    );
+    node.promote_member(id).await.unwrap();
+    assert_eq!(node.promote_member(id).await, Err(ChangeError::NotLearner));
+}
+
+#[tokio::test(start_paused = true)]
+async fn changes_that_are_wrong_or_would_cost_the_majority_are_refused() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (leader, follower, dead) = cluster.roles().await;
+    let node = cluster.node(follower);
+    assert_eq!(
+        node.add_member(name(0), url(9), false).await,
+        Err(ChangeError::Exists)
+    );
+    assert_eq!(
+        node.add_member(name(9), url(0), false).await,
+        Err(ChangeError::Exists)
+    );
+    assert_eq!(node.remove_member(9).await, Err(ChangeError::NotFound(9)));
+    cluster.kill(dead).await;
+    sleep(seconds(2)).await;
+    assert!(matches!(
+        node.remove_member(cluster.status(leader).id).await,
+        Err(ChangeError::Refused(_))
+    ));
+
+    let alone = Cluster::start(1, 1).await;
+    assert!(matches!(
+        alone.node(0).remove_member(alone.status(0).id).await,
+        Err(ChangeError::Refused(_))
+    ));
+}
+
+#[tokio::test(start_paused = true)]
+async fn leadership_moves_on_request_and_before_a_clean_stop() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (leader, follower, _) = cluster.roles().await;
+    cluster
+        .node(leader)
+        .transfer_leadership(cluster.status(follower).id)
+        .await
+        .unwrap();
+    assert_eq!(cluster.settle().await, follower);
+    cluster.stop(follower).await;
+    assert!(
+        cluster
+            .running()
+            .into_iter()
+            .any(|member| cluster.status(member).is_leader())
+    );
+}

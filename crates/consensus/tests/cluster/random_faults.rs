@@ -1,0 +1,258 @@
+//! Seeded faults under load. `CONSENSUS_SEEDS=17..18` replays one seed; a wider range runs more.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::RngExt;
+use tidemark_consensus::{Error, MemoryDisk, Phase};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::harness::ledger::command;
+use crate::harness::{COMMAND_BYTES, Client, Cluster};
+
+const FAULTS: usize = 50;
+
+/// What the clients have been told, against which each new answer is checked.
+#[derive(Default)]
+struct Told {
+    next_value: u64,
+    /// The longest ledger seen. Every other must be a prefix of it.
+    ledger: Vec<u64>,
+    /// Acknowledged values, by place.
+    acknowledged: BTreeMap<usize, u64>,
+    refused: BTreeSet<u64>,
+    /// No read that starts from now on may be shorter.
+    fresh_length: usize,
+    violation: Option<String>,
+}
+
+impl Told {
+    fn observe(&mut self, values: &[u64]) {
+        let shared = values.len().min(self.ledger.len());
+        if values[..shared] != self.ledger[..shared] {
+            self.violation
+                .get_or_insert("two members published different ledgers".to_owned());
+        }
+        self.ledger.extend_from_slice(&values[shared..]);
+    }
+}
+
+async fn write(client: Client, told: Arc<Mutex<Told>>) {
+    loop {
+        let value = {
+            let mut told = told.lock();
+            told.next_value += 1;
+            told.next_value
+        };
+        let outcome = client.node.propose(command(value, COMMAND_BYTES)).await;
+        match outcome {
+            Ok(place) => {
+                let mut told = told.lock();
+                told.fresh_length = told.fresh_length.max(place + 1);
+                if told.acknowledged.insert(place, value).is_some() {
+                    told.violation
+                        .get_or_insert(format!("place {place} was acknowledged twice"));
+                }
+            }
+            Err(Error::Unknown) => {}
+            Err(_) => drop(told.lock().refused.insert(value)),
+        }
+        sleep(Duration::from_millis(20 + value % 20)).await;
+    }
+}
+
+async fn read(client: Client, told: Arc<Mutex<Told>>) {
+    loop {
+        let fresh_length = told.lock().fresh_length;
+        if let Ok(values) = client.read().await {
+            let mut told = told.lock();
+            if values.len() < fresh_length {
+                told.violation.get_or_insert(format!(
+                    "a read gave {} values after {fresh_length}",
+                    values.len()
+                ));
+            }
+            told.fresh_length = told.fresh_length.max(values.len());
+        }
+        told.lock().observe(&client.published.lock().values);
+        sleep(Duration::from_millis(25)).await;
+    }
+}
+
+struct Run {
+    cluster: Cluster,
+    told: Arc<Mutex<Told>>,
+    clients: BTreeMap<usize, [AbortOnDropHandle<()>; 2]>,
+    copies: Vec<MemoryDisk>,
+    /// Members whose disk was emptied or made old, and that have not served since.
+    forgetful: BTreeSet<usize>,
+}
+
+impl Run {
+    fn boot(&mut self, member: usize) {
+        if !self.cluster.is_running(member) {
+            self.cluster.boot(member);
+        }
+        let (client, told) = (self.cluster.client(member), self.told.clone());
+        let tasks = [
+            tokio::spawn(write(client.clone(), told.clone())),
+            tokio::spawn(read(client, told)),
+        ];
+        self.clients
+            .insert(member, tasks.map(AbortOnDropHandle::new));
+    }
+
+    async fn inject_fault(&mut self) {
+        let cluster = &mut self.cluster;
+        let size = cluster.members.len();
+        self.forgetful.retain(|member| {
+            !cluster.is_running(*member) || cluster.status(*member).phase != Phase::Serving
+        });
+        let leader = cluster
+            .running()
+            .into_iter()
+            .find(|member| cluster.status(*member).is_leader());
+        let member = leader
+            .filter(|_| cluster.random.random_bool(0.3))
+            .unwrap_or(cluster.random.random_range(0..size));
+        let (other, fault) = (
+            cluster.random.random_range(0..size),
+            cluster.random.random_range(0..16),
+        );
+        tracing::info!(fault, member, other);
+        if !cluster.is_running(member) {
+            return self.boot(member);
+        }
+        match fault {
+            0 => cluster.kill(member).await,
+            1 => cluster.cut_power(member).await,
+            2 => {
+                cluster.set_frozen(member, false);
+                cluster.stop(member).await;
+            }
+            3 | 4 if self.forgetful.len() < (size - 1) / 2 => {
+                cluster.kill(member).await;
+                self.forgetful.insert(member);
+                cluster.members[member].disk = if fault == 3 {
+                    self.copies[member].copy()
+                } else {
+                    MemoryDisk::default()
+                };
+            }
+            5 => self.copies[member] = cluster.members[member].disk.copy(),
+            6 => cluster.isolate(member),
+            7 => cluster.network.cut(member, other),
+            8 => cluster.set_frozen(member, true),
+            9 => cluster.members[member]
+                .disk
+                .set_sync_delay(Duration::from_millis(cluster.random.random_range(0..300))),
+            10 => {
+                for member in cluster.running() {
+                    cluster.cut_power(member).await;
+                }
+                return self.heal();
+            }
+            _ => self.heal(),
+        }
+        if !self.cluster.is_running(member) && self.cluster.random.random_bool(0.6) {
+            self.boot(member);
+        }
+    }
+
+    fn heal(&mut self) {
+        self.cluster.network.heal();
+        for member in 0..self.cluster.members.len() {
+            if !self.cluster.is_running(member) {
+                self.boot(member);
+            }
+            self.cluster.set_frozen(member, false);
+            self.cluster.members[member]
+                .disk
+                .set_sync_delay(Duration::from_millis(2));
+        }
+    }
+}
+
+/// Returns the final ledger.
+async fn run(seed: u64) -> Vec<u64> {
+    let size = [3, 5, 3, 1, 3, 5][seed as usize % 6];
+    let cluster = Cluster::start(size, seed).await;
+    let copies = cluster
+        .members
+        .iter()
+        .map(|member| member.disk.copy())
+        .collect();
+    let mut run = Run {
+        cluster,
+        told: Arc::default(),
+        clients: BTreeMap::new(),
+        copies,
+        forgetful: BTreeSet::new(),
+    };
+    (0..size).for_each(|member| run.boot(member));
+    for _ in 0..FAULTS {
+        let longest_pause = [5, 200, 2_500][run.cluster.random.random_range(0..3)];
+        sleep(Duration::from_millis(
+            run.cluster.random.random_range(0..longest_pause),
+        ))
+        .await;
+        run.inject_fault().await;
+        assert_eq!(run.told.lock().violation, None);
+    }
+    run.heal();
+    run.cluster.settle().await;
+    run.clients.clear();
+    sleep(Duration::from_secs(6)).await;
+
+    let ledger = run.cluster.client(0).read().await.unwrap();
+    run.cluster.assert_holds(&ledger).await;
+    let told = run.told.lock();
+    assert_eq!(told.violation, None);
+    assert!(
+        ledger.starts_with(&told.ledger),
+        "something that was published is gone"
+    );
+    assert!(
+        told.acknowledged
+            .iter()
+            .all(|(place, value)| ledger.get(*place) == Some(value)),
+        "a write is gone"
+    );
+    assert!(
+        !ledger.iter().any(|value| told.refused.contains(value)),
+        "a refused write was applied"
+    );
+    assert_eq!(
+        ledger.iter().collect::<BTreeSet<_>>().len(),
+        ledger.len(),
+        "a write was applied twice"
+    );
+    assert!(!told.acknowledged.is_empty());
+    ledger
+}
+
+fn simulate(seed: u64) -> Vec<u64> {
+    println!("seed {seed}");
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder
+        .enable_time()
+        .start_paused(true)
+        .build()
+        .unwrap()
+        .block_on(run(seed))
+}
+
+#[test]
+fn no_fault_loses_repeats_or_hides_a_write() {
+    let seeds = std::env::var("CONSENSUS_SEEDS").unwrap_or("0..30".to_owned());
+    let (first, end) = seeds.split_once("..").expect("a range such as 0..100");
+    (first.parse().unwrap()..end.parse().unwrap()).for_each(|seed| drop(simulate(seed)));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    assert_eq!(simulate(1), simulate(1));
+}
