@@ -105,7 +105,7 @@ pub async fn hash<B: Backend>(mut call: Call<B>) -> Reply {
     let request: pb::HashKvRequest = admin_request(&mut call).await?;
     let (front, peer) = (call.front.clone(), call.peer.clone());
     call.delegate(request, async move |_, request| {
-        let _slot = front.large_reads.take(&peer).await?;
+        let _slot = front.large_reads.take(&peer, 1).await?;
         let view = kv::fresh_view(&front, true, request.revision).await?;
         let snapshot = query::snapshot_at(&view, request.revision)?;
         let summary = pb::HashKvResponse {
@@ -140,7 +140,7 @@ pub async fn snapshot<B: Backend>(mut call: Call<B>) -> Reply {
         Authority::Local(store) => store,
         Authority::Upstream(upstream) => return call.pipe(&*upstream, request).await,
     };
-    let slot = call.front.large_reads.take(&call.peer).await?;
+    let slot = call.front.large_reads.take(&call.peer, 1).await?;
     let pieces = store.snapshot().await?;
     let mut header = None;
     call.front.complete_header(&mut header);

@@ -1,21 +1,13 @@
-//! Keeps large reads apart from everything else: on other threads, and few at a time.
+//! Keeps large reads off the threads that serve everything else.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, LazyLock, Weak};
+use std::sync::LazyLock;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tidemark_net::Peer;
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::Status;
-
-use crate::Error;
 
 /// The piece in which a large response leaves.
 pub const CHUNK_BYTES: usize = crate::block::TARGET_BYTES;
-/// How long a large read waits for a slot before it is refused.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A snapshot keeps every version that has since been overwritten, so a slow reader costs as much
 /// as is written meanwhile.
 const SNAPSHOT_LIFETIME: Duration = Duration::from_secs(300);
@@ -53,62 +45,4 @@ pub async fn within_lifetime(
     tokio::time::timeout(SNAPSHOT_LIFETIME, sending)
         .await
         .map_err(late)?
-}
-
-/// Admits a fixed number of large reads, of which one client may hold a quarter.
-pub struct Slots {
-    all: Arc<Semaphore>,
-    per_client: usize,
-    clients: Mutex<BTreeMap<Client, Weak<Semaphore>>>,
-}
-
-/// Without TLS there are no names, and a connection is the nearest thing to one.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Client {
-    Named(String),
-    Connection(u64),
-}
-
-/// The right to run one large read.
-pub type Slot = [OwnedSemaphorePermit; 2];
-
-impl Slots {
-    pub fn new(count: usize) -> Self {
-        Self {
-            all: Arc::new(Semaphore::new(count)),
-            per_client: count / 4,
-            clients: Mutex::default(),
-        }
-    }
-
-    /// Waits its turn, within a bound.
-    pub async fn take(&self, peer: &Peer) -> Result<Slot, Error> {
-        let share = self.share_of(peer);
-        let both = async {
-            let own = share.acquire_owned().await.ok()?;
-            Some([own, self.all.clone().acquire_owned().await.ok()?])
-        };
-        tokio::time::timeout(QUEUE_TIMEOUT, both)
-            .await
-            .ok()
-            .flatten()
-            .ok_or(Error::TooManyRequests)
-    }
-
-    fn share_of(&self, peer: &Peer) -> Arc<Semaphore> {
-        let client = match peer.identity.is_anonymous() {
-            true => Client::Connection(peer.connection.id()),
-            false => Client::Named(peer.identity.name().to_owned()),
-        };
-        let mut clients = self.clients.lock();
-        clients
-            .get(&client)
-            .and_then(Weak::upgrade)
-            .unwrap_or_else(|| {
-                let share = Arc::new(Semaphore::new(self.per_client));
-                clients.retain(|_, share| share.strong_count() > 0);
-                clients.insert(client, Arc::downgrade(&share));
-                share
-            })
-    }
 }

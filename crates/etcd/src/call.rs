@@ -9,7 +9,7 @@ use tidemark_net::Peer;
 use tidemark_proto::etcdserverpb as pb;
 use tonic::Status;
 
-use crate::front::{Front, RESPONSE_BUDGET_BYTES};
+use crate::front::Front;
 use crate::grpc::{self, Inlet, Outlet, Reply};
 use crate::metrics::Method;
 use crate::pass_on::Route;
@@ -43,7 +43,7 @@ impl<B: Backend> Call<B> {
         if route.needs_leader && !*front.backend.has_leader().borrow() {
             return Err(Error::NoLeader.into());
         }
-        let inlet = Some(Inlet::new(body, front.request_budget.clone()).into());
+        let inlet = Some(Inlet::new(body, front.request_budget.clone(), peer.clone()).into());
         Ok(Self {
             front,
             method,
@@ -114,9 +114,8 @@ impl<B: Backend> Call<B> {
         let memory = self
             .front
             .response_budget
-            .clone()
-            .acquire_many_owned(length.min(RESPONSE_BUDGET_BYTES / 2) as u32);
-        let memory = memory.await.expect("the budget is never closed");
+            .wait_for(&self.peer, length)
+            .await;
         let (mut outlet, response) = self.outlet(bulk::CHUNK_BYTES);
         bulk::runtime().spawn(async move {
             let outcome = bulk::within_lifetime(outlet.put(&message)).await;

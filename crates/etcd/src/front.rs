@@ -10,11 +10,10 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tidemark_history::{HistoryId, KeyRange, Revision, View};
 use tidemark_proto::etcdserverpb::ResponseHeader;
-use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
-use crate::bulk::Slots;
+use crate::budget::Budget;
 use crate::call::Call;
 use crate::grpc::Reply;
 use crate::metrics::Metrics;
@@ -23,7 +22,7 @@ use crate::{Authority, Backend, Upstream, admin, kv, lease, refill, watch};
 /// The memory for large requests that are being received or served.
 const REQUEST_BUDGET_BYTES: usize = 256 << 20;
 /// The memory for responses that are encoded whole.
-pub const RESPONSE_BUDGET_BYTES: usize = 256 << 20;
+const RESPONSE_BUDGET_BYTES: usize = 256 << 20;
 /// Each holds about 2 MiB.
 const LARGE_READS: usize = 64;
 /// Apart from other reads, so that a refill never waits for them. Each holds about 2 MiB.
@@ -46,10 +45,10 @@ pub fn routes<B: Backend>(
         backend,
         shutdown,
         metrics: Metrics::register(registry),
-        request_budget: Arc::new(Semaphore::new(REQUEST_BUDGET_BYTES)),
-        response_budget: Arc::new(Semaphore::new(RESPONSE_BUDGET_BYTES)),
-        large_reads: Slots::new(LARGE_READS),
-        scans: Slots::new(SCANS),
+        request_budget: Arc::new(Budget::new(REQUEST_BUDGET_BYTES)),
+        response_budget: Budget::new(RESPONSE_BUDGET_BYTES),
+        large_reads: Budget::new(LARGE_READS),
+        scans: Budget::new(SCANS),
         frames: refill::SharedFrames::default(),
         last_compaction: Mutex::default(),
     });
@@ -101,10 +100,10 @@ pub struct Front<B> {
     pub authority: Authority,
     pub shutdown: CancellationToken,
     pub metrics: Metrics,
-    pub request_budget: Arc<Semaphore>,
-    pub response_budget: Arc<Semaphore>,
-    pub large_reads: Slots,
-    pub scans: Slots,
+    pub request_budget: Arc<Budget>,
+    pub response_budget: Budget,
+    pub large_reads: Budget,
+    pub scans: Budget,
     pub frames: refill::SharedFrames,
     /// The last compaction asked for through this server. No watch tells a cache of one.
     pub last_compaction: Mutex<(HistoryId, Revision)>,

@@ -8,6 +8,7 @@ mod access;
 mod admin;
 mod backend;
 pub mod block;
+mod budget;
 mod bulk;
 mod call;
 mod error;

@@ -106,7 +106,7 @@ impl<B: Backend> Call<B> {
 
     /// Passes on a request whose answer may be huge, and copies the answer back without parsing it.
     pub async fn pipe(self, upstream: &dyn Upstream, request: impl Message + 'static) -> Reply {
-        let slot = self.front.large_reads.take(&self.peer).await?;
+        let slot = self.front.large_reads.take(&self.peer, 1).await?;
         self.method.passed_on.inc();
         let mut framed = Vec::new();
         crate::grpc::put_message(&mut framed, &request)?;

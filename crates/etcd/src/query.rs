@@ -11,6 +11,7 @@ use tidemark_proto::etcdserverpb::{Compare, RangeRequest, RangeResponse, Respons
 use tidemark_proto::mvccpb::KeyValue;
 
 use crate::Error;
+use crate::block::Entry;
 
 /// A record as etcd shows it. Shares the value.
 pub fn key_value<N>(record: &Record<N>) -> KeyValue {
@@ -110,8 +111,8 @@ pub struct Selection<N> {
     pub count: usize,
     /// Whether the limit cut something off.
     pub more: bool,
-    /// Whether values are to be left out.
-    pub keys_only: bool,
+    hides_values: bool,
+    hides_leases: bool,
 }
 
 /// Positions in the snapshot, in the order of the answer.
@@ -148,7 +149,9 @@ impl<N> Selection<N> {
             rows,
             count,
             more: matched > limit,
-            keys_only: request.keys_only,
+            hides_values: request.keys_only,
+            // etcd 3.7 answers from its index, which has no leases, unless it needs the values to sort.
+            hides_leases: request.keys_only && request.sort_target() != SortTarget::Value,
         }
     }
 
@@ -173,17 +176,31 @@ impl<N> Selection<N> {
         }
     }
 
+    /// A chosen record as the answer shows it.
+    pub fn shown<'a>(&self, record: &'a Record<N>) -> Entry<'a> {
+        Entry {
+            value: if self.hides_values {
+                &[]
+            } else {
+                &record.value
+            },
+            lease: if self.hides_leases { 0 } else { record.lease },
+            ..Entry::from(record)
+        }
+    }
+
     /// The whole answer, with `revision` in its header.
     pub fn to_response(&self, revision: Revision) -> RangeResponse
     where
         N: Send + Sync,
     {
-        let shown = |record| match self.keys_only {
-            true => KeyValue {
-                value: Bytes::new(),
+        let shown = |record: &Record<N>| {
+            let entry = self.shown(record);
+            KeyValue {
+                value: record.value.slice_ref(entry.value),
+                lease: entry.lease,
                 ..key_value(record)
-            },
-            false => key_value(record),
+            }
         };
         RangeResponse {
             kvs: self.records().map(shown).collect(),

@@ -7,11 +7,12 @@ use axum::body::Body;
 use bytes::{Buf, Bytes};
 use http_body_util::BodyExt;
 use prost::Message;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tidemark_net::Peer;
 use tonic::Status;
 
 use super::{PREFIX_BYTES, claimed};
 use crate::Error;
+use crate::budget::{Budget, Claim};
 
 /// How long a call may take to send its only message.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -28,19 +29,21 @@ pub struct Inlet {
     partial: Vec<u8>,
     /// Known once the prefix is complete.
     length: Option<usize>,
-    budget: Arc<Semaphore>,
-    claim: Option<OwnedSemaphorePermit>,
+    budget: Arc<Budget>,
+    peer: Peer,
+    claim: Option<Claim>,
 }
 
 impl Inlet {
     /// Large messages count against `budget`, in bytes, for as long as any part of them lives.
-    pub fn new(body: Body, budget: Arc<Semaphore>) -> Self {
+    pub fn new(body: Body, budget: Arc<Budget>, peer: Peer) -> Self {
         Self {
             body,
             unread: Bytes::new(),
             partial: Vec::new(),
             length: None,
             budget,
+            peer,
             claim: None,
         }
     }
@@ -68,8 +71,7 @@ impl Inlet {
             },
         };
         if length > UNMETERED_BYTES && self.claim.is_none() {
-            let claim = self.budget.clone().acquire_many_owned(length as u32).await;
-            self.claim = Some(claim.expect("the budget is never closed"));
+            self.claim = Some(self.budget.take(&self.peer, length).await?);
         }
         let mut message = self.take(length).await?.ok_or_else(cut_short)?;
         self.length = None;
@@ -141,7 +143,11 @@ mod tests {
             .map(|frame| Ok::<_, Infallible>(frame.to_vec()))
             .collect();
         let body = Body::from_stream(futures::stream::iter(frames));
-        let mut inlet = Inlet::new(body, Arc::new(Semaphore::new(0)));
+        let mut inlet = Inlet::new(
+            body,
+            Arc::new(Budget::new(0)),
+            Peer::detached(tidemark_net::Identity::anonymous()),
+        );
         std::iter::from_fn(|| block_on(inlet.next(1000)).transpose())
             .map(|message| message.map_err(|status| status.code()))
             .collect()

@@ -1,7 +1,6 @@
 //! A read's response, laid out and measured but with its records still in the snapshot.
 
 use prost::Message;
-use tidemark_history::Record;
 use tidemark_proto::etcdserverpb::{RangeResponse, RangeStreamResponse};
 use tonic::Status;
 
@@ -26,18 +25,6 @@ pub struct Answer<N> {
 enum Piece<N> {
     Encoded(Vec<u8>),
     Records(Selection<N>),
-}
-
-fn shown<'a, N>(selection: &Selection<N>, record: &'a Record<N>) -> Entry<'a> {
-    let entry = Entry::from(record);
-    if selection.keys_only {
-        Entry {
-            value: &[],
-            ..entry
-        }
-    } else {
-        entry
-    }
 }
 
 impl<N: Send + Sync> Answer<N> {
@@ -92,7 +79,7 @@ impl<N: Send + Sync> Answer<N> {
                 Piece::Encoded(bytes) => out.extend_from_slice(bytes),
                 Piece::Records(selection) => selection
                     .records()
-                    .for_each(|record| put_key_value(&mut out, KVS, &shown(selection, record))),
+                    .for_each(|record| put_key_value(&mut out, KVS, &selection.shown(record))),
             }
         }
         out
@@ -105,7 +92,7 @@ impl<N: Send + Sync> Answer<N> {
                 Piece::Records(selection) => {
                     send_entries(
                         outlet,
-                        selection.records().map(|record| shown(&selection, record)),
+                        selection.records().map(|record| selection.shown(record)),
                     )
                     .await?
                 }
@@ -118,7 +105,7 @@ impl<N: Send + Sync> Answer<N> {
 fn records_len<N: Send + Sync>(selection: &Selection<N>) -> usize {
     selection
         .records()
-        .map(|record| key_value_field_len(&shown(selection, record)))
+        .map(|record| key_value_field_len(&selection.shown(record)))
         .sum()
 }
 
@@ -146,7 +133,7 @@ pub async fn stream<N: Send + Sync>(
         while length < STREAMED_MESSAGE_BYTES
             && let Some(record) = records.next()
         {
-            let entry = shown(&selection, record);
+            let entry = selection.shown(record);
             length += key_value_field_len(&entry);
             entries.push(entry);
         }

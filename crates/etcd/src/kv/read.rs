@@ -68,7 +68,7 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     if let Some(upstream) = call.front.upstream_for(&keys) {
         return call.pipe(&*upstream, request).await;
     }
-    let slot = call.front.large_reads.take(&call.peer).await?;
+    let slot = call.front.large_reads.take(&call.peer, 1).await?;
     let view = fresh_view(&call.front, request.serializable, request.revision).await?;
     let selection = select(&call.front, &view, &request)?;
     let summary = selection.summary(call.front.header(view.identity, view.revision()));
@@ -180,18 +180,17 @@ async fn respond<B: Backend>(
             return call.reply_framed(answer.to_vec().into());
         }
         if answer.length() <= SMALL_BYTES
-            && let Ok(memory) = call
+            && let Some(memory) = call
                 .front
                 .response_budget
-                .clone()
-                .try_acquire_many_owned(answer.length() as u32)
+                .try_take(&call.peer, answer.length())
         {
             return call.reply_framed(grpc::claimed(answer.to_vec(), memory));
         }
     }
     let (identity, revision) = (view.identity, view.revision());
     drop(view);
-    let slot = call.front.large_reads.take(&call.peer).await?;
+    let slot = call.front.large_reads.take(&call.peer, 1).await?;
     let front = call.front.clone();
     let answer = bulk::run(async move {
         let view = front.view();

@@ -70,7 +70,7 @@ pub async fn scan<B: Backend>(mut call: Call<B>) -> Reply {
     if let Some(upstream) = call.front.upstream_for(&keys) {
         return call.pipe(&*upstream, request).await;
     }
-    let slot = call.front.scans.take(&call.peer).await?;
+    let slot = call.front.scans.take(&call.peer, 1).await?;
     let view = view_from(&call.front, Revision(request.min_revision)).await?;
     let (snapshot, header) = (
         view.head.clone(),

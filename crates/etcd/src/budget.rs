@@ -1,0 +1,94 @@
+//! Shares a limited resource so that one client cannot take it from the rest.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_net::Peer;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::Error;
+
+/// How long a call waits for its part before it is refused.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// So many bytes or slots, of which one client may hold a quarter.
+pub struct Budget {
+    all: Arc<Semaphore>,
+    per_client: usize,
+    clients: Mutex<BTreeMap<Client, Weak<Semaphore>>>,
+}
+
+/// Without TLS there are no names, and a connection is the nearest thing to one.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Client {
+    Named(String),
+    Connection(u64),
+}
+
+/// A part of a budget, returned on drop.
+pub type Claim = [OwnedSemaphorePermit; 2];
+
+impl Budget {
+    pub fn new(total: usize) -> Self {
+        Self {
+            all: Arc::new(Semaphore::new(total)),
+            per_client: total / 4,
+            clients: Mutex::default(),
+        }
+    }
+
+    /// Waits its turn, within a bound.
+    pub async fn take(&self, peer: &Peer, amount: usize) -> Result<Claim, Error> {
+        tokio::time::timeout(QUEUE_TIMEOUT, self.wait_for(peer, amount))
+            .await
+            .or(Err(Error::TooManyRequests))
+    }
+
+    /// Waits its turn, however long. More than a client's share counts as all of it.
+    pub async fn wait_for(&self, peer: &Peer, amount: usize) -> Claim {
+        const OPEN: &str = "a budget is never closed";
+        let amount = amount.min(self.per_client) as u32;
+        let own = self
+            .share_of(peer)
+            .acquire_many_owned(amount)
+            .await
+            .expect(OPEN);
+        [
+            own,
+            self.all
+                .clone()
+                .acquire_many_owned(amount)
+                .await
+                .expect(OPEN),
+        ]
+    }
+
+    /// A part that is free now.
+    pub fn try_take(&self, peer: &Peer, amount: usize) -> Option<Claim> {
+        let amount = amount.try_into().ok()?;
+        let own = self.share_of(peer).try_acquire_many_owned(amount).ok()?;
+        Some([own, self.all.clone().try_acquire_many_owned(amount).ok()?])
+    }
+
+    fn share_of(&self, peer: &Peer) -> Arc<Semaphore> {
+        let client = match peer.identity.is_anonymous() {
+            true => Client::Connection(peer.connection.id()),
+            false => Client::Named(peer.identity.name().to_owned()),
+        };
+        let mut clients = self.clients.lock();
+        clients
+            .get(&client)
+            .and_then(Weak::upgrade)
+            .unwrap_or_else(|| {
+                let share = Arc::new(Semaphore::new(self.per_client));
+                // Departed clients are swept out as the map doubles, not at every call.
+                if clients.len().is_power_of_two() {
+                    clients.retain(|_, share| share.strong_count() > 0);
+                }
+                clients.insert(client, Arc::downgrade(&share));
+                share
+            })
+    }
+}
