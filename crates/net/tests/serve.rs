@@ -166,9 +166,14 @@ async fn strangers_expired_certificates_and_posing_clients_fail_the_handshake() 
 }
 
 #[test]
-fn only_loopback_is_open_without_tls() {
+fn only_loopback_is_open_without_tls_or_the_flag() {
     let error = Security::default().bind("0.0.0.0:0").err().unwrap();
     assert!(error.to_string().contains("--insecure"), "{error}");
+    let insecure = SecurityArgs {
+        insecure: true,
+        ..Default::default()
+    };
+    insecure.load().unwrap().bind("0.0.0.0:0").unwrap();
     let partial = SecurityArgs {
         ca: Some("ca.crt".into()),
         ..Default::default()

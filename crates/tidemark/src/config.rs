@@ -15,7 +15,7 @@ use toml::{Table, Value};
 pub const ENVIRONMENT_PREFIX: &str = "TIDEMARK_";
 /// The heading of flags that describe one request. They are no settings, so that nothing left in
 /// the environment can turn the deletion of a key into that of a prefix.
-pub const REQUEST: &str = "Request";
+pub const REQUEST: &str = "This call only";
 
 /// The process's `TIDEMARK_` variables, by the flag that each names.
 pub fn environment() -> BTreeMap<String, String> {

@@ -26,7 +26,7 @@ pub struct Backup {
 #[derive(clap::Args)]
 pub struct Overrule {
     /// Confirms that writes which this member lacks are lost for good
-    #[arg(long, required = true)]
+    #[arg(long, required = true, help_heading = crate::config::REQUEST)]
     accept_data_loss: bool,
     #[command(flatten)]
     history: NewHistory,

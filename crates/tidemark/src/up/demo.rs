@@ -125,6 +125,11 @@ impl Pod {
 
     fn object(&self) -> Value {
         let image = format!("example/{}:1", self.app);
+        let state = match self.phase {
+            Phase::Pending => json!({"waiting": {"reason": "ContainerCreating"}}),
+            Phase::Running => json!({"running": {"startedAt": self.created}}),
+            Phase::Failed => json!({"terminated": {"reason": "Error", "exitCode": 1}}),
+        };
         json!({
             "apiVersion": "v1",
             "kind": "Pod",
@@ -132,7 +137,7 @@ impl Pod {
             "spec": {"nodeName": format!("node-{}", self.node), "containers": [{"name": self.app, "image": image}]},
             "status": {
                 "phase": self.phase,
-                "containerStatuses": [{"name": self.app, "image": image, "imageID": "", "ready": self.phase == Phase::Running, "restartCount": self.restarts}],
+                "containerStatuses": [{"name": self.app, "image": image, "imageID": "", "ready": self.phase == Phase::Running, "restartCount": self.restarts, "state": state}],
             },
         })
     }

@@ -74,6 +74,7 @@ pub async fn run(
     let mut nodes = Nodes::default();
     let running = async {
         let mut manifest = layout::plan(&options, logging)?;
+        pin_store_count(&options, &manifest)?;
         nodes.start(&mut manifest)?;
         let cluster = Cluster {
             endpoints: manifest.endpoints(),
@@ -154,6 +155,22 @@ impl Nodes {
         for tier in [self.caches, self.stores] {
             join_all(tier.into_iter().map(Node::stop)).await;
         }
+    }
+}
+
+/// The members are part of the data, so with any other number the cluster would never form.
+fn pin_store_count(options: &Options, manifest: &Manifest) -> anyhow::Result<()> {
+    let (path, wanted) = (
+        options.data_dir.join("store-count"),
+        options.stores.to_string(),
+    );
+    let has_data = manifest.stores.iter().any(|store| store.data_dir.exists());
+    match fs::read_to_string(&path) {
+        Ok(founded) if has_data && founded != wanted => bail!(
+            "{} holds a cluster of {founded}: give --stores {founded}, or another --data-dir",
+            options.data_dir.display()
+        ),
+        _ => publish(&path, &wanted),
     }
 }
 

@@ -210,6 +210,24 @@ async fn the_demo_keeps_changing_over_tls() {
 }
 
 #[tokio::test]
+async fn a_data_directory_keeps_its_number_of_stores() {
+    let mut up = Up::start(&["--caches", "0"]).await;
+    up.process.signal(Signal::TERM);
+    assert!(up.process.exited().await.success());
+    let (directory, port) = (up.data_dir(), up.ports.base().to_string());
+    let output = tidemark([
+        "up",
+        "--stores=1",
+        "--data-dir",
+        directory.to_str().unwrap(),
+        "--base-port",
+        &port,
+    ])
+    .await;
+    assert!(output.failure().contains("give --stores 3"));
+}
+
+#[tokio::test]
 async fn a_killed_up_leaves_no_node_behind() {
     let mut up = Up::start(&["--stores", "1", "--caches", "1"]).await;
     up.process.signal(Signal::KILL);
