@@ -170,3 +170,95 @@ impl Poll<'_> {
         ))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::Seat;
+
+    fn charter(index: u64, voters: &[MemberId]) -> Charter {
+        let seats = voters
+            .iter()
+            .map(|&id| Seat {
+                id,
+                name: format!("m{id}"),
+                ..Seat::default()
+            })
+            .collect();
+        Charter {
+            index,
+            history: 1,
+            seats,
+            ..Charter::default()
+        }
+    }
+
+    /// Member 1 is the one recovering. Incarnations equal ids, and everyone has seen everyone.
+    fn reports(ids: &[MemberId]) -> Vec<Report> {
+        let report = |&id| Report {
+            id,
+            incarnation: id,
+            term: 4,
+            last: Some(Position {
+                term: 4,
+                index: 10 * id,
+            }),
+            trusted: id != 1,
+            seen: ids.to_vec(),
+            ..Report::default()
+        };
+        ids.iter().map(report).collect()
+    }
+
+    fn conclude(voters: &[MemberId], reports: &[Report]) -> Result<(u64, u64, u64), String> {
+        let reports = reports.iter().map(|report| (report.id, report)).collect();
+        let promises = Poll {
+            me: 1,
+            charter: &charter(1, voters),
+            reports,
+            waited: true,
+        }
+        .conclude()?;
+        Ok((
+            promises.term,
+            promises.position().term,
+            promises.position().index,
+        ))
+    }
+
+    #[test]
+    fn with_all_present_the_best_log_is_the_bound() {
+        let mut reports = reports(&[1, 2, 3]);
+        reports.iter_mut().for_each(|report| report.trusted = false);
+        assert_eq!(conclude(&[1, 2, 3], &reports), Ok((4, 4, 30)));
+    }
+
+    #[test]
+    fn a_report_older_than_an_untrusted_process_does_not_count() {
+        let mut reports = reports(&[1, 2, 3]);
+        reports[1].seen = vec![1];
+        assert!(conclude(&[1, 2, 3], &reports).is_ok());
+        reports[2].trusted = false;
+        assert!(
+            conclude(&[1, 2, 3], &reports)
+                .unwrap_err()
+                .starts_with("waiting for m2:")
+        );
+    }
+
+    #[test]
+    fn without_one_of_five_the_other_three_must_be_trusted_and_hold_an_election() {
+        let mut reports = reports(&[1, 2, 3, 4]);
+        assert_eq!(conclude(&[1, 2, 3, 4, 5], &reports), Ok((5, 5, 0)));
+        reports[1].trusted = false;
+        assert!(conclude(&[1, 2, 3, 4, 5], &reports).is_err());
+    }
+
+    #[test]
+    fn a_charter_that_may_be_committed_must_be_satisfied_too() {
+        let mut reports = reports(&[1, 2]);
+        assert!(conclude(&[1, 2], &reports).is_ok());
+        reports[1].proposed = vec![charter(2, &[1, 2, 3])];
+        assert!(conclude(&[1, 2], &reports).is_err());
+    }
+}

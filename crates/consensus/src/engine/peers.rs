@@ -152,7 +152,11 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     pub(super) fn is_healthy(&self, id: MemberId) -> bool {
-        id == self.id || self.live_report(id).is_some_and(|report| report.trusted)
+        if id == self.id {
+            self.trust.is_trusted()
+        } else {
+            self.live_report(id).is_some_and(|report| report.trusted)
+        }
     }
 
     pub(super) fn tick_peers(&mut self) {

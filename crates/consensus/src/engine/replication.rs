@@ -275,7 +275,12 @@ impl<R: Send + 'static> Engine<R> {
                 let segments = self.segments.clone();
                 self.in_background("read-log", async move {
                     let entries = segments.read(first, last, READ_BACK_BYTES);
-                    entries.map_or_else(Event::DiskFailed, |entries| Event::Read(first, entries))
+                    let explain = |error| {
+                        std::io::Error::other(format!("{error}; a restart repairs the log"))
+                    };
+                    entries
+                        .map_err(explain)
+                        .map_or_else(Event::DiskFailed, |entries| Event::Read(first, entries))
                 });
             }
         }

@@ -194,14 +194,8 @@ impl<R: Send + 'static> Engine<R> {
                 "this member holds no data; overrule on another, or restore a backup".to_owned(),
             );
         }
-        if self.leader().is_some()
-            || self
-                .charter
-                .voters()
-                .filter(|id| self.is_healthy(*id))
-                .count()
-                > self.charter.majority()
-        {
+        let healthy = self.charter.voters().filter(|id| self.is_healthy(*id));
+        if self.leader().is_some() || healthy.count() >= self.charter.majority() {
             return Err(
                 "the cluster has a leader or can elect one, so there is nothing to overrule"
                     .to_owned(),

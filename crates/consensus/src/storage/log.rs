@@ -89,6 +89,13 @@ impl Scan {
         if let Some(base) = batch.restart_after {
             self.outline = Outline::after(base);
         }
+        if batch
+            .entries
+            .windows(2)
+            .any(|pair| pair[0].index.checked_add(1) != Some(pair[1].index))
+        {
+            return Err("a record's entries are not consecutive".to_owned());
+        }
         for entry in &batch.entries {
             let before = entry.index.checked_sub(1).ok_or("an entry has index 0")?;
             if self.outline.last_index == 0 || before < self.outline.base.index {
@@ -151,7 +158,12 @@ impl LogWriter {
             bounds.push(start + self.buffer.len() as u64);
         }
         file.file.write_at(start, &self.buffer)?;
-        file.file.sync().await?;
+        if let Err(error) = file.file.sync().await {
+            // The kernel may now hold these pages as if they were on disk. A restart must not
+            // find them there and build on them.
+            drop(file.file.truncate(start));
+            return Err(error);
+        }
         self.synced_size = start + self.buffer.len() as u64;
         for (batch, bounds) in batches.iter().zip(bounds.windows(2)) {
             self.segments.note(batch, bounds[0], bounds[1]);

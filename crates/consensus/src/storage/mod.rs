@@ -5,6 +5,8 @@ pub mod outline;
 mod record;
 pub mod segments;
 pub mod snapshot;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 
