@@ -83,6 +83,10 @@ func (r *requests) read() *pb.RangeRequest {
 		// The last value of each is not in the enumeration.
 		request.SortOrder = pick[pb.RangeRequest_SortOrder](r, 0, 1, 1, 2, 2, 2, 3)
 		request.SortTarget = pb.RangeRequest_SortTarget(r.IntN(6))
+		if request.SortOrder == pb.RangeRequest_NONE && request.SortTarget != pb.RangeRequest_KEY {
+			// etcd would sort only the first limit+1 keys; Tidemark sorts them all.
+			request.Limit = 0
+		}
 	}
 	return request
 }
@@ -145,6 +149,9 @@ func (r *requests) operations(depth int) (operations []*pb.RequestOp) {
 
 func (r *requests) txn(depth int) *pb.TxnRequest {
 	txn := &pb.TxnRequest{Success: r.operations(depth), Failure: r.operations(depth)}
+	if hasOverlookedDuplicate(txn) {
+		return r.txn(depth)
+	}
 	for range r.IntN(3) {
 		txn.Compare = append(txn.Compare, r.compare())
 	}
