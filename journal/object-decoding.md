@@ -55,3 +55,10 @@ kubectl asks for those.
 An object that repeats a member we read is rewritten once with only the last, and that copy is served.
 Go merges repeated members where most parsers keep the last, so the stored bytes could show a client
 other labels than the ones it was selected by.
+
+## How it is checked
+
+Generated and damaged JSON is compared with `serde_json::Value`, and selectors with plain maps. Of six
+bugs planted in the scanner, the splicing and the selectors, these models caught five. The sixth, a
+slash in a namespace narrowing the key range, needed a name with a slash, which the model now has.
+Two minutes of each target in `fuzz/` (one for the log) found no fault.

@@ -175,25 +175,17 @@ impl Decoded {
         let labels = self
             .labels(collection)
             .map(|(name, value)| Term::label(name, value));
+        let declared = (0..collection.fields.len()).map(FieldId::Declared);
+        let indexed = declared.map_while(move |field| {
+            Term::field(collection, field, self.field(collection, key, field))
+        });
         [FieldId::Name, FieldId::Namespace]
             .into_iter()
             .filter_map(move |field| {
                 Term::field(collection, field, self.field(collection, key, field))
             })
-            .chain(self.indexed_terms(collection))
+            .chain(indexed)
             .chain(labels)
-    }
-
-    /// Only the terms of kind [`TermKind::IndexedField`].
-    pub fn indexed_terms<'a>(
-        &'a self,
-        collection: &'a Collection,
-    ) -> impl Iterator<Item = Term<'a>> {
-        (0..collection.fields.len())
-            .map(FieldId::Declared)
-            .map_while(move |field| {
-                Term::field(collection, field, self.field(collection, &[], field))
-            })
     }
 
     /// Whether this is a readable object whose owner field names `node`.
@@ -202,14 +194,6 @@ impl Decoded {
         matches!(self, Self::Object(_))
             && !node.is_empty()
             && collection.owner.is_some_and(is_owner)
-    }
-
-    /// The bytes that this holds on the heap.
-    pub fn heap_bytes(&self) -> usize {
-        match self {
-            Self::Object(object) => object.strings.len() + object.layout.heap_bytes(),
-            _ => 0,
-        }
     }
 
     pub(crate) fn field<'a>(

@@ -149,11 +149,6 @@ impl Status {
         Self::new(429, "TooManyRequests", message).with(details)
     }
 
-    /// 500: the server cannot answer.
-    pub fn internal(message: impl Into<String>) -> Self {
-        Self::new(500, "InternalError", message)
-    }
-
     /// 500: the answer depends on the value at `key`, which is malformed or foreign.
     pub fn unreadable(key: &[u8], decoded: &Decoded) -> Self {
         let cause = match decoded {
@@ -163,10 +158,14 @@ impl Status {
             }
             Decoded::Object(_) => String::new(),
         };
-        Self::internal(format!(
-            "the value at key {} cannot be served{cause}",
-            String::from_utf8_lossy(key)
-        ))
+        Self::new(
+            500,
+            "InternalError",
+            format!(
+                "the value at key {} cannot be served{cause}",
+                String::from_utf8_lossy(key)
+            ),
+        )
     }
 
     /// 504: the store has not reached `requested`.

@@ -64,10 +64,6 @@ impl Layout {
         self.present & 1 << member as u8 == 0
     }
 
-    pub(crate) fn heap_bytes(&self) -> usize {
-        self.repaired.as_ref().map_or(0, |bytes| bytes.capacity())
-    }
-
     fn bytes<'a>(&'a self, stored: Stored<'a>) -> &'a [u8] {
         self.repaired
             .as_ref()

@@ -47,13 +47,6 @@ impl KeyRange {
     pub fn contains(&self, key: &[u8]) -> bool {
         *self.start <= *key && *key < *self.end
     }
-
-    /// The key, if the range has room for only one.
-    pub fn single_key(&self) -> Option<&[u8]> {
-        self.end
-            .strip_suffix(b"\0")
-            .filter(|key| *key == self.start)
-    }
 }
 
 /// A collection and requirements that must all hold. The namespace and name in a request's path

@@ -1,7 +1,7 @@
 //! Declaring collections, finding them by key, and discovering them.
 
 use serde_json::{Value, json};
-use tidemark_kube::{Catalog, Request, decode};
+use tidemark_kube::{Catalog, Request, TermKind, decode};
 
 use crate::tables::row_from;
 use crate::{CATALOG, read_from, request};
@@ -72,9 +72,9 @@ fn a_declared_collection_has_its_own_fields_and_columns() {
             && list.selector.pins_owner("n1")
     );
     assert!(
-        list.selector
-            .terms()
-            .eq(decoded.indexed_terms(list.collection()))
+        list.selector.terms().eq(decoded
+            .terms(list.collection(), b"")
+            .filter(|term| term.kind == TermKind::IndexedField))
     );
     assert_eq!(
         row_from(

@@ -19,7 +19,8 @@ const FIELDS: &[&str] = &[
     "spec.nodeName",
     "status.phase",
 ];
-const NAMES: &[&str] = &["a", "a-b", "a,=\\"];
+const NAMESPACES: &[&str] = &["a", "a-b", "a,=\\"];
+const NAMES: &[&str] = &["a", "a-b", "a,=\\", "a/a"];
 const FIELD_VALUES: &[&str] = &["a", "a-b", "a,=\\", "", "a/a"];
 
 #[derive(Clone, Debug)]
@@ -94,7 +95,7 @@ proptest! {
         field_rules in rules(FIELDS, &["=", "==", "!="], FIELD_VALUES),
         space in select(&["", " ", "\t\n"][..]),
         labels in btree_map(select(LABELS), select(LABEL_VALUES), 0..4),
-        (namespace, name) in (select(NAMES), select(NAMES)),
+        (namespace, name) in (select(NAMESPACES), select(NAMES)),
         (node, phase) in (select(FIELD_VALUES), select(FIELD_VALUES)),
     ) {
         let label_text: Vec<_> = label_rules.iter().map(|rule| rule.as_label(space)).collect();
