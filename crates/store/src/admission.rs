@@ -1,9 +1,11 @@
 //! Decides whether a write may be proposed. A refusal here leaves no trace in the store.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use prometheus_client::metrics::counter::Counter;
 use tidemark_etcd::Error;
 use tidemark_history::{KeyRange, Snapshot};
-use tidemark_mvcc::State;
+use tidemark_mvcc::{Published, State};
 use tidemark_proto::etcdserverpb::TxnRequest;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -19,7 +21,10 @@ pub(crate) const BYTES_PER_ITEM: usize = 144;
 
 pub(crate) struct Admission {
     pub quota_bytes: usize,
+    published: Published,
     waiting: Semaphore,
+    /// The growth of the writes that are admitted and not yet answered.
+    promised_bytes: AtomicUsize,
     pub refused_for_space: Counter,
     pub refused_for_load: Counter,
 }
@@ -33,46 +38,64 @@ struct Demand {
 }
 
 impl Admission {
-    pub fn new(quota_bytes: usize) -> Self {
+    pub fn new(published: Published, quota_bytes: usize) -> Self {
         Self {
             quota_bytes,
+            published,
+            promised_bytes: AtomicUsize::new(0),
             waiting: Semaphore::new(WAITING_BYTES),
             refused_for_space: Counter::default(),
             refused_for_load: Counter::default(),
         }
     }
 
-    /// Hold the permit until the transaction is answered.
-    pub fn admit_txn(
-        &self,
-        state: &State,
-        request: &TxnRequest,
-    ) -> Result<SemaphorePermit<'_>, Error> {
+    pub fn admit_txn(&self, request: &TxnRequest) -> Result<Admitted<'_>, Error> {
+        let head = &self.published.state().view.head;
         let mut demand = Demand::default();
-        demand.add(&state.view.head, request);
-        if demand.rows_read > MAX_ROWS_READ.max(state.view.head.records().len()) {
+        demand.add(head, request);
+        if demand.rows_read > MAX_ROWS_READ.max(head.records().len()) {
             return Err(Error::RequestTooLarge);
         }
-        self.admit(state, demand.carried_bytes, demand.growth_bytes)
+        self.admit(demand.carried_bytes, demand.growth_bytes)
     }
 
-    /// Writes that add nothing pass even a full store, so deletes and heartbeats go on. The quota
-    /// is checked against applied state, so writes in flight can take the store a little past it.
-    pub fn admit(
-        &self,
-        state: &State,
-        carried_bytes: usize,
-        growth_bytes: usize,
-    ) -> Result<SemaphorePermit<'_>, Error> {
-        if growth_bytes > 0 && live_bytes(state) + growth_bytes > self.quota_bytes {
+    /// Writes that add nothing pass even a full store, so deletes and heartbeats go on. A member
+    /// does not know what waits on the others, so together they can pass the quota by that much.
+    pub fn admit(&self, carried_bytes: usize, growth_bytes: usize) -> Result<Admitted<'_>, Error> {
+        let bytes = (BYTES_PER_WAITING_REQUEST + carried_bytes) as u32;
+        let Ok(room) = self.waiting.try_acquire_many(bytes) else {
+            self.refused_for_load.inc();
+            return Err(Error::TooManyRequests);
+        };
+        // Counted before the state is read, so that a write that just ended is in one or the other.
+        let promised = self
+            .promised_bytes
+            .fetch_add(growth_bytes, Ordering::SeqCst)
+            + growth_bytes;
+        let admitted = Admitted {
+            _room: room,
+            growth_bytes,
+            promised_bytes: &self.promised_bytes,
+        };
+        if growth_bytes > 0 && live_bytes(&self.published.state()) + promised > self.quota_bytes {
             self.refused_for_space.inc();
             return Err(Error::NoSpace);
         }
-        let bytes = (BYTES_PER_WAITING_REQUEST + carried_bytes) as u32;
-        self.waiting.try_acquire_many(bytes).map_err(|_| {
-            self.refused_for_load.inc();
-            Error::TooManyRequests
-        })
+        Ok(admitted)
+    }
+}
+
+/// Held until a write is answered.
+pub(crate) struct Admitted<'a> {
+    _room: SemaphorePermit<'a>,
+    growth_bytes: usize,
+    promised_bytes: &'a AtomicUsize,
+}
+
+impl Drop for Admitted<'_> {
+    fn drop(&mut self) {
+        self.promised_bytes
+            .fetch_sub(self.growth_bytes, Ordering::SeqCst);
     }
 }
 

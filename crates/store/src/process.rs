@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use tidemark_consensus::{Config, Directory};
 use tidemark_net::{SecurityArgs, parse_url};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 use crate::{Limits, assemble};
@@ -95,6 +96,8 @@ fn parse_member(text: &str) -> anyhow::Result<(String, String)> {
 
 /// Runs a member until `shutdown`, or until it must stop by itself.
 pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Result<()> {
+    // Caught, this signal becomes a write error that is reported like any other full disk.
+    let _file_too_large = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
     let security = options.security.load()?;
     let listener = security.bind(&options.listen)?;
     let own_url = format!("{}://{}", security.scheme(), listener.local_addr());

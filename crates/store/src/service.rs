@@ -39,8 +39,8 @@ pub(crate) struct Requests {
 impl Service {
     pub fn new(member: Arc<Member>, quota_bytes: usize, seed: u64) -> Self {
         Self(Arc::new(Requests {
+            admission: Admission::new(member.published.clone(), quota_bytes),
             member,
-            admission: Admission::new(quota_bytes),
             write_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 15)),
             countdowns: Mutex::default(),
             lease_ids: Mutex::new(SmallRng::seed_from_u64(seed)),
@@ -89,9 +89,7 @@ impl Backend for Service {
 impl Store for Requests {
     async fn txn(&self, request: pb::TxnRequest) -> Result<pb::TxnResponse, Status> {
         let started = Instant::now();
-        let _waiting = self
-            .admission
-            .admit_txn(&self.member.published.state(), &request)?;
+        let _waiting = self.admission.admit_txn(&request)?;
         let Outcome::Txn(outcome) = self.member.propose(Command::Txn(request)).await?? else {
             unreachable!("a transaction has a transaction's outcome");
         };
@@ -116,9 +114,7 @@ impl Store for Requests {
         &self,
         mut request: pb::LeaseGrantRequest,
     ) -> Result<pb::LeaseGrantResponse, Status> {
-        let _waiting = self
-            .admission
-            .admit(&self.member.published.state(), 0, BYTES_PER_ITEM)?;
+        let _waiting = self.admission.admit(0, BYTES_PER_ITEM)?;
         if request.id == 0 {
             request.id = self.lease_ids.lock().random_range(1..=i64::MAX);
         }

@@ -69,7 +69,8 @@ impl Builder {
 
     /// Lays the cluster out, and starts nothing.
     pub fn build(self) -> Cluster {
-        tidemark_net::raise_open_file_limit().unwrap();
+        static RAISED: std::sync::Once = std::sync::Once::new();
+        RAISED.call_once(|| tidemark_net::raise_open_file_limit().unwrap());
         let directory = tempfile::tempdir().unwrap();
         let authority = self
             .tls

@@ -152,7 +152,7 @@ async fn a_mistaken_change_is_refused_and_says_why() {
     let only = &cluster.stores[0];
     let mistakes: [(&[&str], _); 4] = [
         (&["member", "remove", "nobody"], "no member has"),
-        (&["member", "remove", &only.name], "last"),
+        (&["member", "remove", &only.name], "too few healthy voters"),
         (
             &["member", "promote", &only.name],
             "can only promote a learner",

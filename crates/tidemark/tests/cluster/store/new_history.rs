@@ -87,6 +87,43 @@ async fn restoring_twice_never_reuses_a_revision() {
     }
 }
 
+/// kubernetes/kubernetes#107457
+#[tokio::test]
+async fn a_restore_under_a_running_cache_makes_its_watchers_relist() {
+    const PODS: &str = "/api/v1/pods";
+    let cluster = Cluster::start(3, 1).await;
+    let (etcd, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    etcd.put_pod("a", "n1").await;
+    let file = back_up(&cluster).await;
+    let lost = etcd.put_pod("b", "n1").await;
+    assert_eq!(cache.http().names(PODS).await, ["a", "b"]);
+    let resume = format!("{PODS}?watch=true&resourceVersion={lost}");
+    let mut watcher = cache.http().watch(&resume).await;
+    let mut etcd_watcher = cache.etcd().watch("/registry/", lost + 1).await;
+
+    restore(&cluster, &file).await;
+    for _ in 0..10 {
+        cluster.stores[0].etcd().put_pod("c", "n1").await;
+    }
+    assert_eq!(cache.http().names(PODS).await, ["a", "c"]);
+    // A cache that was cut off for long closes its watches. Resuming must then fail alike.
+    while let Some(event) = watcher.try_next().await.unwrap() {
+        let is_old_bookmark = event["type"] == "BOOKMARK" && revision_of(&event["object"]) == lost;
+        assert!(is_old_bookmark || event["object"]["code"] == 410, "{event}");
+    }
+    assert_eq!(
+        cache.http().watch(&resume).await.next().await["object"]["code"],
+        410
+    );
+    while let Ok(Some(response)) = etcd_watcher.try_next().await {
+        assert!(response.events.is_empty(), "{response:?}");
+        if response.canceled {
+            assert!(response.compact_revision > lost);
+            break;
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_backup_under_load_holds_exactly_one_revision() {
     let (cluster, other) = (stores(3, &[]).await, stores(1, &[]).await);

@@ -1,0 +1,150 @@
+//! A lone member on a simulated disk, which can be slow and can lose power.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::{Extension, Router};
+use bytes::Bytes;
+use futures::future::join_all;
+use tidemark_consensus::{Config, MemoryDisk};
+use tidemark_etcd::Error;
+use tidemark_net::{Dialer, Identity, Peer};
+use tidemark_proto::etcdserverpb::kv_client::KvClient;
+use tidemark_proto::etcdserverpb::{PutRequest, RangeRequest};
+use tidemark_store::{Limits, assemble};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+use tonic::Status;
+
+const LIMITS: Limits = Limits {
+    history_age: Duration::from_secs(600),
+    history_bytes: 1 << 30,
+    quota_bytes: 1 << 30,
+};
+
+struct Member {
+    kv: KvClient<Router>,
+    _running: AbortOnDropHandle<()>,
+}
+
+impl Member {
+    async fn start(disk: &MemoryDisk, seed: u64) -> Self {
+        let members = [("only".to_owned(), "http://127.0.0.1:1".to_owned())];
+        let config = Config::new("only", members.into(), seed);
+        let nobody = Dialer::from_fn(|url| panic!("a lone member dialled {url}"));
+        let (routes, run) = assemble(
+            config,
+            LIMITS,
+            Arc::new(disk.clone()),
+            nobody,
+            CancellationToken::new(),
+        );
+        let member = Self {
+            kv: KvClient::new(routes.layer(Extension(Peer::detached(Identity::anonymous())))),
+            _running: AbortOnDropHandle::new(tokio::spawn(async { run.await.unwrap() })),
+        };
+        for _ in 0..1000 {
+            if member.revision(false).await.is_ok() {
+                return member;
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+        panic!("the member did not start");
+    }
+
+    async fn put(&self, value: Bytes) -> Result<i64, Status> {
+        let request = PutRequest {
+            key: "/n".into(),
+            value,
+            ..Default::default()
+        };
+        Ok(self
+            .kv
+            .clone()
+            .put(request)
+            .await?
+            .into_inner()
+            .header
+            .unwrap()
+            .revision)
+    }
+
+    async fn revision(&self, serializable: bool) -> Result<i64, Status> {
+        let request = RangeRequest {
+            key: "/n".into(),
+            count_only: true,
+            serializable,
+            ..Default::default()
+        };
+        Ok(self
+            .kv
+            .clone()
+            .range(request)
+            .await?
+            .into_inner()
+            .header
+            .unwrap()
+            .revision)
+    }
+}
+
+/// etcd-io/etcd#14370
+#[test]
+fn whatever_was_acknowledged_or_seen_survives_a_power_cut() {
+    let (disk, mut promised) = (MemoryDisk::default(), 1);
+    disk.set_sync_delay(Duration::from_millis(40));
+    for seed in 0..100 {
+        // Dropping the runtime stops every task at once, as the power would.
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_time()
+            .start_paused(true)
+            .build()
+            .unwrap();
+        runtime.block_on(async {
+            let member = Member::start(&disk, seed).await;
+            assert!(
+                member.revision(false).await.unwrap() >= promised,
+                "seed {seed}"
+            );
+            let (mut acknowledged, mut seen) = (0, 0);
+            let write = async {
+                loop {
+                    acknowledged = member.put("value".into()).await.unwrap();
+                }
+            };
+            let read = async {
+                for _ in 0..100 + seed {
+                    sleep(Duration::from_millis(1)).await;
+                    seen = member.revision(true).await.unwrap();
+                }
+            };
+            tokio::select! { biased; () = write => {}, () = read => {} }
+            assert!(acknowledged > promised, "seed {seed}");
+            promised = acknowledged.max(seen);
+        });
+        drop(runtime);
+        disk.lose_power(seed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_beyond_what_may_wait_are_refused_and_leave_no_trace() {
+    let disk = MemoryDisk::default();
+    let member = Member::start(&disk, 1).await;
+    disk.set_sync_delay(Duration::from_millis(5));
+    let value = Bytes::from(vec![0; 1 << 20]);
+    let outcomes = join_all((0..300).map(|_| member.put(value.clone()))).await;
+
+    let (acknowledged, refused): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(Result::is_ok);
+    assert!(!acknowledged.is_empty() && !refused.is_empty());
+    assert!(
+        refused
+            .into_iter()
+            .all(|outcome| Error::TooManyRequests.is(&outcome.unwrap_err()))
+    );
+    assert_eq!(
+        member.put(value).await.unwrap(),
+        acknowledged.len() as i64 + 2
+    );
+}
