@@ -21,7 +21,7 @@ fn fixture(name: &str) -> PathBuf {
         .collect()
 }
 
-const LEASE: i64 = 0x11111111;
+const LEASE: i64 = 0x27135e08e4d0d92f;
 
 async fn assert_holds_the_fixture(store: &Node) {
     let (contents, _) = agreed_contents([store]).await;
