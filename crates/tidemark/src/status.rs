@@ -33,10 +33,11 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     } else {
         &options.cache_urls
     };
-    let (stores, caches) = tokio::join!(
+    let (mut stores, caches) = tokio::join!(
         store_rows(&cluster.security, &cluster.endpoints),
         join_all(caches.iter().map(|url| cache_row(&cluster.security, url))),
     );
+    stores.sort();
     print(
         ["STORE", "URL", "ROLE", "TERM", "REVISION", "DATA", "STATE"],
         &stores,

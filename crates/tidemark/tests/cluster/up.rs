@@ -1,6 +1,6 @@
 //! `tidemark up`, held to what scripts rely on.
 
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -15,9 +15,12 @@ pub struct Ports(TcpListener);
 
 impl Ports {
     pub fn claim() -> Self {
-        let bind = |port: u16| TcpListener::bind(("127.0.0.1", port)).ok();
+        // Probing by binding would race with other tests' forks, which hold every socket until exec.
+        let is_free = |port: u16| TcpStream::connect(("127.0.0.1", port)).is_err();
         let claim = |base: u16| {
-            bind(base + 99).filter(|_| (base..base + 99).all(|port| bind(port).is_some()))
+            TcpListener::bind(("127.0.0.1", base + 99))
+                .ok()
+                .filter(|_| (base..base + 99).all(is_free))
         };
         Self(
             (200..270)
