@@ -163,8 +163,9 @@ func (d *differential) compareWatches() {
 }
 
 func (d *differential) expectEqual(what string, want, got any) {
-	if difference := cmp.Diff(want, got, protocmp.Transform()); difference != "" {
-		d.t.Errorf("seed %d, request %d at revision %d: %.1500s\n(-etcd +subject)\n%.2500s", *seed, d.sent, d.draw.revision, what, difference)
+	if !cmp.Equal(want, got, protocmp.Transform()) {
+		d.t.Errorf("seed %d, request %d at revision %d: %.1500s\netcd:    %.1500s\nsubject: %.1500s",
+			*seed, d.sent, d.draw.revision, what, fmt.Sprint(want), fmt.Sprint(got))
 		if d.differences++; d.differences == 12 {
 			d.t.FailNow()
 		}

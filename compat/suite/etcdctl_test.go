@@ -16,7 +16,14 @@ func TestEtcdctl(t *testing.T) {
 	t.Parallel()
 	for _, program := range []string{"etcdctl", "etcdctl-3.4"} {
 		t.Run(program+" on store", func(t *testing.T) {
-			withAndWithoutTLS(t, func(t *testing.T, c harness.Tidemark) { useEtcdctl(t, program, c, c.Stores[0].Endpoint) })
+			withAndWithoutTLS(t, func(t *testing.T, c harness.Tidemark) {
+				// Given an http:// URL, 3.4's `endpoint status` sends a malformed :authority, which we refuse.
+				endpoint := c.Stores[0].Endpoint
+				if program == "etcdctl-3.4" {
+					endpoint = strings.TrimPrefix(endpoint, "http://")
+				}
+				useEtcdctl(t, program, c, endpoint)
+			})
 		})
 	}
 	t.Run("etcdctl on cache", func(t *testing.T) {
@@ -55,7 +62,6 @@ func useEtcdctl(t *testing.T, program string, tidemark harness.Tidemark, endpoin
 	assert.Contains(t, run("lease keep-alive --once "+lease), "keepalived with TTL(3600)")
 	assert.Contains(t, run("lease timetolive --keys "+lease), "attached keys([/registry/leased])")
 	assert.Equal(t, "found 1 leases\n"+lease+"\n", run("lease list"))
-	run("lease keep-alive --once " + lease)
 	run("lease revoke " + lease)
 	assert.Empty(t, run("get /registry/leased"))
 

@@ -50,8 +50,8 @@ func replay(output string) summaries {
 func TestClientLibrariesFollowThroughRestartsAndTooOld(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, tidemark harness.Tidemark) {
 		writer := podWriter{t, tidemark.Writer(t)}
-		// Enough for three pages, and for bodies to be gzipped.
-		writer.fill(1200)
+		// Enough for several pages, and for the 4 MiB above which bodies are gzipped.
+		writer.fill(2400)
 		followers := startFollowers(t, tidemark.Kubeconfig)
 		converge := func(step string) {
 			want := writer.stored()
@@ -107,7 +107,7 @@ func TestClientLibrariesFollowThroughRestartsAndTooOld(t *testing.T) {
 		for _, name := range []string{"informer", "metadata", "controller-runtime"} {
 			assert.NotContains(t, requestsOf(followers[name]), "limit=500", "%s fell back from streaming to a list", name)
 		}
-	})
+	}, "--cache-arg=--gzip=always")
 }
 
 func requestsOf(follower *harness.Server) (lines string) {

@@ -2,7 +2,9 @@ package suite
 
 import (
 	"fmt"
+	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 )
 
@@ -31,6 +33,21 @@ var fieldSelectors = []string{
 	"status.podIP=", "status.nominatedNodeName=",
 	// Malformed or unknown.
 	"spec.unknown=1", "spec.nodeName", `metadata.name=a\b`, "metadata.name=a=b", "metadata.name in (a)",
+}
+
+// withDeliberateDifferences turns kube-apiserver's answer into ours, in the cases that docs/compatibility.md lists.
+func withDeliberateDifferences(target string, theirs answer) answer {
+	has := func(pattern string) bool { return regexp.MustCompile(pattern).MatchString(target) }
+	switch {
+	case has(`watch=`) && theirs.Code == http.StatusUnprocessableEntity:
+	case has(`resourceVersion=(abc|-1)|limit=-1`):
+		status := object{"kind": "Status", "apiVersion": "v1", "metadata": object{}, "status": "Failure", "reason": "BadRequest", "code": 400.0}
+		return answer{http.StatusBadRequest, []object{status}}
+	case has(`sendInitialEvents=true`) && !has(`allowWatchBookmarks`) && theirs.Code == http.StatusOK:
+		metadata := object{"resourceVersion": "current", "annotations": object{"k8s.io/initial-events-end": "true"}}
+		theirs.Values = append(theirs.Values, object{"type": "BOOKMARK", "object": object{"kind": "Pod", "apiVersion": "v1", "metadata": metadata}})
+	}
+	return theirs
 }
 
 // httpCases lists requests, good and bad, about pods written at revisions first to last.

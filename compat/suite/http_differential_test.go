@@ -144,6 +144,10 @@ func (p *pair) normalise(value object) bool {
 		metadata := at(value, "object", "metadata")
 		if event == "BOOKMARK" {
 			p.normaliseRevision(metadata)
+			// kube-apiserver fills its bookmarks out with a typed object's empty fields.
+			for _, field := range []string{"spec", "status", "addressType", "endpoints", "ports"} {
+				delete(at(value, "object"), field)
+			}
 			// When ordinary bookmarks come is up to the server.
 			return metadata["annotations"] != nil
 		}
@@ -205,6 +209,7 @@ func (p *pair) compare(target, accept string) {
 		p.t.Errorf("%s: kube-apiserver's %d is not JSON", target, want.Code)
 	}
 	sortInitialEvents(target, want.Values)
+	want = withDeliberateDifferences(target, want)
 	if difference := cmp.Diff(want, got); difference != "" {
 		p.t.Errorf("%s, Accept: %s (-kube-apiserver +cache)\n%.1500s", target, accept, difference)
 	}

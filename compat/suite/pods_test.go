@@ -90,12 +90,12 @@ func (w podWriter) stored() summaries {
 }
 
 // withAndWithoutTLS runs the test on a cluster of each kind. Go's clients speak HTTP/2 only over TLS.
-func withAndWithoutTLS(t *testing.T, test func(*testing.T, harness.Tidemark)) {
+func withAndWithoutTLS(t *testing.T, test func(*testing.T, harness.Tidemark), upFlags ...string) {
 	t.Parallel()
 	for name, flags := range map[string][]string{"plain": nil, "tls": {"--tls"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			test(t, harness.Up(t, flags...))
+			test(t, harness.Up(t, append(flags, upFlags...)...))
 		})
 	}
 }

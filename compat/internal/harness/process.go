@@ -21,7 +21,7 @@ import (
 )
 
 // Patience bounds every wait. It only stops a hang: no test asserts a speed.
-const Patience = 2 * time.Minute
+const Patience = 90 * time.Second
 
 // Context ends when the test does, or runs out of patience.
 func Context(t *testing.T) context.Context {
@@ -117,7 +117,7 @@ func newServer(t *testing.T, node cluster.Node, trust cluster.Description) *Serv
 	return server
 }
 
-// Log is all that the server has printed since the test last started it, and before.
+// Log is all that the server has printed in all its runs.
 func (s *Server) Log() string {
 	text, _ := os.ReadFile(filepath.Join(s.logDir, s.Name+".log"))
 	return string(text)

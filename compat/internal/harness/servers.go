@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -75,8 +76,8 @@ func NewEtcd(t *testing.T, program string, size int) []*Server {
 	var servers []*Server
 	for i := range size {
 		node := peer.Etcd(Tool(program), members, i, dir)
-		// etcd's default, so that a barrier cannot lean on periodic progress.
-		node.Argv = append(node.Argv, "--watch-progress-notify-interval=10m")
+		// At etcd's default of ten minutes, a barrier cannot lean on periodic progress.
+		node.Argv = slices.DeleteFunc(node.Argv, func(flag string) bool { return strings.HasPrefix(flag, "--watch-progress") })
 		servers = append(servers, newServer(t, node, cluster.Description{}))
 	}
 	return servers
