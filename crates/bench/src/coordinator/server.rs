@@ -26,7 +26,7 @@ const EXIT_SECONDS: f64 = 120.0;
 pub const READY_SECONDS: f64 = 900.0;
 /// Tidemark's name for it, and etcd's.
 const SENT_BYTES: [&str; 2] = [
-    "tidemark_sent_bytes_total",
+    "tidemark_etcd_sent_bytes_total",
     "etcd_network_client_grpc_sent_bytes_total",
 ];
 
@@ -206,14 +206,7 @@ impl Server {
                 .await
                 .unwrap_or_default();
             let page = String::from_utf8_lossy(&page);
-            let metric = |name: &str| {
-                page.lines().find_map(|line| {
-                    line.strip_prefix(name)?
-                        .strip_prefix(' ')?
-                        .parse::<f64>()
-                        .ok()
-                })
-            };
+            let metric = |name| total(&page, name);
             if let Some(bytes) = SENT_BYTES.into_iter().find_map(metric) {
                 self.consumption.lock().record_sent(clock::now(), bytes);
             }
@@ -255,4 +248,15 @@ impl Server {
             *last = start.max(*last);
         }
     }
+}
+
+/// A metric's value on a Prometheus page, summed over its labels.
+fn total(page: &str, name: &str) -> Option<f64> {
+    let series = page
+        .lines()
+        .filter_map(|line| line.strip_prefix(name))
+        .filter(|rest| rest.starts_with([' ', '{']));
+    series
+        .filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok())
+        .reduce(|sum, value| sum + value)
 }

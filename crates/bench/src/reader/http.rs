@@ -21,7 +21,11 @@ use crate::workload::Class;
 
 /// Fits a core's cache, so a chunk is hashed without going back to memory.
 const BULK_READ_BYTES: usize = 256 << 10;
-const INFLATE_BYTES: usize = 128 << 10;
+/// Each connection keeps its buffer, and touching gigabytes of new memory would slow a storm.
+const SMALL_READ_BYTES: usize = 32 << 10;
+/// A class no larger than this gets the large buffers.
+const FEW_READERS: u32 = 1000;
+const INFLATE_BYTES: usize = 64 << 10;
 /// Only guards against a server that never answers: holding a request is allowed.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -124,9 +128,12 @@ impl Client {
             return Ok(Sender::Http2(sender));
         }
         let mut builder = http1::Builder::new();
-        if self.class.bulk {
-            builder.read_buf_exact_size(Some(BULK_READ_BYTES));
-        }
+        let few = self.class.readers() <= FEW_READERS;
+        builder.read_buf_exact_size(Some(if few {
+            BULK_READ_BYTES
+        } else {
+            SMALL_READ_BYTES
+        }));
         let (sender, connection) = builder.handshake(stream).await?;
         tokio::spawn(connection);
         Ok(Sender::Http1(sender))

@@ -31,6 +31,7 @@ const BUILT_IN: &[(&str, &str)] = workloads![
     "selectors",
     "stretch",
     "observe",
+    "observe-wide",
 ];
 
 const DEFAULTS: &str = include_str!("../../workloads/defaults.toml");
