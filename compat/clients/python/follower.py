@@ -3,18 +3,22 @@
 import time
 from http import HTTPStatus
 
-from kubernetes import client, config, watch  # type: ignore
+from kubernetes import client, config, watch
 from urllib3.exceptions import HTTPError
 
 
 def print_change(kind: str, pod: client.V1Pod) -> None:
     meta = pod.metadata
+    assert meta
     name = f"{meta.namespace}/{meta.name}"
     if kind == "DELETED":
         print("delete", name, flush=True)
     else:
+        assert meta.annotations and meta.labels
         padding = len(meta.annotations["padding"])
-        print("set", name, meta.resource_version, meta.labels["step"], padding, flush=True)
+        print(
+            "set", name, meta.resource_version, meta.labels["step"], padding, flush=True
+        )
 
 
 def main() -> None:
@@ -28,6 +32,7 @@ def main() -> None:
                 print("reset", flush=True)
                 for pod in pods.items:
                     print_change("ADDED", pod)
+                assert pods.metadata
                 revision = pods.metadata.resource_version
             for event in watch.Watch().stream(list_pods, resource_version=revision):
                 print_change(event["type"], event["object"])
