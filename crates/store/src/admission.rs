@@ -1,6 +1,7 @@
 //! Decides whether a write may be proposed. A refusal here leaves no trace in the store.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
 use tidemark_etcd::Error;
@@ -10,8 +11,13 @@ use tidemark_proto::etcdserverpb::TxnRequest;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// Three seconds of 15,000 writes a second at 5 KB. A longer queue would only time out.
+/// Holds 15,000 writes a second at 5 KB, all sent to one member, through an election.
 const WAITING_BYTES: usize = 256 << 20;
+/// Writes that take this long show a standing queue. Left to grow, it would make every write time
+/// out, though the store does all their work.
+const CONGESTED_AFTER: Duration = Duration::from_millis(500);
+/// What may wait meanwhile: about 2,500 writes of 5 KB, enough to keep batches full.
+const WAITING_BYTES_IF_CONGESTED: usize = 32 << 20;
 /// What a waiting request holds besides its keys and values: its task, stream and buffers.
 const BYTES_PER_WAITING_REQUEST: usize = 8 << 10;
 /// The reads of a transaction that also writes are assembled in memory, at about 200 bytes a row.
@@ -25,6 +31,8 @@ pub(crate) struct Admission {
     waiting: Semaphore,
     /// The growth of the writes that are admitted and not yet answered.
     promised_bytes: AtomicUsize,
+    /// Set by the latest write to succeed, so an election, in which none does, sheds nothing.
+    congested: AtomicBool,
     pub refused_for_space: Counter,
     pub refused_for_load: Counter,
 }
@@ -32,6 +40,8 @@ pub(crate) struct Admission {
 /// The most that a transaction can ask of the store, whichever branches it takes.
 #[derive(Default)]
 struct Demand {
+    /// Far from the quota every put counts as a new key, which saves looking it up.
+    exact: bool,
     carried_bytes: usize,
     growth_bytes: usize,
     rows_read: usize,
@@ -44,14 +54,19 @@ impl Admission {
             published,
             promised_bytes: AtomicUsize::new(0),
             waiting: Semaphore::new(WAITING_BYTES),
+            congested: AtomicBool::new(false),
             refused_for_space: Counter::default(),
             refused_for_load: Counter::default(),
         }
     }
 
     pub fn admit_txn(&self, request: &TxnRequest) -> Result<Admitted<'_>, Error> {
-        let head = &self.published.state().view.head;
-        let mut demand = Demand::default();
+        let state = self.published.state();
+        let head = &state.view.head;
+        let mut demand = Demand {
+            exact: live_bytes(&state) + 2 * WAITING_BYTES > self.quota_bytes,
+            ..Demand::default()
+        };
         demand.add(head, request);
         if demand.rows_read > MAX_ROWS_READ.max(head.records().len()) {
             return Err(Error::RequestTooLarge);
@@ -63,7 +78,14 @@ impl Admission {
     /// does not know what waits on the others, so together they can pass the quota by that much.
     pub fn admit(&self, carried_bytes: usize, growth_bytes: usize) -> Result<Admitted<'_>, Error> {
         let bytes = (BYTES_PER_WAITING_REQUEST + carried_bytes) as u32;
-        let Ok(room) = self.waiting.try_acquire_many(bytes) else {
+        let shedding = self.congested.load(Ordering::Relaxed)
+            && WAITING_BYTES - self.waiting.available_permits() > WAITING_BYTES_IF_CONGESTED;
+        let Some(room) = self
+            .waiting
+            .try_acquire_many(bytes)
+            .ok()
+            .filter(|_| !shedding)
+        else {
             self.refused_for_load.inc();
             return Err(Error::TooManyRequests);
         };
@@ -82,6 +104,11 @@ impl Admission {
             return Err(Error::NoSpace);
         }
         Ok(admitted)
+    }
+
+    pub fn note_success(&self, took: Duration) {
+        self.congested
+            .store(took > CONGESTED_AFTER, Ordering::Relaxed);
     }
 }
 
@@ -116,7 +143,7 @@ impl Demand {
                     continue;
                 }
                 Some(Request::RequestPut(put)) => {
-                    self.growth_bytes += match head.get(&put.key) {
+                    self.growth_bytes += match self.exact.then(|| head.get(&put.key)).flatten() {
                         Some(old) => put.value.len().saturating_sub(old.value.len()),
                         None => BYTES_PER_ITEM + put.key.len() + put.value.len(),
                     };

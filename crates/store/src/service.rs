@@ -93,7 +93,9 @@ impl Store for Requests {
         let Outcome::Txn(outcome) = self.member.propose(Command::Txn(request)).await?? else {
             unreachable!("a transaction has a transaction's outcome");
         };
-        self.write_seconds.observe(started.elapsed().as_secs_f64());
+        let took = started.elapsed();
+        self.admission.note_success(took);
+        self.write_seconds.observe(took.as_secs_f64());
         Ok(outcome.into_response()?)
     }
 

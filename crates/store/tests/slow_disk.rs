@@ -148,3 +148,24 @@ async fn writes_beyond_what_may_wait_are_refused_and_leave_no_trace() {
         acknowledged.len() as i64 + 2
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_standing_queue_is_kept_short_and_a_single_stall_sheds_nothing() {
+    let disk = MemoryDisk::default();
+    let member = Member::start(&disk, 1).await;
+    let burst = async || {
+        let outcomes = join_all((0..100).map(|_| member.put(vec![0; 1 << 20].into()))).await;
+        let refusals = outcomes.into_iter().filter_map(Result::err);
+        refusals
+            .inspect(|status| assert!(Error::TooManyRequests.is(status), "{status}"))
+            .count()
+    };
+    disk.set_sync_delay(Duration::from_millis(600));
+    let (refused, ()) = tokio::join!(burst(), async {
+        sleep(Duration::from_millis(100)).await;
+        disk.set_sync_delay(Duration::from_millis(1));
+    });
+    assert_eq!(refused, 0);
+    assert!(burst().await > 50);
+    assert_eq!(burst().await, 0);
+}
