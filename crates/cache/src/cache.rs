@@ -94,7 +94,7 @@ impl Cache {
         let mut random = SmallRng::seed_from_u64(seed);
         let catalog = Arc::new(catalog);
         let empty = Snapshot::from_sorted(Revision(0), []);
-        let index = Index::build(catalog.clone(), &empty);
+        let index = Index::assemble(catalog.clone(), Vec::new(), empty.revision);
         let history = History::new(HistoryId(0), empty, index);
         let cache = Arc::new(Self {
             members: Members::new(

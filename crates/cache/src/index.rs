@@ -54,113 +54,142 @@ struct Posting {
     key: Key,
 }
 
+/// Topics are spread over this many trees, which a refill builds side by side.
+const SHARDS: usize = 64;
+
+fn shard_of(topic: Topic) -> usize {
+    topic.0 as usize % SHARDS
+}
+
+/// The postings of one run of keys, gathered while a refill has their values at hand.
+pub struct IndexPart([Vec<Posting>; SHARDS]);
+
+impl Default for IndexPart {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| Vec::new()))
+    }
+}
+
+impl IndexPart {
+    /// Adds a record whose key is above those before it.
+    pub fn push(&mut self, catalog: &Catalog, record: &Record) {
+        for topic in topics_of(catalog, record) {
+            self.0[shard_of(topic)].push(Posting {
+                topic,
+                key: record.key.clone(),
+            });
+        }
+    }
+}
+
 /// Which keys are on each topic at the head of the history.
 #[derive(Clone)]
 pub struct Index {
     catalog: Arc<Catalog>,
-    /// Sorted by topic, then key.
-    postings: Tree<Posting>,
+    /// Each sorted by topic, then key.
+    shards: Arc<[Tree<Posting>]>,
     /// No event after this revision replaced an unreadable value.
     pub last_healed: Revision,
 }
 
 impl Index {
-    /// Indexes a whole state, on all cores.
-    pub fn build(catalog: Arc<Catalog>, state: &Snapshot) -> Self {
-        let mut index = Self {
-            catalog,
-            postings: Tree::default(),
-            last_healed: state.revision,
+    /// Joins the parts of the state at `revision`, given in key order, on all cores.
+    pub fn assemble(catalog: Arc<Catalog>, parts: Vec<IndexPart>, revision: Revision) -> Self {
+        let mut runs: Vec<Vec<Vec<Posting>>> = vec![Vec::new(); SHARDS];
+        for IndexPart(part) in parts {
+            runs.iter_mut()
+                .zip(part)
+                .for_each(|(runs, run)| runs.push(run));
+        }
+        let build = |runs: Vec<Vec<Posting>>| {
+            let mut postings = Vec::with_capacity(runs.iter().map(Vec::len).sum());
+            runs.into_iter().for_each(|run| postings.extend(run));
+            // Stable, so each topic's keys stay in order.
+            postings.sort_by_key(|posting| posting.topic);
+            Tree::from_iter(postings)
         };
-        let records: Vec<&Arc<Record>> = state.records().iter().collect();
-        let mut postings: Vec<Posting> = (records.par_iter())
-            .flat_map_iter(|record| {
-                let topics = index.topics_of(Some(record));
-                topics.into_iter().map(|topic| Posting {
-                    topic,
-                    key: record.key.clone(),
-                })
-            })
-            .collect();
-        // Stable, so each topic's keys stay in order.
-        postings.par_sort_by_key(|posting| posting.topic);
-        index.postings = postings.into_iter().collect();
-        index
+        let shards: Vec<_> = runs.into_par_iter().with_max_len(1).map(build).collect();
+        Self {
+            catalog,
+            shards: shards.into(),
+            last_healed: revision,
+        }
+    }
+
+    /// Accounts for `record`, a new version or a tombstone, taking the place of `previous`.
+    pub fn change(&mut self, previous: Option<&Record>, record: &Record) {
+        if let Some(Decoded::Malformed(_) | Decoded::Foreign(_)) =
+            previous.and_then(|old| old.note.as_ref())
+        {
+            self.last_healed = self.last_healed.max(record.mod_revision);
+        }
+        let key = &record.key;
+        let before = previous
+            .map(|old| topics_of(&self.catalog, old))
+            .unwrap_or_default();
+        let after = topics_of(&self.catalog, record);
+        for &topic in before
+            .iter()
+            .filter(|topic| after.binary_search(topic).is_err())
+        {
+            let position = self.position(topic, key);
+            Arc::make_mut(&mut self.shards)[shard_of(topic)].remove(position);
+        }
+        for &topic in after
+            .iter()
+            .filter(|topic| before.binary_search(topic).is_err())
+        {
+            let (position, key) = (self.position(topic, key), key.clone());
+            Arc::make_mut(&mut self.shards)[shard_of(topic)]
+                .insert(position, Posting { topic, key });
+        }
     }
 
     /// The keys on `topic` from `start` up to but without `end`, in order.
     pub fn keys(&self, topic: Topic, keys: Range<&[u8]>) -> impl ExactSizeIterator<Item = &Key> {
         let positions = self.position(topic, keys.start)..self.position(topic, keys.end);
-        self.postings.slice(positions).map(|posting| &posting.key)
+        self.shards[shard_of(topic)]
+            .slice(positions)
+            .map(|posting| &posting.key)
     }
 
     /// All the keys on `topic`, in order.
     pub fn all_keys(&self, topic: Topic) -> impl Iterator<Item = &Key> {
-        let from = self.postings.slice(self.position(topic, &[])..usize::MAX);
+        let from = self.shards[shard_of(topic)].slice(self.position(topic, &[])..usize::MAX);
         from.take_while(move |posting| posting.topic == topic)
             .map(|posting| &posting.key)
     }
 
     fn position(&self, topic: Topic, key: &[u8]) -> usize {
-        self.postings
+        self.shards[shard_of(topic)]
             .partition_point(|posting| (posting.topic, &*posting.key) < (topic, key))
     }
+}
 
-    /// Sorted, with no repeats.
-    fn topics_of(&self, record: Option<&Record>) -> Vec<Topic> {
-        let Some((record, decoded)) =
-            record.and_then(|record| Some((record, record.note.as_ref()?)))
-        else {
-            return Vec::new();
-        };
-        let collection = self
-            .catalog
-            .collection_of(&record.key)
-            .expect("it was decoded");
-        let mut topics = Vec::with_capacity(16);
-        topics.extend(match decoded {
-            Decoded::Object(_) => None,
-            Decoded::Malformed(_) => Some(malformed_topic(collection)),
-            Decoded::Foreign(_) => Some(foreign_topic(collection)),
-        });
-        let terms = decoded.terms(collection, &record.key);
-        topics.extend(terms.filter_map(|term| term_topic(collection, term)));
-        topics.sort_unstable();
-        topics.dedup();
-        topics
-    }
+/// Sorted, with no repeats.
+fn topics_of(catalog: &Catalog, record: &Record) -> Vec<Topic> {
+    let Some(decoded) = &record.note else {
+        return Vec::new();
+    };
+    let collection = catalog.collection_of(&record.key).expect("it was decoded");
+    let mut topics = Vec::with_capacity(16);
+    topics.extend(match decoded {
+        Decoded::Object(_) => None,
+        Decoded::Malformed(_) => Some(malformed_topic(collection)),
+        Decoded::Foreign(_) => Some(foreign_topic(collection)),
+    });
+    let terms = decoded.terms(collection, &record.key);
+    topics.extend(terms.filter_map(|term| term_topic(collection, term)));
+    topics.sort_unstable();
+    topics.dedup();
+    topics
 }
 
 impl Indexes for Index {
     type Note = Note;
 
     fn update(&mut self, event: &Event) {
-        let key = &event.record.key;
-        if let Some(Decoded::Malformed(_) | Decoded::Foreign(_)) =
-            event.previous.as_ref().and_then(|old| old.note.as_ref())
-        {
-            self.last_healed = event.revision;
-        }
-        let before = self.topics_of(event.previous.as_deref());
-        let after = self.topics_of(Some(&event.record));
-        for &topic in before
-            .iter()
-            .filter(|topic| after.binary_search(topic).is_err())
-        {
-            self.postings.remove(self.position(topic, key));
-        }
-        for &topic in after
-            .iter()
-            .filter(|topic| before.binary_search(topic).is_err())
-        {
-            self.postings.insert(
-                self.position(topic, key),
-                Posting {
-                    topic,
-                    key: key.clone(),
-                },
-            );
-        }
+        self.change(event.previous.as_deref(), &event.record);
     }
 
     fn topics(&self, record: &Record, mut found: impl FnMut(Topic)) {
@@ -172,6 +201,6 @@ impl Indexes for Index {
         {
             found(Topic::EVERY);
         }
-        self.topics_of(Some(record)).into_iter().for_each(found);
+        topics_of(&self.catalog, record).into_iter().for_each(found);
     }
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 use crate::Cache;
 use crate::barrier::Mark;
 use crate::cache::Reach;
-use crate::index::{Index, Snapshot};
+use crate::index::Index;
 use crate::upstream::{Batch, Compacted, Past, backfill, feed, refill};
 
 /// A cache that is catching up publishes at least this often, and lets other tasks run.
@@ -113,7 +113,7 @@ impl Ingest<'_> {
         let mut copy = None;
         let copy = loop {
             if let Some(copy) =
-                copy.take_if(|copy: &mut crate::upstream::Copy| copy.newest <= through)
+                copy.take_if(|copy: &mut crate::upstream::Copy| copy.newest() <= through)
             {
                 break copy;
             }
@@ -132,14 +132,7 @@ impl Ingest<'_> {
             }
         };
         let copied = began.elapsed();
-        let mut state = Snapshot::from_sorted(through, copy.records);
-        for record in changes {
-            state.set(
-                &record.key,
-                (!record.is_tombstone()).then(|| record.clone()),
-            );
-        }
-        let index = Index::build(self.cache.catalog.clone(), &state);
+        let (state, index) = copy.make_exact(self.cache, changes, through);
         let (objects, bytes) = (state.records().len(), state.bytes());
         // A revision from before a replaced history's end may be one of its own, so nobody resumes
         // from there.

@@ -5,11 +5,13 @@
 //! copy then makes it exact: a key that changed meanwhile is overwritten by its last event, and any
 //! other was the same at every revision that a part could have been read at.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tidemark_etcd::block::{self, Entry};
 use tidemark_history::{KeyRange, Revision};
@@ -18,7 +20,7 @@ use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
 use tidemark_proto::tidemark::v1::refill_client::RefillClient;
 use tidemark_proto::tidemark::v1::{ScanRequest, SplitRequest};
-use tokio::task::JoinSet;
+use tokio::runtime::{Builder, Handle, RuntimeFlavor};
 use tonic::Code;
 use tonic::transport::Channel;
 
@@ -26,7 +28,7 @@ use super::members::Member;
 use super::{Patience, RETRY_PAUSE, revision_in};
 use crate::Cache;
 use crate::barrier::Mark;
-use crate::index::{Record, admit};
+use crate::index::{Index, IndexPart, Record, Snapshot, admit};
 
 /// One connection carries about 1 GB/s, and one task decodes about as much.
 const STREAMS: usize = 12;
@@ -39,11 +41,46 @@ const ETCD_PART_KEYS: usize = 2_000;
 const ETCD_SURVEY_KEYS: i64 = 100_000;
 const PATIENCE: Patience = Patience(Duration::from_secs(1));
 
-/// Every key, each as it was at some revision from the start's up to `newest`.
-pub struct Copy {
-    /// In key order.
-    pub records: Vec<Arc<Record>>,
-    pub newest: Revision,
+/// Every key, each as it was at some revision from the start's up to [`Copy::newest`].
+pub struct Copy(Vec<Part>);
+
+impl Copy {
+    pub fn newest(&self) -> Revision {
+        self.0
+            .iter()
+            .map(|part| part.newest)
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// The state at `through`, given all `changes` from the start up to it. It must not be below
+    /// [`Copy::newest`].
+    pub fn make_exact(
+        self,
+        cache: &Cache,
+        changes: Vec<Arc<Record>>,
+        through: Revision,
+    ) -> (Snapshot, Index) {
+        let (records, postings): (Vec<_>, Vec<_>) = self
+            .0
+            .into_iter()
+            .map(|part| (part.records, part.postings))
+            .unzip();
+        let (mut state, mut index) = rayon::join(
+            || Snapshot::from_sorted(through, records.into_iter().flatten()),
+            || Index::assemble(cache.catalog.clone(), postings, through),
+        );
+        let mut settled = HashSet::new();
+        for last in changes
+            .into_iter()
+            .rev()
+            .filter(|change| settled.insert(change.key.clone()))
+        {
+            let previous = state.set(&last.key, (!last.is_tombstone()).then(|| last.clone()));
+            index.change(previous.as_deref(), &last);
+        }
+        (state, index)
+    }
 }
 
 /// How the members can be read.
@@ -71,53 +108,70 @@ pub async fn refill(cache: &Arc<Cache>, start: Mark) -> Copy {
         .collect();
     let streams = parts.len().min(STREAMS);
     let queue = Arc::new(Mutex::new(parts.into_iter().enumerate()));
-    let mut tasks = JoinSet::new();
-    for stream in 0..streams {
+    let copy_parts = |stream| {
         let (cache, queue) = (cache.clone(), queue.clone());
-        tasks.spawn(async move {
+        on_own_thread(async move {
             let member = cache
                 .members
                 .rotation(stream)
                 .next()
                 .expect("it has no end");
             let mut source = Source::new(&cache, start, member);
-            let mut copies = Vec::new();
+            let mut copied = Vec::new();
             let take_part = || queue.lock().next();
             while let Some((position, rest)) = take_part() {
                 let mut part = Part {
                     rest,
-                    copy: Copy {
-                        records: Vec::new(),
-                        newest: start.revision,
-                    },
+                    ..Part::default()
                 };
                 while let Err(failure) = source.read(protocol, &mut part).await {
                     source.move_on(failure).await;
                 }
-                copies.push((position, part.copy));
+                copied.push((position, part));
             }
-            copies
+            copied
+        })
+    };
+    let mut parts: Vec<_> = join_all((0..streams).map(copy_parts))
+        .await
+        .into_iter()
+        .flatten()
+        .collect();
+    parts.sort_by_key(|&(position, _)| position);
+    Copy(parts.into_iter().map(|(_, part)| part).collect())
+}
+
+/// Runs `work`, and the connections that it makes, on one thread. A block is then still in that
+/// core's cache from the socket to the index, and no request waits behind it. A single-threaded
+/// runtime, such as a simulation's, keeps the work to itself.
+async fn on_own_thread<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
+    if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+        return work.await;
+    }
+    let (mut finish, finished) = tokio::sync::oneshot::channel();
+    tokio::task::spawn_blocking(move || {
+        let runtime = Builder::new_current_thread()
+            .enable_all()
+            .build()
+            .expect("a runtime can be made");
+        runtime.block_on(async {
+            tokio::select! {
+                outcome = work => _ = finish.send(outcome),
+                () = finish.closed() => {}
+            }
         });
-    }
-    let mut copies: Vec<_> = tasks.join_all().await.into_iter().flatten().collect();
-    copies.sort_by_key(|&(position, _)| position);
-    let newest = copies
-        .iter()
-        .map(|(_, copy)| copy.newest)
-        .fold(start.revision, Revision::max);
-    Copy {
-        records: copies
-            .into_iter()
-            .flat_map(|(_, copy)| copy.records)
-            .collect(),
-        newest,
-    }
+    });
+    finished.await.expect("a refill does not panic")
 }
 
 /// A part of the range that is being copied.
+#[derive(Default)]
 struct Part {
     rest: KeyRange,
-    copy: Copy,
+    /// In key order.
+    records: Vec<Arc<Record>>,
+    postings: IndexPart,
+    newest: Revision,
 }
 
 /// One stream's way to the store.
@@ -244,8 +298,7 @@ impl<'a> Source<'a> {
             let payload = block::unpack(&block)?;
             let entries: Vec<Entry> = block::entries(&payload).collect::<Result<_, _>>()?;
             self.keep(part, Revision(block.revision), entries)?;
-            // Blocks are always ready, and the requests that are being held need the thread too.
-            tokio::task::yield_now().await;
+
             next = self.patience.wait(blocks.message()).await?;
         }
         Ok(())
@@ -292,12 +345,12 @@ impl<'a> Source<'a> {
             part.rest.start = KeyRange::successor(last.key);
         }
         // Also with no entries: that there are none is a fact of this revision.
-        part.copy.newest = part.copy.newest.max(revision);
-        part.copy.records.extend(
-            entries
-                .into_iter()
-                .map(|entry| admit(&self.cache.catalog, entry)),
-        );
+        part.newest = part.newest.max(revision);
+        for entry in entries {
+            let record = admit(&self.cache.catalog, entry);
+            part.postings.push(&self.cache.catalog, &record);
+            part.records.push(record);
+        }
         Ok(())
     }
 }
