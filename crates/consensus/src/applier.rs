@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use crate::machine::{Machine, apply_entry};
 use crate::node::Shared;
@@ -39,6 +40,7 @@ pub async fn run<R: Send + 'static>(
 ) -> io::Result<Machine<R>> {
     let (mut replies, mut callbacks) = (Vec::new(), Vec::new());
     while let Some(first) = jobs.recv().await {
+        let start = Instant::now();
         let (mut next, mut bytes, mut applied) = (Some(first), 0, None);
         while let Some(job) = next {
             match job {
@@ -74,6 +76,10 @@ pub async fn run<R: Send + 'static>(
             machine.publish();
             shared.applied.store(index, Ordering::Release);
             shared.unapplied_bytes.fetch_sub(bytes, Ordering::Relaxed);
+            shared
+                .metrics
+                .apply_seconds
+                .observe(start.elapsed().as_secs_f64());
         }
         callbacks.drain(..).for_each(|callback| callback());
         for (replier, reply) in replies.drain(..) {

@@ -8,6 +8,8 @@ use prometheus_client::registry::Registry;
 #[derive(Clone)]
 pub struct Metrics {
     pub fsync_seconds: Histogram,
+    pub commit_seconds: Histogram,
+    pub apply_seconds: Histogram,
     pub log_written_bytes: Counter,
     pub snapshot_seconds: Histogram,
     pub snapshot_failures: Counter,
@@ -23,8 +25,11 @@ impl Default for Metrics {
     fn default() -> Self {
         let recovering = Gauge::default();
         recovering.set(1);
+        let latency = || Histogram::new(exponential_buckets(0.000_125, 2.0, 17));
         Self {
-            fsync_seconds: Histogram::new(exponential_buckets(0.000_125, 2.0, 17)),
+            fsync_seconds: latency(),
+            commit_seconds: latency(),
+            apply_seconds: latency(),
             log_written_bytes: Counter::default(),
             snapshot_seconds: Histogram::new(exponential_buckets(0.125, 2.0, 13)),
             snapshot_failures: Counter::default(),
@@ -45,6 +50,16 @@ impl Metrics {
             "fsync_seconds",
             "Time to write and sync one group commit",
             self.fsync_seconds,
+        );
+        raft.register(
+            "commit_seconds",
+            "Time from sending an entry to the leader until it is known to be committed",
+            self.commit_seconds,
+        );
+        raft.register(
+            "apply_seconds",
+            "Time to apply and publish one group of entries",
+            self.apply_seconds,
         );
         raft.register(
             "log_written_bytes",

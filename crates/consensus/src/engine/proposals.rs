@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::Instant;
 
 use super::{Engine, Readiness};
 use crate::Error;
@@ -26,6 +27,7 @@ struct Proposal<R> {
 
 struct Sent<R> {
     term: u64,
+    at: Instant,
     proposals: Vec<Proposal<R>>,
 }
 
@@ -145,9 +147,14 @@ impl<R: Send + 'static> Engine<R> {
                 term,
                 ..Entry::with_commands(self.incarnation, sequence, commands)
             };
-            self.proposals
-                .sent
-                .insert(sequence, Sent { term, proposals });
+            self.proposals.sent.insert(
+                sequence,
+                Sent {
+                    term,
+                    at: Instant::now(),
+                    proposals,
+                },
+            );
             if leader_has_room {
                 self.handle_forwarded(entry);
             } else {
@@ -180,8 +187,13 @@ impl<R: Send + 'static> Engine<R> {
         let ours = entry
             .sequence_from(self.incarnation)
             .and_then(|sequence| sent.remove(&sequence));
-        ours.into_iter()
-            .flat_map(|sent| sent.proposals)
+        let Some(ours) = ours else { return Vec::new() };
+        self.shared
+            .metrics
+            .commit_seconds
+            .observe(ours.at.elapsed().as_secs_f64());
+        ours.proposals
+            .into_iter()
             .map(|proposal| proposal.replier)
             .collect()
     }

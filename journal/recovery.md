@@ -1,0 +1,139 @@
+# Recovering from a disk that may be old
+
+## The problem
+
+Raft is safe only if no member forgets a vote or an acknowledgement. A member restored from a copy
+of its disk has forgotten both, and nothing on the disk says so. With plain Raft: A and B
+acknowledge a write while C is away; A dies; B returns with a copy from before the write; B and C
+elect a leader and the write is gone.
+
+So **every** start is treated as a possible loss of memory. The code is `recovery.rs` (the rules),
+`engine/peers.rs` (incarnations) and `engine/election.rs` (what a recovering member may do), in
+`crates/consensus/src`.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Rejoin under a new id, as a learner | Handles an empty disk only. An old one is not noticed. |
+| Peers remember each member's last acknowledged index | The peer that remembers is A, which is dead. |
+| A counter outside the data directory (shared memory, boot id) | Fails when the directory moves between machines, and is state nobody knows to back up. |
+| Leases: "A heard B 100 ms ago, so B voted for nobody" | Trusts clocks. |
+| **Poll the others at every start** | Chosen. Costs availability with two of three down. |
+
+## Model
+
+A member is *forgetful* from the moment its disk is replaced by an old or empty one until it is
+*trusted* again. At any time fewer than a majority are forgetful. Each start is an *incarnation*
+with a random number. A member is in one of three states:
+
+1. **Waiting.** Takes no part in Raft.
+2. **Bounded** by a term T and a log position P, which cover all that its earlier incarnations
+   promised. It votes only in terms above T and only for logs that reach P, follows only leaders of
+   term T or later, does not campaign, and confirms no read.
+3. **Trusted**, once its own synced log reaches P. It serves clients once it has also applied P and
+   an entry of the current term.
+
+A bounded member acts exactly as one whose disk holds term T, a spent vote, and a log ending at P.
+That is why Raft's own proof carries over, provided T and P really are bounds. It may vote before
+it holds the log because otherwise nobody could be elected after a power loss of all members, whose
+logs differ by a few entries. Its acknowledgements count only for entries that it has synced in this
+incarnation, together with everything before them.
+
+## Messages of earlier incarnations
+
+The *receiver* opens each stream, one at a time, and the first frame names the sender's incarnation.
+So a member hears a peer's incarnations in the order in which they lived, without their numbers
+being ordered. When the number changes it drops the old stream, sets the peer's match index to zero,
+and discards what it had queued for the peer. It sends a peer nothing until the incarnation that
+subscribed is the one it hears. Reports list the incarnations their sender has switched to.
+
+The first version forgot the queue. Seed 22 of the fault test had a heartbeat, built from the old
+match index earlier in the same turn, tell an empty member to commit entry 980.
+
+## Rule 1: all voters answer
+
+T is the greatest term and P the greatest last position in the reports.
+
+- *Votes.* If an earlier incarnation's vote elected someone in term t, a majority synced t, and one
+  of them is not forgetful, so T ≥ t. If the candidate is still collecting, it reports t itself and
+  has stopped listening to the earlier incarnation. If it restarted, its candidacy is over.
+- *Entries.* An entry committed with an earlier incarnation's help is on a majority, so on a member
+  that is not forgetful. By Raft's election argument any log that reaches that member's last position
+  holds the entry. If it is not committed yet, the leader that holds the acknowledgement reports the
+  entry itself.
+- *The gap between these.* Z reports; then Z receives entry e; leader L commits e with Z and the
+  earlier incarnation's acknowledgement; L crashes, loses e, restarts and reports. No report holds e.
+  Hence a report counts only if its sender had already seen the incarnation of every untrusted
+  responder. Z must report again after L's restart, and then shows e.
+
+Empty disks, unlike old ones, are known. If a majority is empty while a history exists, the
+assumption is known to be broken, and the members wait for the operator. A member that sets a
+damaged log aside keeps its `member` file for this reason: three damaged disks must not look like a
+first boot.
+
+## Rule 2: a trusted majority answers, and someone is absent
+
+This needs four or more voters. The obvious rule, the same maxima over the majority, is **wrong**.
+The absent X may hold the earlier incarnation's vote for a term that no responder has seen. X then
+gains one more vote and leads, while the old leader, the recovered member and one other go on
+committing. My first fix was to abstain in that term. That is not enough, because a vote is also a
+promise to reject older leaders.
+
+Let T\* be the greatest reported term. The member takes T = T\* + 1 and P = the first entry of term T.
+
+- Nobody stands for term t until a majority has synced term t − 1. The library does not promise that,
+  so a member adopts the candidate's current term before it grants a pre-vote, and late grants from
+  earlier campaigns are dropped. A leader that hands over, or renews its term, was elected by a
+  majority in t − 1.
+- So any term that an earlier incarnation voted in is at most T\* + 1: the majority at t − 1 existed
+  before the poll, and includes a trusted responder.
+- No earlier incarnation acknowledged anything to a leader of term T or later. That leader's voters
+  include a responder, which voted after it reported.
+- A leader of term T or later is elected without this incarnation, so by Raft's argument its log holds
+  everything that any older leader has committed or still can.
+
+The current leader sees the member's need in its report and has itself elected again, which costs
+two rounds of syncs. The member first waits one election timeout for the absentee, so an ordinary
+restart causes no election. Crash vectors on every message (Michael, Ports, Sharma and Szekeres,
+from memory) would avoid that election, but need ordered incarnation numbers, which is a second
+protocol for a case that needs five members with two down.
+
+## Rule 3: a farewell
+
+With one of three dead, restarting a second stops the store. Can the survivor A vouch for B alone?
+
+Not after a crash. A cannot tell "B crashed" from "B was cut off from me, elected C, committed a
+write, then came back with an old disk", and a refused connection does not prove C dead. I also
+considered having B pledge to ignore C until A releases it. That blocks B and C when A dies and C was
+only partitioned, which plain Raft survives.
+
+After a clean stop it can. B's last act is to tell **one** witness its term and synced position.
+The witness hands that to the first new incarnation of B that it sees, and to no other. With at most
+three voters every recovery of B needs the witness's report, so no incarnation can have acted in
+between. The farewell lives in the witness's memory only, and is void if the members have changed
+or a change is pending. Two witnesses would be unsafe: the second would vouch again after the first
+had been used.
+
+So SIGTERM and restart works with a member dead, even if the disk is emptied in between. After a
+crash the member waits, and says for whom.
+
+## Changing members
+
+An old disk also holds an old list of members. A recovering member takes on the newest committed list
+in any report, and the rule must hold for that list and for every later one in any responder's log. If
+a later list was committed, a member that is not forgetful holds it, and so reports it.
+
+A sole voter has nobody to ask, so it waits for its learners, whom it may since have promoted. One case
+is **not provable**: a disk from the time when the cluster had one member and no learner (or an empty
+disk with a command line that lists one member), started while all later members are unreachable. It
+waits five ticks for them to dial it, then goes on alone. Listing the new members in `--members`
+closes the empty-disk half of that.
+
+## The overrule
+
+It founds a new history on one member's whole log, uncommitted entries included, since a dead leader
+may have acknowledged them. That member is the only voter until the others have fetched its state. The
+alternative, letting the waiting members simply go on under the old identity, would let a returning
+member hold different entries at the same term and index, and clients hold revisions that now mean
+something else.
