@@ -156,7 +156,7 @@ async fn on_own_thread<T: Send + 'static>(work: impl Future<Output = T> + Send +
             .expect("a runtime can be made");
         runtime.block_on(async {
             tokio::select! {
-                outcome = work => _ = finish.send(outcome),
+                outcome = work => drop(finish.send(outcome)),
                 () = finish.closed() => {}
             }
         });
