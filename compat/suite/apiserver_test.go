@@ -2,10 +2,12 @@ package suite
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -50,7 +52,38 @@ func TestKubeAPIServerRunsOnTidemark(t *testing.T) {
 			server := harness.StartAPIServer(t, endpoints(tidemark),
 				"--storage-media-type=application/vnd.kubernetes.protobuf", "--etcd-compaction-interval=3s", "--event-ttl=5s", "--lease-reuse-duration-seconds=1")
 			useAPIServer(t, server, tidemark.Writer(t))
+
+			code, refusal := fetch(t, http.DefaultClient, "GET", tidemark.Cache.HTTP+"/api/v1/configmaps?labelSelector=a", "")
+			assert.Equal(t, http.StatusInternalServerError, code)
+			assert.Contains(t, refusal, "protobuf", "our HTTP side says why it cannot serve what kube-apiserver stores by default")
+
+			restartUnder(t, server, append(tidemark.Members, tidemark.Cache))
 		})
+	}
+}
+
+// restartUnder crashes each node in turn, and expects a client of kube-apiserver to notice only delay.
+func restartUnder(t *testing.T, server harness.APIServer, nodes []*harness.Server) {
+	nodesURL := server.HTTP + "/api/v1/nodes"
+	watch := harness.Background(t, "kubectl", harness.Kubectl(t, server.Kubeconfig, "get", "nodes", "-w", "-o", "name")...)
+	seen := ""
+	create := func(name string) {
+		harness.Eventually(t, func() error {
+			// A conflict means that an earlier attempt did succeed.
+			code, body := fetch(t, server.Client, "POST", nodesURL, toJSON(t, object{"metadata": object{"name": name}}), "Content-Type", acceptJSON)
+			if code != http.StatusCreated && code != http.StatusConflict {
+				return errors.New(body)
+			}
+			return nil
+		})
+		seen += "node/" + name + "\n"
+		watch.AwaitOutput(seen)
+	}
+	create("first")
+	for _, node := range nodes {
+		node.Stop(syscall.SIGKILL)
+		node.Launch().Await()
+		create("after-" + node.Name)
 	}
 }
 

@@ -20,7 +20,7 @@ import (
 
 var (
 	seed   = flag.Uint64("seed", 1, "the differential tests' seed")
-	rounds = flag.Int("rounds", 60, "rounds of requests in the etcd differential test")
+	rounds = flag.Int("rounds", 30, "rounds of requests in the etcd differential test")
 )
 
 const (

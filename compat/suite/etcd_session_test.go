@@ -78,27 +78,7 @@ func (s *session) call(request proto.Message) (response proto.Message, err error
 	if err != nil {
 		return nil, err
 	}
-	dropLeasesOfBareKeys(request, response)
 	return normalised(response), nil
-}
-
-// dropLeasesOfBareKeys hides that a keys_only read keeps each key's lease here, as in etcd 3.6, while 3.7 omits it.
-func dropLeasesOfBareKeys(request, response proto.Message) {
-	switch request := request.(type) {
-	case *pb.RangeRequest:
-		for _, kv := range response.(*pb.RangeResponse).GetKvs() {
-			if request.GetKeysOnly() {
-				kv.Lease = 0
-			}
-		}
-	case *pb.TxnRequest:
-		txn := response.(*pb.TxnResponse)
-		branch := map[bool][]*pb.RequestOp{true: request.GetSuccess(), false: request.GetFailure()}[txn.GetSucceeded()]
-		for i, result := range txn.GetResponses() {
-			dropLeasesOfBareKeys(branch[i].GetRequestRange(), result.GetResponseRange())
-			dropLeasesOfBareKeys(branch[i].GetRequestTxn(), result.GetResponseTxn())
-		}
-	}
 }
 
 // normalised drops the server's identity, the seconds a lease has left, and the order of unordered lists.

@@ -1,6 +1,7 @@
 package suite
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -25,4 +26,25 @@ func TestExampleControllerAssignsPodsThatTheExampleAgentRuns(t *testing.T) {
 	writer.remove("default/early")
 	agent.AwaitOutput("stop default/early\n")
 	assert.NotContains(t, agent.Log(), "theirs")
+}
+
+func TestExampleAgentNeedsOnlyItsNodesCertificate(t *testing.T) {
+	t.Parallel()
+	tidemark := harness.Up(t, "--tls")
+	writer := podWriter{t, tidemark.Writer(t)}
+	writer.put("default/mine", "node-1", "one")
+	writer.put("default/theirs", "node-2", "one")
+	node, pki := tidemark.Description, filepath.Dir(tidemark.CA)
+	harness.MustRun(t, "", harness.Tool("tidemark"), "certs", "--dir", pki, "--node", "node-1")
+	node.Cert, node.Key = filepath.Join(pki, "node-node-1.crt"), filepath.Join(pki, "node-node-1.key")
+	kubeconfig := harness.Kubeconfig(t, tidemark.Cache.HTTP, node)
+
+	agent := harness.Background(t, "agent", harness.Tool("agent"), "-kubeconfig", kubeconfig, "-node", "node-1")
+	agent.AwaitOutput("start default/mine\n")
+	writer.put("default/mine", "node-2", "one")
+	agent.AwaitOutput("stop default/mine\n")
+
+	impostor := harness.Background(t, "impostor", harness.Tool("agent"), "-kubeconfig", kubeconfig, "-node", "node-2")
+	impostor.AwaitOutput("forbidden")
+	assert.NotContains(t, impostor.Log(), "start default/")
 }

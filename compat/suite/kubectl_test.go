@@ -1,11 +1,14 @@
 package suite
 
 import (
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"tidemark/compat/internal/harness"
 )
@@ -40,6 +43,15 @@ func TestKubectlReadsFromTheCache(t *testing.T) {
 			assert.Equal(t, want, table(harness.MustRun(t, "", kubectl(args)...)), args)
 		}
 		for args, want := range map[string]string{
+			"describe pod a":    "example.invalid/app:1",
+			"api-resources":     "endpointslices",
+			"version":           "Server Version",
+			"get all":           "pod/b",
+			"get pod a -o yaml": `resourceVersion: "2"`,
+		} {
+			assert.Contains(t, harness.MustRun(t, "", kubectl(args)...), want, args)
+		}
+		for args, want := range map[string]string{
 			"get pod missing":                      `Error from server (NotFound): pods "missing" not found`,
 			"get pods --field-selector spec.foo=1": "field label not supported: spec.foo",
 			"get secrets":                          `doesn't have a resource type "secrets"`,
@@ -64,4 +76,35 @@ func TestKubectlReadsFromTheCache(t *testing.T) {
 		writer.fill(1200)
 		assert.Equal(t, 1200, strings.Count(harness.MustRun(t, "", kubectl("get pods -n bulk")...), "Running"))
 	})
+}
+
+const widgetCollection = `[[collection]]
+group = "example.com"
+version = "v1"
+kind = "Widget"
+plural = "widgets"
+indexed = ["colour"]
+columns = [{ name = "Colour", path = "colour" }]
+`
+
+func TestKubectlReadsCustomResourcesThatKubeAPIServerWroteToEtcd(t *testing.T) {
+	t.Parallel()
+	etcd := endpointsOf(harness.StartEtcd(t, 1))
+	server, cache := harness.StartAPIServer(t, etcd), harness.NewCache(t, etcd...)
+	collections := filepath.Join(t.TempDir(), "collections.toml")
+	require.NoError(t, os.WriteFile(collections, []byte(widgetCollection), 0o600))
+	cache.Argv = append(cache.Argv, "--collections", collections)
+	cache.Launch().Await()
+
+	harness.MustRun(t, widgetDefinition, harness.Kubectl(t, server.Kubeconfig, "create", "-f", "-")...)
+	for _, colour := range []string{"red", "blue"} {
+		widget := toJSON(t, object{"apiVersion": "example.com/v1", "kind": "Widget", "metadata": object{"name": colour + "-one"}, "colour": colour})
+		// The definition takes a moment to be served.
+		harness.Eventually(t, func() error {
+			_, err := harness.Run(t, widget, harness.Kubectl(t, server.Kubeconfig, "create", "-f", "-")...)
+			return err
+		})
+	}
+	output := harness.MustRun(t, "", harness.Kubectl(t, os.DevNull, "--server", cache.HTTP, "get", "widgets", "--field-selector", "colour=red")...)
+	assert.Equal(t, "NAME COLOUR AGE\nred-one red T", table(output))
 }

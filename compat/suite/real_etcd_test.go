@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -161,4 +162,21 @@ func TestCacheRefusesAnEtcdWhoseProgressIsUnsafe(t *testing.T) {
 	assert.EqualError(t, err, "exit status 1")
 	assert.Contains(t, output, "3.4.16")
 	assert.Contains(t, output, "3.4.42", "the refusal names the first good version")
+}
+
+// etcd derives its cluster id from its flags, so one that is wiped looks like the same cluster, far behind.
+func TestCacheVouchesForNothingThatAWipedEtcdLost(t *testing.T) {
+	t.Parallel()
+	etcd := harness.StartEtcd(t, 1)[0]
+	store, cache := podWriter{t, harness.PlainEtcdClient(t, etcd.Endpoint)}, harness.StartCache(t, etcd.Endpoint)
+	for range 10 {
+		store.put("default/lost", "node-1", "one")
+	}
+	requireFresh(t, cache, store)
+
+	etcd.Stop(syscall.SIGKILL)
+	require.NoError(t, os.RemoveAll(etcd.DataDir))
+	etcd.Launch().Await()
+	store.put("default/new", "node-1", "one")
+	requireFresh(t, cache, store)
 }

@@ -136,12 +136,7 @@ func (r *requests) operations(depth int) (operations []*pb.RequestOp) {
 		case choice < 45:
 			operation.Request = &pb.RequestOp_RequestPut{RequestPut: r.put()}
 		case choice < 60:
-			remove := r.remove()
-			if string(remove.RangeEnd) == "\x00" {
-				// See TestAKeyChangesAtMostOncePerRevision.
-				remove.RangeEnd = []byte{0xff}
-			}
-			operation.Request = &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: remove}
+			operation.Request = &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: r.remove()}
 		case choice < 72 && depth < 2:
 			operation.Request = &pb.RequestOp_RequestTxn{RequestTxn: r.txn(depth + 1)}
 		case choice < 99:

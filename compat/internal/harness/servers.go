@@ -1,7 +1,6 @@
 package harness
 
 import (
-	"fmt"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -25,6 +24,7 @@ type Tidemark struct {
 	cluster.Description
 	// Cache is its only cache, so that clients feel every restart.
 	Cache      *Server
+	Members    []*Server
 	Kubeconfig string
 }
 
@@ -44,7 +44,11 @@ func Up(t *testing.T, flags ...string) Tidemark {
 		description, err = cluster.Read(dir)
 		return err
 	})
-	return Tidemark{description, newServer(t, description.Caches[0], description), filepath.Join(dir, "kubeconfig")}
+	var members []*Server
+	for _, store := range description.Stores {
+		members = append(members, newServer(t, store, description))
+	}
+	return Tidemark{description, newServer(t, description.Caches[0], description), members, filepath.Join(dir, "kubeconfig")}
 }
 
 // NewCache describes a cache in front of upstream, without starting it.
@@ -113,14 +117,19 @@ func StartAPIServer(t *testing.T, stores []string, flags ...string) APIServer {
 	client, err := trust.HTTPClient()
 	require.NoError(t, err)
 
-	kubeconfig := filepath.Join(dir, "kubeconfig")
+	return APIServer{newServer(t, node, trust).Launch().Await(), client, Kubeconfig(t, node.HTTP, trust)}
+}
+
+// Kubeconfig writes a kubeconfig for server with the certificates of trust, and returns its path.
+func Kubeconfig(t *testing.T, server string, trust cluster.Description) string {
+	path := filepath.Join(t.TempDir(), "kubeconfig")
 	require.NoError(t, clientcmd.WriteToFile(clientcmdapi.Config{
-		Clusters:       map[string]*clientcmdapi.Cluster{"peer": {Server: node.HTTP, CertificateAuthority: trust.CA}},
-		AuthInfos:      map[string]*clientcmdapi.AuthInfo{"peer": {ClientCertificate: trust.Cert, ClientKey: trust.Key}},
-		Contexts:       map[string]*clientcmdapi.Context{"peer": {Cluster: "peer", AuthInfo: "peer"}},
-		CurrentContext: "peer",
-	}, kubeconfig))
-	return APIServer{newServer(t, node, trust).Launch().Await(), client, kubeconfig}
+		Clusters:       map[string]*clientcmdapi.Cluster{"test": {Server: server, CertificateAuthority: trust.CA}},
+		AuthInfos:      map[string]*clientcmdapi.AuthInfo{"test": {ClientCertificate: trust.Cert, ClientKey: trust.Key}},
+		Contexts:       map[string]*clientcmdapi.Context{"test": {Cluster: "test", AuthInfo: "test"}},
+		CurrentContext: "test",
+	}, path))
+	return path
 }
 
 // Kubectl is the start of a kubectl command line that shares no state with other tests.
@@ -133,7 +142,7 @@ func EtcdClient(t *testing.T, trust cluster.Description, endpoints ...string) *c
 	config, err := trust.TLS()
 	require.NoError(t, err)
 	client, err := clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: config, Logger: zap.NewNop(), MaxCallSendMsgSize: 64 << 20})
-	require.NoError(t, err, fmt.Sprint(endpoints))
+	require.NoError(t, err, endpoints)
 	t.Cleanup(func() { client.Close() })
 	return client
 }

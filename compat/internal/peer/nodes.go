@@ -3,8 +3,10 @@
 package peer
 
 import (
+	"cmp"
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -78,8 +80,9 @@ func APIServer(binary, name, address string, stores []string, credentialsDir str
 }
 
 // Tuned gives a kube-apiserver the settings under which it did best on the restart workload.
+// Those spend memory on speed, so to compare memory set GOGC lower.
 func Tuned(server cluster.Node) cluster.Node {
-	server.Argv = append([]string{"/usr/bin/env", "GOGC=200"}, server.Argv...)
+	server.Argv = append([]string{"/usr/bin/env", "GOGC=" + cmp.Or(os.Getenv("GOGC"), "200")}, server.Argv...)
 	server.Argv = append(server.Argv,
 		"--feature-gates=WatchList=true,ConcurrentWatchObjectDecode=true,"+
 			"DetectCacheInconsistency=false,SizeBasedListCostEstimate=false,APIServerIdentity=false",
