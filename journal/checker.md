@@ -1,0 +1,59 @@
+# The promise checker
+
+## The problem
+
+A Tidewater restart moves 42 GB to clients in a few seconds, and every byte has to be checked without
+the checker becoming what is measured. The same checker must work on 1,000 machines whose clocks
+disagree, and on kube-apiserver, which decodes and re-encodes everything.
+
+## Where the truth comes from
+
+| Option | Why not, or why |
+| --- | --- |
+| A reference watch on the store | Trusts the code under test: a write that the store loses is also missing from the reference. Adds a watcher to the load being measured |
+| Each reader keeps a copy and compares | 2 GB for each controller, and every worker needs the whole history |
+| **The writers' acknowledgements** | Each gives a revision and what was written. Sorted, they are the history. Chosen |
+
+Writes are blind puts and deletes, so racing writes to a hot key need no coordination: the revisions
+say who won.
+
+A write that times out leaves a hole. The readers' events could fill it, but a relist can skip the
+event, and the servers would be vouching for themselves. Instead, only revisions that no acknowledgement
+explains are read from the store's history, and one counts only if it is exactly an unanswered write.
+A run without faults never opens that watch. kube-apiserver's own writes are holes too, which is why
+the watch covers every key: otherwise it could not tell "nothing of ours" from "not yet".
+
+## What a reader sends
+
+An object becomes one xxh3 of its bytes with the `resourceVersion` member cut out. A list becomes a
+count and a sum of hashes of (digest, revision). The checker keeps the same sum after every event of
+each selector, so checking a 2 GB list is one binary search. Nothing is parsed as JSON except
+bookmarks and errors.
+
+For the peer I expected to need a canonical form, which means a JSON parse for every object. Writing
+pods as a fixed point of Go's encoder (its field order, every default spelt out) made that unnecessary,
+and the first run against kube-apiserver 1.34.3 matched byte for byte.
+
+Checking happens after the last write, not during the run. That keeps its CPU out of the measurements,
+and the model never has to deal with a write whose fate is still open. The price is that the
+coordinator holds all reports, and that a broken promise is only announced at the end.
+
+## Freshness without clocks
+
+A reader asks the coordinator for the newest acknowledged revision, then sends its request. Readers on
+one worker share a question, but never one already in flight: the same rule as the cache's barrier, for
+the same reason. The question is asked after the connection is made, so an outage's retries send the
+coordinator nothing.
+
+## Wrong guesses
+
+- **"Relist" after any interruption.** kube-apiserver closes a controller's stream right after a long
+  initial state. Three controllers relisted 131 times in 100 s on 8,000 pods, where a stock client would
+  have resumed. An orderly close is now always resumed.
+- **Adaptive read buffers.** With hyper's defaults, the worker with 8,000 agents peaked at 2.9 GB. I first
+  blamed its stalls on the kernel growing the descriptor table, which the binary already prevents.
+- **Leaving out reads that never returned.** A path too slow for its phase showed no latency at all.
+  Such reads now count as infinite.
+- **Compressibility.** The first pods compressed 5.9 times with zlib-rs at level 1 in 64 KB blocks. With
+  more per-pod secrets they are within 4.5 to 5.5 there (a test holds that), and 5.9 with GNU `gzip -1`.
+  Sizes over 8,000 pods: least 2,678, median 4,223, mean 5,000, p99 15,641 bytes.
