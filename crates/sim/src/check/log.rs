@@ -1,0 +1,273 @@
+//! What the clients asked and what they got, in the order in which it happened.
+
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+
+use super::{Change, Count, Item, Query, Revision, Tally, Write};
+use crate::network::Host;
+use crate::process::now;
+
+#[derive(Clone, Default)]
+pub struct Log(Arc<Mutex<Record>>);
+
+#[derive(Default)]
+pub struct Record {
+    pub(super) writes: Vec<Write>,
+    /// Each with who got it, from whom and when.
+    pub(super) answers: Vec<(String, Query, Answer)>,
+    /// Answers that are wrong whatever the history is.
+    pub(super) complaints: Vec<String>,
+    pub(super) standings: Vec<Standing>,
+    pub(super) tally: Tally,
+    /// Any revision that a client has been shown is one that the store has reached.
+    highest_seen: Revision,
+    is_healed: bool,
+    /// The first acknowledged write that was sent after the faults.
+    pub(super) fresh_revision: Option<Revision>,
+    /// Nothing is judged from here on, since the ledger need not cover it.
+    is_closed: bool,
+}
+
+pub(super) enum Answer {
+    State(Demand, Page),
+    Changes {
+        after: Revision,
+        messages: Vec<Message>,
+    },
+}
+
+/// The revision that a read has a right to.
+#[derive(Clone, Copy, Debug)]
+pub enum Demand {
+    AtLeast(Revision),
+    Exactly(Revision),
+}
+
+/// All of a state, or its first items.
+#[derive(Clone, Debug, Default)]
+pub struct Page {
+    pub revision: Revision,
+    pub items: Vec<Item>,
+    pub has_more: bool,
+    /// How many items there are on this page and all later ones, if the answer says.
+    pub total: Option<usize>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Message {
+    Change(Change),
+    /// A bookmark or a progress notification.
+    Mark(Revision),
+    /// The end of an etcd response or of a whole HTTP stream, neither of which may split a revision.
+    Boundary,
+}
+
+/// How far a client has come since the faults ended.
+pub(super) struct Standing {
+    pub name: String,
+    has_succeeded: bool,
+    /// For a watcher, the revision through which its copy is complete.
+    pub copy: Option<(Query, Revision)>,
+    /// The events that it has of the revision after that.
+    pub events_beyond: usize,
+}
+
+/// The moment before a request is sent.
+#[derive(Clone, Copy)]
+pub struct Start {
+    /// A consistent answer is at this revision or later.
+    pub floor: Revision,
+    is_after_faults: bool,
+}
+
+/// One client's way into the log.
+pub struct Client {
+    log: Log,
+    number: usize,
+    /// Its open watch, as a position in `answers`.
+    watch: usize,
+    pub server: Host,
+}
+
+impl Log {
+    pub fn lock(&self) -> MutexGuard<'_, Record> {
+        self.0.lock()
+    }
+
+    pub fn client(&self, role: &str) -> Client {
+        let standings = &mut self.lock().standings;
+        let number = standings.len();
+        standings.push(Standing {
+            name: format!("{role} {number}"),
+            has_succeeded: false,
+            copy: None,
+            events_beyond: 0,
+        });
+        Client {
+            log: self.clone(),
+            number,
+            watch: 0,
+            server: 0,
+        }
+    }
+}
+
+impl Record {
+    pub fn heal(&mut self) {
+        self.is_healed = true;
+    }
+
+    pub fn close(&mut self) {
+        self.is_closed = true;
+    }
+
+    pub fn is_everyone_fresh(&self) -> bool {
+        self.laggards().next().is_none()
+    }
+
+    /// The clients that are not known to be fresh.
+    pub(super) fn laggards(&self) -> impl Iterator<Item = &Standing> {
+        self.standings
+            .iter()
+            .filter(|standing| match (&standing.copy, self.fresh_revision) {
+                (Some((_, complete)), Some(fresh)) => *complete < fresh,
+                _ => !standing.has_succeeded,
+            })
+    }
+
+    fn see(&mut self, revision: Revision) {
+        self.highest_seen = self.highest_seen.max(revision);
+    }
+
+    fn describe(&self, client: &Client) -> String {
+        format!(
+            "{}, from host {} at {:?}",
+            self.standings[client.number].name,
+            client.server,
+            now()
+        )
+    }
+}
+
+impl Client {
+    fn note(&self, change: impl FnOnce(&mut Record)) {
+        let mut record = self.log.lock();
+        if !record.is_closed {
+            change(&mut record);
+        }
+    }
+
+    pub fn start(&self) -> Start {
+        let record = self.log.lock();
+        Start {
+            floor: record.highest_seen,
+            is_after_faults: record.is_healed,
+        }
+    }
+
+    pub fn faults_have_ended(&self) -> bool {
+        self.log.lock().is_healed
+    }
+
+    pub fn count(&self, what: Count) {
+        self.note(|record| record.tally.count(what));
+    }
+
+    pub fn complain(&self, complaint: String) {
+        self.note(|record| {
+            record
+                .complaints
+                .push(format!("{complaint} ({})", record.describe(self)))
+        });
+    }
+
+    /// Call before sending it. Returns its number.
+    pub fn write(&self, start: Start, write: Write) -> usize {
+        let writes = &mut self.log.lock().writes;
+        writes.push(Write {
+            floor: start.floor,
+            ..write
+        });
+        writes.len() - 1
+    }
+
+    pub fn acknowledge(&self, start: Start, number: usize, revision: Revision, succeeded: bool) {
+        tracing::trace!(number, revision, server = self.server, "acknowledged");
+        self.note(|record| {
+            record.writes[number].acknowledged = Some((revision, succeeded));
+            record.see(revision);
+            if start.is_after_faults {
+                record.fresh_revision.get_or_insert(revision);
+            }
+        });
+        self.succeed(start);
+    }
+
+    /// A write was acknowledged, or a consistent read completed.
+    pub fn succeed(&self, start: Start) {
+        self.note(|record| record.standings[self.number].has_succeeded |= start.is_after_faults);
+    }
+
+    pub fn state(&self, query: &Query, demand: Demand, page: Page) {
+        tracing::trace!(
+            client = self.number,
+            server = self.server,
+            ?demand,
+            page.revision,
+            "read"
+        );
+        self.note(|record| {
+            record.see(page.revision);
+            record.answers.push((
+                record.describe(self),
+                query.clone(),
+                Answer::State(demand, page),
+            ));
+        });
+    }
+
+    pub fn begin_watch(&mut self, query: &Query, after: Revision) {
+        tracing::debug!(
+            client = self.number,
+            server = self.server,
+            after,
+            "watching"
+        );
+        self.watch = self.log.lock().answers.len();
+        self.note(|record| {
+            let answer = Answer::Changes {
+                after,
+                messages: Vec::new(),
+            };
+            record
+                .answers
+                .push((record.describe(self), query.clone(), answer));
+        });
+    }
+
+    pub fn receive(&self, message: Message) {
+        self.note(|record| {
+            if let Message::Change(Change {
+                item: Item { revision, .. },
+                ..
+            })
+            | Message::Mark(revision) = message
+            {
+                record.see(revision);
+            }
+            if let (_, _, Answer::Changes { messages, .. }) = &mut record.answers[self.watch] {
+                messages.push(message);
+            }
+        });
+    }
+
+    /// This watcher now has every change to `query` through `revision`, and so many more events.
+    pub fn complete_through(&self, query: &Query, revision: Revision, events_beyond: usize) {
+        self.note(|record| {
+            let standing = &mut record.standings[self.number];
+            (standing.copy, standing.events_beyond) =
+                (Some((query.clone(), revision)), events_beyond);
+        });
+    }
+}

@@ -1,0 +1,326 @@
+//! The store's true history, worked out from the writes alone.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, ensure};
+
+pub type Revision = i64;
+
+/// An empty store's revision.
+const FIRST: Revision = 1;
+
+/// A value, reduced to what selectors and comparisons need.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Object {
+    pub digest: u64,
+    pub node: u8,
+    pub app: u8,
+}
+
+#[derive(Clone, Debug)]
+pub enum Operation {
+    Put(String, Object),
+    Delete { start: String, end: String },
+}
+
+/// One transaction.
+#[derive(Clone, Debug, Default)]
+pub struct Write {
+    /// The operations are done only if this key was last changed at this revision.
+    pub guard: Option<(String, Revision)>,
+    pub operations: Vec<Operation>,
+    /// The highest revision that any client had seen when it was sent.
+    pub floor: Revision,
+    /// Its revision, and whether the guard held.
+    pub acknowledged: Option<(Revision, bool)>,
+}
+
+/// What the store says at the end.
+pub struct Ledger {
+    pub revision: Revision,
+    /// For each write that took effect, its number.
+    pub writes: BTreeMap<Revision, usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Protocol {
+    Http,
+    Etcd,
+}
+
+/// Which objects a read is about.
+#[derive(Clone, Debug)]
+pub struct Query {
+    pub protocol: Protocol,
+    pub start: String,
+    pub end: String,
+    pub node: Option<u8>,
+    /// A value of the label, and whether objects must have it or must not.
+    pub app: Option<(u8, bool)>,
+}
+
+/// An object as a client gets it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Item {
+    pub key: String,
+    pub revision: Revision,
+    pub digest: u64,
+    /// etcd's create revision and version.
+    pub lineage: Option<(Revision, i64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ChangeKind {
+    Added,
+    Modified,
+    Deleted,
+}
+
+/// An event as a client gets it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Change {
+    pub kind: ChangeKind,
+    pub item: Item,
+    /// etcd's, which compaction may have taken.
+    pub previous: Option<Item>,
+}
+
+#[derive(Clone, Copy)]
+struct Version {
+    object: Object,
+    created: Revision,
+    modified: Revision,
+    count: i64,
+}
+
+struct Event {
+    revision: Revision,
+    key: String,
+    before: Option<Version>,
+    after: Option<Version>,
+}
+
+pub struct Model {
+    pub head: Revision,
+    events: Vec<Event>,
+    /// Positions in `events`.
+    by_key: BTreeMap<String, Vec<usize>>,
+}
+
+impl Model {
+    /// Fails if the ledger contradicts what the writers were told.
+    pub fn replay(writes: &[Write], ledger: &Ledger) -> anyhow::Result<Self> {
+        for (number, write) in writes.iter().enumerate() {
+            if let Some((revision, _)) = write.acknowledged {
+                let kept = ledger.writes.get(&revision);
+                ensure!(
+                    kept == Some(&number),
+                    "lost write: {number} was acknowledged at revision {revision}, where the store has {kept:?}"
+                );
+            }
+        }
+        let mut model = Self {
+            head: FIRST,
+            events: Vec::new(),
+            by_key: BTreeMap::new(),
+        };
+        for revision in FIRST + 1..=ledger.revision {
+            let number = *ledger.writes.get(&revision).with_context(|| {
+                format!("repeated write: revision {revision} belongs to no write, or to one that was applied again")
+            })?;
+            let write = &writes[number];
+            ensure!(
+                revision > write.floor,
+                "lost write: {number} got revision {revision}, though a client had seen {} before it was sent",
+                write.floor
+            );
+            let succeeded = model.apply(write);
+            ensure!(
+                write
+                    .acknowledged
+                    .is_none_or(|told| told == (revision, succeeded)),
+                "wrong comparison: the guard of write {number} should have given {succeeded}"
+            );
+        }
+        Ok(model)
+    }
+
+    fn apply(&mut self, write: &Write) -> bool {
+        self.head += 1;
+        let head = self.head;
+        let modified = |key| {
+            self.version(key, head)
+                .map_or(0, |version| version.modified)
+        };
+        if write
+            .guard
+            .as_ref()
+            .is_some_and(|(key, revision)| modified(key) != *revision)
+        {
+            return false;
+        }
+        for operation in &write.operations {
+            match operation {
+                Operation::Put(key, object) => {
+                    let (created, count) = self
+                        .version(key, head)
+                        .map_or((head, 1), |old| (old.created, old.count + 1));
+                    self.change(
+                        key,
+                        Some(Version {
+                            object: *object,
+                            created,
+                            modified: head,
+                            count,
+                        }),
+                    );
+                }
+                Operation::Delete { start, end } => {
+                    let keys: Vec<_> = self
+                        .by_key
+                        .range(start.clone()..end.clone())
+                        .map(|(key, _)| key.clone())
+                        .collect();
+                    keys.iter().for_each(|key| self.change(key, None));
+                }
+            }
+        }
+        true
+    }
+
+    fn change(&mut self, key: &str, after: Option<Version>) {
+        let before = self.version(key, self.head);
+        if before.or(after).is_some() {
+            self.by_key
+                .entry(key.to_owned())
+                .or_default()
+                .push(self.events.len());
+            self.events.push(Event {
+                revision: self.head,
+                key: key.to_owned(),
+                before,
+                after,
+            });
+        }
+    }
+
+    fn version(&self, key: &str, revision: Revision) -> Option<Version> {
+        let positions = self.by_key.get(key)?;
+        let count =
+            positions.partition_point(|&position| self.events[position].revision <= revision);
+        self.events[*positions[..count].last()?].after
+    }
+
+    /// What `query` selects at `revision`, in order of key.
+    pub fn state(&self, query: &Query, revision: Revision) -> Vec<Item> {
+        let keys = self
+            .by_key
+            .range(query.start.clone()..query.end.clone())
+            .map(|(key, _)| key);
+        let item = |key: &String| query.item(key, self.version(key, revision)?);
+        keys.filter_map(item).collect()
+    }
+
+    /// What a watch of `query` from `after` must deliver, in order.
+    pub fn changes(&self, query: &Query, after: Revision) -> impl Iterator<Item = Change> {
+        let first = self.events.partition_point(|event| event.revision <= after);
+        self.events[first..].iter().filter_map(|event| {
+            let [before, after] =
+                [event.before, event.after].map(|version| query.item(&event.key, version?));
+            let (kind, item) = match (before.clone(), after) {
+                (None, None) => return None,
+                (None, Some(item)) => (ChangeKind::Added, item),
+                (Some(_), Some(item)) => (ChangeKind::Modified, item),
+                (Some(item), None) if query.protocol == Protocol::Http => (
+                    ChangeKind::Deleted,
+                    Item {
+                        revision: event.revision,
+                        ..item
+                    },
+                ),
+                (Some(item), None) => (
+                    ChangeKind::Deleted,
+                    Item::new(item.key, event.revision, b"", Some((0, 0))),
+                ),
+            };
+            Some(Change {
+                kind,
+                item,
+                previous: before,
+            })
+        })
+    }
+}
+
+impl Query {
+    pub fn prefix(protocol: Protocol, prefix: &str) -> Self {
+        Self {
+            protocol,
+            start: prefix.to_owned(),
+            end: format!("{prefix}~"),
+            node: None,
+            app: None,
+        }
+    }
+
+    pub fn key(protocol: Protocol, key: &str) -> Self {
+        Self {
+            end: format!("{key}\0"),
+            ..Self::prefix(protocol, key)
+        }
+    }
+
+    /// The rest, after a page that ended with `last`.
+    pub fn after(&self, last: &Item) -> Self {
+        Self {
+            start: format!("{}\0", last.key),
+            ..self.clone()
+        }
+    }
+
+    fn item(&self, key: &str, version: Version) -> Option<Item> {
+        let Object { digest, node, app } = version.object;
+        let is_selected = (self.start.as_str()..self.end.as_str()).contains(&key)
+            && self.node.is_none_or(|wanted| wanted == node)
+            && self
+                .app
+                .is_none_or(|(named, is_wanted)| (named == app) == is_wanted);
+        let lineage = (self.protocol == Protocol::Etcd).then_some((version.created, version.count));
+        is_selected.then(|| Item {
+            key: key.to_owned(),
+            revision: version.modified,
+            digest,
+            lineage,
+        })
+    }
+}
+
+impl Object {
+    pub fn new(value: &[u8], node: u8, app: u8) -> Self {
+        Self {
+            digest: digest(value),
+            node,
+            app,
+        }
+    }
+}
+
+impl Item {
+    pub fn new(
+        key: String,
+        revision: Revision,
+        value: &[u8],
+        lineage: Option<(Revision, i64)>,
+    ) -> Self {
+        Self {
+            key,
+            revision,
+            digest: digest(value),
+            lineage,
+        }
+    }
+}
+
+fn digest(value: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(value)
+}

@@ -1,0 +1,91 @@
+//! One HTTP request on a connection of its own.
+
+use bytes::{Bytes, BytesMut};
+use http::{Request, Response};
+use http_body_util::{BodyExt, Empty};
+use hyper::body::Incoming;
+use hyper::client::conn::{http1, http2};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use rand::RngExt;
+use serde_json::Value;
+
+use super::{Actor, SLOW_WINDOW_BYTES, Setback};
+use crate::network::url;
+use crate::servers::HTTP_PORT;
+
+/// A response's body, read line by line.
+pub struct Lines {
+    body: Incoming,
+    unread: BytesMut,
+    is_slow: bool,
+}
+
+impl From<std::io::Error> for Setback {
+    fn from(_: std::io::Error) -> Self {
+        Self::Retry
+    }
+}
+
+impl From<hyper::Error> for Setback {
+    fn from(_: hyper::Error) -> Self {
+        Self::Retry
+    }
+}
+
+impl Actor {
+    /// Asks the current server, over HTTP/1.1 or HTTP/2.
+    pub(super) async fn request(
+        &mut self,
+        target: &str,
+        is_slow: bool,
+    ) -> Result<Response<Lines>, Setback> {
+        let server = url(self.log.server, HTTP_PORT);
+        let window = if is_slow { SLOW_WINDOW_BYTES } else { 1 << 20 };
+        let stream = self
+            .network
+            .connect(self.scenario.client_host(), &server, window as usize)
+            .await?;
+        let request = Request::get(format!("{server}{target}")).body(Empty::<Bytes>::new());
+        let request = request.expect("the target is well formed");
+        let response = if self.random.random_bool(0.7) {
+            let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+            tokio::spawn(connection);
+            sender.send_request(request).await?
+        } else {
+            let mut settings = http2::Builder::new(TokioExecutor::new());
+            let handshake = settings
+                .initial_stream_window_size(window)
+                .handshake(TokioIo::new(stream));
+            let (mut sender, connection) = handshake.await?;
+            tokio::spawn(connection);
+            sender.send_request(request).await?
+        };
+        Ok(response.map(|body| Lines {
+            body,
+            unread: BytesMut::new(),
+            is_slow,
+        }))
+    }
+
+    /// The next JSON document, or `None` if the body has ended cleanly.
+    pub(super) async fn next_line(&mut self, lines: &mut Lines) -> Result<Option<Value>, Setback> {
+        let line = loop {
+            if let Some(end) = lines.unread.iter().position(|&byte| byte == b'\n') {
+                break lines.unread.split_to(end + 1);
+            }
+            if lines.is_slow {
+                self.dawdle().await;
+            }
+            match lines.body.frame().await.transpose()? {
+                Some(frame) => lines
+                    .unread
+                    .extend_from_slice(&frame.into_data().unwrap_or_default()),
+                None if lines.unread.is_empty() => return Ok(None),
+                None => break lines.unread.split(),
+            }
+        };
+        serde_json::from_slice(&line)
+            .map(Some)
+            .map_err(|error| Setback::Unexpected(format!("{error} in {line:.200?}")))
+    }
+}

@@ -1,0 +1,366 @@
+//! Readers and watchers that speak the Kubernetes API to the caches.
+
+use rand::RngExt;
+use serde_json::Value;
+
+use super::http::Lines;
+use super::{APPS, Actor, CONFIG_MAPS, NODES, PODS, Setback, patiently};
+use crate::check::{
+    Change, ChangeKind, Count, Demand, Item, Message, Page, Protocol, Query, Revision,
+};
+use crate::network::Host;
+use crate::scenario::pick;
+
+/// A selection, as the checker and as the cache are told it.
+struct Selection {
+    query: Query,
+    /// A path and a query string, to which more parameters can be appended.
+    target: String,
+}
+
+impl Actor {
+    pub(super) async fn read_http(mut self, cache: Host) {
+        self.log.server = cache;
+        loop {
+            self.rest(10..320).await;
+            let start = self.log.start();
+            let recent = self.recent_revision();
+            let (version, demand) = match self.random.random_range(0..10) {
+                0 => ("&resourceVersion=0".to_owned(), Self::ANY),
+                1 => (
+                    format!("&resourceVersion={recent}&resourceVersionMatch=NotOlderThan"),
+                    Demand::AtLeast(recent),
+                ),
+                2 => (
+                    format!("&resourceVersion={recent}&resourceVersionMatch=Exact"),
+                    Demand::Exactly(recent),
+                ),
+                _ => (String::new(), Demand::AtLeast(start.floor)),
+            };
+            let outcome = if version.is_empty() && self.random.random_bool(0.4) {
+                patiently(self.get(demand)).await
+            } else {
+                let selection = self.selection();
+                self.list(&selection, &version, demand).await.map(drop)
+            };
+            self.log.server = cache;
+            match outcome {
+                Ok(()) if version.is_empty() => self.log.succeed(start),
+                Ok(()) => {}
+                Err(setback) => self.suffer(&setback).await,
+            }
+        }
+    }
+
+    fn selection(&mut self) -> Selection {
+        let prefix = pick(&mut self.random, &[PODS, PODS, PODS, PODS, CONFIG_MAPS]);
+        let resource = prefix
+            .trim_start_matches("/registry/")
+            .trim_end_matches('/');
+        let (mut query, mut target) = (
+            Query::prefix(Protocol::Http, prefix),
+            format!("/api/v1/{resource}?"),
+        );
+        if self.random.random_bool(0.3) {
+            let namespace = self.namespace();
+            query = Query::prefix(Protocol::Http, &format!("{prefix}{namespace}/"));
+            target = format!("/api/v1/namespaces/{namespace}/{resource}?");
+        }
+        if prefix == PODS && self.random.random_bool(0.4) {
+            let node = *query.node.insert(self.random.random_range(0..NODES));
+            target += &format!("&fieldSelector=spec.nodeName%3Dn{node}");
+        }
+        if self.random.random_bool(0.3) {
+            let (app, is_wanted) = *query
+                .app
+                .insert((self.random.random_range(0..APPS), self.random.random()));
+            target += &format!(
+                "&labelSelector=app{}%3Da{app}",
+                if is_wanted { "" } else { "!" }
+            );
+        }
+        Selection { query, target }
+    }
+
+    async fn get(&mut self, demand: Demand) -> Result<(), Setback> {
+        let key = self.key(PODS);
+        let path = key[PODS.len()..].replace('/', "/pods/");
+        let mut response = self
+            .request(&format!("/api/v1/namespaces/{path}"), false)
+            .await?;
+        let document = self
+            .next_line(response.body_mut())
+            .await?
+            .unwrap_or_default();
+        let items = match response.status().as_u16() {
+            200 => vec![item(document)],
+            404 => Vec::new(),
+            _ => return Err(self.refusal(&document)),
+        };
+        let header = response
+            .headers()
+            .get("tidemark-revision")
+            .and_then(|value| value.to_str().ok());
+        let revision = header.and_then(|text| text.parse().ok()).unwrap_or(0);
+        self.log.state(
+            &Query::key(Protocol::Http, &key),
+            demand,
+            Page {
+                revision,
+                items,
+                ..Page::default()
+            },
+        );
+        self.log.count(Count::Gets);
+        Ok(())
+    }
+
+    /// Lists at once or in pages, of which the later ones may come from any cache.
+    async fn list(
+        &mut self,
+        selection: &Selection,
+        version: &str,
+        mut demand: Demand,
+    ) -> Result<Revision, Setback> {
+        let mut target = selection.target.clone();
+        if self.random.random_bool(0.3) {
+            target += &format!("&limit={}", self.scenario.pods / 4);
+        }
+        let (mut query, mut from) = (selection.query.clone(), version.to_owned());
+        loop {
+            let (page, token) = patiently(self.page(&format!("{target}{from}"))).await?;
+            let (revision, rest) = (
+                page.revision,
+                page.items.last().map(|last| query.after(last)),
+            );
+            self.log.state(&query, demand, page);
+            self.log.count(if from == version {
+                Count::Lists
+            } else {
+                Count::LaterPages
+            });
+            let Some(token) = token else {
+                return Ok(revision);
+            };
+            (query, from, demand) = (
+                rest.unwrap_or(query),
+                format!("&continue={token}"),
+                Demand::Exactly(revision),
+            );
+            self.choose_server(self.scenario.caches.clone());
+        }
+    }
+
+    async fn page(&mut self, target: &str) -> Result<(Page, Option<String>), Setback> {
+        let mut lines = self.open(target, false).await?;
+        let mut list = self.next_line(&mut lines).await?.unwrap_or_default();
+        let items: Vec<_> = list["items"]
+            .as_array_mut()
+            .into_iter()
+            .flat_map(std::mem::take)
+            .map(item)
+            .collect();
+        let token = list["metadata"]["continue"]
+            .as_str()
+            .filter(|token| !token.is_empty())
+            .map(str::to_owned);
+        let total = list["metadata"]["remainingItemCount"]
+            .as_u64()
+            .map(|rest| rest as usize + items.len());
+        Ok((
+            Page {
+                revision: revision_of(&list),
+                items,
+                has_more: token.is_some(),
+                total,
+            },
+            token,
+        ))
+    }
+
+    async fn open(&mut self, target: &str, is_slow: bool) -> Result<Lines, Setback> {
+        let (head, mut lines) = patiently(self.request(target, is_slow)).await?.into_parts();
+        if head.status.is_success() {
+            return Ok(lines);
+        }
+        let status = self.next_line(&mut lines).await?.unwrap_or_default();
+        Err(self.refusal(&status))
+    }
+
+    fn refusal(&self, status: &Value) -> Setback {
+        match status["code"].as_u64() {
+            Some(410) => Setback::TooOld,
+            Some(429) if status["details"]["retryAfterSeconds"].as_u64() > Some(0) => {
+                self.log.count(Count::Refusals);
+                Setback::Retry
+            }
+            _ => Setback::Unexpected(status.to_string()),
+        }
+    }
+
+    pub(super) async fn watch_http(mut self) {
+        let selection = self.selection();
+        let mut position = None;
+        loop {
+            self.choose_server(self.scenario.caches.clone());
+            if let Err(setback) = self.follow_http(&selection, &mut position).await {
+                position.take_if(|_| matches!(setback, Setback::TooOld));
+                self.suffer(&setback).await;
+            }
+            // Now and then the agent itself restarts.
+            position.take_if(|_| self.random.random_bool(0.15));
+        }
+    }
+
+    /// Gets a state if need be, then watches one cache until it stops.
+    async fn follow_http(
+        &mut self,
+        selection: &Selection,
+        position: &mut Option<Revision>,
+    ) -> Result<(), Setback> {
+        let Selection { query, target } = selection;
+        if position.is_none() && self.random.random_bool(0.3) {
+            *position = Some(
+                self.list(selection, "", Demand::AtLeast(self.log.start().floor))
+                    .await?,
+            );
+            self.choose_server(self.scenario.caches.clone());
+        }
+        let (is_slow, seconds) = (
+            self.random.random_bool(0.2),
+            pick(&mut self.random, &[1, 2, 5, 300]),
+        );
+        let target = format!("{target}&watch=true&timeoutSeconds={seconds}");
+        let (mut lines, after) = match *position {
+            Some(after) => {
+                let bookmarks = self.random.random_bool(0.9);
+                let target =
+                    format!("{target}&resourceVersion={after}&allowWatchBookmarks={bookmarks}");
+                let lines = self.open(&target, is_slow).await?;
+                self.log.count(Count::Resumes);
+                (lines, after)
+            }
+            None => self.stream_state(query, &target, is_slow).await?,
+        };
+        self.log.begin_watch(query, after);
+        // A connection may break inside a revision, so an event proves only those before it complete.
+        let (complete, mut latest, mut beyond) = (position.insert(after), after, 0);
+        self.log.complete_through(query, after, 0);
+        while let Some(message) = self.next_message(&mut lines).await? {
+            match &message {
+                Message::Change(change) => {
+                    beyond = if latest == change.item.revision {
+                        beyond + 1
+                    } else {
+                        1
+                    };
+                    latest = change.item.revision;
+                    *complete = (*complete).max(latest - 1);
+                    self.log.count(Count::Events);
+                }
+                Message::Mark(revision) => {
+                    (*complete, latest, beyond) = (*revision, *revision, 0);
+                    self.log.count(Count::Bookmarks);
+                }
+                Message::Boundary => {}
+            }
+            self.log.receive(message);
+            self.log.complete_through(query, *complete, beyond);
+        }
+        self.log.receive(Message::Boundary);
+        *complete = latest;
+        self.log.complete_through(query, latest, 0);
+        Ok(())
+    }
+
+    /// Reads a streamed initial state up to its bookmark, which must be fresh whatever was asked for.
+    async fn stream_state(
+        &mut self,
+        query: &Query,
+        target: &str,
+        is_slow: bool,
+    ) -> Result<(Lines, Revision), Setback> {
+        let versions = [
+            String::new(),
+            "0".to_owned(),
+            self.recent_revision().to_string(),
+        ];
+        let target = format!(
+            "{target}&sendInitialEvents=true&allowWatchBookmarks=true\
+             &resourceVersionMatch=NotOlderThan&resourceVersion={}",
+            pick(&mut self.random, &versions)
+        );
+        let demand = Demand::AtLeast(self.log.start().floor);
+        let mut lines = self.open(&target, is_slow).await?;
+        let mut page = Page::default();
+        while let Some(mut event) = self.next_event(&mut lines).await? {
+            let object = event["object"].take();
+            if event["type"] == "ADDED" {
+                page.items.push(item(object));
+            } else if object["metadata"]["annotations"]["k8s.io/initial-events-end"] == "true" {
+                let revision = revision_of(&object);
+                self.log.state(query, demand, Page { revision, ..page });
+                self.log.count(Count::StreamedLists);
+                return Ok((lines, revision));
+            } else {
+                return Err(Setback::Unexpected(format!(
+                    "{} inside an initial state",
+                    event["type"]
+                )));
+            }
+        }
+        Err(Setback::Unexpected(
+            "an initial state ended cleanly without its bookmark".to_owned(),
+        ))
+    }
+
+    async fn next_event(&mut self, lines: &mut Lines) -> Result<Option<Value>, Setback> {
+        match self.next_line(lines).await? {
+            Some(event) if event["type"] == "ERROR" => Err(self.refusal(&event["object"])),
+            event => Ok(event),
+        }
+    }
+
+    async fn next_message(&mut self, lines: &mut Lines) -> Result<Option<Message>, Setback> {
+        let Some(mut event) = self.next_event(lines).await? else {
+            return Ok(None);
+        };
+        let kind = match event["type"].as_str() {
+            Some("BOOKMARK") => return Ok(Some(Message::Mark(revision_of(&event["object"])))),
+            Some("ADDED") => ChangeKind::Added,
+            Some("MODIFIED") => ChangeKind::Modified,
+            Some("DELETED") => ChangeKind::Deleted,
+            _ => return Err(Setback::Unexpected(event.to_string())),
+        };
+        Ok(Some(Message::Change(Change {
+            kind,
+            item: item(event["object"].take()),
+            previous: None,
+        })))
+    }
+}
+
+/// Zero if it has none, which no check accepts.
+fn revision_of(object: &Value) -> Revision {
+    object["metadata"]["resourceVersion"]
+        .as_str()
+        .and_then(|text| text.parse().ok())
+        .unwrap_or(0)
+}
+
+/// Takes the revision out of an object, which must leave what was stored.
+fn item(mut object: Value) -> Item {
+    let revision = revision_of(&object);
+    let prefix = if object["kind"] == "Pod" {
+        PODS
+    } else {
+        CONFIG_MAPS
+    };
+    let name = |field| object["metadata"][field].as_str().unwrap_or_default();
+    let key = format!("{prefix}{}/{}", name("namespace"), name("name"));
+    if let Some(metadata) = object["metadata"].as_object_mut() {
+        metadata.remove("resourceVersion");
+    }
+    object.sort_all_objects();
+    Item::new(key, revision, object.to_string().as_bytes(), None)
+}

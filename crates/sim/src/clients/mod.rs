@@ -1,0 +1,172 @@
+//! The clients. They retry promptly, and note everything in the log.
+
+mod etcd;
+mod http;
+mod kubernetes;
+mod writer;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::time::sleep;
+use tonic::transport::Channel;
+
+use crate::check::{Client, Count, Demand, Log, Revision};
+use crate::network::{Host, Network, url};
+use crate::scenario::{Scenario, spread};
+use crate::servers::ETCD_PORT;
+pub use writer::read_ledger;
+
+const WRITERS: usize = 3;
+const HTTP_WATCHERS: usize = 4;
+const ETCD_WATCHERS: usize = 2;
+/// For a whole read or write, or for the start of a watch.
+const PATIENCE: Duration = Duration::from_secs(4);
+/// A slow reader's buffers, small enough for the server to feel it.
+const SLOW_WINDOW_BYTES: u32 = 8 << 10;
+
+const PODS: &str = "/registry/pods/";
+/// Seldom written.
+const CONFIG_MAPS: &str = "/registry/configmaps/";
+/// Not cached, so only progress notifications move a cache past a write here.
+const OUTSIDE: &str = "/outside/";
+const NAMESPACES: u32 = 2;
+const NODES: u8 = 3;
+const APPS: u8 = 2;
+
+/// What all clients share.
+#[derive(Clone)]
+pub struct Stage {
+    pub scenario: Arc<Scenario>,
+    pub network: Network,
+    pub log: Log,
+}
+
+/// One client.
+struct Actor {
+    scenario: Arc<Scenario>,
+    network: Network,
+    log: Client,
+    random: StdRng,
+}
+
+/// Why an attempt ended.
+enum Setback {
+    /// Try again, maybe elsewhere.
+    Retry,
+    /// Start over from a fresh state.
+    TooOld,
+    /// No client should ever be told this.
+    Unexpected(String),
+}
+
+/// Starts every client.
+pub async fn run(stage: Stage, seed: u64) {
+    let mut random = StdRng::seed_from_u64(seed);
+    let scenario = &stage.scenario;
+    let mut actor = |role| Actor {
+        scenario: scenario.clone(),
+        network: stage.network.clone(),
+        log: stage.log.client(role),
+        random: random.fork(),
+    };
+    for _ in 0..WRITERS {
+        tokio::spawn(actor("writer").write());
+    }
+    if scenario
+        .forgetting
+        .is_some_and(|forgetting| forgetting.has_compactor)
+    {
+        tokio::spawn(actor("compactor").compact());
+    }
+    // Readers stay with one server each, so that every server has to recover.
+    for server in scenario.servers() {
+        tokio::spawn(actor("etcd reader").read_etcd(server));
+    }
+    for cache in scenario.caches.clone() {
+        tokio::spawn(actor("HTTP reader").read_http(cache));
+    }
+    for _ in 0..HTTP_WATCHERS {
+        tokio::spawn(actor("HTTP watcher").watch_http());
+    }
+    for _ in 0..ETCD_WATCHERS {
+        tokio::spawn(actor("etcd watcher").watch_etcd());
+    }
+}
+
+impl Actor {
+    fn choose_server(&mut self, among: Range<Host>) {
+        self.log.server = self.random.random_range(among);
+    }
+
+    fn channel(&self, window: Option<u32>) -> Channel {
+        self.network.channel(
+            self.scenario.client_host(),
+            &url(self.log.server, ETCD_PORT),
+            window,
+        )
+    }
+
+    async fn rest(&mut self, millis: Range<u64>) {
+        sleep(spread(&mut self.random, millis)).await;
+    }
+
+    /// What a slow reader does between reads. Being slow is a fault, and ends with the others.
+    async fn dawdle(&mut self) {
+        const STEP: Duration = Duration::from_millis(50);
+        let mut left = spread(&mut self.random, 25..6400);
+        while !left.is_zero() && !self.log.faults_have_ended() {
+            sleep(left.min(STEP)).await;
+            left = left.saturating_sub(STEP);
+        }
+    }
+
+    fn namespace(&mut self) -> String {
+        format!("ns{}", self.random.random_range(0..NAMESPACES))
+    }
+
+    fn key(&mut self, prefix: &str) -> String {
+        let names = if prefix == PODS {
+            self.scenario.pods / NAMESPACES
+        } else {
+            2
+        };
+        format!(
+            "{prefix}{}/o{}",
+            self.namespace(),
+            self.random.random_range(0..names)
+        )
+    }
+
+    /// A revision that the store has reached, not long ago.
+    fn recent_revision(&mut self) -> Revision {
+        let distance = spread(&mut self.random, 1..256).as_millis() as Revision - 1;
+        (self.log.start().floor - distance).max(1)
+    }
+
+    /// What a read may demand that does not ask to be consistent.
+    const ANY: Demand = Demand::AtLeast(1);
+
+    /// Notes a setback, and waits as long as a prompt client does.
+    async fn suffer(&mut self, setback: &Setback) {
+        match setback {
+            Setback::Retry => {}
+            Setback::TooOld if self.scenario.forgetting.is_some() => self.log.count(Count::TooOld),
+            Setback::TooOld => self
+                .log
+                .complain("needless relist: \"too old\", though all history is kept".to_owned()),
+            Setback::Unexpected(what) => self.log.complain(format!("unexpected answer: {what}")),
+        }
+        self.rest(50..250).await;
+    }
+}
+
+/// Gives up on `attempt` after a client's patience.
+async fn patiently<T>(attempt: impl Future<Output = Result<T, Setback>>) -> Result<T, Setback> {
+    tokio::time::timeout(PATIENCE, attempt)
+        .await
+        .unwrap_or(Err(Setback::Retry))
+}

@@ -1,0 +1,240 @@
+//! Clients that change the store.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::RngExt;
+use serde_json::json;
+use tidemark_proto::etcdserverpb::compare::{CompareTarget, TargetUnion};
+use tidemark_proto::etcdserverpb::kv_client::KvClient;
+use tidemark_proto::etcdserverpb::request_op::Request;
+use tidemark_proto::etcdserverpb::{
+    CompactionRequest, Compare, DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest,
+};
+use tokio::time::sleep;
+
+use super::{APPS, Actor, CONFIG_MAPS, NODES, OUTSIDE, PODS, Setback, Stage, patiently};
+use crate::check::{Count, Ledger, Object, Operation, Protocol, Query, Revision, Write};
+use crate::network::url;
+use crate::process::now;
+use crate::servers::ETCD_PORT;
+
+const LEDGER: &str = "/ledger/";
+/// For the last part of each such period nothing that is cached changes.
+const QUIET_PERIOD_MS: u128 = 3700;
+const QUIET_MS: u128 = 700;
+
+/// A transaction, as the checker and as the store are told it.
+#[derive(Default)]
+struct Draft {
+    write: Write,
+    requests: Vec<RequestOp>,
+}
+
+impl Actor {
+    pub(super) async fn write(mut self) {
+        // For guards, which then hold unless another writer came between.
+        let mut last_written = BTreeMap::new();
+        loop {
+            let through_cache = self.random.random_bool(0.2);
+            self.choose_server(
+                if through_cache {
+                    &self.scenario.caches
+                } else {
+                    &self.scenario.stores
+                }
+                .clone(),
+            );
+            let mut client = KvClient::new(self.channel(None));
+            while self.random.random_bool(0.98) {
+                let draft = self.draft(&last_written);
+                if let Err(setback) = self.send(&mut client, draft, &mut last_written).await {
+                    self.log.count(Count::UnansweredWrites);
+                    self.suffer(&setback).await;
+                    break;
+                }
+                sleep(
+                    self.scenario
+                        .write_pause
+                        .mul_f64(self.random.random::<f64>().powi(2)),
+                )
+                .await;
+            }
+        }
+    }
+
+    async fn send(
+        &mut self,
+        client: &mut KvClient<tonic::transport::Channel>,
+        Draft {
+            write,
+            mut requests,
+        }: Draft,
+        last_written: &mut BTreeMap<String, Revision>,
+    ) -> Result<(), Setback> {
+        let start = self.log.start();
+        let number = self.log.write(start, write.clone());
+        let entry = put(&format!("{LEDGER}{number}"), Vec::new());
+        requests.push(entry.clone());
+        let compare = write.guard.into_iter().map(|(key, revision)| Compare {
+            target: CompareTarget::Mod.into(),
+            key: key.into(),
+            target_union: Some(TargetUnion::ModRevision(revision)),
+            ..Compare::default()
+        });
+        let request = TxnRequest {
+            compare: compare.collect(),
+            success: requests,
+            failure: vec![entry],
+        };
+        let response = patiently(async { Ok(client.txn(request).await?.into_inner()) }).await?;
+        let revision = response.header.unwrap_or_default().revision;
+        self.log
+            .acknowledge(start, number, revision, response.succeeded);
+        self.log.count(Count::AcknowledgedWrites);
+        for operation in write.operations {
+            if let Operation::Put(key, _) = operation {
+                last_written.insert(key, revision);
+            }
+        }
+        Ok(())
+    }
+
+    fn draft(&mut self, last_written: &BTreeMap<String, Revision>) -> Draft {
+        let mut draft = Draft::default();
+        let is_quiet = now().as_millis() % QUIET_PERIOD_MS >= QUIET_PERIOD_MS - QUIET_MS;
+        let (prefix, keys) = match self.random.random_range(0..100) {
+            _ if is_quiet => (OUTSIDE, 1),
+            0..15 => (OUTSIDE, 1),
+            15..17 => (CONFIG_MAPS, 1),
+            17..18 => {
+                draft.delete(Query::prefix(
+                    Protocol::Etcd,
+                    &format!("{PODS}{}/o1", self.namespace()),
+                ));
+                return draft;
+            }
+            18..21 => (PODS, self.scenario.pods.min(100)),
+            21..40 => (PODS, self.random.random_range(2..6)),
+            _ => (PODS, 1),
+        };
+        let mut taken = BTreeSet::new();
+        for _ in 0..keys {
+            let key = self.key(prefix);
+            if !taken.insert(key.clone()) {
+                continue;
+            }
+            if self.random.random_bool(0.2) {
+                draft.delete(Query::key(Protocol::Etcd, &key));
+            } else {
+                self.add_put(&mut draft, key);
+            }
+        }
+        if self.random.random_bool(0.15) {
+            let key = self.key(prefix);
+            draft.write.guard = Some((key.clone(), last_written.get(&key).copied().unwrap_or(0)));
+        }
+        draft
+    }
+
+    fn add_put(&mut self, draft: &mut Draft, key: String) {
+        let (node, app) = (
+            self.random.random_range(0..NODES),
+            self.random.random_range(0..APPS),
+        );
+        let is_large = self.random.random_bool(self.scenario.large_objects);
+        let mut path = key.rsplit('/');
+        let mut object = json!({
+            "apiVersion": "v1",
+            "kind": if key.starts_with(PODS) { "Pod" } else { "ConfigMap" },
+            "metadata": {"name": path.next(), "namespace": path.next(), "labels": {"app": format!("a{app}")}},
+            "spec": {"nodeName": format!("n{node}")},
+            "stamp": self.random.random::<u32>(),
+            "padding": "x".repeat(if is_large { 40_000 } else { 0 }),
+        });
+        object.sort_all_objects();
+        let value = object.to_string().into_bytes();
+        draft
+            .write
+            .operations
+            .push(Operation::Put(key.clone(), Object::new(&value, node, app)));
+        draft.requests.push(put(&key, value));
+    }
+
+    /// Compacts at or just behind the newest revision, over and over.
+    pub(super) async fn compact(mut self) {
+        loop {
+            self.rest(100..1600).await;
+            self.choose_server(self.scenario.stores.clone());
+            let start = self.log.start();
+            let request = CompactionRequest {
+                revision: self.recent_revision(),
+                physical: false,
+            };
+            let mut client = KvClient::new(self.channel(None));
+            match patiently(async { Ok(client.compact(request).await?) }).await {
+                Ok(_) | Err(Setback::TooOld) => self.log.succeed(start),
+                Err(setback) => self.suffer(&setback).await,
+            }
+        }
+    }
+}
+
+impl Draft {
+    fn delete(&mut self, Query { start, end, .. }: Query) {
+        let request = DeleteRangeRequest {
+            key: start.clone().into(),
+            range_end: end.clone().into(),
+            prev_kv: false,
+        };
+        self.requests.push(RequestOp {
+            request: Some(Request::RequestDeleteRange(request)),
+        });
+        self.write.operations.push(Operation::Delete { start, end });
+    }
+}
+
+fn put(key: &str, value: Vec<u8>) -> RequestOp {
+    let request = PutRequest {
+        key: key.to_owned().into(),
+        value: value.into(),
+        ..PutRequest::default()
+    };
+    RequestOp {
+        request: Some(Request::RequestPut(request)),
+    }
+}
+
+/// Asks the store which writes it has.
+pub async fn read_ledger(
+    Stage {
+        scenario, network, ..
+    }: Stage,
+) -> Ledger {
+    let Query { start, end, .. } = Query::prefix(Protocol::Etcd, LEDGER);
+    let request = RangeRequest {
+        key: start.into(),
+        range_end: end.into(),
+        ..RangeRequest::default()
+    };
+    let mut members = scenario.stores.clone().cycle();
+    let response = loop {
+        let member = url(members.next().expect("there is a member"), ETCD_PORT);
+        let mut client = KvClient::new(network.channel(scenario.client_host(), &member, None));
+        match patiently(async { Ok(client.range(request.clone()).await?) }).await {
+            Ok(response) => break response.into_inner(),
+            Err(_) => sleep(Duration::from_millis(100)).await,
+        }
+    };
+    let number = |key: &[u8]| str::from_utf8(&key[LEDGER.len()..]).ok()?.parse().ok();
+    let writes = response.kvs.iter().map(|kv| {
+        (
+            kv.mod_revision,
+            number(&kv.key).expect("a writer made the key"),
+        )
+    });
+    Ledger {
+        revision: response.header.unwrap_or_default().revision,
+        writes: writes.collect(),
+    }
+}

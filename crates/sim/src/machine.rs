@@ -1,0 +1,236 @@
+//! A server's machine: its disk, and a process that is started again whenever it ends.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::Context;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tidemark_consensus::{DiskFault, Fatal, MemoryDisk};
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+
+use crate::network::{Host, Network};
+use crate::process::{Process, now};
+use crate::scenario::Scenario;
+use crate::servers::{Boot, Signs};
+
+pub struct Machine {
+    scenario: Arc<Scenario>,
+    network: Network,
+    host: Host,
+    random: StdRng,
+    running: Option<Running>,
+    /// When a process that has ended may start again.
+    restart_at: Duration,
+    pub disk: MemoryDisk,
+    /// Copies of the disk from earlier in the run.
+    pub backups: Vec<MemoryDisk>,
+    /// Whether the disk was tampered with, and no process has been ready since.
+    is_suspect: bool,
+    is_disk_failing: bool,
+    slow_disk_until: Option<Duration>,
+}
+
+struct Running {
+    process: Process,
+    shutdown: CancellationToken,
+    signs: Arc<Signs>,
+    exit: oneshot::Receiver<anyhow::Result<()>>,
+    freeze: Option<Freeze>,
+}
+
+struct Freeze {
+    since: Duration,
+    until: Duration,
+    /// A stopped process finds that time has passed. A suspended virtual machine may not.
+    keeps_time: bool,
+}
+
+/// How a process is ended.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Ending {
+    Terminate,
+    Kill,
+    PowerLoss,
+}
+
+impl Machine {
+    pub fn new(scenario: Arc<Scenario>, network: Network, host: Host, seed: u64) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let disk = MemoryDisk::default();
+        disk.set_sync_delay(scenario.sync_delay);
+        Self {
+            restart_at: Duration::from_millis(random.random_range(0..200)),
+            scenario,
+            network,
+            host,
+            random,
+            running: None,
+            disk,
+            backups: Vec::new(),
+            is_suspect: false,
+            is_disk_failing: false,
+            slow_disk_until: None,
+        }
+    }
+
+    /// Lets one tick pass. Fails if the server exits without a cause.
+    pub fn step(&mut self) -> anyhow::Result<()> {
+        if self
+            .slow_disk_until
+            .take_if(|until| *until <= now())
+            .is_some()
+        {
+            self.disk.set_sync_delay(self.scenario.sync_delay);
+        }
+        if self.running.is_none() && self.restart_at <= now() {
+            self.start();
+        }
+        let Some(running) = &mut self.running else {
+            return Ok(());
+        };
+        if let Some(freeze) = running.freeze.take_if(|freeze| freeze.until <= now())
+            && freeze.keeps_time
+        {
+            running.process.jump(now() - freeze.since);
+        }
+        if running.freeze.is_none() {
+            running.process.step(self.scenario.tick);
+        }
+        self.is_suspect &= !running.signs.has_been_ready.load(Relaxed);
+        let Ok(exit) = running.exit.try_recv() else {
+            return Ok(());
+        };
+        let was_asked = running.shutdown.is_cancelled();
+        self.running = None;
+        let name = self.scenario.name(self.host);
+        tracing::info!(name, ?exit, "exited");
+        match exit.as_ref().map_err(|error| error.downcast_ref()) {
+            Ok(()) => anyhow::ensure!(was_asked, "{name} stopped unasked"),
+            Err(Some(Fatal::Disk(_))) if self.is_disk_failing => {}
+            // What the message tells an operator to do.
+            Err(Some(Fatal::Damaged(_))) if self.is_suspect => {
+                self.replace_disk(MemoryDisk::default())
+            }
+            Err(_) => exit.with_context(|| format!("{name} exited"))?,
+        }
+        Ok(())
+    }
+
+    fn start(&mut self) {
+        self.network.restore_power(self.host);
+        self.disk.set_fault(None);
+        self.is_disk_failing = false;
+        let process = Process::new(&self.scenario.name(self.host), self.random.random());
+        let (shutdown, signs) = (CancellationToken::new(), Arc::<Signs>::default());
+        let boot = Boot {
+            scenario: self.scenario.clone(),
+            network: self.network.clone(),
+            host: self.host,
+            seed: self.random.random(),
+            shutdown: shutdown.clone(),
+            signs: signs.clone(),
+        };
+        let disk = self
+            .scenario
+            .stores
+            .contains(&self.host)
+            .then(|| self.disk.clone());
+        let (report, exit) = oneshot::channel();
+        process.spawn(async move {
+            _ = report.send(match disk {
+                Some(disk) => boot.store(disk).await,
+                None => boot.cache().await,
+            });
+        });
+        self.running = Some(Running {
+            process,
+            shutdown,
+            signs,
+            exit,
+            freeze: None,
+        });
+    }
+
+    pub fn end(&mut self, ending: Ending, restart_at: Duration) {
+        self.restart_at = restart_at;
+        match ending {
+            Ending::Terminate => self
+                .running
+                .iter()
+                .for_each(|running| running.shutdown.cancel()),
+            Ending::Kill => self.running = None,
+            Ending::PowerLoss => {
+                self.network.cut_power(self.host);
+                self.running = None;
+                self.disk.lose_power(self.random.random());
+            }
+        }
+    }
+
+    /// Gives a machine whose process has ended a disk that has lost something.
+    pub fn replace_disk(&mut self, disk: MemoryDisk) {
+        assert!(!self.is_running());
+        disk.set_sync_delay(self.scenario.sync_delay);
+        (self.disk, self.is_suspect) = (disk, true);
+    }
+
+    pub fn freeze(&mut self, until: Duration, keeps_time: bool) {
+        if let Some(running) = &mut self.running {
+            running.freeze.get_or_insert(Freeze {
+                since: now(),
+                until,
+                keeps_time,
+            });
+        }
+    }
+
+    pub fn jump_clock(&mut self, time: Duration) {
+        let awake = self
+            .running
+            .iter()
+            .filter(|running| running.freeze.is_none());
+        awake.for_each(|running| running.process.jump(time));
+    }
+
+    pub fn slow_disk(&mut self, sync_delay: Duration, until: Duration) {
+        self.disk.set_sync_delay(sync_delay);
+        self.slow_disk_until = Some(until);
+    }
+
+    /// The disk fails until the process has been started again.
+    pub fn fail_disk(&mut self, fault: DiskFault, restart_at: Duration) {
+        self.disk.set_fault(Some(fault));
+        (self.is_disk_failing, self.restart_at) = (true, restart_at);
+    }
+
+    /// Ends every fault.
+    pub fn heal(&mut self) {
+        self.restart_at = now();
+        self.slow_disk_until = Some(now());
+        self.disk.set_fault(None);
+        if let Some(freeze) = self
+            .running
+            .as_mut()
+            .and_then(|running| running.freeze.as_mut())
+        {
+            freeze.until = now();
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.is_suspect
+    }
+
+    pub fn leads(&self) -> bool {
+        self.running
+            .as_ref()
+            .is_some_and(|running| running.freeze.is_none() && running.signs.leads.load(Relaxed))
+    }
+}

@@ -1,0 +1,133 @@
+//! What a seed decides before the run: the cluster, its settings, the load and the kinds of fault.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use crate::faults::Fault;
+use crate::network::{Host, Weather};
+
+/// Stores are the first hosts, then come the caches, and all clients share the last.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub stores: Range<Host>,
+    pub caches: Range<Host>,
+    /// Whether the last cache is fed by the other caches.
+    pub is_chained: bool,
+    /// The least time that any message takes.
+    pub tick: Duration,
+    pub weather: Weather,
+    pub sync_delay: Duration,
+    pub snapshot_log_bytes: u64,
+    /// Without it, no history is ever dropped, so nobody may be told "too old".
+    pub forgetting: Option<Forgetting>,
+    pub stall_timeout: Duration,
+    pub rebalance_period: Duration,
+    pub pods: u32,
+    /// The chance that an object is tens of kilobytes long.
+    pub large_objects: f64,
+    /// The longest that a writer rests between writes, apart from its idle spells.
+    pub write_pause: Duration,
+    /// Leaving kinds out lets the others go deeper than a mix of all would.
+    pub faults: Vec<Fault>,
+    pub fault_gap: Duration,
+    pub fault_time: Range<Duration>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Forgetting {
+    pub history_age: Duration,
+    pub history_bytes: usize,
+    pub window_age: Duration,
+    pub window_bytes: usize,
+    /// Whether a client keeps compacting up to the newest revision.
+    pub has_compactor: bool,
+}
+
+/// One of `options`, each as likely as the next.
+pub fn pick<T: Clone>(random: &mut StdRng, options: &[T]) -> T {
+    options[random.random_range(0..options.len())].clone()
+}
+
+/// A time in `range` of milliseconds, with each order of magnitude as likely as the next.
+pub fn spread(random: &mut StdRng, range: Range<u64>) -> Duration {
+    let doublings = (range.end / range.start).ilog2();
+    let low = range.start << random.random_range(0..doublings.max(1));
+    let high = if low * 4 > range.end {
+        range.end
+    } else {
+        low * 2
+    };
+    Duration::from_millis(random.random_range(low..high))
+}
+
+fn millis(random: &mut StdRng, options: &[u64]) -> Duration {
+    Duration::from_millis(pick(random, options))
+}
+
+impl Scenario {
+    pub fn draw(random: &mut StdRng) -> Self {
+        let stores = pick(random, &[1, 3, 3, 3, 3, 5]);
+        let caches = random.random_range(1..=3);
+        let mut faults = Fault::ALL.to_vec();
+        let share = pick(random, &[0.2, 0.5, 1.0]);
+        faults.retain(|_| random.random_bool(share));
+        faults.push(pick(random, &Fault::ALL));
+        let faults_begin = millis(random, &[0, 2000, 2000, 2000]);
+        Self {
+            stores: 0..stores,
+            caches: stores..stores + caches,
+            is_chained: caches > 1 && random.random_bool(0.4),
+            tick: millis(random, &[1, 2, 4, 4]),
+            weather: Weather {
+                latency: millis(random, &[0, 5, 20]),
+                hiccups: pick(random, &[0.0, 0.002, 0.03]),
+                stream_window: pick(random, &[None, None, Some(16 << 10)]),
+            },
+            sync_delay: millis(random, &[0, 1, 5, 15, 40]),
+            snapshot_log_bytes: pick(random, &[8 << 10, 64 << 10, 256 << 20]),
+            forgetting: random.random_bool(0.7).then(|| Forgetting {
+                history_age: millis(random, &[100, 2000, 600_000]),
+                history_bytes: pick(random, &[16 << 10, 1 << 30]),
+                window_age: millis(random, &[300, 3000, 60_000]),
+                window_bytes: pick(random, &[16 << 10, 1 << 30, 1 << 30]),
+                has_compactor: random.random_bool(0.5),
+            }),
+            stall_timeout: millis(random, &[2000, 30_000]),
+            rebalance_period: millis(random, &[3000, 600_000]),
+            pods: pick(random, &[4, 12, 12, 30, 30, 300]),
+            large_objects: pick(random, &[0.0, 0.0, 0.0, 0.02]),
+            write_pause: millis(random, &[40, 150, 500]),
+            faults,
+            fault_gap: millis(random, &[500, 1500, 4000]),
+            fault_time: faults_begin..faults_begin + millis(random, &[5000, 10_000, 20_000]),
+        }
+    }
+
+    pub fn servers(&self) -> Range<Host> {
+        0..self.caches.end
+    }
+
+    pub fn client_host(&self) -> Host {
+        self.caches.end
+    }
+
+    /// Whom a cache is fed by.
+    pub fn upstream_of(&self, cache: Host) -> Range<Host> {
+        if self.is_chained && cache + 1 == self.caches.end {
+            self.caches.start..cache
+        } else {
+            self.stores.clone()
+        }
+    }
+
+    pub fn name(&self, host: Host) -> String {
+        match host {
+            _ if self.stores.contains(&host) => format!("store-{host}"),
+            _ if self.caches.contains(&host) => format!("cache-{host}"),
+            _ => "clients".to_owned(),
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The tests: many seeds at once, or one with its log.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::prelude::*;
+
+use crate::check::Tally;
+use crate::process::{now, take_panic};
+use crate::world::{self, Summary};
+
+const DEFAULT_SEEDS: Range<u64> = 0..300;
+const REPLAYED_SEEDS: Range<u64> = 0..24;
+
+#[test]
+fn the_promises_hold() {
+    let seeds = seeds_from_environment().unwrap_or(DEFAULT_SEEDS);
+    let count = seeds.end - seeds.start;
+    let outcomes = in_parallel(seeds, run_logged);
+    let (mut tally, mut simulated, mut recoveries) = (Tally::default(), Duration::ZERO, Vec::new());
+    let mut failures = Vec::new();
+    for (seed, outcome) in outcomes {
+        match outcome {
+            Ok(summary) => {
+                tally.add(&summary.tally);
+                simulated += summary.simulated;
+                recoveries.push(summary.recovery);
+            }
+            Err(error) => failures.push((seed, format!("seed {seed}: {error:#}"))),
+        }
+    }
+    recoveries.sort();
+    let (median, slowest) = (recoveries.get(recoveries.len() / 2), recoveries.last());
+    println!(
+        "{simulated:?} simulated; fresh again after {median:?} (median), {slowest:?} (slowest)\n{tally}"
+    );
+    if let Some((first, _)) = failures.first() {
+        failures
+            .iter()
+            .for_each(|(_, message)| println!("{message}"));
+        panic!(
+            "{} of {count} seeds failed. To replay the first:\n\
+             SEEDS={first} SIM_LOG=debug cargo test -p tidemark-sim the_promises_hold",
+            failures.len()
+        );
+    }
+    if count >= DEFAULT_SEEDS.end {
+        let unused = tally.never_seen();
+        assert!(
+            unused.is_empty(),
+            "the clients no longer exercise {unused:?}"
+        );
+    }
+}
+
+#[test]
+fn a_seed_replays_byte_for_byte() {
+    let seeds = seeds_from_environment().unwrap_or(REPLAYED_SEEDS);
+    let play = || {
+        in_parallel(seeds.clone(), |seed| {
+            run(seed).map_err(|error| format!("{error:#}"))
+        })
+    };
+    let (first, second) = (play(), play());
+    let differing = first
+        .iter()
+        .zip(&second)
+        .filter(|(first, second)| first != second);
+    let differing: Vec<_> = differing.map(|((seed, _), _)| seed).collect();
+    assert!(differing.is_empty(), "seeds {differing:?} did not replay");
+    let mut hashes: Vec<_> = first
+        .iter()
+        .flat_map(|(_, outcome)| outcome)
+        .map(|run| run.trace_hash)
+        .collect();
+    hashes.sort_unstable();
+    assert!(
+        !hashes.is_empty() && hashes.is_sorted_by(|a, b| a < b),
+        "two seeds share a trace"
+    );
+}
+
+/// `SEEDS` is one seed, or a range such as `0..10000`.
+fn seeds_from_environment() -> Option<Range<u64>> {
+    let text = std::env::var("SEEDS").ok()?;
+    let number = |text: &str| text.parse::<u64>().expect("SEEDS is N or FROM..TO");
+    Some(match text.split_once("..") {
+        Some((from, to)) => number(from)..number(to),
+        None => number(&text)..number(&text) + 1,
+    })
+}
+
+/// Returns the outcomes in order of seed.
+fn in_parallel<T: Send>(seeds: Range<u64>, play: impl Fn(u64) -> T + Sync) -> Vec<(u64, T)> {
+    let (next, outcomes) = (AtomicU64::new(seeds.start), Mutex::new(Vec::new()));
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    std::thread::scope(|scope| {
+        for _ in 0..threads {
+            scope.spawn(|| {
+                for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed))
+                    .take_while(|seed| *seed < seeds.end)
+                {
+                    let outcome = play(seed);
+                    outcomes.lock().push((seed, outcome));
+                }
+            });
+        }
+    });
+    let mut outcomes = outcomes.into_inner();
+    outcomes.sort_by_key(|(seed, _)| *seed);
+    outcomes
+}
+
+fn run(seed: u64) -> anyhow::Result<Summary> {
+    std::panic::catch_unwind(|| world::run(seed))
+        .unwrap_or_else(|_| anyhow::bail!(take_panic().unwrap_or_default()))
+}
+
+/// `SIM_LOG` is a level, at which every host's log is printed with the simulated time.
+fn run_logged(seed: u64) -> anyhow::Result<Summary> {
+    let Ok(level) = std::env::var("SIM_LOG") else {
+        return run(seed);
+    };
+    let level: LevelFilter = level.parse().expect("SIM_LOG is a level, such as info");
+    let clock: fn(&mut Writer<'_>) -> std::fmt::Result =
+        |writer| write!(writer, "{:7.3}", now().as_secs_f64());
+    let lines = tracing_subscriber::fmt::layer()
+        .with_timer(clock)
+        .with_ansi(false)
+        .with_target(false)
+        .with_test_writer();
+    let subscriber = tracing_subscriber::registry()
+        .with(lines)
+        .with(Targets::new().with_target("tidemark", level));
+    tracing::subscriber::with_default(subscriber, || run(seed))
+}

@@ -1,0 +1,194 @@
+//! The real store and the real cache, put on the simulated network as their `run`s put them on
+//! sockets.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use clap::Parser;
+use http::header::DATE;
+use http::{HeaderValue, Request, Response};
+use prometheus_client::registry::Registry;
+use tidemark_cache::{Cache, Settings};
+use tidemark_consensus::{Config, MemoryDisk};
+use tidemark_kube::Catalog;
+use tidemark_net::{Identity, Peer, serve_stream};
+use tidemark_proto::etcdserverpb::StatusRequest;
+use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
+use tidemark_store::Limits;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use tower::ServiceExt;
+
+use crate::network::{Host, Network, url};
+use crate::scenario::{Forgetting, Scenario};
+
+pub const ETCD_PORT: u16 = 2379;
+pub const HTTP_PORT: u16 = 8080;
+/// As in the product's listener.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+const NEVER_FORGET: Forgetting = Forgetting {
+    history_age: Duration::from_secs(3600),
+    history_bytes: 1 << 30,
+    window_age: Duration::from_secs(3600),
+    window_bytes: 1 << 30,
+    has_compactor: false,
+};
+
+/// What one start of a server is given.
+pub struct Boot {
+    pub scenario: Arc<Scenario>,
+    pub network: Network,
+    pub host: Host,
+    pub seed: u64,
+    pub shutdown: CancellationToken,
+    pub signs: Arc<Signs>,
+}
+
+/// What a member shows of itself, so that faults can be aimed.
+#[derive(Default)]
+pub struct Signs {
+    pub has_been_ready: AtomicBool,
+    pub leads: AtomicBool,
+}
+
+impl Boot {
+    pub async fn store(self, disk: MemoryDisk) -> anyhow::Result<()> {
+        let scenario = &self.scenario;
+        let members = scenario
+            .stores
+            .clone()
+            .map(|host| (scenario.name(host), url(host, ETCD_PORT)));
+        let mut config = Config::new(scenario.name(self.host), members.collect(), self.seed);
+        config.snapshot_log_bytes = scenario.snapshot_log_bytes;
+        let Forgetting {
+            history_age,
+            history_bytes,
+            ..
+        } = scenario.forgetting.unwrap_or(NEVER_FORGET);
+        let limits = Limits {
+            history_age,
+            history_bytes,
+            quota_bytes: 1 << 30,
+        };
+        let dialer = self.network.dialer(self.host);
+        let (routes, member) = tidemark_store::assemble(
+            config,
+            limits,
+            Arc::new(disk),
+            dialer,
+            self.shutdown.clone(),
+        );
+        tokio::spawn(show_signs(routes.clone(), self.signs.clone()));
+        let stopped = CancellationToken::new();
+        let member = async {
+            let _stop_serving = stopped.drop_guard_ref();
+            member.await
+        };
+        Ok(futures::join!(member, self.serve(ETCD_PORT, routes, &stopped)).0?)
+    }
+
+    pub async fn cache(self) -> anyhow::Result<()> {
+        let scenario = &self.scenario;
+        let upstream: Vec<_> = scenario
+            .upstream_of(self.host)
+            .map(|host| url(host, ETCD_PORT))
+            .collect();
+        let mut settings = Settings::try_parse_from(["cache", "--upstream", &upstream.join(",")])?;
+        let forgetting = scenario.forgetting.unwrap_or(NEVER_FORGET);
+        settings.window_age = forgetting.window_age;
+        settings.window_bytes.0 = forgetting.window_bytes as u64;
+        settings.stall_timeout = scenario.stall_timeout;
+        settings.rebalance_period = scenario.rebalance_period;
+        let catalog = Catalog::new("/registry/", "")?;
+        let (cache, upkeep) =
+            Cache::new(settings, catalog, self.network.dialer(self.host), self.seed)?;
+        let etcd_side = cache.etcd_routes(&mut Registry::default(), self.shutdown.clone());
+        let http_side = Router::new().fallback(async move |request: Request<Body>| {
+            let (request, _) = request.into_parts();
+            cache
+                .respond(
+                    request.extensions.get().expect("the server adds it"),
+                    &request,
+                )
+                .await
+        });
+        let serving = futures::future::join(
+            self.serve(ETCD_PORT, etcd_side, &self.shutdown),
+            self.serve(HTTP_PORT, http_side, &self.shutdown),
+        );
+        tokio::select! {
+            biased;
+            untrusted = upkeep => Err(untrusted),
+            _ = serving => Ok(()),
+        }
+    }
+
+    async fn serve(&self, port: u16, routes: Router, shutdown: &CancellationToken) {
+        // hyper would put the real time on the wire.
+        let service = ServiceExt::<Request<hyper::body::Incoming>>::map_response(
+            routes,
+            |mut response: Response<Body>| {
+                response
+                    .headers_mut()
+                    .insert(DATE, HeaderValue::from_static("simulated"));
+                response
+            },
+        );
+        let mut listener = self.network.listen(self.host, port);
+        let connections = TaskTracker::new();
+        while let Some(Some(stream)) = shutdown.run_until_cancelled(listener.recv()).await {
+            let peer = Peer::detached(Identity::anonymous());
+            let (connection, shutdown) = (peer.connection.clone(), shutdown.clone());
+            let conversation = serve_stream(stream, service.clone(), peer);
+            connections.spawn(async move {
+                let mut conversation = std::pin::pin!(conversation);
+                if shutdown
+                    .run_until_cancelled(&mut conversation)
+                    .await
+                    .is_none()
+                {
+                    connection.close_gracefully();
+                    _ = conversation.await;
+                }
+            });
+        }
+        drop(listener);
+        connections.close();
+        _ = timeout(DRAIN_TIMEOUT, connections.wait()).await;
+    }
+}
+
+async fn show_signs(routes: Router, signs: Arc<Signs>) {
+    let routes = routes.map_request(|request: Request<tonic::body::Body>| {
+        let mut request = request.map(Body::new);
+        request
+            .extensions_mut()
+            .insert(Peer::detached(Identity::anonymous()));
+        request
+    });
+    loop {
+        sleep(Duration::from_millis(200)).await;
+        if !signs.has_been_ready.load(Relaxed) {
+            let request = Request::get("/readyz")
+                .body(Default::default())
+                .expect("it is well formed");
+            let Ok(response) = routes.clone().oneshot(request).await;
+            signs
+                .has_been_ready
+                .store(response.status().is_success(), Relaxed);
+        }
+        let status = MaintenanceClient::new(routes.clone())
+            .status(StatusRequest {})
+            .await;
+        let leads = status.map(tonic::Response::into_inner).is_ok_and(|status| {
+            status
+                .header
+                .is_some_and(|header| header.member_id == status.leader)
+        });
+        signs.leads.store(leads, Relaxed);
+    }
+}

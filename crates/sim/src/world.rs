@@ -1,0 +1,118 @@
+//! One run: faults, then calm, then the verdict.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::sync::oneshot;
+
+use crate::check::{self, Log, Tally};
+use crate::clients::{self, Stage};
+use crate::faults::Faults;
+use crate::machine::Machine;
+use crate::network::Network;
+use crate::process::{Process, now, set_now, take_panic};
+use crate::scenario::Scenario;
+
+/// Once the faults end, every client must be fresh again within this time.
+const RECOVERY_LIMIT: Duration = Duration::from_secs(10);
+/// Every write has been applied or dropped long before this.
+const SETTLING_LIMIT: Duration = Duration::from_secs(30);
+
+/// What a run that kept the promises did.
+#[derive(Debug, PartialEq)]
+pub struct Summary {
+    /// Of every byte that crossed the network, and when.
+    pub trace_hash: u64,
+    pub simulated: Duration,
+    /// From the end of the faults until the last client was known to be fresh.
+    pub recovery: Duration,
+    pub tally: Tally,
+}
+
+struct World {
+    scenario: Arc<Scenario>,
+    network: Network,
+    machines: Vec<Machine>,
+    /// All in one process, so that their requests and answers have one exact order.
+    clients: Process,
+}
+
+/// Plays the scenario of `seed`.
+pub fn run(seed: u64) -> anyhow::Result<Summary> {
+    set_now(Duration::ZERO);
+    take_panic();
+    let mut random = StdRng::seed_from_u64(seed);
+    let scenario = Arc::new(Scenario::draw(&mut random));
+    tracing::info!("{scenario:?}");
+    let network = Network::new(scenario.weather, random.random());
+    let machine = |host| Machine::new(scenario.clone(), network.clone(), host, random.random());
+    let mut world = World {
+        machines: scenario.servers().map(machine).collect(),
+        clients: Process::new("clients", random.random()),
+        scenario: scenario.clone(),
+        network: network.clone(),
+    };
+    let log = Log::default();
+    let stage = Stage {
+        scenario: scenario.clone(),
+        network: network.clone(),
+        log: log.clone(),
+    };
+    world
+        .clients
+        .spawn(clients::run(stage.clone(), random.random()));
+
+    let mut faults = Faults::new(scenario.clone(), network.clone(), random.fork());
+    while now() < scenario.fault_time.end {
+        faults.step(&mut world.machines);
+        world.step()?;
+    }
+
+    tracing::info!("the faults end");
+    let healed = now();
+    network.heal();
+    world.machines.iter_mut().for_each(Machine::heal);
+    log.lock().heal();
+    while now() - healed < RECOVERY_LIMIT && !log.lock().is_everyone_fresh() {
+        world.step()?;
+    }
+    let recovery = now() - healed;
+    log.lock().close();
+
+    let (sender, mut ledger) = oneshot::channel();
+    world
+        .clients
+        .spawn(async move { _ = sender.send(clients::read_ledger(stage).await) });
+    let ledger = loop {
+        world.step()?;
+        match ledger.try_recv() {
+            Ok(ledger) => break ledger,
+            Err(_) if now() - healed > SETTLING_LIMIT => {
+                bail!("the store is still down {SETTLING_LIMIT:?} after the faults")
+            }
+            Err(_) => {}
+        }
+    };
+    let tally = check::judge(&log.lock(), &ledger)?;
+    Ok(Summary {
+        trace_hash: network.trace_hash(),
+        simulated: now(),
+        recovery,
+        tally,
+    })
+}
+
+impl World {
+    /// Within a tick processes cannot hear each other, so the order of their steps hides nothing.
+    fn step(&mut self) -> anyhow::Result<()> {
+        self.network.deliver();
+        self.clients.step(self.scenario.tick);
+        let stepped = self.machines.iter_mut().try_for_each(Machine::step);
+        let outcome = take_panic().map_or(stepped, |panic| bail!(panic));
+        set_now(now() + self.scenario.tick);
+        outcome.with_context(|| format!("at {:?}", now()))
+    }
+}
