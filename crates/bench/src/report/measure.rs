@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use super::consumption::MEGABYTE;
 use super::figures::{Spans, Unit};
 use super::follower::{Follower, Spell};
+use super::tally::Tally;
 use super::{Consumption, Figures, Outcome, PhaseOutcome, Played, Process, Sort, summary};
 use crate::check::Verdict;
 use crate::clock::{self, Micros, SECOND};
@@ -20,22 +20,6 @@ const GRACE: Micros = 5 * SECOND;
 /// A read that its phase's end cut short is endless if it had already waited this long.
 const ABANDONED_COUNTS_AFTER: Micros = 2 * SECOND;
 const ERRORS_KEPT: usize = 10;
-
-/// One class in one phase.
-#[derive(Clone, Default)]
-struct Tally {
-    fresh: Spans,
-    interruption: Spans,
-    relisted: u64,
-    delivery: Spans,
-    events: u64,
-    reads: Spans,
-    dropped: Spans,
-    refusals: u64,
-    too_old: u64,
-    errors: u64,
-    bytes: u64,
-}
 
 #[derive(Clone, Default)]
 struct PhaseTally {
@@ -299,53 +283,6 @@ impl<'a> Measurer<'a> {
             writers.ledger.lock().unanswered() as f64,
         );
         Outcome::new(phases.collect(), run, verdict, self.errors)
-    }
-}
-
-impl Tally {
-    fn figures(&self, class: &Class, seconds: f64) -> Figures {
-        let mut figures = Figures::default();
-        figures.set_unless_zero("readers", class.readers().into());
-        figures.set_unless_zero("synced", (self.fresh.count() - self.fresh.endless) as f64);
-        self.fresh.describe("fresh", Unit::Seconds, &mut figures);
-        figures.set_unless_zero(
-            "never_fresh",
-            self.fresh.endless.max(self.interruption.endless) as f64,
-        );
-        if class.must_be_fresh() && class.readers() > 0 {
-            figures.set("interruptions", self.interruption.count() as f64);
-        }
-        if self.interruption.count() > 0 {
-            self.interruption
-                .describe("interruption", Unit::Milliseconds, &mut figures);
-            figures.set(
-                "relisted_percent",
-                100.0 * self.relisted as f64 / self.interruption.count() as f64,
-            );
-        }
-        figures.set_unless_zero("events_per_s", self.events as f64 / seconds);
-        self.delivery
-            .describe("delivery", Unit::Milliseconds, &mut figures);
-        figures.set_unless_zero(
-            "reads_per_s",
-            (self.reads.count() - self.reads.endless) as f64 / seconds,
-        );
-        figures.set_unless_zero("reads_unfinished", self.reads.endless as f64);
-        self.reads
-            .describe("read", Unit::Milliseconds, &mut figures);
-        self.dropped
-            .describe("dropped", Unit::Seconds, &mut figures);
-        let counts = [
-            ("dropped", self.dropped.count()),
-            ("refusals", self.refusals),
-            ("too_old", self.too_old),
-            ("errors", self.errors),
-        ];
-        counts
-            .into_iter()
-            .for_each(|(name, count)| figures.set_unless_zero(name, count as f64));
-        figures.set_unless_zero("received_mb", self.bytes as f64 / MEGABYTE);
-        figures
     }
 }
 

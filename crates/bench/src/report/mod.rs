@@ -5,6 +5,7 @@ mod figures;
 mod follower;
 mod measure;
 mod summary;
+mod tally;
 
 use std::fmt::{self, Display};
 

@@ -1,0 +1,68 @@
+//! What one class of readers met with in one phase.
+
+use super::Figures;
+use super::consumption::MEGABYTE;
+use super::figures::{Spans, Unit};
+use crate::workload::Class;
+
+#[derive(Clone, Default)]
+pub struct Tally {
+    pub fresh: Spans,
+    pub interruption: Spans,
+    pub relisted: u64,
+    pub delivery: Spans,
+    pub events: u64,
+    pub reads: Spans,
+    pub dropped: Spans,
+    pub refusals: u64,
+    pub too_old: u64,
+    pub errors: u64,
+    pub bytes: u64,
+}
+
+impl Tally {
+    pub fn figures(&self, class: &Class, seconds: f64) -> Figures {
+        let mut figures = Figures::default();
+        figures.set_unless_zero("readers", class.readers().into());
+        figures.set_unless_zero("synced", (self.fresh.count() - self.fresh.endless) as f64);
+        self.fresh.describe("fresh", Unit::Seconds, &mut figures);
+        figures.set_unless_zero(
+            "never_fresh",
+            self.fresh.endless.max(self.interruption.endless) as f64,
+        );
+        if class.must_be_fresh() && class.readers() > 0 {
+            figures.set("interruptions", self.interruption.count() as f64);
+        }
+        if self.interruption.count() > 0 {
+            self.interruption
+                .describe("interruption", Unit::Milliseconds, &mut figures);
+            figures.set(
+                "relisted_percent",
+                100.0 * self.relisted as f64 / self.interruption.count() as f64,
+            );
+        }
+        figures.set_unless_zero("events_per_s", self.events as f64 / seconds);
+        self.delivery
+            .describe("delivery", Unit::Milliseconds, &mut figures);
+        figures.set_unless_zero(
+            "reads_per_s",
+            (self.reads.count() - self.reads.endless) as f64 / seconds,
+        );
+        figures.set_unless_zero("reads_unfinished", self.reads.endless as f64);
+        self.reads
+            .describe("read", Unit::Milliseconds, &mut figures);
+        self.dropped
+            .describe("dropped", Unit::Seconds, &mut figures);
+        let counts = [
+            ("dropped", self.dropped.count()),
+            ("refusals", self.refusals),
+            ("too_old", self.too_old),
+            ("errors", self.errors),
+        ];
+        counts
+            .into_iter()
+            .for_each(|(name, count)| figures.set_unless_zero(name, count as f64));
+        figures.set_unless_zero("received_mb", self.bytes as f64 / MEGABYTE);
+        figures
+    }
+}
