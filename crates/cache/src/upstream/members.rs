@@ -81,6 +81,16 @@ impl Members {
             .skip(self.preferred.load(Relaxed) + skip)
     }
 
+    /// Deals turns out to the members, alike on every cache whatever the order of its list.
+    pub fn is_turn_of(&self, member: &Member, turn: usize) -> bool {
+        let rank = self
+            .all
+            .iter()
+            .filter(|other| other.url < member.url)
+            .count();
+        turn % self.all.len() == rank
+    }
+
     /// Where to go when `failed` has let a stream down.
     pub fn instead_of(&self, failed: &Member) -> &Member {
         let next = &self.all[(failed.position + 1) % self.all.len()];

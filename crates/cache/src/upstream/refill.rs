@@ -107,7 +107,7 @@ pub async fn refill(cache: &Arc<Cache>, start: Mark) -> Copy {
         .map(|(start, end)| KeyRange { start, end })
         .collect();
     let streams = parts.len().min(STREAMS);
-    let queue = Arc::new(Mutex::new(parts.into_iter().enumerate()));
+    let queue = Arc::new(Mutex::new(Vec::from_iter(parts.into_iter().enumerate())));
     let copy_parts = |stream| {
         let (cache, queue) = (cache.clone(), queue.clone());
         on_own_thread(async move {
@@ -118,8 +118,7 @@ pub async fn refill(cache: &Arc<Cache>, start: Mark) -> Copy {
                 .expect("it has no end");
             let mut source = Source::new(&cache, start, member);
             let mut copied = Vec::new();
-            let take_part = || queue.lock().next();
-            while let Some((position, rest)) = take_part() {
+            while let Some((position, rest)) = source.take_part(&queue) {
                 let mut part = Part {
                     rest,
                     ..Part::default()
@@ -191,6 +190,18 @@ impl<'a> Source<'a> {
             member,
             channel: None,
             patience: PATIENCE,
+        }
+    }
+
+    /// Every cache asks the same member for the same parts, so that it compresses them only once.
+    /// A stream whose member has none left helps the others, from the far end.
+    fn take_part(&self, queue: &Mutex<Vec<(usize, KeyRange)>>) -> Option<(usize, KeyRange)> {
+        let mut queue = queue.lock();
+        let is_own =
+            |&(position, _): &(usize, _)| self.cache.members.is_turn_of(self.member, position);
+        match queue.iter().position(is_own) {
+            Some(own) => Some(queue.remove(own)),
+            None => queue.pop(),
         }
     }
 

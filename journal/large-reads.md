@@ -1,0 +1,48 @@
+# Sending large reads and refills
+
+A Range of Tidewater is one gRPC message of 2 GB, and a restart storm asks the stores for up to twelve such copies at
+once. Neither may cost much memory or delay a write.
+
+## Framing by hand
+
+tonic's generated servers encode a message whole, so each huge Range would hold its full size until sent. A memory
+budget would then admit one or two at a time, or refuse a request that etcd serves. They also give a handler no sign
+that its reader has stalled.
+
+But a protobuf message's length can be computed without encoding it, and its fields may come in any order. So the
+front end measures the selected records, writes the prefix, and encodes them from the snapshot 512 KiB at a time. Each
+chunk holds a share of a small window until the connection drops it. That one mechanism bounds the memory of Range,
+RangeStream, Txn, Scan and Watch, and shows a stall. It costs about 500 lines in `crates/etcd/src/grpc`.
+
+A stalled reader loses its whole connection. Resetting only the stream would be kinder, but hyper does not poll a
+body while its flow-control window is shut, so the body has no way to fail.
+
+## Compressing once for all caches
+
+Three stores held a quarter of Tidewater (485 MB, 750 writes a second). A client imitated caches that start within
+100 ms of each other: a Split into 96 parts, then 12 Scan streams each. The figure is the three stores' CPU seconds, less
+their idle rate, from two runs. The machine was shared and heavily loaded, so wall times said nothing.
+
+| Blocks | 3 caches | 12 caches | Bytes sent to a cache |
+|---|---|---|---|
+| Raw | 1.3, 1.6 | | 485 MB |
+| zstd 1, for each scan | 2.6, 2.6 | 10.1, 10.2 | 46 MB |
+| zstd 1, shared; any member serves any part | 1.8, 2.3 | 2.6, 3.8 | 46 MB |
+| zstd 1, shared; all caches ask one member for a part | 1.0, 1.2 | 1.4, 1.5 | 46 MB |
+
+We took the last. It costs the stores less than sending the bytes raw, and hardly grows with the caches. The unshared
+version is commit 07d7c40, replaced in c2c35e3.
+
+The obvious way to share, one snapshot for all scans, does not work: a cache needs a revision at or after the start of
+its watch, so a later cache cannot use an earlier one's snapshot. Sharing is therefore by block. Blocks end at keys
+chosen by hash, so scans that start at different keys soon cut alike. A block is named by its first and last key, its
+count and its highest revision, which within one history decide its contents exactly. A write spoils one block.
+
+| zstd level | CPU seconds for one copy | Size |
+|---|---|---|
+| −3 | 0.58, 0.67 | 75 MB |
+| −1 | 0.88, 1.22 | 73 MB |
+| 1 | 0.79 (one run) | 46 MB |
+| 2 | 1.04, 1.47 | 46 MB |
+
+We had guessed that a negative level would win. It saves little CPU and sends 60% more.
