@@ -63,7 +63,7 @@ impl<B: Backend> Call<B> {
 
     /// The call's one request.
     pub async fn request<M: Message + Default>(&mut self) -> Result<M, Status> {
-        self.requests().only(MAX_REQUEST_BYTES).await
+        grpc::decode(self.requests().only(MAX_REQUEST_BYTES).await?)
     }
 
     /// Has the store decide `request`: through `locally` on a member, or else upstream.
@@ -133,7 +133,7 @@ impl<B: Backend> Call<B> {
 
     /// Begins an answer that a task will write piece by piece.
     pub fn outlet(&self, chunk_bytes: usize) -> (Outlet, http::Response<Body>) {
-        let stalls = self.front.metrics.stalled_readers.clone();
+        let stalls = self.front.stalls.clone();
         Outlet::new(
             chunk_bytes,
             self.peer.connection.clone(),

@@ -15,7 +15,7 @@ use tonic::Status;
 
 use crate::budget::Budget;
 use crate::call::Call;
-use crate::grpc::Reply;
+use crate::grpc::{Reply, Stalls};
 use crate::metrics::Metrics;
 use crate::{Authority, Backend, Upstream, admin, kv, lease, refill, watch};
 
@@ -23,6 +23,8 @@ use crate::{Authority, Backend, Upstream, admin, kv, lease, refill, watch};
 const REQUEST_BUDGET_BYTES: usize = 256 << 20;
 /// The memory for responses that are encoded whole.
 const RESPONSE_BUDGET_BYTES: usize = 256 << 20;
+/// The memory for the watches themselves: about two million.
+const WATCH_BUDGET_BYTES: usize = 1 << 30;
 /// Each holds about 2 MiB.
 const LARGE_READS: usize = 64;
 /// Apart from other reads, so that a refill never waits for them. Each holds about 2 MiB.
@@ -35,7 +37,7 @@ pub fn routes<B: Backend>(
     registry: &mut Registry,
     shutdown: CancellationToken,
 ) -> Router {
-    let authority = backend.authority();
+    let (authority, metrics) = (backend.authority(), Metrics::register(registry));
     let front = Arc::new(Front {
         held: match &authority {
             Authority::Local(_) => KeyRange::default(),
@@ -44,9 +46,11 @@ pub fn routes<B: Backend>(
         authority,
         backend,
         shutdown,
-        metrics: Metrics::register(registry),
+        stalls: Arc::new(Stalls::new(metrics.stalled_readers.clone())),
+        metrics,
         request_budget: Arc::new(Budget::new(REQUEST_BUDGET_BYTES)),
         response_budget: Budget::new(RESPONSE_BUDGET_BYTES),
+        watch_budget: Budget::new(WATCH_BUDGET_BYTES),
         large_reads: Budget::new(LARGE_READS),
         scans: Budget::new(SCANS),
         frames: refill::SharedFrames::default(),
@@ -100,8 +104,10 @@ pub struct Front<B> {
     pub authority: Authority,
     pub shutdown: CancellationToken,
     pub metrics: Metrics,
+    pub stalls: Arc<Stalls>,
     pub request_budget: Arc<Budget>,
     pub response_budget: Budget,
+    pub watch_budget: Budget,
     pub large_reads: Budget,
     pub scans: Budget,
     pub frames: refill::SharedFrames,

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use prost::Message;
 use tidemark_history::KeyRange;
 use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget};
 use tidemark_proto::etcdserverpb::range_request::{SortOrder, SortTarget};
@@ -13,6 +12,7 @@ use tidemark_proto::etcdserverpb::{
 use tonic::Status;
 
 use crate::Error;
+use crate::grpc::protobuf::fields;
 
 /// The largest value.
 pub const MAX_VALUE_BYTES: usize = 3 << 19;
@@ -23,6 +23,8 @@ pub const MAX_REQUEST_BYTES: usize = 8 << 20;
 /// The most compares, or operations in one branch, of a transaction. Nested transactions share
 /// what their parents leave.
 pub const MAX_OPERATIONS: usize = 128;
+/// The most compares and operations in a transaction and all those nested in it.
+pub const MAX_NESTED_OPERATIONS: usize = 4096;
 
 /// Checks the key, or the start of the range, that a request names.
 pub fn key(key: &[u8]) -> Result<(), Error> {
@@ -60,13 +62,33 @@ pub fn delete_range(request: &DeleteRangeRequest) -> Result<(), Error> {
     key(&request.key)
 }
 
+/// Counts a transaction's parts before it is decoded, since two bytes can decode to 150.
+pub fn encoded_txn(encoded: &[u8]) -> Result<(), Error> {
+    const COMPARE: u32 = 1;
+    const REQUEST_TXN: u32 = 4;
+    let (mut transactions, mut parts) = (vec![encoded], 0);
+    while let Some(transaction) = transactions.pop() {
+        for (tag, part) in fields(transaction) {
+            parts += 1;
+            let nested = fields(part).filter(|&(inner, _)| tag != COMPARE && inner == REQUEST_TXN);
+            transactions.extend(
+                nested
+                    .map(|(_, nested)| nested)
+                    .take(MAX_NESTED_OPERATIONS + 1),
+            );
+            if parts.max(transactions.len()) > MAX_NESTED_OPERATIONS {
+                return Err(Error::TooManyOperations);
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Checks a transaction, nested ones included. One that passes writes no key twice.
 pub fn txn(request: &TxnRequest) -> Result<(), Status> {
     shape(request, MAX_OPERATIONS)?;
     Writes::of_either_branch(request)?;
-    if request.encoded_len() > MAX_REQUEST_BYTES {
-        return Err(Error::RequestTooLarge.into());
-    }
+
     Ok(())
 }
 

@@ -330,3 +330,94 @@ async fn requests_that_cannot_be_served_are_refused_by_name() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_of_stalled_watchers_is_thinned_at_once() {
+    let mut server = Server::at(1);
+    let mut unread = Vec::new();
+    for _ in 0..2500 {
+        unread.push(server.watch(&[0]).await);
+    }
+    (0..10).for_each(|_| _ = server.put("a", 30_000));
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(server.backend.history.cursors(), 2048);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_finds_one_event_in_a_long_past_of_others() {
+    let mut server = Server::at(1);
+    for revision in 2..100_000 {
+        server.history.change(record(
+            if revision == 70_000 { "rare" } else { "common" },
+            0,
+            revision,
+        ));
+    }
+    server.history.publish();
+    let (requests, mut responses) = server.watch(&[]).await;
+    let request = WatchCreateRequest {
+        key: "rare".into(),
+        start_revision: 1,
+        ..Default::default()
+    };
+    requests
+        .unbounded_send(RequestUnion::CreateRequest(request))
+        .unwrap();
+    assert!(next(&mut responses).await.created);
+    assert_eq!(
+        next(&mut responses).await.events[0]
+            .kv
+            .as_ref()
+            .unwrap()
+            .mod_revision,
+        70_000
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_client_cannot_fill_the_memory_with_watches() {
+    let server = Server::at(1);
+    let (requests, mut responses) = server.watch(&[]).await;
+    let request = WatchCreateRequest {
+        key: vec![1; 64 << 10].into(),
+        ..Default::default()
+    };
+    for created in 0.. {
+        requests
+            .unbounded_send(RequestUnion::CreateRequest(request.clone()))
+            .unwrap();
+        let response = next(&mut responses).await;
+        if response.canceled {
+            assert_eq!(response.cancel_reason, "tidemark: too many watches");
+            break;
+        }
+        assert!(created < 4096);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wide_tree_of_transactions_is_refused() {
+    let server = Server::at(1);
+    let nest = |inner: TxnRequest, copies| TxnRequest {
+        success: vec![
+            RequestOp {
+                request: Some(request_op::Request::RequestTxn(inner))
+            };
+            copies
+        ],
+        ..Default::default()
+    };
+    let mut client = KvClient::new(server.connect("client"));
+    let tree = |copies| nest(nest(nest(TxnRequest::default(), copies), copies), copies);
+    assert_eq!(
+        client
+            .txn(tree(15))
+            .await
+            .unwrap()
+            .get_ref()
+            .responses
+            .len(),
+        15
+    );
+    assert!(Error::TooManyOperations.is(&client.txn(tree(40)).await.unwrap_err()));
+}

@@ -48,9 +48,9 @@ impl Inlet {
         }
     }
 
-    /// The request of a call that has exactly one.
-    pub async fn only<M: Message + Default>(&mut self, max_bytes: usize) -> Result<M, Status> {
-        tokio::time::timeout(REQUEST_TIMEOUT, self.next(max_bytes))
+    /// The encoded request of a call that has exactly one.
+    pub async fn only(&mut self, max_bytes: usize) -> Result<Bytes, Status> {
+        tokio::time::timeout(REQUEST_TIMEOUT, self.next_encoded(max_bytes))
             .await
             .map_err(|_| {
                 Status::deadline_exceeded("tidemark: the request did not arrive in time")
@@ -63,6 +63,10 @@ impl Inlet {
         &mut self,
         max_bytes: usize,
     ) -> Result<Option<M>, Status> {
+        self.next_encoded(max_bytes).await?.map(decode).transpose()
+    }
+
+    async fn next_encoded(&mut self, max_bytes: usize) -> Result<Option<Bytes>, Status> {
         let length = match self.length {
             Some(length) => length,
             None => match self.take(PREFIX_BYTES).await? {
@@ -78,9 +82,7 @@ impl Inlet {
         if let Some(claim) = self.claim.take() {
             message = claimed(message, claim);
         }
-        M::decode(message)
-            .map(Some)
-            .map_err(|error| Status::invalid_argument(format!("tidemark: {error}")))
+        Ok(Some(message))
     }
 
     /// Exactly `length` bytes, or `None` if the body ends before the first of them.
@@ -106,6 +108,11 @@ impl Inlet {
             }
         }
     }
+}
+
+/// Decodes a request.
+pub fn decode<M: Message + Default>(encoded: Bytes) -> Result<M, Status> {
+    M::decode(encoded).map_err(|error| Status::invalid_argument(format!("tidemark: {error}")))
 }
 
 fn announced_length(mut prefix: Bytes, max_bytes: usize) -> Result<usize, Status> {

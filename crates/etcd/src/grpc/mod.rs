@@ -19,8 +19,8 @@ use http_body_util::StreamBody;
 use prost::Message;
 use tonic::Status;
 
-pub use inlet::Inlet;
-pub use outlet::Outlet;
+pub use inlet::{Inlet, decode};
+pub use outlet::{Outlet, Stalls};
 
 /// The start of an answer, or the status that refuses the call.
 pub type Reply = Result<http::Response<Body>, Status>;

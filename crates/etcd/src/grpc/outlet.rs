@@ -15,10 +15,29 @@ use tonic::Status;
 /// A reader that takes no chunk for this long loses its connection. HTTP/2 offers nothing gentler:
 /// a status would queue behind the bytes that it is not reading.
 const STALL_TIMEOUT: Duration = Duration::from_secs(45);
+/// With more readers than this holding up their responses, which is about 600 MB of watch
+/// streams, the next ones get only [`CROWDED_STALL_TIMEOUT`].
+const CROWD: usize = 2048;
+const CROWDED_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Enough that the next chunk is ready while one is being written.
 const CHUNKS_IN_FLIGHT: usize = 3;
 /// Roughly what a chunk costs in the queues beyond its bytes.
 const CHUNK_OVERHEAD_BYTES: usize = 256;
+
+/// What a server's outlets know of each other's readers.
+pub struct Stalls {
+    patient_waits: Semaphore,
+    dropped: Counter,
+}
+
+impl Stalls {
+    pub fn new(dropped: Counter) -> Self {
+        Self {
+            patient_waits: Semaphore::new(CROWD),
+            dropped,
+        }
+    }
+}
 
 /// The sending half of a call. It never holds more than four chunks.
 pub struct Outlet {
@@ -30,7 +49,7 @@ pub struct Outlet {
     window: Arc<Semaphore>,
     connection: Connection,
     sent_bytes: Counter,
-    stalls: Counter,
+    stalls: Arc<Stalls>,
 }
 
 impl Outlet {
@@ -39,7 +58,7 @@ impl Outlet {
         chunk_bytes: usize,
         connection: Connection,
         sent_bytes: Counter,
-        stalls: Counter,
+        stalls: Arc<Stalls>,
     ) -> (Self, http::Response<Body>) {
         let (frames, mut receiver) = mpsc::unbounded_channel();
         let response = super::response(futures::stream::poll_fn(move |cx| receiver.poll_recv(cx)));
@@ -121,13 +140,22 @@ impl Outlet {
 
     async fn room(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Status> {
         let bytes = bytes.min(CHUNKS_IN_FLIGHT * self.chunk_bytes) as u32;
+        if let Ok(room) = self.window.clone().try_acquire_many_owned(bytes) {
+            return Ok(room);
+        }
+        let patient = self.stalls.patient_waits.try_acquire();
+        let timeout = if patient.is_ok() {
+            STALL_TIMEOUT
+        } else {
+            CROWDED_STALL_TIMEOUT
+        };
         let room = self.window.clone().acquire_many_owned(bytes);
-        let Ok(room) = tokio::time::timeout(STALL_TIMEOUT, room).await else {
-            tracing::info!(
+        let Ok(room) = tokio::time::timeout(timeout, room).await else {
+            tracing::debug!(
                 connection = self.connection.id(),
                 "dropping a stalled gRPC reader"
             );
-            self.stalls.inc();
+            self.stalls.dropped.inc();
             self.connection.abort();
             self.window.close();
             return Err(stalled());

@@ -3,7 +3,10 @@
 //! Fields may come in any order, so a message with records in it is its other fields, encoded by
 //! prost, followed by these.
 
-use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint};
+use prost::encoding::{
+    DecodeContext, WireType, decode_key, decode_varint, encode_key, encode_varint,
+    encoded_len_varint, skip_field,
+};
 
 use crate::block::Entry;
 
@@ -62,4 +65,21 @@ fn strings<'a>(entry: &Entry<'a>) -> impl Iterator<Item = (u32, &'a [u8])> {
     [(1, entry.key), (5, entry.value)]
         .into_iter()
         .filter(|(_, bytes)| !bytes.is_empty())
+}
+
+/// The tags and contents of a message's length-delimited fields, as far as it is well formed.
+pub fn fields(mut message: &[u8]) -> impl Iterator<Item = (u32, &[u8])> {
+    std::iter::from_fn(move || {
+        loop {
+            if message.is_empty() {
+                return None;
+            }
+            let (tag, wire_type) = decode_key(&mut message).ok()?;
+            if wire_type == WireType::LengthDelimited {
+                let length = decode_varint(&mut message).ok()?.try_into().ok()?;
+                return Some((tag, message.split_off(..length)?));
+            }
+            skip_field(wire_type, tag, &mut message, DecodeContext::default()).ok()?;
+        }
+    })
 }

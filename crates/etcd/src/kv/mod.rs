@@ -8,14 +8,16 @@ use tidemark_proto::etcdserverpb::TxnRequest;
 
 use crate::access::Footprint;
 use crate::call::Call;
-use crate::grpc::Reply;
+use crate::grpc::{self, Reply};
 use crate::{Backend, validate};
 
 pub use read::{fresh_view, range, range_stream};
 pub use write::{compact, delete_range, put};
 
 pub async fn txn<B: Backend>(mut call: Call<B>) -> Reply {
-    let request: TxnRequest = call.request().await?;
+    let encoded = call.requests().only(validate::MAX_REQUEST_BYTES).await?;
+    validate::encoded_txn(&encoded)?;
+    let request: TxnRequest = grpc::decode(encoded)?;
     validate::txn(&request)?;
     let footprint = Footprint::of(&request);
     footprint.authorize(&call.peer.identity)?;

@@ -21,6 +21,8 @@ use crate::{Backend, Error, access, bulk, validate};
 /// A read that visits more keys than this, or returns more bytes, is a large one.
 const SMALL_KEYS: usize = 2048;
 const SMALL_BYTES: usize = 2 << 20;
+/// Rewinding to a past revision searches and copies part of the tree for each event since.
+const VISITS_PER_UNDO: usize = 8;
 
 /// `TxnResponse.responses`, and two cases of `ResponseOp`.
 const RESPONSES: u32 = 3;
@@ -70,8 +72,12 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     }
     let slot = call.front.large_reads.take(&call.peer, 1).await?;
     let view = fresh_view(&call.front, request.serializable, request.revision).await?;
-    let selection = select(&call.front, &view, &request)?;
-    let summary = selection.summary(call.front.header(view.identity, view.revision()));
+    let (front, header) = (
+        call.front.clone(),
+        call.front.header(view.identity, view.revision()),
+    );
+    let selection = bulk::run(async move { select(&front, &view, &request) }).await?;
+    let summary = selection.summary(header);
     let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
     bulk::runtime().spawn(async move {
         let outcome = bulk::within_lifetime(answer::stream(&mut outlet, summary, selection)).await;
@@ -149,21 +155,23 @@ pub async fn fresh_view<B: Backend>(
 
 /// About how many keys answering a Range will look at.
 fn visits<I: Indexes>(view: &View<I>, request: &RangeRequest, keys: &KeyRange) -> usize {
-    if request.count_only || keys.single_key().is_some() {
-        return 1;
-    }
+    let undone = match request.revision {
+        ..=0 => 0,
+        past => view.events(Revision(past), view.revision()).len(),
+    };
     let scans = query::filters(request) || request.sort_target() != SortTarget::Key;
     let limit = usize::try_from(request.limit)
         .ok()
         .filter(|&limit| limit > 0 && !scans);
-    // Each event since a past revision may have deleted one of its keys.
-    let deleted = if request.revision > 0 {
-        view.events(Revision(request.revision), view.revision())
+    let read = match request.count_only || keys.single_key().is_some() {
+        true => 1,
+        false => view
+            .head
+            .positions(keys)
             .len()
-    } else {
-        0
+            .min(limit.unwrap_or(usize::MAX)),
     };
-    (view.head.positions(keys).len() + deleted).min(limit.unwrap_or(usize::MAX))
+    read + undone * VISITS_PER_UNDO
 }
 
 /// Sends the answer that `plan` lays out: at once if it is small, and otherwise in its turn, piece

@@ -11,8 +11,10 @@ use super::source::{Local, Source};
 use super::{NO_WATCH, Watch, WatchStream};
 use crate::{Backend, Error, access};
 
-/// Each costs about 500 bytes.
-const MAX_WATCHES: usize = 100_000;
+/// What a watch is charged beyond its keys.
+const WATCH_BYTES: usize = 512;
+/// A relay also holds a stream upstream, and perhaps a connection.
+const RELAY_BYTES: usize = 256 << 10;
 /// An empty store is at this revision, so no event has it or a lower one.
 const FIRST_REVISION: Revision = Revision(1);
 
@@ -37,21 +39,40 @@ impl<B: Backend> WatchStream<B> {
             created: true,
             ..WatchResponse::default()
         };
-        if let Some(cancel_reason) = self.objection(&request, &keys) {
-            return self
-                .outlet
-                .put(&WatchResponse {
-                    canceled: true,
-                    cancel_reason,
-                    ..created
-                })
-                .await;
-        }
+        let upstream = self.call.front.upstream_for(&keys);
+        let bytes = if upstream.is_some() {
+            RELAY_BYTES
+        } else {
+            WATCH_BYTES
+        } + request.key.len()
+            + request.range_end.len();
+        let memory = match self.objection(&request, &keys) {
+            Some(objection) => Err(objection),
+            None => self
+                .call
+                .front
+                .watch_budget
+                .try_take(&self.call.peer, bytes)
+                .ok_or_else(|| "tidemark: too many watches".into()),
+        };
+        let memory = match memory {
+            Ok(memory) => memory,
+            Err(cancel_reason) => {
+                return self
+                    .outlet
+                    .put(&WatchResponse {
+                        canceled: true,
+                        cancel_reason,
+                        ..created
+                    })
+                    .await;
+            }
+        };
         let after = match request.start_revision {
             0 => head,
             start => FIRST_REVISION.max(Revision(start - 1)),
         };
-        let (source, created) = match self.call.front.upstream_for(&keys) {
+        let (source, created) = match upstream {
             None => (self.follow(&request, keys, identity, after), created),
             Some(upstream) => {
                 let channel = self
@@ -89,6 +110,7 @@ impl<B: Backend> WatchStream<B> {
                 fragment,
                 periodic_progress,
                 quiet: true,
+                _memory: memory,
             },
         );
         self.call.front.metrics.watches.inc();
@@ -124,8 +146,6 @@ impl<B: Backend> WatchStream<B> {
             .any(|&filter| FilterType::try_from(filter).is_err())
         {
             "tidemark: unknown watch filter".into()
-        } else if self.watches.len() >= MAX_WATCHES {
-            format!("tidemark: a stream may hold {MAX_WATCHES} watches")
         } else {
             return None;
         })
@@ -142,7 +162,8 @@ impl<B: Backend> WatchStream<B> {
         let cursor = backend
             .history()
             .watch(identity, Topic::of_range(&keys), after);
-        let before_window = after < backend.history().view().floor;
+        let view = backend.history().view();
+        let before_window = after < view.floor;
         let wants = |filter: FilterType| !request.filters.contains(&filter.into());
         Source::Local(Local {
             cursor,
@@ -150,6 +171,7 @@ impl<B: Backend> WatchStream<B> {
             wants_puts: wants(FilterType::Noput),
             wants_deletes: wants(FilterType::Nodelete),
             wants_previous: request.prev_kv,
+            created_at: view.revision(),
             reaching_back: before_window
                 .then(|| async move { backend.reach_back(after).await }.boxed()),
         })

@@ -25,12 +25,13 @@ use tonic::Status;
 use tonic::transport::Channel;
 
 use crate::Backend;
+use crate::budget::Claim;
 use crate::call::Call;
 use crate::grpc::{Inlet, Outlet, Reply};
 use crate::validate::MAX_KEY_BYTES;
 use progress::Progress;
 use ready::ReadyQueue;
-use source::{Ending, Source};
+use source::{Ending, SEARCH_STEP, Source};
 
 /// One watch's turn, and the piece in which the stream leaves. A stalled stream holds five of
 /// these, or their like in whole revisions.
@@ -89,6 +90,7 @@ struct Watch<I: Indexes> {
     periodic_progress: bool,
     /// No event has been sent since the last periodic tick.
     quiet: bool,
+    _memory: Claim,
 }
 
 impl<B: Backend> WatchStream<B> {
@@ -185,11 +187,15 @@ impl<B: Backend> WatchStream<B> {
             return Ok(());
         };
         let front = &self.call.front;
+        let before = watch.source.position();
         let changes = match watch.source.read(limit, &watch.waker) {
             Ok(changes) => changes,
             Err(Ending::TooOld(oldest)) => return self.cancel_as_too_old(id, oldest).await,
             Err(Ending::Stream(status)) => return Err(status),
         };
+        if watch.source.position() >= before + SEARCH_STEP {
+            tokio::task::yield_now().await;
+        }
         if changes.is_empty() {
             return Ok(());
         }

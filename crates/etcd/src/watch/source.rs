@@ -11,6 +11,9 @@ use super::CHUNK_BYTES;
 use super::events::Change;
 use super::relay::Relay;
 
+/// The revisions of the past that one turn searches, in well under a millisecond.
+pub const SEARCH_STEP: i64 = 16_384;
+
 /// Why a source has no more events.
 pub enum Ending {
     /// Its next events are gone. A watch could start from this revision.
@@ -31,6 +34,8 @@ pub struct Local<I: Indexes> {
     pub wants_puts: bool,
     pub wants_deletes: bool,
     pub wants_previous: bool,
+    /// The head when the watch was created. No index says which events before it are the watch's.
+    pub created_at: Revision,
     /// Extends a cache's window back to the cursor, which is not read until that has been tried.
     pub reaching_back: Option<BoxFuture<'static, ()>>,
 }
@@ -96,6 +101,12 @@ impl<I: Indexes> Local<I> {
             }
             self.reaching_back = None;
         }
+        let position = self.cursor.position();
+        let limit = if position < self.created_at {
+            limit.min(position + SEARCH_STEP)
+        } else {
+            limit
+        };
         let read = self.cursor.read_through(limit, |event| {
             let wanted = if event.record.is_tombstone() {
                 self.wants_deletes
