@@ -22,7 +22,7 @@ def print_change(kind: str, pod: client.V1Pod) -> None:
 
 
 def main() -> None:
-    config.load_kube_config()
+    config.load_kube_config()  # type: ignore[no-untyped-call]
     list_pods = client.CoreV1Api().list_pod_for_all_namespaces
     revision = None
     while True:
@@ -34,7 +34,7 @@ def main() -> None:
                     print_change("ADDED", pod)
                 assert pods.metadata
                 revision = pods.metadata.resource_version
-            for event in watch.Watch().stream(list_pods, resource_version=revision):
+            for event in watch.Watch().stream(list_pods, resource_version=revision):  # type: ignore[no-untyped-call]
                 print_change(event["type"], event["object"])
                 revision = event["object"].metadata.resource_version
         except client.ApiException as error:
