@@ -1,5 +1,6 @@
 //! How the client commands find a cluster and reach it.
 
+use std::error::Error;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,12 +13,14 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use tidemark_net::{Security, SecurityArgs, parse_url};
 use tidemark_proto::etcdserverpb::RangeRequest;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tonic::Code;
 use tonic::transport::Channel;
 
 use crate::manifest::{self, Manifest};
 
 const DEFAULT_ENDPOINT: &str = "http://127.0.0.1:7400";
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -74,28 +77,45 @@ impl Cluster {
     /// is sent means that no write ever has to be sent twice.
     pub async fn connect(&self) -> anyhow::Result<Channel> {
         let attempts = self.endpoints.iter().map(|url| {
-            let attempt = async move {
-                let channel = self.security.dialer().channel(url)?;
-                let probe = RangeRequest {
-                    key: Bytes::from_static(b"health"),
-                    count_only: true,
-                    ..Default::default()
-                };
-                let mut client = KvClient::new(channel.clone());
-                timeout(ANSWER_TIMEOUT, client.range(probe))
-                    .await?
-                    .map_err(explain)?;
-                anyhow::Ok(channel)
-            };
-            Box::pin(async move { attempt.await.with_context(|| format!("cannot use {url}")) })
+            Box::pin(async move {
+                self.probe(url)
+                    .await
+                    .with_context(|| format!("cannot use {url}"))
+            })
         });
         Ok(select_ok(attempts).await?.0)
+    }
+
+    /// Waits out an election or a failover, but not a server that is not there.
+    async fn probe(&self, url: &str) -> anyhow::Result<Channel> {
+        let channel = self.security.dialer().channel(url)?;
+        let mut client = KvClient::new(channel.clone());
+        let deadline = Instant::now() + ANSWER_TIMEOUT;
+        loop {
+            let probe = RangeRequest {
+                key: Bytes::from_static(b"health"),
+                count_only: true,
+                ..Default::default()
+            };
+            let Err(status) = timeout_at(deadline, client.range(probe))
+                .await
+                .ok()
+                .context("no answer")?
+            else {
+                return Ok(channel);
+            };
+            let is_passing = status.code() == Code::Unavailable && status.source().is_none();
+            if !is_passing || Instant::now() + 2 * RETRY_PAUSE > deadline {
+                return Err(explain(status));
+            }
+            sleep(RETRY_PAUSE).await;
+        }
     }
 }
 
 /// A gRPC failure as one line: the server's own words, or the root cause if it was not reached.
 pub fn explain(status: tonic::Status) -> anyhow::Error {
-    let causes = std::iter::successors(std::error::Error::source(&status), |cause| cause.source());
+    let causes = std::iter::successors(status.source(), |cause| cause.source());
     match causes.last() {
         Some(cause) => anyhow!("{cause}"),
         None => anyhow!("{} ({:?})", status.message(), status.code()),

@@ -52,10 +52,12 @@ async fn a_newcomer_writes_reads_watches_and_deletes() {
     ];
     let _watch = Process::spawn(&mut Process::command(arguments), &printed);
     let expected = format!("2 PUT {key} {object}\n3 DELETE {key}\n");
-    until("both events", async || {
-        std::fs::read_to_string(&printed).unwrap() == expected
+    let output = || std::fs::read_to_string(&printed).unwrap();
+    until("a second line, or an error", async || {
+        output().contains("error") || output().lines().count() > 1
     })
     .await;
+    assert_eq!(output(), expected);
 }
 
 #[tokio::test]
