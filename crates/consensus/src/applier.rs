@@ -49,10 +49,14 @@ pub async fn run<R: Send + 'static>(
                     history,
                     repliers,
                 } => {
-                    let mut repliers = repliers.into_iter();
+                    let (mut repliers, mut commands) = (repliers.into_iter(), 0);
                     apply_entry(&mut machine, history, &entry, |reply| {
                         replies.extend(repliers.next().map(|replier| (replier, reply)));
+                        commands += 1;
                     });
+                    shared
+                        .replay_commands
+                        .fetch_add(commands, Ordering::Relaxed);
                     bytes += entry.weight();
                     applied = Some(entry.index);
                 }

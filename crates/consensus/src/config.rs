@@ -26,8 +26,9 @@ pub struct Config {
     pub election_timeout: Duration,
     /// How long a proposal or read barrier waits for its outcome.
     pub request_timeout: Duration,
-    /// A snapshot is taken once the log has grown by this much, or by twice the size of the last
-    /// snapshot if that is more. Segment and cache sizes derive from it.
+    /// A snapshot is taken once the log has grown by this much, or by the size of the last snapshot
+    /// if that is more. A command counts for at least 1 KiB.
+    /// Segment and cache sizes derive from it.
     pub snapshot_log_bytes: u64,
 }
 

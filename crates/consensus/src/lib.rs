@@ -10,6 +10,7 @@
 
 mod applier;
 mod charter;
+mod commands;
 mod config;
 mod discovery;
 mod disk;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use prost::Message as _;
 use raft::eraftpb::{self, MessageType};
 
-use crate::{ChangeError, Error, MAX_CHUNK_BYTES, MemberId};
+use crate::{ChangeError, Error, MAX_CHUNK_BYTES, MemberId, commands};
 
 #[allow(missing_docs, clippy::large_enum_variant)]
 mod generated {
@@ -45,7 +45,7 @@ impl Entry {
             .concat()
             .into();
         Self {
-            data: Commands { commands }.encode_to_vec().into(),
+            data: commands::pack(commands),
             tag,
             ..Self::default()
         }
@@ -75,9 +75,7 @@ impl Entry {
         if self.tag == CHARTER_TAG {
             return Vec::new();
         }
-        Commands::decode(self.data.clone())
-            .expect("members log valid commands")
-            .commands
+        commands::unpack(self.data.clone())
     }
 
     /// Roughly what it takes in memory.

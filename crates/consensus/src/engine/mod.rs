@@ -172,6 +172,9 @@ impl<R: Send + 'static> Engine<R> {
         let log = CachedLog::new(&loaded);
         let raft = Raft::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()));
         shared.applied.store(loaded.log.commit, Ordering::Release);
+        shared
+            .replay_commands
+            .store(loaded.replayed_commands, Ordering::Relaxed);
         let mut engine = Self {
             id,
             incarnation: random_id(&mut random),

@@ -24,6 +24,8 @@ use crate::wire::snapshot_piece::Body;
 use crate::wire::{Charter, SnapshotHeader, SnapshotPiece, SnapshotRequest};
 use crate::{Chunks, Disk, MemberId};
 
+/// The least that a command counts for. Small ones take little disk, but as long to replay.
+const COMMAND_COST_BYTES: u64 = 1 << 10;
 const RETRY_TICKS: u64 = 5 * ELECTION_TICKS;
 /// How long either end of a transfer waits for the other to move one chunk.
 const TRANSFER_PATIENCE: Duration = Duration::from_secs(5);
@@ -69,13 +71,10 @@ impl<R: Send + 'static> Engine<R> {
             self.segments.bytes_after(0) + snapshots.bytes,
             Ordering::Relaxed,
         );
-        // Writing the state costs at most half as much as writing the log that it replaces.
-        let threshold = self
-            .shared
-            .config
-            .snapshot_log_bytes
-            .max(2 * snapshots.bytes);
-        let is_due = self.segments.bytes_after(snapshots.index) >= threshold
+        // Writing the state costs no more than writing the log that it replaces.
+        let threshold = self.shared.config.snapshot_log_bytes.max(snapshots.bytes);
+        let replay_cost = self.shared.replay_commands.load(Ordering::Relaxed) * COMMAND_COST_BYTES;
+        let is_due = self.segments.bytes_after(snapshots.index).max(replay_cost) >= threshold
             && self.now >= snapshots.save_after;
         let has_news = self.raft.raft_log.applied > snapshots.index && self.charter.history != 0;
         if is_due && has_news && !snapshots.saving && !snapshots.fetching {
@@ -102,6 +101,7 @@ impl<R: Send + 'static> Engine<R> {
 
     fn save_snapshot(&mut self, threshold: u64) {
         self.snapshots.saving = true;
+        self.shared.replay_commands.store(0, Ordering::Relaxed);
         let (header, chunks) = self.freeze();
         let pace = Pace {
             segments: self.segments.clone(),

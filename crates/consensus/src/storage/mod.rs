@@ -96,6 +96,7 @@ pub struct Loaded {
     pub restart_after: Option<Position>,
     pub snapshot_index: u64,
     pub snapshot_bytes: u64,
+    pub replayed_commands: u64,
 }
 
 /// Reads the directory into `machine`, which is left alone if there is damage. `held_index` is
@@ -124,7 +125,7 @@ pub async fn load<R: Send + 'static>(
         snapshot::remove_older(disk, position.index)?;
     }
 
-    let (mut uncommitted, mut next) = (Vec::new(), position.index + 1);
+    let (mut uncommitted, mut next, mut replayed_commands) = (Vec::new(), position.index + 1, 0);
     while next <= log.outline.last_index {
         // The machine has changed by now, so damage can no longer be repaired in this process.
         let entries = log
@@ -143,7 +144,7 @@ pub async fn load<R: Send + 'static>(
             {
                 charter = newer;
             }
-            apply_entry(machine, charter.history, &entry, drop);
+            apply_entry(machine, charter.history, &entry, |_| replayed_commands += 1);
         }
     }
     log.outline
@@ -157,6 +158,7 @@ pub async fn load<R: Send + 'static>(
         restart_after,
         snapshot_index: position.index,
         snapshot_bytes,
+        replayed_commands,
     })
 }
 
