@@ -10,7 +10,7 @@ use futures::{Stream, StreamExt};
 use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 use http::{HeaderMap, HeaderValue, Response};
 
-use super::gzip::Block;
+use super::blocks::Block;
 use super::json;
 use crate::outflow::Registered;
 
@@ -21,8 +21,8 @@ const EMPTY_FINAL_BLOCK: [u8; 2] = [3, 0];
 /// The next part of an answer.
 pub enum Piece {
     Plain(Vec<u8>),
-    /// Only in a gzipped answer.
-    Deflated(Arc<Block>),
+    /// Compressed if, and only if, the answer is gzipped.
+ Shared(Arc<Block>),
 }
 
 impl Piece {
@@ -55,7 +55,7 @@ pub fn streamed(
     if !is_gzipped {
         return json(outflow.body(pieces.map(|piece| match piece {
             Piece::Plain(bytes) => bytes.into(),
-            Piece::Deflated(_) => unreachable!("the answer is not gzipped"),
+            Piece::Shared(block) => block.bytes.clone(),
         })));
     }
     let mut response = json(outflow.body(gzip_member(pieces)));
@@ -77,10 +77,11 @@ fn gzip_member(pieces: impl Stream<Item = Piece>) -> impl Stream<Item = Bytes> {
                     length += bytes.len();
                     yield stored_blocks(&bytes);
                 }
-                Piece::Deflated(block) => {
-                    checksum.combine(&block.checksum);
-                    length += block.raw_length;
-                    yield block.deflated.clone();
+                Piece::Shared(block) => {
+                    let (its_checksum, its_length) = block.inflated.as_ref().expect("it is compressed");
+                    checksum.combine(its_checksum);
+                    length += its_length;
+                    yield block.bytes.clone();
                 }
             }
         }
@@ -115,9 +116,9 @@ mod tests {
         let block = Arc::new(Block::compress(&shared));
         let pieces = [
             Piece::Plain(Vec::new()),
-            Piece::Deflated(block.clone()),
+            Piece::Shared(block.clone()),
             Piece::Plain(long.clone()),
-            Piece::Deflated(block),
+            Piece::Shared(block),
         ];
         let body: Vec<Bytes> = gzip_member(futures::stream::iter(pieces)).collect().await;
         let mut decoded = Vec::new();

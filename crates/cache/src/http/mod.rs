@@ -1,7 +1,7 @@
 //! The Kubernetes read API: from a request to a proven snapshot or position, and its answer.
 
 mod encoding;
-mod gzip;
+mod blocks;
 mod list;
 mod objects;
 mod watch;
@@ -18,7 +18,7 @@ use tidemark_kube::{Freshness, Read, Renderer, Request, Status, Verb, WatchStart
 use tidemark_net::{Identity, Peer};
 use tokio::time::timeout;
 
-pub use self::gzip::SharedBlocks;
+pub use self::blocks::SharedBlocks;
 use crate::index::{Record, Snapshot, View};
 use crate::outflow::{Client, Outflow};
 use crate::selection::unreadable;

@@ -9,7 +9,7 @@ use tidemark_kube::{EventType, Format, Renderer, Status, Stored};
 
 use super::Call;
 use super::encoding::Piece;
-use super::gzip::{self, BlockName};
+use super::blocks::{self, BlockName};
 use crate::admission::{Overloaded, Permit};
 use crate::index::Record;
 use crate::selection::{SCAN_STEP, Selection};
@@ -85,18 +85,19 @@ impl Objects {
         let (cache, format) = (call.cache.clone(), call.read.format);
         async_stream::stream! {
             let mut out = head;
-            if is_gzipped {
+            if is_gzipped || (*blocks::RAW > 0 && bytes > 32 << 20 && !matches!(format, Format::Table(_))) {
                 yield Piece::Plain(std::mem::take(&mut out));
-                let blocks = gzip::cut(selection).map(|records| {
+                let blocks = blocks::cut(selection).map(|records| {
                     let name = BlockName::new(identity, framing, format, &records);
                     let mut renderer = renderer.clone();
-                    gzip::shared_block(&cache, name, move |out| {
+                    blocks::shared_block(&cache, name, is_gzipped, move |out| {
                         records.iter().for_each(|record| write(out, &mut renderer, framing, record));
                     })
                 });
-                let mut blocks = std::pin::pin!(blocks.buffered(GZIP_LOOKAHEAD));
+                let mut blocks = std::pin::pin!(blocks.buffered(if is_gzipped || *blocks::RAW == 2 { GZIP_LOOKAHEAD } else { 1 }));
                 while let Some(block) = blocks.next().await {
-                    yield Piece::Deflated(block);
+                    yield Piece::Shared(block);
+                    tokio::task::coop::consume_budget().await;
                 }
             } else {
                 loop {

@@ -1,4 +1,4 @@
-//! Compresses each run of objects once, for all the answers that hold it.
+//! Renders and compresses each run of objects once, for all the answers that hold it.
 //!
 //! Answers come from different snapshots, so blocks are cut where the keys say and named by the
 //! versions in them. A write then spoils one block, and the others still match.
@@ -29,13 +29,17 @@ const LEVEL: u32 = 2;
 /// Long enough for the slowest of several controllers that started together.
 const KEPT_FOR: Ticks = seconds(20);
 /// Counted before compression, as a multiple of the live data: about a quarter of it after.
-const KEPT_PER_LIVE_BYTE: f64 = 1.25;
+const DEFLATED_PER_LIVE_BYTE: f64 = 1.25;
+/// Plain blocks serve only readers that are close together. Those behind gain on the one in front,
+/// which does the rendering.
+const PLAIN_PER_LIVE_BYTE: f64 = 0.05;
 
-/// Deflate blocks that end on a byte boundary and refer to nothing before them.
+/// A run of rendered objects.
 pub struct Block {
-    pub deflated: Bytes,
-    pub checksum: crc32fast::Hasher,
-    pub raw_length: usize,
+    /// If compressed, deflate blocks that end on a byte boundary and refer to nothing before them.
+    pub bytes: Bytes,
+    /// If compressed, the checksum and the length of what they stand for.
+    pub inflated: Option<(crc32fast::Hasher, usize)>,
 }
 
 /// Everything that a block's bytes depend on.
@@ -50,9 +54,9 @@ pub struct BlockName {
 
 type FutureBlock = Shared<BoxFuture<'static, Arc<Block>>>;
 
-/// The blocks that were compressed lately.
+/// The blocks that were made lately.
 #[derive(Default)]
-pub struct SharedBlocks(Mutex<Kept>);
+pub struct SharedBlocks { plain: Mutex<Kept>, deflated: Mutex<Kept> }
 
 #[derive(Default)]
 struct Kept {
@@ -81,9 +85,7 @@ impl Block {
         let mut checksum = crc32fast::Hasher::new();
         checksum.update(raw);
         Self {
-            deflated: Bytes::copy_from_slice(&deflated),
-            checksum,
-            raw_length: raw.len(),
+            bytes: Bytes::copy_from_slice(&deflated), inflated: Some((checksum, raw.len())),
         }
     }
 }
@@ -112,9 +114,9 @@ impl BlockName {
 
 impl SharedBlocks {
     pub fn tick(&self, now: Ticks) {
-        let mut kept = self.0.lock();
-        kept.now = now;
-        kept.forget_while(|made, _| now - made > KEPT_FOR);
+        for mut kept in [self.plain.lock(), self.deflated.lock()] {
+kept.now = now;
+kept.forget_while(|made, _| now - made > KEPT_FOR); }
     }
 }
 
@@ -157,31 +159,39 @@ pub fn cut(mut selection: Selection) -> impl Stream<Item = Vec<Arc<Record>>> {
 pub fn shared_block(
     cache: &Cache,
     name: BlockName,
+    is_deflated: bool,
     render: impl FnOnce(&mut Vec<u8>) + Send + 'static,
 ) -> FutureBlock {
-    let room = (cache.history.view().head.bytes() as f64 * KEPT_PER_LIVE_BYTE) as usize;
-    let mut kept = cache.blocks.0.lock();
+    let (kept, share) = match is_deflated {
+        true => (&cache.blocks.deflated, DEFLATED_PER_LIVE_BYTE),
+        false => (&cache.blocks.plain, PLAIN_PER_LIVE_BYTE),
+    };
+    let mut kept = kept.lock();
     if let Some(block) = kept.blocks.get(&name) {
         cache.metrics.blocks_shared.inc();
         return block.clone();
     }
-    cache.metrics.blocks_compressed.inc();
+    cache.metrics.blocks_made.inc();
+    let room = (cache.history.view().head.bytes() as f64 * share) as usize;
     let (name, now) = (Arc::new(name), kept.now);
-    let capacity = name.value_bytes * 9 / 8;
-    // Off the threads that deliver events: a block takes most of a millisecond.
-    let (finish, finished) = tokio::sync::oneshot::channel();
-    rayon::spawn_fifo(move || {
+    let capacity = name.value_bytes + name.versions.len() * 128;
+    let make = move || {
         let mut raw = Vec::with_capacity(capacity);
         render(&mut raw);
-        _ = finish.send(Arc::new(Block::compress(&raw)));
-    });
-    let block = finished
-        .map(|block| block.expect("compressing does not panic"))
-        .boxed()
-        .shared();
+        Arc::new(if is_deflated { Block::compress(&raw) } else { Block { bytes: raw.into(), inflated: None } })
+    };
+    let block = if is_deflated || *RAW == 2 {
+        // Off the threads that deliver events: compressing a block takes most of a millisecond.
+        let (finish, finished) = tokio::sync::oneshot::channel();
+        rayon::spawn_fifo(move || _ = finish.send(make()));
+        finished.map(|block| block.expect("compressing does not panic")).boxed().shared()
+    } else {
+        async { make() }.boxed().shared()
+    };
     kept.value_bytes += name.value_bytes;
     kept.blocks.insert(name.clone(), block.clone());
     kept.oldest_first.push_back((now, name));
     kept.forget_while(|_, value_bytes| value_bytes > room);
     block
 }
+pub static RAW: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("X_RAW").map_or(0, |v| v.parse().unwrap()));
