@@ -14,8 +14,9 @@ use crate::wire::Entry;
 use crate::{Chunks, Error};
 
 /// Publishing costs about as much as a command, so it is shared by all that are waiting, up to
-/// this many bytes.
+/// either limit: a few milliseconds of work.
 const PUBLISH_EVERY_BYTES: u64 = 1 << 20;
+const PUBLISH_EVERY_COMMANDS: u64 = 256;
 
 pub type Replier<R> = oneshot::Sender<Result<R, Error>>;
 
@@ -41,7 +42,7 @@ pub async fn run<R: Send + 'static>(
     let (mut replies, mut callbacks) = (Vec::new(), Vec::new());
     while let Some(first) = jobs.recv().await {
         let start = Instant::now();
-        let (mut next, mut bytes, mut applied) = (Some(first), 0, None);
+        let (mut next, mut bytes, mut commands, mut applied) = (Some(first), 0, 0, None);
         while let Some(job) = next {
             match job {
                 Job::Apply {
@@ -49,14 +50,12 @@ pub async fn run<R: Send + 'static>(
                     history,
                     repliers,
                 } => {
-                    let (mut repliers, mut commands) = (repliers.into_iter(), 0);
+                    let mut repliers = repliers.into_iter();
                     apply_entry(&mut machine, history, &entry, |reply| {
                         replies.extend(repliers.next().map(|replier| (replier, reply)));
                         commands += 1;
                     });
-                    shared
-                        .replay_commands
-                        .fetch_add(commands, Ordering::Relaxed);
+
                     bytes += entry.weight();
                     applied = Some(entry.index);
                 }
@@ -70,7 +69,7 @@ pub async fn run<R: Send + 'static>(
                 }
                 Job::Then(callback) => callbacks.push(callback),
             }
-            next = if bytes < PUBLISH_EVERY_BYTES {
+            next = if bytes < PUBLISH_EVERY_BYTES && commands < PUBLISH_EVERY_COMMANDS {
                 jobs.try_recv().ok()
             } else {
                 None
@@ -80,6 +79,9 @@ pub async fn run<R: Send + 'static>(
             machine.publish();
             shared.applied.store(index, Ordering::Release);
             shared.unapplied_bytes.fetch_sub(bytes, Ordering::Relaxed);
+            shared
+                .replay_commands
+                .fetch_add(commands, Ordering::Relaxed);
             shared
                 .metrics
                 .apply_seconds

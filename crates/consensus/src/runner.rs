@@ -93,6 +93,9 @@ impl<R: Send + 'static> Runner<R> {
                 opened = opening => opened?,
                 () = refuse(&mut requests) => return Ok(()),
             };
+            if loaded.charter.seat(identity.id).is_none() {
+                return Err(Fatal::Removed);
+            }
             let (jobs, job_receiver) = mpsc::unbounded_channel();
             let mut applier = Box::pin(workers.run(
                 "apply",

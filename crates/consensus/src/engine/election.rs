@@ -57,6 +57,10 @@ impl<R: Send + 'static> Engine<R> {
                 self.raft.election_elapsed = 0;
             }
         }
+        if self.raft.election_elapsed >= 2 * ELECTION_TICKS as usize {
+            // A member that cannot campaign would otherwise believe in its leader for ever.
+            self.raft.leader_id = INVALID_ID;
+        }
         if self.may_campaign() && self.raft.election_elapsed >= self.patience() {
             self.raft.election_elapsed = 0;
             self.election.awaited = None;

@@ -27,6 +27,8 @@ pub struct Scan {
     pub vote: u64,
     pub commit: u64,
     pub next_segment: u64,
+    /// The newest segment and its size, all of it synced.
+    newest: Option<(Arc<RecordFile>, u64)>,
 }
 
 impl Scan {
@@ -63,6 +65,7 @@ impl Scan {
             if is_newest {
                 // A killed process leaves writes that were read just now but never synced.
                 file.file.sync().await?;
+                scan.newest = Some((file, intact));
             }
         }
         Ok(scan)
@@ -123,7 +126,7 @@ pub struct LogWriter {
     segment_bytes: u64,
     next_segment: u64,
     random: StdRng,
-    /// The newest segment and its size; `None` when the next write starts a new one.
+    /// The newest segment and its size; `None` before the first.
     open: Option<(Arc<RecordFile>, u64)>,
     synced_size: u64,
     buffer: Vec<u8>,
@@ -137,8 +140,8 @@ impl LogWriter {
             segment_bytes,
             next_segment: scan.next_segment,
             random,
-            open: None,
-            synced_size: 0,
+            open: scan.newest.clone(),
+            synced_size: scan.newest.as_ref().map_or(0, |(_, size)| *size),
             buffer: Vec::new(),
         }
     }

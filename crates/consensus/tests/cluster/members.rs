@@ -168,7 +168,7 @@ async fn leadership_moves_on_request_and_before_a_clean_stop() {
         .await
         .unwrap();
     assert_eq!(cluster.settle().await, follower);
-    cluster.stop(follower).await;
+    cluster.terminate(follower).await.unwrap();
     assert!(
         cluster
             .running()

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::RngExt;
-use tidemark_consensus::{Error, MemoryDisk, Phase};
+use tidemark_consensus::{Error, Fatal, MemberId, MemoryDisk, Phase};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::harness::ledger::command;
-use crate::harness::{COMMAND_BYTES, Client, Cluster};
+use crate::harness::network::url;
+use crate::harness::{COMMAND_BYTES, Client, Cluster, name};
 
 const FAULTS: usize = 50;
 
@@ -89,6 +90,8 @@ struct Run {
     copies: Vec<MemoryDisk>,
     /// Members whose disk was emptied or made old, and that have not served since.
     forgetful: BTreeSet<usize>,
+    /// The member that is being removed and added again, and its old id.
+    replacing: Option<(usize, MemberId)>,
 }
 
 impl Run {
@@ -105,7 +108,43 @@ impl Run {
             .insert(member, tasks.map(AbortOnDropHandle::new));
     }
 
+    /// Plays an operator who replaces a member, asking `through` what is left to do.
+    async fn continue_replacing(&mut self, through: usize) {
+        let Some((member, old_id)) = self.replacing.filter(|_| self.cluster.is_running(through))
+        else {
+            return;
+        };
+        let (node, status) = (self.cluster.node(through), self.cluster.status(through));
+        match status.members.iter().find(|seat| seat.name == name(member)) {
+            _ if status.phase != Phase::Serving => {}
+            Some(seat) if seat.id == old_id => {
+                drop(tokio::spawn(
+                    async move { node.remove_member(old_id).await },
+                ))
+            }
+            None => drop(tokio::spawn(async move {
+                node.add_member(name(member), url(member), false).await
+            })),
+            Some(seat) if !seat.is_learner => self.replacing = None,
+            Some(_) if self.cluster.has_exited(member) => {
+                assert!(matches!(
+                    self.cluster.exit_of(member).await,
+                    Err(Fatal::Removed)
+                ));
+                self.cluster.wipe(member);
+                self.copies[member] = MemoryDisk::default();
+                self.boot(member);
+            }
+            Some(_) => {}
+        }
+    }
+
     async fn inject_fault(&mut self) {
+        let through = self
+            .cluster
+            .random
+            .random_range(0..self.cluster.members.len());
+        self.continue_replacing(through).await;
         let cluster = &mut self.cluster;
         let size = cluster.members.len();
         self.forgetful.retain(|member| {
@@ -120,20 +159,31 @@ impl Run {
             .unwrap_or(cluster.random.random_range(0..size));
         let (other, fault) = (
             cluster.random.random_range(0..size),
-            cluster.random.random_range(0..16),
+            cluster.random.random_range(0..17),
         );
         tracing::info!(fault, member, other);
         if !cluster.is_running(member) {
             return self.boot(member);
         }
+        let may_forget =
+            self.forgetful.len() + usize::from(self.replacing.is_some()) < (size - 1) / 2;
         match fault {
+            16 if may_forget
+                && self.replacing.is_none()
+                && cluster.status(member).phase == Phase::Serving =>
+            {
+                self.replacing = Some((member, cluster.status(member).id));
+            }
             0 => cluster.kill(member).await,
             1 => cluster.cut_power(member).await,
             2 => {
                 cluster.set_frozen(member, false);
-                cluster.stop(member).await;
+                assert!(matches!(
+                    cluster.terminate(member).await,
+                    Ok(()) | Err(Fatal::Removed)
+                ));
             }
-            3 | 4 if self.forgetful.len() < (size - 1) / 2 => {
+            3 | 4 if may_forget => {
                 cluster.kill(member).await;
                 self.forgetful.insert(member);
                 cluster.members[member].disk = if fault == 3 {
@@ -191,6 +241,7 @@ async fn run(seed: u64) -> Vec<u64> {
         clients: BTreeMap::new(),
         copies,
         forgetful: BTreeSet::new(),
+        replacing: None,
     };
     (0..size).for_each(|member| run.boot(member));
     for _ in 0..FAULTS {
@@ -203,6 +254,12 @@ async fn run(seed: u64) -> Vec<u64> {
         assert_eq!(run.told.lock().violation, None);
     }
     run.heal();
+    for step in 0..200 {
+        if run.replacing.is_some() {
+            run.continue_replacing(step % size).await;
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
     run.cluster.settle().await;
     run.clients.clear();
     sleep(Duration::from_secs(6)).await;

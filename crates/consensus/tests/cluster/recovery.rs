@@ -141,7 +141,7 @@ async fn with_one_of_three_dead_another_can_restart_if_it_stopped_cleanly() {
         cluster.write(restarted, 3).await;
         cluster.assert_holds_all_writes().await;
         sleep(seconds(1)).await;
-        cluster.stop(restarted).await;
+        cluster.terminate(restarted).await.unwrap();
         if loses_disk {
             cluster.wipe(restarted);
         }

@@ -182,9 +182,9 @@ impl Cluster {
     }
 
     /// Stops the member as SIGTERM does.
-    pub async fn stop(&mut self, member: usize) {
+    pub async fn terminate(&mut self, member: usize) -> Result<(), Fatal> {
         self.process(member).shutdown.cancel();
-        self.exit_of(member).await.unwrap();
+        self.exit_of(member).await
     }
 
     /// Waits for the member to end by itself.
@@ -194,6 +194,10 @@ impl Cluster {
             .await
             .expect("it should have stopped")
             .unwrap()
+    }
+
+    pub fn has_exited(&self, member: usize) -> bool {
+        self.is_running(member) && self.process(member).runner.is_finished()
     }
 
     pub fn set_frozen(&self, member: usize, frozen: bool) {
