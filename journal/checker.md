@@ -45,6 +45,10 @@ one worker share a question, but never one already in flight: the same rule as t
 the same reason. The question is asked after the connection is made, so an outage's retries send the
 coordinator nothing.
 
+At first every reader waited for a new question once it had connected. With 100,000 agents on a heavily
+loaded machine that wait had a median of 668 ms: each wait sends a reader to the back of its thread's
+queue. A reader now uses any question asked since its attempt was due, and waits only if there was none.
+
 ## Wrong guesses
 
 - **"Relist" after any interruption.** kube-apiserver closes a controller's stream right after a long

@@ -82,7 +82,6 @@ impl Reader {
         selector: Selector,
         position: &mut Option<Position>,
     ) -> Outcome<Infallible> {
-        self.source.connect().await?;
         let mut items = Vec::new();
         let (mut watch, position) = match position {
             Some(position) => (
@@ -128,7 +127,7 @@ impl Reader {
         selector: Selector,
         items: &mut Vec<Item>,
     ) -> Outcome<(Revision, Option<Watch>)> {
-        let floor = self.floor().await.0;
+        let floor = self.connect_and_learn_floor().await?.0;
         let demand = Demand::AtLeast(floor);
         let mut watch = match self.class.initial {
             Initial::None => return Ok((floor, None)),

@@ -213,8 +213,7 @@ impl Reader {
 
     /// Also returns how long the coordinator kept the read waiting, which is not the server's doing.
     async fn read(&mut self, selector: Selector) -> Outcome<(Option<Answer>, Micros)> {
-        self.source.connect().await?;
-        let (floor, waited) = self.floor().await;
+        let (floor, waited) = self.connect_and_learn_floor().await?;
         let past = self.loaded.max(floor - Revision::from(self.class.behind));
         let demand = if self.class.behind > 0 {
             Demand::Exactly(past)
@@ -259,13 +258,16 @@ impl Reader {
         }
     }
 
-    /// A revision that was acknowledged before now, and how long it took to learn it.
-    async fn floor(&self) -> (Revision, Micros) {
+    /// Returns the newest revision acknowledged at some moment during this call, and how long that
+    /// added. Nothing is asked of the coordinator for an attempt that cannot connect.
+    async fn connect_and_learn_floor(&mut self) -> Outcome<(Revision, Micros)> {
+        let due = self.context.floors.due();
+        self.source.connect().await?;
         let began = clock::local();
-        let floor = self.context.floors.fetch().await;
+        let floor = self.context.floors.since(due).await;
         let waited = clock::local() - began;
         self.record(Observation::WaitedForFloor(waited));
-        (floor, waited)
+        Ok((floor, waited))
     }
 
     fn current_class(&self) -> Arc<Class> {
