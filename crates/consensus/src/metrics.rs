@@ -45,7 +45,7 @@ impl Default for Metrics {
 
 impl Metrics {
     pub fn register(self, registry: &mut Registry) {
-        let raft = registry.sub_registry_with_prefix("raft");
+        let raft = registry.sub_registry_with_prefix("tidemark_raft");
         raft.register(
             "fsync_seconds",
             "Time to write and sync one group commit",

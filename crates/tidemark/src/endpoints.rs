@@ -115,7 +115,7 @@ impl Cluster {
 
 /// A gRPC failure as one line: the server's own words, or the root cause if it was not reached.
 pub fn explain(status: tonic::Status) -> anyhow::Error {
-    let causes = std::iter::successors(status.source(), |cause| cause.source());
+    let causes = std::iter::successors(status.source(), |&cause| cause.source());
     match causes.last() {
         Some(cause) => anyhow!("{cause}"),
         None => anyhow!("{} ({:?})", status.message(), status.code()),
