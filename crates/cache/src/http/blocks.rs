@@ -56,7 +56,10 @@ type FutureBlock = Shared<BoxFuture<'static, Arc<Block>>>;
 
 /// The blocks that were made lately.
 #[derive(Default)]
-pub struct SharedBlocks { plain: Mutex<Kept>, deflated: Mutex<Kept> }
+pub struct SharedBlocks {
+    plain: Mutex<Kept>,
+    deflated: Mutex<Kept>,
+}
 
 #[derive(Default)]
 struct Kept {
@@ -85,7 +88,8 @@ impl Block {
         let mut checksum = crc32fast::Hasher::new();
         checksum.update(raw);
         Self {
-            bytes: Bytes::copy_from_slice(&deflated), inflated: Some((checksum, raw.len())),
+            bytes: Bytes::copy_from_slice(&deflated),
+            inflated: Some((checksum, raw.len())),
         }
     }
 }
@@ -115,8 +119,9 @@ impl BlockName {
 impl SharedBlocks {
     pub fn tick(&self, now: Ticks) {
         for mut kept in [self.plain.lock(), self.deflated.lock()] {
-kept.now = now;
-kept.forget_while(|made, _| now - made > KEPT_FOR); }
+            kept.now = now;
+            kept.forget_while(|made, _| now - made > KEPT_FOR);
+        }
     }
 }
 
@@ -178,13 +183,23 @@ pub fn shared_block(
     let make = move || {
         let mut raw = Vec::with_capacity(capacity);
         render(&mut raw);
-        Arc::new(if is_deflated { Block::compress(&raw) } else { Block { bytes: raw.into(), inflated: None } })
+        Arc::new(if is_deflated {
+            Block::compress(&raw)
+        } else {
+            Block {
+                bytes: raw.into(),
+                inflated: None,
+            }
+        })
     };
     let block = if is_deflated || *RAW == 2 {
         // Off the threads that deliver events: compressing a block takes most of a millisecond.
         let (finish, finished) = tokio::sync::oneshot::channel();
         rayon::spawn_fifo(move || _ = finish.send(make()));
-        finished.map(|block| block.expect("compressing does not panic")).boxed().shared()
+        finished
+            .map(|block| block.expect("compressing does not panic"))
+            .boxed()
+            .shared()
     } else {
         async { make() }.boxed().shared()
     };
@@ -194,4 +209,5 @@ pub fn shared_block(
     kept.forget_while(|_, value_bytes| value_bytes > room);
     block
 }
-pub static RAW: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("X_RAW").map_or(0, |v| v.parse().unwrap()));
+pub static RAW: std::sync::LazyLock<usize> =
+    std::sync::LazyLock::new(|| std::env::var("X_RAW").map_or(0, |v| v.parse().unwrap()));

@@ -22,7 +22,7 @@ const EMPTY_FINAL_BLOCK: [u8; 2] = [3, 0];
 pub enum Piece {
     Plain(Vec<u8>),
     /// Compressed if, and only if, the answer is gzipped.
- Shared(Arc<Block>),
+    Shared(Arc<Block>),
 }
 
 impl Piece {

@@ -1,7 +1,7 @@
 //! The Kubernetes read API: from a request to a proven snapshot or position, and its answer.
 
-mod encoding;
 mod blocks;
+mod encoding;
 mod list;
 mod objects;
 mod watch;

@@ -8,8 +8,8 @@ use tidemark_history::{HistoryId, Revision};
 use tidemark_kube::{EventType, Format, Renderer, Status, Stored};
 
 use super::Call;
-use super::encoding::Piece;
 use super::blocks::{self, BlockName};
+use super::encoding::Piece;
 use crate::admission::{Overloaded, Permit};
 use crate::index::Record;
 use crate::selection::{SCAN_STEP, Selection};

@@ -128,6 +128,7 @@ impl Feed<'_> {
             tokio::select! {
                 biased;
                 update = watch.next() => return update,
+                () = self.cache.probing.notified() => watch.request_progress(),
                 _ = self.probed.changed(), if ask_again.is_none() => {}
                 () = async { sleep_until(ask_again.unwrap_or(now)).await }, if ask_again.is_some() => {}
             }

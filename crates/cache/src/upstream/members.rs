@@ -64,7 +64,11 @@ impl Members {
                 .map(member)
                 .collect::<Result<_, _>>()?,
             preferred: first.into(),
-            range: KeyRange::prefix(settings.prefix.as_bytes()),
+            range: KeyRange::prefix(
+                std::env::var("X_RANGE")
+                    .unwrap_or(settings.prefix.clone())
+                    .as_bytes(),
+            ),
             probe_key: format!("{}tidemark-probe", settings.prefix).into(),
         })
     }

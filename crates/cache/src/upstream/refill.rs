@@ -288,7 +288,10 @@ impl<'a> Source<'a> {
 
     async fn scan(&mut self, part: &mut Part) -> anyhow::Result<()> {
         let (key, range_end) = part.rest.to_etcd();
-        let (min_revision, compress) = (self.start.revision.0, !is_loopback(&self.member.url) || std::env::var("X_Z").is_ok());
+        let (min_revision, compress) = (
+            self.start.revision.0,
+            !is_loopback(&self.member.url) || std::env::var("X_Z").is_ok(),
+        );
         let mut client =
             RefillClient::new(self.channel().await?).max_decoding_message_size(block::MAX_BYTES);
         let request = ScanRequest {
