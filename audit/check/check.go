@@ -1,0 +1,84 @@
+// Package check judges a record. It rebuilds the store's history from the witnesses, proves that the
+// writes explain that history and nothing else, and then holds every answer against it.
+package check
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	. "tidemark/audit/record"
+)
+
+// Promise names a kind of violation.
+type Promise string
+
+// What a record is checked for. PROMISES.md says which statements each stands for.
+const (
+	Fresh        Promise = "fresh"
+	Snapshot     Promise = "snapshot"
+	Stream       Promise = "stream"
+	Durable      Promise = "durable"
+	Leases       Promise = "leases"
+	Linearizable Promise = "linearizable"
+	Conduct      Promise = "conduct"
+	// Conclusive fails when the record is too thin or broken to judge, which is never a pass.
+	Conclusive Promise = "conclusive"
+)
+
+// Verdict is the result of a check.
+type Verdict struct {
+	Violations                                                map[Promise][]string
+	Revisions, Acknowledged, Unknown, Reads, Events, Progress int
+}
+
+type checker struct {
+	record *Record
+	Verdict
+	history
+	frontier frontier
+}
+
+// Check judges a record, which it does not change.
+func Check(r *Record) Verdict {
+	c := &checker{record: r, Verdict: Verdict{Violations: map[Promise][]string{}, Reads: len(r.Reads)}}
+	for _, breach := range r.Breaches {
+		c.fail(Conduct, "%s", breach)
+	}
+	c.rebuildHistory()
+	c.frontier = frontierOf(r)
+	effective := c.checkWrites()
+	for i := range r.Reads {
+		c.checkRead(&r.Reads[i])
+	}
+	for i := range r.Watches {
+		c.checkWatch(&r.Watches[i])
+	}
+	c.checkLinearizable(effective)
+	if min(c.Acknowledged, c.Reads, c.Events, c.Progress) == 0 {
+		c.fail(Conclusive, "the record lacks writes, reads, events or progress")
+	}
+	return c.Verdict
+}
+
+func (c *checker) fail(promise Promise, format string, arguments ...any) {
+	c.Violations[promise] = append(c.Violations[promise], fmt.Sprintf(format, arguments...))
+}
+
+// Passed tells whether no promise was broken.
+func (v Verdict) Passed() bool { return len(v.Violations) == 0 }
+
+func (v Verdict) String() string {
+	var text strings.Builder
+	for _, promise := range slices.Sorted(maps.Keys(v.Violations)) {
+		found := v.Violations[promise]
+		fmt.Fprintf(&text, "broken %d times: %s\n", len(found), promise)
+		for _, violation := range found[:min(4, len(found))] {
+			fmt.Fprintf(&text, "  %.600s\n", violation)
+		}
+	}
+	fmt.Fprintf(&text, "%s: %d revisions, %d writes acknowledged and %d unknown, %d reads, %d events, %d progress marks",
+		map[bool]string{true: "PASS", false: "FAIL"}[v.Passed()], v.Revisions, v.Acknowledged, v.Unknown, v.Reads, v.Events, v.Progress)
+	return text.String()
+}

@@ -1,0 +1,130 @@
+package clients
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
+	. "tidemark/audit/record"
+)
+
+const progressEvery = 100 * time.Millisecond
+
+// note adds a response to the watch, and gives the revision through which it is now complete.
+func (r *run) note(w *Watch, revision int64, events []*mvccpb.Event) int64 {
+	message := Message{At: r.now(), Progress: revision}
+	for _, event := range events {
+		message.Events = append(message.Events, Event{Type: event.Type.String(), Item: r.item(event.Kv), Previous: r.item(event.PrevKv)})
+		message.Progress, revision = 0, event.Kv.ModRevision
+	}
+	w.Messages = append(w.Messages, message)
+	return revision
+}
+
+// witness follows all keys on one member, from wherever the fastest witness is.
+func (r *run) witness(ctx context.Context, s *server) {
+	w := Watch{Filter: Filter{Span: Everything}, Witness: true, After: r.witnessed.Load()}
+	r.watchThroughClient(ctx, s, &w, func(revision int64) {
+		for _, event := range w.Messages[len(w.Messages)-1].Events {
+			if event.Value == 0 {
+				r.lastMod[event.Key].Store(0)
+			} else {
+				r.lastMod[event.Key].Store(event.Mod)
+			}
+		}
+		raise(&r.witnessed, revision)
+	})
+}
+
+// etcdWatcher is a client that takes its watch from server to server.
+func (r *run) etcdWatcher(number int) func(context.Context, *rand.Rand) {
+	span := []Span{Pods, Quiet, Hot, Leased, Outside, Hot.From.Span(), Pods, Everything}[number]
+	at := r.newPosition(fmt.Sprintf("etcd watcher %d", number))
+	return func(ctx context.Context, rng *rand.Rand) {
+		ctx, cancel := context.WithTimeout(ctx, time.Duration(200+rng.IntN(8000))*time.Millisecond)
+		defer cancel()
+		w := Watch{Filter: Filter{Span: span}, After: at.Load()}
+		if !r.settling.Load() {
+			w.After = pick(rng, w.After, w.After, w.After, 0, r.pastRevision(rng), r.acknowledged.Load()+rng.Int64N(50))
+		}
+		s := pick(rng, r.servers...)
+		var tooOld bool
+		if w.After == 0 || rng.IntN(2) == 0 {
+			tooOld = r.watchBare(ctx, s, &w, func(revision int64) {
+				at.Store(revision)
+				if number >= 6 {
+					r.dawdle(ctx, rng)
+				}
+			})
+		} else {
+			tooOld = r.watchThroughClient(ctx, s, &w, at.Store)
+		}
+		if tooOld {
+			r.count("etcd watch: too old")
+			at.Store(0)
+		}
+	}
+}
+
+// watchThroughClient uses clientv3, which shares one stream among watches and reconnects by itself.
+func (r *run) watchThroughClient(ctx context.Context, s *server, w *Watch, reached func(int64)) (tooOld bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	w.Server, w.Call = s.url, r.now()
+	defer func() { keep(r, &r.record.Watches, *w) }()
+	responses := s.Watch(ctx, w.From.String(), rangeOptions(w.Span, clientv3.WithRev(w.After+1), clientv3.WithPrevKV(), clientv3.WithProgressNotify(), clientv3.WithFragment())...)
+	if !w.Witness {
+		go every(ctx, progressEvery, func() error { return s.RequestProgress(ctx) })
+	}
+	for response := range responses {
+		if response.Err() != nil {
+			return response.CompactRevision != 0
+		}
+		// The client hands a stream's progress to all its watches, even one that the server has only just heard of.
+		if len(response.Events) > 0 || response.Header.Revision >= w.After {
+			reached(r.note(w, response.Header.Revision, response.Events))
+		}
+	}
+	return false
+}
+
+// watchBare uses a stream of its own, on which a slow reader holds the server back. After 0 means from now.
+func (r *run) watchBare(ctx context.Context, s *server, w *Watch, reached func(int64)) (tooOld bool) {
+	create := &pb.WatchCreateRequest{Key: []byte(w.From.String()), RangeEnd: []byte(rangeEnd(w.Span)), PrevKv: true, ProgressNotify: true}
+	if w.After > 0 {
+		create.StartRevision = w.After + 1
+	}
+	w.Server, w.Call = s.url, r.now()
+	stream, err := pb.NewWatchClient(s.ActiveConnection()).Watch(ctx, grpc.MaxCallRecvMsgSize(1<<30))
+	if err != nil || stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}) != nil {
+		return false
+	}
+	if created, err := stream.Recv(); err != nil || created.Canceled {
+		return false
+	} else if w.After == 0 {
+		w.After, w.Fresh = created.Header.Revision, s.cache && Pods.Has(w.From)
+	}
+	defer func() { keep(r, &r.record.Watches, *w) }()
+	go every(ctx, progressEvery, func() error {
+		return stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
+	})
+	for {
+		response, err := stream.Recv()
+		if err != nil || response.Canceled {
+			return response.GetCompactRevision() != 0
+		}
+		reached(r.note(w, response.Header.Revision, response.Events))
+	}
+}
+
+func every(ctx context.Context, period time.Duration, action func() error) {
+	for ctx.Err() == nil && action() == nil {
+		sleep(ctx, period)
+	}
+}

@@ -1,0 +1,238 @@
+package faults
+
+import (
+	"context"
+	"io/fs"
+	"log"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// lane runs one fault after another. Lanes run side by side, and only one touches the processes of each kind.
+type lane struct {
+	*cluster
+	*rand.Rand
+	*log.Logger
+	ctx     context.Context // Ends with the time for faults.
+	longest time.Duration
+}
+
+// fault breaks something, and repairs it before it returns.
+type fault func(*lane)
+
+func (l *lane) wait(duration time.Duration) {
+	select {
+	case <-l.ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
+// linger waits for a time that is as often below an election timeout as above it.
+func (l *lane) linger() { l.wait(time.Duration(l.Int64N(int64(l.longest) >> l.IntN(3)))) }
+
+func (l *lane) shuffled(nodes []*node) []*node {
+	nodes = slices.Clone(nodes)
+	l.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
+}
+
+// minority picks members, and more often than not the leader among them.
+func (l *lane) minority() []*node {
+	members, count := l.shuffled(l.stores), 1+l.IntN(max(1, len(l.stores)/2))
+	if leader := l.leader(); l.IntN(2) == 0 {
+		members = append([]*node{leader}, without(members, leader)...)
+	}
+	return members[:count]
+}
+
+func (l *lane) someCaches() []*node { return l.shuffled(l.caches)[:1+l.IntN(len(l.caches))] }
+
+func (l *lane) restart(signal syscall.Signal, nodes []*node, whileDown func(*node)) {
+	l.Println(signal, nodes)
+	end(signal, nodes...)
+	if whileDown != nil {
+		each(nodes, whileDown)
+	}
+	l.linger()
+	l.Println("start", nodes)
+	each(nodes, (*node).start)
+}
+
+func (l *lane) pause(nodes []*node) {
+	l.Println("pause", nodes)
+	each(nodes, func(n *node) { n.signal(syscall.SIGSTOP) })
+	l.linger()
+	l.Println("thaw", nodes)
+	each(nodes, func(n *node) { n.signal(syscall.SIGCONT) })
+}
+
+// awaitRecovery keeps bad disks to a minority: no more are made until these members serve again.
+func (l *lane) awaitRecovery(nodes []*node) {
+	for _, n := range nodes {
+		for l.ctx.Err() == nil && n.running() && !n.ready() {
+			l.wait(50 * time.Millisecond)
+		}
+	}
+}
+
+func killMembers(l *lane)    { l.restart(syscall.SIGKILL, l.minority(), nil) }
+func stopMembers(l *lane)    { l.restart(syscall.SIGTERM, l.minority(), nil) }
+func killAllMembers(l *lane) { l.restart(syscall.SIGKILL, l.stores, nil) }
+func pauseMembers(l *lane)   { l.pause(l.minority()) }
+func killCaches(l *lane)     { l.restart(syscall.SIGKILL, l.someCaches(), nil) }
+func stopCaches(l *lane)     { l.restart(syscall.SIGTERM, l.someCaches(), nil) }
+func pauseCaches(l *lane)    { l.pause(l.someCaches()) }
+
+func moveLeader(l *lane) {
+	choice := l.IntN(len(l.stores))
+	l.leader().ask(func(ctx context.Context, client *clientv3.Client) {
+		list, err := client.MemberList(ctx)
+		if err == nil {
+			_, err = client.MoveLeader(ctx, list.Members[choice].ID)
+		}
+		l.Println("move the leader:", err)
+	})
+}
+
+func (l *lane) wipe(n *node) {
+	l.Println("wipe", n)
+	must(os.RemoveAll(n.data))
+}
+
+func (l *lane) copyDisk(n *node) {
+	l.Println("copy the disk of", n)
+	n.signal(syscall.SIGSTOP)
+	time.Sleep(200 * time.Millisecond) // Calls that are in the kernel finish first.
+	must(os.CopyFS(n.data+".old", os.DirFS(n.data)))
+	n.signal(syscall.SIGCONT)
+}
+
+func (l *lane) putBackDisk(n *node) {
+	l.Println("put back the old disk of", n)
+	must(os.RemoveAll(n.data))
+	must(os.Rename(n.data+".old", n.data))
+}
+
+func wipeDisks(l *lane) {
+	victims := l.minority()
+	l.restart(syscall.SIGKILL, victims, l.wipe)
+	l.awaitRecovery(victims)
+}
+
+// oldDisks gives a minority their disks of a moment ago, and half of the time restarts all others with them.
+func oldDisks(l *lane) {
+	victims := l.minority()
+	l.awaitRecovery(victims)
+	each(victims, l.copyDisk)
+	l.linger()
+	l.restart(syscall.SIGKILL, [][]*node{victims, l.stores}[l.IntN(2)], func(n *node) {
+		if slices.Contains(victims, n) {
+			l.putBackDisk(n)
+		}
+	})
+	l.awaitRecovery(victims)
+}
+
+// forgetfulMajority has a bare majority acknowledge writes. One of it then forgets them, the rest of it dies,
+// and the members that were away come back: a majority again, which must not go on without those writes.
+func forgetfulMajority(l *lane) {
+	l.awaitRecovery(l.stores)
+	members := l.shuffled(l.stores)
+	away, majority := members[:len(members)/2], members[len(members)/2:]
+	forgetful := majority[0]
+	l.copyDisk(forgetful)
+	forget := []func(*node){l.putBackDisk, l.wipe}[l.IntN(2)]
+	l.Println("cut off", away)
+	lifts := []func(){l.impose(reset, away, majority), l.impose(reset, majority, away)}
+	l.wait(4 * time.Second)
+	l.Println("kill", majority)
+	end(syscall.SIGKILL, majority...)
+	forget(forgetful)
+	must(os.RemoveAll(forgetful.data + ".old"))
+	forgetful.start()
+	for _, lift := range lifts {
+		lift()
+	}
+	l.wait(4 * time.Second)
+	l.Println("start", majority[1:])
+	each(majority[1:], (*node).start)
+	l.awaitRecovery(majority)
+}
+
+// damageDisk flips one bit of a member's data. It may repair that or refuse to start, and is then wiped.
+func damageDisk(l *lane) {
+	victims, choice := l.minority()[:1], l.Uint64()
+	l.awaitRecovery(victims)
+	l.restart(syscall.SIGKILL, victims, func(n *node) {
+		var files []string
+		must(filepath.WalkDir(n.data, func(path string, entry fs.DirEntry, err error) error {
+			if info, _ := os.Stat(path); err == nil && !entry.IsDir() && info.Size() > 0 {
+				files = append(files, path)
+			}
+			return err
+		}))
+		path := files[choice%uint64(len(files))]
+		contents, err := os.ReadFile(path)
+		must(err)
+		for len(contents) > 1 && contents[len(contents)-1] == 0 {
+			contents = contents[:len(contents)-1] // Space set aside holds nothing to damage.
+		}
+		offset := int64(choice >> 8 % uint64(len(contents)))
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		must(err)
+		_, err = file.WriteAt([]byte{contents[offset] ^ 4}, offset)
+		must(err)
+		must(file.Close())
+		l.Println("damage", path, "at", offset)
+	})
+	time.Sleep(time.Second) // Even at the end of the run, it has this long to refuse.
+	l.awaitRecovery(victims)
+	if n := victims[0]; !n.running() {
+		l.wipe(n)
+		n.start()
+		l.awaitRecovery(victims)
+	}
+}
+
+// separate troubles the traffic from a to b, the other way, or both.
+func (l *lane) separate(a, b []*node) {
+	t, ways := []trouble{silence, silence, reset, delay}[l.IntN(4)], l.IntN(4)
+	if ways != 0 {
+		l.Println(t, "from", a, "to", b)
+		defer l.impose(t, a, b)()
+	}
+	if ways != 1 {
+		l.Println(t, "from", b, "to", a)
+		defer l.impose(t, b, a)()
+	}
+	l.linger()
+	l.Println("heal", a)
+}
+
+// partitionMembers leaves the caches in touch with both sides.
+func partitionMembers(l *lane) {
+	side := l.minority()
+	l.separate(side, without(l.stores, side...))
+}
+
+func partitionWithCache(l *lane) {
+	side := append(l.minority(), l.shuffled(l.caches)[0])
+	l.separate(side, without(l.nodes(), side...))
+}
+
+// cutOneLink leaves the two members in touch with the rest.
+func cutOneLink(l *lane) {
+	one := l.minority()[:1]
+	l.separate(one, l.shuffled(without(l.stores, one...))[:1])
+}
+
+func cutOffCaches(l *lane) {
+	side := l.someCaches()
+	l.separate(side, without(l.nodes(), side...))
+}

@@ -1,0 +1,103 @@
+package faults
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+)
+
+// trouble is what happens to the traffic from one node to another.
+type trouble string
+
+const (
+	// silence holds every byte that goes that way, answers included, and delivers it when the trouble ends.
+	silence trouble = "silence"
+	// reset ends the connections that the first node opens to the second. Those of the second go on.
+	reset trouble = "reset"
+	// delay lets one read's worth of bytes through every 100 ms.
+	delay trouble = "delay"
+)
+
+type route struct{ from, to string }
+
+// network carries all traffic between nodes, and tells them apart by their loopback addresses.
+type network struct {
+	mutex    sync.Mutex
+	troubles map[route]map[trouble]int // Counted, since faults overlap.
+}
+
+// impose starts a trouble on every route from one side to the other, and gives the function that ends it.
+func (n *network) impose(t trouble, from, to []*node) (lift func()) {
+	add := func(count int) {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		for _, a := range from {
+			for _, b := range to {
+				r := route{a.ip, b.ip}
+				if n.troubles[r] == nil {
+					n.troubles[r] = map[trouble]int{}
+				}
+				n.troubles[r][t] += count
+			}
+		}
+	}
+	add(1)
+	return func() { add(-1) }
+}
+
+func (n *network) has(r route, t trouble) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.troubles[r][t] > 0
+}
+
+// forward passes connections to front on to back, until ctx ends.
+func (n *network) forward(ctx context.Context, front, back string) error {
+	listener, err := net.Listen("tcp", front)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { listener.Close() })
+	go func() {
+		for {
+			caller, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go n.splice(caller, back)
+		}
+	}()
+	return nil
+}
+
+func (n *network) splice(caller net.Conn, back string) {
+	defer caller.Close()
+	there := route{caller.RemoteAddr().(*net.TCPAddr).IP.String(), caller.LocalAddr().(*net.TCPAddr).IP.String()}
+	callee, err := net.Dial("tcp", back)
+	if err != nil {
+		return
+	}
+	defer callee.Close()
+	pump := func(from, to net.Conn, r route) {
+		defer to.Close()
+		buffer := make([]byte, 64<<10)
+		for {
+			count, err := from.Read(buffer)
+			for n.has(r, silence) {
+				time.Sleep(10 * time.Millisecond)
+			}
+			if n.has(r, delay) {
+				time.Sleep(100 * time.Millisecond)
+			}
+			if err != nil || n.has(there, reset) {
+				return
+			}
+			if _, err := to.Write(buffer[:count]); err != nil {
+				return
+			}
+		}
+	}
+	go pump(callee, caller, route{there.to, there.from})
+	pump(caller, callee, there)
+}

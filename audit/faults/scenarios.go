@@ -1,0 +1,112 @@
+package faults
+
+import (
+	"context"
+	"log"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"tidemark/audit/clients"
+	"tidemark/audit/record"
+)
+
+// Scenario is a cluster, a load and the faults to draw from.
+type Scenario struct {
+	Name                   string
+	Members                int
+	StoreFlags, CacheFlags []string
+	CompactEvery           time.Duration
+	Length, LongestFault   time.Duration
+	WritesPerSecond        int
+	lanes                  [][]fault
+}
+
+var (
+	memberFaults  = []fault{killMembers, pauseMembers, killAllMembers, stopMembers, pauseMembers, moveLeader}
+	diskFaults    = []fault{wipeDisks, oldDisks, forgetfulMajority, damageDisk}
+	cacheFaults   = []fault{killCaches, stopCaches, pauseCaches}
+	networkFaults = []fault{partitionMembers, partitionWithCache, cutOneLink, cutOffCaches}
+	allFaults     = [][]fault{slices.Concat(memberFaults, diskFaults), cacheFaults, networkFaults}
+
+	smallLog     = []string{"--snapshot-log-bytes", "512KiB"}
+	smallHistory = append([]string{"--history-age", "10s"}, smallLog...)
+	smallWindow  = []string{"--window-age", "2s", "--window-bytes", "1MiB", "--stall-timeout", "3s", "--rebalance-period", "5s"}
+)
+
+// Sets holds the scenarios of the short set, for CI, and of the long one.
+var Sets = map[string][]Scenario{
+	"short": sized(35*time.Second, 200, []Scenario{
+		{Name: "processes", Members: 3, lanes: [][]fault{memberFaults, cacheFaults}},
+		{Name: "disks", Members: 3, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{diskFaults}},
+		{Name: "tight-network", Members: 5, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 300 * time.Millisecond, lanes: [][]fault{networkFaults, cacheFaults}},
+	}),
+	"long": sized(3*time.Minute, 600, []Scenario{
+		{Name: "alone", Members: 1, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{{killAllMembers, stopMembers, pauseMembers}, cacheFaults}},
+		{Name: "processes", Members: 3, lanes: [][]fault{memberFaults, cacheFaults}},
+		{Name: "network", Members: 3, CompactEvery: 10 * time.Second, lanes: [][]fault{networkFaults, networkFaults}},
+		{Name: "disks", Members: 3, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{diskFaults}},
+		{Name: "disks-five", Members: 5, StoreFlags: smallLog, lanes: [][]fault{diskFaults, networkFaults}},
+		{Name: "tight-caches", Members: 3, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 100 * time.Millisecond, lanes: [][]fault{cacheFaults, {cutOffCaches}}},
+		{Name: "long-outages", Members: 3, CompactEvery: 20 * time.Second, LongestFault: 30 * time.Second, lanes: allFaults},
+		{Name: "everything", Members: 3, StoreFlags: smallLog, CompactEvery: 3 * time.Second, lanes: allFaults},
+		{Name: "tight-everything-five", Members: 5, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 300 * time.Millisecond, lanes: allFaults},
+	}),
+}
+
+func sized(length time.Duration, writesPerSecond int, scenarios []Scenario) []Scenario {
+	for i := range scenarios {
+		s := &scenarios[i]
+		s.Length, s.WritesPerSecond, s.LongestFault = length, writesPerSecond, max(s.LongestFault, 6*time.Second)
+	}
+	return scenarios
+}
+
+// Run plays the scenario in an empty directory, where it leaves the nodes' logs and faults.log. The seed fixes
+// the order of the faults and the clients' choices; the timing of real processes is beyond it.
+func (s Scenario) Run(binary, directory string, seed uint64) (*record.Record, error) {
+	journal, err := os.Create(filepath.Join(directory, "faults.log"))
+	if err != nil {
+		return nil, err
+	}
+	defer journal.Close()
+	logger := log.New(journal, "", log.Lmicroseconds|log.LUTC)
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	c := startCluster(ctx, binary, directory, s)
+	logger.Println("the record begins, with", c.nodes(), "at", urls(c.nodes(), ""))
+	r, err := clients.Run(clients.Options{
+		Stores: urls(c.stores, etcdPort), CacheEtcd: urls(c.caches, etcdPort), CacheHTTP: urls(c.caches, httpPort),
+		Seed: seed, WritesPerSecond: s.WritesPerSecond, CompactEvery: s.CompactEvery,
+	}, func() {
+		ctx, cancel := context.WithTimeout(ctx, s.Length)
+		defer cancel()
+		var lanes sync.WaitGroup
+		for i, faults := range s.lanes {
+			l := &lane{c, rand.New(rand.NewPCG(seed, uint64(1<<32+i))), logger, ctx, s.LongestFault}
+			lanes.Go(func() { l.play(faults) })
+		}
+		lanes.Wait()
+		logger.Println("the faults are over")
+	})
+	breaches := c.stop()
+	if err == nil {
+		r.Breaches = append(r.Breaches, breaches...)
+	}
+	return r, err
+}
+
+// play goes through all the faults in a random order before it repeats one.
+func (l *lane) play(faults []fault) {
+	for {
+		for _, i := range l.Perm(len(faults)) {
+			if l.wait(time.Second + time.Duration(l.IntN(3000))*time.Millisecond); l.ctx.Err() != nil {
+				return
+			}
+			faults[i](l)
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"tidemark/audit/check"
+	"tidemark/audit/faults"
+	"tidemark/audit/plant"
+	"tidemark/audit/record"
+)
+
+func faultsCommand(arguments []string) error {
+	flags := flag.NewFlagSet("faults", flag.ExitOnError)
+	binary := flags.String("tidemark", "target/release/tidemark", "the `binary` to check")
+	set := flags.String("set", "short", "short or long")
+	only := flags.String("only", "", "run only this `scenario` of the set")
+	seed := flags.Uint64("seed", 1, "seed of the faults and of the clients' choices")
+	jobs := flags.Uint("jobs", 1, "scenarios to run at once")
+	out := flags.String("out", "target/audit", "`directory` for the records and logs")
+	_ = flags.Parse(arguments) // It exits on an error.
+
+	var ran, failed atomic.Int32
+	var running sync.WaitGroup
+	slots := make(chan struct{}, max(1, *jobs))
+	for _, s := range faults.Sets[*set] {
+		if *only != "" && *only != s.Name {
+			continue
+		}
+		ran.Add(1)
+		slots <- struct{}{}
+		running.Go(func() {
+			defer func() { <-slots }()
+			directory := filepath.Join(*out, fmt.Sprintf("%s-%s-%d", *set, s.Name, *seed))
+			verdict, err := runScenario(s, *binary, directory, *seed)
+			if err != nil || !verdict.Passed() {
+				failed.Add(1)
+			}
+			if err != nil {
+				fmt.Printf("%s: %v\n", directory, err)
+			} else {
+				fmt.Printf("%s\n%v\n", directory, verdict)
+			}
+		})
+	}
+	running.Wait()
+	if ran.Load() == 0 {
+		return errors.New("no such set or scenario")
+	} else if failed.Load() > 0 {
+		return errBroken
+	}
+	return nil
+}
+
+func runScenario(s faults.Scenario, binary, directory string, seed uint64) (check.Verdict, error) {
+	if err := errors.Join(os.RemoveAll(directory), os.MkdirAll(directory, 0o755)); err != nil {
+		return check.Verdict{}, err
+	}
+	r, err := s.Run(binary, directory, seed)
+	if err != nil {
+		return check.Verdict{}, err
+	}
+	return check.Check(r), r.Save(filepath.Join(directory, "record"))
+}
+
+func plantCommand(arguments []string) error {
+	sound, err := loadOne(arguments)
+	if err != nil {
+		return err
+	}
+	if err := judge(sound); err != nil {
+		return err
+	}
+	for _, fault := range plant.Faults {
+		r, loadErr := record.Load(arguments[0])
+		if loadErr != nil {
+			return loadErr
+		}
+		outcome := "caught"
+		if !fault.Plant(r) {
+			outcome, err = "NO PLACE FOR IT", errBroken
+		} else if len(check.Check(r).Violations[fault.Breaks]) == 0 {
+			outcome, err = "MISSED", errBroken
+		}
+		fmt.Printf("%s: %s (%s)\n", outcome, fault.Name, fault.Breaks)
+	}
+	return err
+}
