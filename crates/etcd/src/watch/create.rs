@@ -11,6 +11,8 @@ use super::source::{Local, Source};
 use super::{NO_WATCH, Watch, WatchStream};
 use crate::{Backend, Error, access};
 
+/// On one stream, where a progress request has to visit them all.
+const MAX_WATCHES: usize = 100_000;
 /// What a watch is charged beyond its keys.
 const WATCH_BYTES: usize = 512;
 /// A relay also holds a stream upstream, and perhaps a connection.
@@ -146,6 +148,8 @@ impl<B: Backend> WatchStream<B> {
             .any(|&filter| FilterType::try_from(filter).is_err())
         {
             "tidemark: unknown watch filter".into()
+        } else if self.watches.len() >= MAX_WATCHES {
+            format!("tidemark: a stream may hold {MAX_WATCHES} watches")
         } else {
             return None;
         })

@@ -196,6 +196,7 @@ impl<B: Backend> WatchStream<B> {
         if watch.source.position() >= before + SEARCH_STEP {
             tokio::task::yield_now().await;
         }
+        tokio::task::consume_budget().await;
         if changes.is_empty() {
             return Ok(());
         }
