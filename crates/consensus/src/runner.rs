@@ -141,6 +141,9 @@ impl<R: Send + 'static> Runner<R> {
                     workers.run("rejoin", rejoin).await?;
                 }
                 Exit::Misidentified => {
+                    tracing::warn!(
+                        "this member's id was removed; setting its data aside to ask for a new one"
+                    );
                     shared.set_phase(Phase::Loading);
                     machine = applier.await.map_err(fatal)?;
                     workers

@@ -59,7 +59,8 @@ pub enum Exit {
     Failed(Fatal),
     /// An overrule elsewhere ended this history, in favour of the charter's.
     Superseded(Charter),
-    /// An empty member took an id from a peer that did not know of its removal yet.
+    /// This id was removed, but the member may have another: it was added again, or it is empty and
+    /// took the id from a peer that was behind.
     Misidentified,
     Overruled(Box<Overrule>),
 }

@@ -12,7 +12,7 @@ use super::{Engine, Exit};
 use crate::config::ELECTION_TICKS;
 use crate::recovery::Trust;
 use crate::wire::{Frame, Promises, Report, Subscription, frame};
-use crate::{Fatal, MemberId};
+use crate::{Config, Fatal, MemberId};
 
 pub struct Peer {
     pub url: String,
@@ -286,7 +286,12 @@ impl<R: Send + 'static> Engine<R> {
         } else if is_compatible {
             let is_newer = charter.index > self.charter.index;
             if is_newer && charter.seat(self.id).is_none() {
-                self.exit = Some(if self.is_blank() {
+                let Config { name, members, .. } = &self.shared.config;
+                let was_added_again = charter
+                    .seats
+                    .iter()
+                    .any(|seat| seat.url == members[name] && ["", name].contains(&&*seat.name));
+                self.exit = Some(if was_added_again || self.is_blank() {
                     Exit::Misidentified
                 } else {
                     Exit::Failed(Fatal::Removed)

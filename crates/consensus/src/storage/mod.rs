@@ -54,7 +54,7 @@ pub async fn write_identity(disk: &dyn Disk, identity: &Identity) -> io::Result<
     file.publish(disk).await
 }
 
-/// Turns the directory back into an empty one. It must hold no entries.
+/// Turns the directory back into an empty one.
 pub async fn forget_identity(disk: &dyn Disk) -> io::Result<()> {
     set_aside(disk).await?;
     disk.remove(IDENTITY_FILE)?;

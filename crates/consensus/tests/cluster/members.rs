@@ -71,9 +71,7 @@ async fn a_dead_member_is_replaced_under_its_own_name() {
         .id;
 
     cluster.boot(dead);
-    assert!(matches!(cluster.exit_of(dead).await, Err(Fatal::Removed)));
-    cluster.wipe(dead);
-    cluster.boot(dead);
+
     cluster.assert_holds_all_writes().await;
     assert_eq!(cluster.status(dead).id, new_id);
 }

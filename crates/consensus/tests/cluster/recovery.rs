@@ -1,6 +1,6 @@
 //! Members that come back with an empty disk, or an old one.
 
-use tidemark_consensus::{ChangeError, Fatal, MemoryDisk, found};
+use tidemark_consensus::{ChangeError, Fatal, MemoryDisk, Phase, found};
 use tokio::time::sleep;
 
 use crate::harness::ledger::{chunks, command};
@@ -57,6 +57,31 @@ async fn an_old_disk_gives_no_vote_to_a_member_that_was_only_cut_off() {
     cluster.network.heal();
     cluster.assert_waits(b).await;
     assert!(cluster.client(c).read().await.is_err());
+    cluster.boot(a);
+    cluster.assert_holds_all_writes().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_knows_what_it_lost_votes_for_nobody_who_lacks_it() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (a, b, c) = cluster.roles().await;
+    let old_copy = cluster.members[b].disk.copy();
+    cluster.isolate(c);
+    cluster.write(a, 1_000).await;
+    cluster.kill(b).await;
+    cluster.members[b].disk = old_copy;
+    cluster.network.heal();
+    cluster.network.cut(a, c);
+    cluster.boot(b);
+    cluster
+        .until("B has heard both", || {
+            cluster.status(b).phase == Phase::CatchingUp
+        })
+        .await;
+    cluster.kill(a).await;
+    sleep(seconds(10)).await;
+    assert!(!cluster.status(c).is_leader());
+    cluster.network.heal();
     cluster.boot(a);
     cluster.assert_holds_all_writes().await;
 }
@@ -149,9 +174,9 @@ async fn with_one_of_three_dead_another_can_restart_if_it_stopped_cleanly() {
         cluster.assert_holds_all_writes().await;
     }
     // A farewell serves one start only.
-    cluster.kill(follower).await;
-    cluster.boot(follower);
-    cluster.assert_waits(follower).await;
+    cluster.kill(leader).await;
+    cluster.boot(leader);
+    cluster.assert_waits(leader).await;
 }
 
 #[tokio::test(start_paused = true)]
