@@ -106,9 +106,9 @@ func (d *differential) nextRequest() proto.Message {
 		return r.txn(0)
 	case choice < 90:
 		watch := r.watch()
-		// Whether the id of a watch that is about to be cancelled as too old is free again is a race.
-		if earlier := d.reference.created[watch.WatchId]; earlier != nil && earlier.StartRevision != 0 {
-			watch.WatchId = 0
+		// When the id of a watch that is too old becomes free again is a race, so such an id is never reused.
+		if watch.WatchId != 0 && watch.StartRevision != 0 {
+			watch.WatchId = int64(1000 + d.sent)
 		}
 		return watch
 	}
