@@ -90,6 +90,9 @@ func Tuned(server cluster.Node) cluster.Node {
 		"--max-requests-inflight=0",
 		"--max-mutating-requests-inflight=0",
 		"--request-timeout=10m",
+		// Without these, a server that is told to stop keeps its watches for the whole request timeout.
+		"--shutdown-watch-termination-grace-period=1s",
+		"--shutdown-send-retry-after",
 		"--etcd-count-metric-poll-period=0",
 		"--runtime-config=api/all=false,api/v1=true,apiregistration.k8s.io/v1=true,apiextensions.k8s.io/v1=true,"+
 			"coordination.k8s.io/v1=true,discovery.k8s.io/v1=true,networking.k8s.io/v1=true",
