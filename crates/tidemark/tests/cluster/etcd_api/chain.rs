@@ -8,6 +8,7 @@ use tonic::Code;
 
 use super::{chain, range_of, revisions, rewrite};
 use crate::harness::{Cluster, Link, eventually, patiently, revision_of, until};
+use crate::store::new_history::{back_up, restore};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_last_cache_includes_every_acknowledged_write() {
@@ -202,5 +203,47 @@ async fn caches_that_name_each_other_settle_on_the_store() {
             cache.etcd().try_get("/registry/a").await.ok()
         });
         assert_eq!(value.await.as_deref(), Some("new"));
+    }
+}
+
+/// kubernetes/kubernetes#107457.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_ends_watches_at_every_level() {
+    let cluster = chain(Cluster::builder()).await;
+    let store = &cluster.stores[0];
+    store.etcd().put("/registry/a", "x").await;
+    let backup = back_up(&cluster).await;
+    let lost = store.etcd().put("/registry/b", "x").await;
+    let mut watches = Vec::new();
+    for cache in &cluster.caches {
+        assert_eq!(cache.etcd().list("/registry/").await.0.len(), 2);
+        watches.push(cache.etcd().watch("/registry/", lost + 1).await);
+    }
+
+    restore(&cluster, &backup).await;
+    store.etcd().put_eventually("/registry/c", "x").await;
+    for cache in &cluster.caches {
+        let etcd = cache.etcd();
+        let listed = eventually("a consistent list", async || {
+            etcd.try_range(range_of("/registry/")).await.ok()
+        })
+        .await;
+        assert!(
+            listed
+                .kvs
+                .iter()
+                .map(|kv| &kv.key)
+                .eq(["/registry/a", "/registry/c"])
+        );
+        for prefix in ["/registry/", "/outside/"] {
+            watches.push(etcd.watch(prefix, lost + 1).await);
+        }
+    }
+    for mut watch in watches {
+        let response = watch.next().await;
+        assert!(
+            response.canceled && response.compact_revision > lost + 1,
+            "{response:?}"
+        );
     }
 }

@@ -5,7 +5,7 @@ mod formats;
 mod leases;
 mod limits;
 mod membership;
-mod new_history;
+pub mod new_history;
 
 use std::cell::Cell;
 

@@ -10,7 +10,7 @@ use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
 
 use super::*;
 
-async fn back_up(cluster: &Cluster) -> PathBuf {
+pub async fn back_up(cluster: &Cluster) -> PathBuf {
     let file = cluster.path().join("backup");
     cluster
         .cli(&["backup", file.to_str().unwrap()])
@@ -40,7 +40,7 @@ pub async fn run_restore(cluster: &Cluster, file: &Path, further: &[&str]) -> Ou
     tidemark([&arguments, further].concat()).await
 }
 
-async fn restore(cluster: &Cluster, file: &Path) {
+pub async fn restore(cluster: &Cluster, file: &Path) {
     cluster.stores.iter().for_each(Node::wipe);
     run_restore(cluster, file, &[]).await.success();
     cluster.stores.iter().for_each(Node::start);
