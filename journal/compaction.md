@@ -1,0 +1,35 @@
+# Compaction, and what a full store refuses
+
+**Problem.** Memory must level off with default settings, freeing history must not show in write
+latency, and a watcher that is a moment behind must not be cancelled by a race with a compaction.
+
+## Who frees history
+
+| Option | Why not, or why |
+|---|---|
+| Free it inside Compact | kube-apiserver compacts five minutes at once. Freeing 400,000 events with their state took 0.6 s here, all of it a stall |
+| Each member frees a little at each publish, up to a mark set by its own timer | An idle member never publishes, so never frees. A member replaying its log has no timer yet, and would hold the whole log's history. Members' snapshots differ |
+| A thread that locks the machine and trims | The same replay problem, and a lock on the write path |
+| A `Trim` command from the leader, 1,024 events at a time, 3 s after the compaction | Chosen. It costs a log entry a step. State stays a pure function of the log, which the model test checks byte for byte |
+
+One step takes 0.34 to 0.36 ms at the median and 6 to 8 ms at worst (`examples/timings.rs`, 5 KB
+values, idle machine, three runs). Steps are proposed one after another, so writes interleave.
+
+The default age is ten minutes and not five, so that kube-apiserver's own compaction, which trails by
+five to ten, does not keep finding its revision gone. At Tidewater's peak the 2 GiB bound comes first.
+
+## The quota
+
+etcd raises an alarm that refuses every put until an operator clears it, so a full store also stops
+node heartbeats. Ours refuses only growth, and checks before proposing: a limit inside the state
+machine would have to be replicated, or members with different flags would diverge.
+
+My first version compared against applied state alone. A hundred concurrent puts of 1 MiB under a
+10 MiB quota then stored 85. It now counts the growth of writes in flight.
+
+## Backpressure
+
+A bound of 256 MiB of waiting writes looked generous and harmless. On a starved machine that could
+commit 13,600 writes a second, offering 30,000 gave 2,000 a second acknowledged in time, and nothing
+was refused. A small fixed bound would refuse writes during every election instead. So the bound
+drops to 32 MiB while the latest successful write took over 500 ms.
