@@ -253,7 +253,7 @@ impl Faults {
             .stores
             .clone()
             .filter(|&other| other != host && machines[other].is_suspect());
-        if others.count() < self.scenario.stores.len() / 2 {
+        if others.count() < self.scenario.tolerated_disks() {
             tracing::info!(host, files = ?disk.list(), "FAULT: another disk");
             machines[host].replace_disk(disk);
         }

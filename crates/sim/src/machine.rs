@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::network::{Host, Network};
 use crate::process::{Process, now};
-use crate::scenario::Scenario;
+use crate::scenario::{Membership, Scenario};
 use crate::servers::{Boot, Signs};
 
 pub struct Machine {
@@ -29,6 +29,8 @@ pub struct Machine {
     pub backups: Vec<MemoryDisk>,
     /// Whether the disk was tampered with, and no process has been ready since.
     is_suspect: bool,
+    /// Whether its command line names no other member.
+    is_alone: bool,
     is_disk_failing: bool,
     slow_disk_until: Option<Duration>,
 }
@@ -63,6 +65,7 @@ impl Machine {
         disk.set_sync_delay(scenario.sync_delay);
         Self {
             restart_at: Duration::from_millis(random.random_range(0..200)),
+            is_alone: scenario.membership == Membership::Growing && host == 0,
             scenario,
             network,
             host,
@@ -110,9 +113,13 @@ impl Machine {
         match exit.as_ref().map_err(|error| error.downcast_ref()) {
             Ok(()) => anyhow::ensure!(was_asked, "{name} stopped unasked"),
             Err(Some(Fatal::Disk(_))) if self.is_disk_failing => {}
-            // What the message tells an operator to do.
+            // What these two messages tell an operator to do.
             Err(Some(Fatal::Damaged(_))) if self.is_suspect => {
                 self.replace_disk(MemoryDisk::default())
+            }
+            Err(Some(Fatal::Removed)) if self.scenario.membership != Membership::Fixed => {
+                self.is_alone = false;
+                self.replace_disk(MemoryDisk::default());
             }
             Err(_) => exit.with_context(|| format!("{name} exited"))?,
         }
@@ -138,10 +145,15 @@ impl Machine {
             .stores
             .contains(&self.host)
             .then(|| self.disk.clone());
+        let members = if self.is_alone {
+            0..1
+        } else {
+            self.scenario.stores.clone()
+        };
         let (report, exit) = oneshot::channel();
         process.spawn(async move {
             _ = report.send(match disk {
-                Some(disk) => boot.store(disk).await,
+                Some(disk) => boot.store(disk, members).await,
                 None => boot.cache().await,
             });
         });

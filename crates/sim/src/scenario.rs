@@ -13,6 +13,7 @@ use crate::network::{Host, Weather};
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub stores: Range<Host>,
+    pub membership: Membership,
     pub caches: Range<Host>,
     /// Whether the last cache is fed by the other caches.
     pub is_chained: bool,
@@ -34,6 +35,15 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     pub fault_gap: Duration,
     pub fault_time: Range<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Membership {
+    Fixed,
+    /// An operator keeps removing one member and adding it again.
+    Changing,
+    /// The same, after growing the cluster from its first store alone.
+    Growing,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -78,6 +88,11 @@ impl Scenario {
         let faults_begin = millis(random, &[0, 2000, 2000, 2000]);
         Self {
             stores: 0..stores,
+            membership: match random.random_range(0..10) {
+                0..2 if stores > 1 => Membership::Changing,
+                2 if stores > 1 => Membership::Growing,
+                _ => Membership::Fixed,
+            },
             caches: stores..stores + caches,
             is_chained: caches > 1 && random.random_bool(0.4),
             tick: millis(random, &[1, 2, 4, 4]),
@@ -108,6 +123,16 @@ impl Scenario {
 
     pub fn servers(&self) -> Range<Host> {
         0..self.caches.end
+    }
+
+    /// The most bad disks at once that are sure to be a minority of the voters'.
+    pub fn tolerated_disks(&self) -> usize {
+        let fewest_voters = match self.membership {
+            Membership::Fixed => self.stores.len(),
+            Membership::Changing => self.stores.len() - 1,
+            Membership::Growing => 1,
+        };
+        (fewest_voters - 1) / 2
     }
 
     pub fn client_host(&self) -> Host {

@@ -1,6 +1,7 @@
 //! The real store and the real cache, put on the simulated network as their `run`s put them on
 //! sockets.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -56,12 +57,10 @@ pub struct Signs {
 }
 
 impl Boot {
-    pub async fn store(self, disk: MemoryDisk) -> anyhow::Result<()> {
+    /// `members` are those on its command line.
+    pub async fn store(self, disk: MemoryDisk, members: Range<Host>) -> anyhow::Result<()> {
         let scenario = &self.scenario;
-        let members = scenario
-            .stores
-            .clone()
-            .map(|host| (scenario.name(host), url(host, ETCD_PORT)));
+        let members = members.map(|host| (scenario.name(host), url(host, ETCD_PORT)));
         let mut config = Config::new(scenario.name(self.host), members.collect(), self.seed);
         config.snapshot_log_bytes = scenario.snapshot_log_bytes;
         let Forgetting {

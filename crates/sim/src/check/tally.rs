@@ -18,9 +18,10 @@ pub enum Count {
     EtcdProgress,
     Refusals,
     TooOld,
+    AddedMembers,
 }
 
-const ALL: [Count; 14] = [
+const ALL: [Count; 15] = [
     Count::AcknowledgedWrites,
     Count::UnansweredWrites,
     Count::Gets,
@@ -35,6 +36,7 @@ const ALL: [Count; 14] = [
     Count::EtcdProgress,
     Count::Refusals,
     Count::TooOld,
+    Count::AddedMembers,
 ];
 
 #[derive(Clone, Debug, Default, PartialEq)]

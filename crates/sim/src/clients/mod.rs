@@ -3,6 +3,7 @@
 mod etcd;
 mod http;
 mod kubernetes;
+mod operator;
 mod writer;
 
 use std::ops::Range;
@@ -16,7 +17,7 @@ use tonic::transport::Channel;
 
 use crate::check::{Client, Count, Demand, Log, Revision};
 use crate::network::{Host, Network, url};
-use crate::scenario::{Scenario, spread};
+use crate::scenario::{Membership, Scenario, spread};
 use crate::servers::ETCD_PORT;
 pub use writer::read_ledger;
 
@@ -81,6 +82,9 @@ pub async fn run(stage: Stage, seed: u64) {
         .is_some_and(|forgetting| forgetting.has_compactor)
     {
         tokio::spawn(actor("compactor").compact());
+    }
+    if scenario.membership != Membership::Fixed {
+        tokio::spawn(actor("operator").operate());
     }
     // Readers stay with one server each, so that every server has to recover.
     for server in scenario.servers() {
