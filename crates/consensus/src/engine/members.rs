@@ -38,6 +38,16 @@ impl<R: Send + 'static> Engine<R> {
             .collect()
     }
 
+    /// What a sole voter has synced is committed, though its disk may not say so yet. Recovery
+    /// waits for a learner that such a charter adds, and only the charter lets that learner join.
+    pub(super) fn adopt_own_charters(&mut self) {
+        for charter in self.proposed_charters() {
+            if self.charter.voters().eq([self.id]) {
+                self.adopt_charter(charter);
+            }
+        }
+    }
+
     /// Takes on a committed charter, unless a later one is known already.
     pub(super) fn commit_charter(&mut self, charter: Charter) {
         self.raft

@@ -206,6 +206,7 @@ impl<R: Send + 'static> Engine<R> {
             applier,
         };
         engine.announce_charter();
+        engine.adopt_own_charters();
         engine
     }
 
