@@ -27,6 +27,7 @@ pub struct Scenario {
     pub stall_timeout: Duration,
     pub rebalance_period: Duration,
     pub pods: u32,
+    pub has_lease: bool,
     /// The chance that an object is tens of kilobytes long.
     pub large_objects: f64,
     /// The longest that a writer rests between writes, apart from its idle spells.
@@ -113,6 +114,7 @@ impl Scenario {
             stall_timeout: millis(random, &[2000, 30_000]),
             rebalance_period: millis(random, &[3000, 600_000]),
             pods: pick(random, &[4, 12, 12, 30, 30, 300]),
+            has_lease: random.random_bool(0.3),
             large_objects: pick(random, &[0.0, 0.0, 0.0, 0.02]),
             write_pause: millis(random, &[40, 150, 500]),
             faults,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{anyhow, bail};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::oneshot;
@@ -91,7 +91,7 @@ pub fn run(seed: u64) -> anyhow::Result<Summary> {
         match ledger.try_recv() {
             Ok(ledger) => break ledger,
             Err(_) if now() - healed > SETTLING_LIMIT => {
-                bail!("the store is still down {SETTLING_LIMIT:?} after the faults")
+                bail!("store down: no read {SETTLING_LIMIT:?} after the faults")
             }
             Err(_) => {}
         }
@@ -111,8 +111,11 @@ impl World {
         self.network.deliver();
         self.clients.step(self.scenario.tick);
         let stepped = self.machines.iter_mut().try_for_each(Machine::step);
-        let outcome = take_panic().map_or(stepped, |panic| bail!(panic));
+        let outcome = match take_panic() {
+            Some(panic) => Err(anyhow!("panic: at {:?}, {panic}", now())),
+            None => stepped.map_err(|error| anyhow!("exit: at {:?}, {error:#}", now())),
+        };
         set_now(now() + self.scenario.tick);
-        outcome.with_context(|| format!("at {:?}", now()))
+        outcome
     }
 }

@@ -82,6 +82,7 @@ pub struct Start {
 }
 
 /// One client's way into the log.
+#[derive(Clone)]
 pub struct Client {
     log: Log,
     number: usize,
@@ -156,6 +157,10 @@ impl Client {
         if !record.is_closed {
             change(&mut record);
         }
+    }
+
+    pub fn another(&self, role: &str) -> Self {
+        self.log.client(role)
     }
 
     pub fn start(&self) -> Start {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 
 pub type Revision = i64;
 
@@ -15,6 +15,7 @@ pub struct Object {
     pub digest: u64,
     pub node: u8,
     pub app: u8,
+    pub is_leased: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -125,9 +126,13 @@ impl Model {
             by_key: BTreeMap::new(),
         };
         for revision in FIRST + 1..=ledger.revision {
-            let number = *ledger.writes.get(&revision).with_context(|| {
-                format!("repeated write: revision {revision} belongs to no write, or to one that was applied again")
-            })?;
+            let Some(&number) = ledger.writes.get(&revision) else {
+                ensure!(
+                    model.expire_lease(),
+                    "repeated write: revision {revision} belongs to no write, or to one that was applied again"
+                );
+                continue;
+            };
             let write = &writes[number];
             ensure!(
                 revision > write.floor,
@@ -186,6 +191,18 @@ impl Model {
             }
         }
         true
+    }
+
+    /// Returns whether the lease had any keys, without which its end takes no revision.
+    fn expire_lease(&mut self) -> bool {
+        self.head += 1;
+        let is_leased = |key: &&String| {
+            self.version(key, self.head)
+                .is_some_and(|version| version.object.is_leased)
+        };
+        let keys: Vec<_> = self.by_key.keys().filter(is_leased).cloned().collect();
+        keys.iter().for_each(|key| self.change(key, None));
+        !keys.is_empty()
     }
 
     fn change(&mut self, key: &str, after: Option<Version>) {
@@ -279,7 +296,9 @@ impl Query {
     }
 
     fn item(&self, key: &str, version: Version) -> Option<Item> {
-        let Object { digest, node, app } = version.object;
+        let Object {
+            digest, node, app, ..
+        } = version.object;
         let is_selected = (self.start.as_str()..self.end.as_str()).contains(&key)
             && self.node.is_none_or(|wanted| wanted == node)
             && self
@@ -296,11 +315,12 @@ impl Query {
 }
 
 impl Object {
-    pub fn new(value: &[u8], node: u8, app: u8) -> Self {
+    pub fn new(value: &[u8], node: u8, app: u8, is_leased: bool) -> Self {
         Self {
             digest: digest(value),
             node,
             app,
+            is_leased,
         }
     }
 }

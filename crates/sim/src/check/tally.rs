@@ -19,9 +19,10 @@ pub enum Count {
     Refusals,
     TooOld,
     AddedMembers,
+    LeaseGrants,
 }
 
-const ALL: [Count; 15] = [
+const ALL: [Count; 16] = [
     Count::AcknowledgedWrites,
     Count::UnansweredWrites,
     Count::Gets,
@@ -37,6 +38,7 @@ const ALL: [Count; 15] = [
     Count::Refusals,
     Count::TooOld,
     Count::AddedMembers,
+    Count::LeaseGrants,
 ];
 
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -1,8 +1,10 @@
 //! The clients. They retry promptly, and note everything in the log.
 
 mod etcd;
+mod etcd_watcher;
 mod http;
 mod kubernetes;
+mod lease;
 mod operator;
 mod writer;
 
@@ -85,6 +87,9 @@ pub async fn run(stage: Stage, seed: u64) {
     }
     if scenario.membership != Membership::Fixed {
         tokio::spawn(actor("operator").operate());
+    }
+    if scenario.has_lease {
+        tokio::spawn(actor("lease holder").hold_lease());
     }
     // Readers stay with one server each, so that every server has to recover.
     for server in scenario.servers() {

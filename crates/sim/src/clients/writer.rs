@@ -13,6 +13,7 @@ use tidemark_proto::etcdserverpb::{
 };
 use tokio::time::sleep;
 
+use super::lease::LEASE;
 use super::{APPS, Actor, CONFIG_MAPS, NODES, OUTSIDE, PODS, Setback, Stage, patiently};
 use crate::check::{Count, Ledger, Object, Operation, Protocol, Query, Revision, Write};
 use crate::network::url;
@@ -74,7 +75,7 @@ impl Actor {
     ) -> Result<(), Setback> {
         let start = self.log.start();
         let number = self.log.write(start, write.clone());
-        let entry = put(&format!("{LEDGER}{number}"), Vec::new());
+        let entry = put(&format!("{LEDGER}{number}"), Vec::new(), 0);
         requests.push(entry.clone());
         let compare = write.guard.into_iter().map(|(key, revision)| Compare {
             target: CompareTarget::Mod.into(),
@@ -118,6 +119,7 @@ impl Actor {
             21..40 => (PODS, self.random.random_range(2..6)),
             _ => (PODS, 1),
         };
+        let is_leased = self.scenario.has_lease && self.random.random_bool(0.15);
         let mut taken = BTreeSet::new();
         for _ in 0..keys {
             let key = self.key(prefix);
@@ -127,7 +129,7 @@ impl Actor {
             if self.random.random_bool(0.2) {
                 draft.delete(Query::key(Protocol::Etcd, &key));
             } else {
-                self.add_put(&mut draft, key);
+                self.add_put(&mut draft, key, is_leased);
             }
         }
         if self.random.random_bool(0.15) {
@@ -137,7 +139,7 @@ impl Actor {
         draft
     }
 
-    fn add_put(&mut self, draft: &mut Draft, key: String) {
+    fn add_put(&mut self, draft: &mut Draft, key: String, is_leased: bool) {
         let (node, app) = (
             self.random.random_range(0..NODES),
             self.random.random_range(0..APPS),
@@ -154,11 +156,13 @@ impl Actor {
         });
         object.sort_all_objects();
         let value = object.to_string().into_bytes();
+        draft.write.operations.push(Operation::Put(
+            key.clone(),
+            Object::new(&value, node, app, is_leased),
+        ));
         draft
-            .write
-            .operations
-            .push(Operation::Put(key.clone(), Object::new(&value, node, app)));
-        draft.requests.push(put(&key, value));
+            .requests
+            .push(put(&key, value, if is_leased { LEASE } else { 0 }));
     }
 
     /// Compacts at or just behind the newest revision, over and over.
@@ -194,10 +198,11 @@ impl Draft {
     }
 }
 
-fn put(key: &str, value: Vec<u8>) -> RequestOp {
+fn put(key: &str, value: Vec<u8>, lease: i64) -> RequestOp {
     let request = PutRequest {
         key: key.to_owned().into(),
         value: value.into(),
+        lease,
         ..PutRequest::default()
     };
     RequestOp {
