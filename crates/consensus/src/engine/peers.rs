@@ -291,7 +291,9 @@ impl<R: Send + 'static> Engine<R> {
                     .seats
                     .iter()
                     .any(|seat| seat.url == members[name] && ["", name].contains(&&*seat.name));
-                self.exit = Some(if was_added_again || self.is_blank() {
+                // With nobody on its command line to ask, it would found a cluster of its own.
+                let can_ask = members.len() > 1;
+                self.exit = Some(if can_ask && (was_added_again || self.is_blank()) {
                     Exit::Misidentified
                 } else {
                     Exit::Failed(Fatal::Removed)

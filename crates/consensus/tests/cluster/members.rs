@@ -1,6 +1,8 @@
 //! Adding, removing and replacing members.
 
-use tidemark_consensus::{ChangeError, Fatal};
+use std::time::Duration;
+
+use tidemark_consensus::{ChangeError, Fatal, Phase};
 use tokio::time::sleep;
 
 use crate::harness::network::url;
@@ -173,4 +175,40 @@ async fn leadership_moves_on_request_and_before_a_clean_stop() {
             .into_iter()
             .any(|member| cluster.status(member).is_leader())
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sole_voter_that_crashes_while_adding_a_learner_goes_on() {
+    for crash_after_ms in 0..40 {
+        let mut cluster = Cluster::start(1, crash_after_ms).await;
+        cluster.members[0]
+            .disk
+            .set_sync_delay(Duration::from_millis(10));
+        let (new, node) = (cluster.prepare_member(2), cluster.node(0));
+        tokio::spawn(async move { node.add_member(String::new(), url(new), false).await });
+        sleep(Duration::from_millis(crash_after_ms)).await;
+        cluster.cut_power(0).await;
+        cluster.boot(0);
+        cluster.boot(new);
+        let serves = || cluster.status(0).phase == Phase::Serving;
+        cluster.until("the founder serves", serves).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_founder_with_nobody_to_ask_founds_no_second_cluster() {
+    let mut cluster = Cluster::start(1, 0).await;
+    grow(&mut cluster, 0).await;
+    grow(&mut cluster, 0).await;
+    let founder = cluster.status(0).id;
+    cluster.terminate(0).await.unwrap();
+    cluster.settle().await;
+    cluster.node(1).remove_member(founder).await.unwrap();
+    cluster
+        .node(1)
+        .add_member(String::new(), url(0), false)
+        .await
+        .unwrap();
+    cluster.boot(0);
+    assert!(matches!(cluster.exit_of(0).await, Err(Fatal::Removed)));
 }
