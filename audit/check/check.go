@@ -19,6 +19,8 @@ const (
 	Fresh        Promise = "fresh"
 	Snapshot     Promise = "snapshot"
 	Stream       Promise = "stream"
+	Bookmarks    Promise = "bookmarks"
+	Resumes      Promise = "resumes"
 	Durable      Promise = "durable"
 	Leases       Promise = "leases"
 	Linearizable Promise = "linearizable"

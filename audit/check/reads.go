@@ -80,6 +80,23 @@ func (c *checker) checkWatch(w *Watch) {
 	if err := c.replay(w); err != nil {
 		c.fail(Stream, "watch %+v of %+v after %d: %v", w.Exchange, w.Filter, w.After, err)
 	}
+	c.checkResumePoints(w)
+}
+
+// checkResumePoints demands a bookmark before a clean end, and that a recent position is never too old.
+func (c *checker) checkResumePoints(w *Watch) {
+	reached := w.After
+	if count := len(w.Messages); count > 0 {
+		last := w.Messages[count-1]
+		if reached = last.Progress; len(last.Events) > 0 {
+			if reached = last.Events[len(last.Events)-1].Mod; w.Clean {
+				c.fail(Bookmarks, "watch %+v ended cleanly with no bookmark after revision %d", w.Exchange, reached)
+			}
+		}
+	}
+	if seen, known := c.seen[reached+1]; w.TooOld > 0 && c.record.Resumable > 0 && (!known || w.TooOld-seen < c.record.Resumable) {
+		c.fail(Resumes, "watch %+v of %+v was too old at %v, for revision %d of %v", w.Exchange, w.Filter, w.TooOld, reached+1, seen)
+	}
 }
 
 func (c *checker) replay(w *Watch) error {

@@ -25,7 +25,8 @@ type server struct {
 	*clientv3.Client
 	url     string
 	cache   bool
-	failing atomic.Bool // Its last write failed.
+	failing atomic.Bool  // Its last write failed.
+	writing atomic.Int32 // Writes that it has not answered yet.
 }
 
 func connect(url string, cache bool) (*server, error) {
@@ -44,7 +45,7 @@ func connect(url string, cache bool) (*server, error) {
 // anyServer prefers one that works, so that one dead node does not take the load away from the rest.
 func (r *run) anyServer(rng *rand.Rand) *server {
 	s := pick(rng, r.servers...)
-	for tries := 0; tries < 8 && s.failing.Load() && rng.IntN(50) > 0; tries++ {
+	for tries := 0; tries < 8 && (s.failing.Load() || s.writing.Load() >= 2) && rng.IntN(50) > 0; tries++ {
 		s = pick(rng, r.servers...)
 	}
 	return s

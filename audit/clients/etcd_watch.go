@@ -27,6 +27,12 @@ func (r *run) note(w *Watch, revision int64, events []*mvccpb.Event) int64 {
 	return revision
 }
 
+func (r *run) noteIfTooOld(w *Watch, compacted int64) {
+	if compacted != 0 {
+		w.TooOld = r.now()
+	}
+}
+
 // witness follows all keys on one member, from wherever the fastest witness is.
 func (r *run) witness(ctx context.Context, s *server) {
 	w := Watch{Filter: Filter{Span: Everything}, Witness: true, After: r.witnessed.Load()}
@@ -54,18 +60,17 @@ func (r *run) etcdWatcher(number int) func(context.Context, *rand.Rand) {
 			w.After = pick(rng, w.After, w.After, w.After, 0, r.pastRevision(rng), r.acknowledged.Load()+rng.Int64N(50))
 		}
 		s := pick(rng, r.servers...)
-		var tooOld bool
 		if w.After == 0 || rng.IntN(2) == 0 {
-			tooOld = r.watchBare(ctx, s, &w, func(revision int64) {
+			r.watchBare(ctx, s, &w, func(revision int64) {
 				at.Store(revision)
 				if number >= 6 {
 					r.dawdle(ctx, rng)
 				}
 			})
 		} else {
-			tooOld = r.watchThroughClient(ctx, s, &w, at.Store)
+			r.watchThroughClient(ctx, s, &w, at.Store)
 		}
-		if tooOld {
+		if w.TooOld > 0 {
 			r.count("etcd watch: too old")
 			at.Store(0)
 		}
@@ -73,7 +78,7 @@ func (r *run) etcdWatcher(number int) func(context.Context, *rand.Rand) {
 }
 
 // watchThroughClient uses clientv3, which shares one stream among watches and reconnects by itself.
-func (r *run) watchThroughClient(ctx context.Context, s *server, w *Watch, reached func(int64)) (tooOld bool) {
+func (r *run) watchThroughClient(ctx context.Context, s *server, w *Watch, reached func(int64)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	w.Server, w.Call = s.url, r.now()
@@ -84,18 +89,18 @@ func (r *run) watchThroughClient(ctx context.Context, s *server, w *Watch, reach
 	}
 	for response := range responses {
 		if response.Err() != nil {
-			return response.CompactRevision != 0
+			r.noteIfTooOld(w, response.CompactRevision)
+			return
 		}
 		// The client hands a stream's progress to all its watches, even one that the server has only just heard of.
 		if len(response.Events) > 0 || response.Header.Revision >= w.After {
 			reached(r.note(w, response.Header.Revision, response.Events))
 		}
 	}
-	return false
 }
 
 // watchBare uses a stream of its own, on which a slow reader holds the server back. After 0 means from now.
-func (r *run) watchBare(ctx context.Context, s *server, w *Watch, reached func(int64)) (tooOld bool) {
+func (r *run) watchBare(ctx context.Context, s *server, w *Watch, reached func(int64)) {
 	create := &pb.WatchCreateRequest{Key: []byte(w.From.String()), RangeEnd: []byte(rangeEnd(w.Span)), PrevKv: true, ProgressNotify: true}
 	if w.After > 0 {
 		create.StartRevision = w.After + 1
@@ -103,10 +108,10 @@ func (r *run) watchBare(ctx context.Context, s *server, w *Watch, reached func(i
 	w.Server, w.Call = s.url, r.now()
 	stream, err := pb.NewWatchClient(s.ActiveConnection()).Watch(ctx, grpc.MaxCallRecvMsgSize(1<<30))
 	if err != nil || stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}) != nil {
-		return false
+		return
 	}
 	if created, err := stream.Recv(); err != nil || created.Canceled {
-		return false
+		return
 	} else if w.After == 0 {
 		w.After, w.Fresh = created.Header.Revision, s.cache && Pods.Has(w.From)
 	}
@@ -117,7 +122,8 @@ func (r *run) watchBare(ctx context.Context, s *server, w *Watch, reached func(i
 	for {
 		response, err := stream.Recv()
 		if err != nil || response.Canceled {
-			return response.GetCompactRevision() != 0
+			r.noteIfTooOld(w, response.GetCompactRevision())
+			return
 		}
 		reached(r.note(w, response.Header.Revision, response.Events))
 	}

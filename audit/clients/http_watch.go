@@ -97,6 +97,7 @@ func (r *run) follow(w *Watch, body *bufio.Reader, at *position, pause func()) {
 		case event.Type == "ERROR":
 			r.count(fmt.Sprintf("HTTP watch ended with %d", object.Code))
 			if object.Code == http.StatusGone {
+				w.TooOld = r.now()
 				at.Store(0)
 			} else if object.Code != http.StatusTooManyRequests && object.Code != http.StatusGatewayTimeout {
 				r.breach("%s ended a watch with %d %s", w.Server, object.Code, object.Message)

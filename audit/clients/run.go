@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	writers        = 16
+	writers        = 32
 	requestTimeout = 2 * time.Second
 	// settleLimit is how long after the load ends every server and watcher has to be fresh again.
 	settleLimit = 60 * time.Second

@@ -91,8 +91,10 @@ func (r *run) write(s *server, w Write) Outcome {
 		request = then[0]
 	}
 	w.Server, w.Call = s.url, r.now()
+	s.writing.Add(1)
 	got, err := s.Do(ctx, request)
 	w.Return = r.now()
+	s.writing.Add(-1)
 	r.count("write: " + outcomeOf(err))
 	s.failing.Store(err != nil)
 	switch {

@@ -34,6 +34,7 @@ type node struct {
 type cluster struct {
 	network
 	stores, caches []*node
+	breaches       []string // Only the lane that has the members adds to them.
 }
 
 // must stops the run for a failure of the machine, which says nothing of Tidemark.
@@ -166,7 +167,8 @@ func (n *node) ready() bool {
 }
 
 // stop ends the cluster, and reports the nodes that died or panicked by themselves.
-func (c *cluster) stop() (breaches []string) {
+func (c *cluster) stop() []string {
+	breaches := c.breaches
 	end(syscall.SIGKILL, c.nodes()...)
 	for _, n := range c.nodes() {
 		log, err := os.ReadFile(n.log)

@@ -99,6 +99,10 @@ var Faults = []Fault{
 			return twoEvents(this, next) && this.Events[0].Mod == next.Events[0].Mod
 		},
 		func(w *Watch, at int) { w.Messages, w.Clean = w.Messages[:at+1], true })},
+	{"a watch ends cleanly with no bookmark", check.Bookmarks, inWatch(true, twoEvents, func(w *Watch, at int) { w.Messages, w.Clean = w.Messages[:at+1], true })},
+	{"a recent position is called too old", check.Resumes, inPut(func(r *Record, w *Write) {
+		r.Resumable, r.Watches = time.Minute, append(r.Watches, Watch{After: w.Revision - 1, TooOld: w.Return})
+	})},
 	{"an acknowledged write is lost", check.Durable, inPut(func(r *Record, w *Write) {
 		lost := *w
 		lost.Then = []Op{{Verb: Put, Span: w.Then[0].Span, Value: 1 << 40}}

@@ -14,12 +14,14 @@ const format = 1
 
 // Record is one run, starting from an empty store at revision Base.
 type Record struct {
-	Format  int
-	Base    int64
-	Writes  []Write
-	Reads   []Read
-	Watches []Watch
-	Leases  []Lease
+	Format int
+	Base   int64
+	// Resumable is the age below which no watch may be told "too old". It is zero if history is cut short on purpose.
+	Resumable time.Duration
+	Writes    []Write
+	Reads     []Read
+	Watches   []Watch
+	Leases    []Lease
 	// Breaches are faults that need no history to see: a malformed answer, a server that never came back.
 	Breaches []string
 	// Tally counts requests by kind and outcome, failed ones included.
@@ -138,7 +140,8 @@ type Watch struct {
 	After    int64
 	Fresh    bool // The server chose After, and promised that it is the store's present.
 	Messages []Message
-	Clean    bool // The server ended it on purpose.
+	Clean    bool          // The server ended it on purpose.
+	TooOld   time.Duration // When it was told so, if it was.
 }
 
 // Lease is the life of one lease.

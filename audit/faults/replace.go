@@ -1,0 +1,52 @@
+package faults
+
+import (
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// replaceMember kills a member for good, and adds an empty one with a new name at its address.
+func replaceMember(l *lane) {
+	l.awaitRecovery(l.stores)
+	if l.ctx.Err() != nil {
+		return
+	}
+	n := l.minority()[0]
+	name := &n.argv[slices.Index(n.argv, "--name")+1]
+	old, successor := *name, fmt.Sprintf("%s-%08x", n, l.Uint32())
+	l.Println("replace", old, "with", successor)
+	end(syscall.SIGKILL, n)
+	l.wipe(n)
+	endpoints := strings.Join(urls(without(l.stores, n), etcdPort), ",")
+	// A command that failed may have taken effect, so it is repeated until the list shows that it has.
+	until := func(name string, listed bool, change ...string) {
+		member := func(arguments ...string) (string, error) {
+			output, err := exec.Command(n.argv[0], slices.Concat([]string{"member"}, arguments, []string{"--endpoints", endpoints})...).CombinedOutput()
+			return string(output), err
+		}
+		for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+			output, err := member(change...)
+			l.Printf("%v: %.200q", change, output)
+			if err == nil {
+				return
+			}
+			if list, err := member("list"); err == nil && slices.Contains(strings.Fields(list), name) == listed {
+				return
+			}
+		}
+		l.breaches = append(l.breaches, fmt.Sprintf("member %v failed for a minute", change))
+	}
+	until(old, false, "remove", old)
+	until(successor, true, "add", successor, "http://"+n.ip+proxyPort)
+	*name = successor
+	for _, member := range l.stores {
+		list := &member.argv[slices.Index(member.argv, "--members")+1]
+		*list = strings.Replace(*list, old+"=", successor+"=", 1)
+	}
+	n.start()
+	l.awaitRecovery([]*node{n})
+}
