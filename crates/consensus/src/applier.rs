@@ -14,9 +14,8 @@ use crate::wire::Entry;
 use crate::{Chunks, Error};
 
 /// Publishing costs about as much as a command, so it is shared by all that are waiting, up to
-/// either limit: a few milliseconds of work.
-const PUBLISH_EVERY_BYTES: u64 = 1 << 20;
-const PUBLISH_EVERY_COMMANDS: u64 = 256;
+/// this cost: a few milliseconds of work.
+const PUBLISH_EVERY_COST: u64 = 256 << 10;
 
 pub type Replier<R> = oneshot::Sender<Result<R, Error>>;
 
@@ -42,7 +41,7 @@ pub async fn run<R: Send + 'static>(
     let (mut replies, mut callbacks) = (Vec::new(), Vec::new());
     while let Some(first) = jobs.recv().await {
         let start = Instant::now();
-        let (mut next, mut bytes, mut commands, mut applied) = (Some(first), 0, 0, None);
+        let (mut next, mut bytes, mut cost, mut applied) = (Some(first), 0, 0, None);
         while let Some(job) = next {
             match job {
                 Job::Apply {
@@ -51,9 +50,8 @@ pub async fn run<R: Send + 'static>(
                     repliers,
                 } => {
                     let mut repliers = repliers.into_iter();
-                    apply_entry(&mut machine, history, &entry, |reply| {
+                    cost += apply_entry(&mut machine, history, &entry, |reply| {
                         replies.extend(repliers.next().map(|replier| (replier, reply)));
-                        commands += 1;
                     });
 
                     bytes += entry.weight();
@@ -69,7 +67,7 @@ pub async fn run<R: Send + 'static>(
                 }
                 Job::Then(callback) => callbacks.push(callback),
             }
-            next = if bytes < PUBLISH_EVERY_BYTES && commands < PUBLISH_EVERY_COMMANDS {
+            next = if cost < PUBLISH_EVERY_COST {
                 jobs.try_recv().ok()
             } else {
                 None
@@ -79,9 +77,7 @@ pub async fn run<R: Send + 'static>(
             machine.publish();
             shared.applied.store(index, Ordering::Release);
             shared.unapplied_bytes.fetch_sub(bytes, Ordering::Relaxed);
-            shared
-                .replay_commands
-                .fetch_add(commands, Ordering::Relaxed);
+            shared.replay_cost.fetch_add(cost, Ordering::Relaxed);
             shared
                 .metrics
                 .apply_seconds

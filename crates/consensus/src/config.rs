@@ -27,7 +27,8 @@ pub struct Config {
     /// How long a proposal or read barrier waits for its outcome.
     pub request_timeout: Duration,
     /// A snapshot is taken once the log has grown by this much, or by the size of the last snapshot
-    /// if that is more. A command counts for at least 1 KiB.
+    /// if that is more. A command counts for at least 1 KiB and a quarter of its length.
+    ///
     /// Segment and cache sizes derive from it.
     pub snapshot_log_bytes: u64,
 }

@@ -23,7 +23,10 @@ pub async fn discover(shared: &Shared) -> Identity {
             join_all(others.map(async |(name, url)| (name.as_str(), describe(shared, url).await)))
                 .await;
         match decide(config, &answers) {
-            Ok(identity) => return identity,
+            Ok(identity) => {
+                shared.set_phase(Phase::Loading);
+                return identity;
+            }
             Err(reason) => shared.set_phase(Phase::Waiting(reason)),
         }
         tokio::time::sleep(config.tick()).await;

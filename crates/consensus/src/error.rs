@@ -66,7 +66,7 @@ pub enum Fatal {
     Damaged(String),
     /// The cluster no longer has this member.
     #[error(
-        "this member was removed from the cluster; to join again, add it, list every member in --members and empty its data directory"
+        "this member was removed from the cluster; to join again, add it and start it with every member in --members"
     )]
     Removed,
 }

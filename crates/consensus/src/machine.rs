@@ -47,17 +47,25 @@ pub trait StateMachine: Send + 'static {
 
 pub(crate) type Machine<R> = Box<dyn StateMachine<Reply = R>>;
 
+/// What applying a command costs besides its bytes, in bytes of log that take as long to replay.
+const COMMAND_COST_BYTES: u64 = 1 << 10;
+
 /// Applies an entry of `history`, which is zero only for the empty entries of first boot.
+///
+/// Returns what replaying it would cost, which its compressed size says little about.
 pub(crate) fn apply_entry<R: Send + 'static>(
     machine: &mut Machine<R>,
     history: u64,
     entry: &Entry,
     mut reply: impl FnMut(R),
-) {
+) -> u64 {
     if history != 0 {
         machine.set_history(history);
     }
+    let mut cost = 0;
     for command in entry.commands() {
+        cost += COMMAND_COST_BYTES + command.len() as u64 / 4;
         reply(machine.apply(command, entry.term));
     }
+    cost
 }

@@ -35,8 +35,8 @@ pub(crate) struct Shared {
     pub committed: AtomicU64,
     pub applied: AtomicU64,
     pub unapplied_bytes: AtomicU64,
-    /// Commands applied since the last snapshot was begun, which a restart would replay.
-    pub replay_commands: AtomicU64,
+    /// The cost of what was applied since the last snapshot was begun.
+    pub replay_cost: AtomicU64,
     pub disk_bytes: AtomicU64,
 }
 
@@ -119,7 +119,7 @@ impl<R: Send + 'static> Node<R> {
             committed: AtomicU64::default(),
             applied: AtomicU64::default(),
             unapplied_bytes: AtomicU64::default(),
-            replay_commands: AtomicU64::default(),
+            replay_cost: AtomicU64::default(),
             disk_bytes: AtomicU64::default(),
         });
         let (requests, receiver) = mpsc::unbounded_channel();

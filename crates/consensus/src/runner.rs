@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use crate::charter::{founder_id, random_id};
-use crate::engine::{Engine, Exit, Overrule};
+use crate::engine::{Engine, Exit, Overrule, Restart};
 use crate::machine::{Machine, apply_entry};
 use crate::node::{Request, Shared};
 use crate::storage::{self, Loaded, fatal, snapshot};
@@ -82,20 +82,18 @@ impl<R: Send + 'static> Runner<R> {
         shared.config.check()?;
         let mut random = StdRng::seed_from_u64(shared.config.seed);
         let workers = Workers::new(disk.clone());
-        let mut founded_at = None;
+        let (mut held_index, mut has_founded) = (0, false);
 
         // Each turn is one incarnation. Only a change of history or identity starts another.
         loop {
-            let opening = open(shared.clone(), disk.clone(), machine, founded_at, &workers);
+            let opening = open(shared.clone(), disk.clone(), machine, held_index, &workers);
             let (identity, loaded, loaded_machine) = tokio::select! {
                 biased;
                 () = shutdown.cancelled() => return Ok(()),
                 opened = opening => opened?,
                 () = refuse(&mut requests) => return Ok(()),
             };
-            if loaded.charter.seat(identity.id).is_none() {
-                return Err(Fatal::Removed);
-            }
+
             let (jobs, job_receiver) = mpsc::unbounded_channel();
             let mut applier = Box::pin(workers.run(
                 "apply",
@@ -110,7 +108,7 @@ impl<R: Send + 'static> Runner<R> {
                 jobs,
                 seed,
             );
-            if founded_at.take().is_some() {
+            if has_founded {
                 engine.trust_disk();
             }
             let exit = tokio::select! {
@@ -120,15 +118,20 @@ impl<R: Send + 'static> Runner<R> {
             };
             engine.stop().await;
 
-            let disk = disk.clone();
-            match exit {
+            let restart = match exit {
                 Exit::Stopped => return Ok(()),
                 Exit::Failed(error) => return Err(error),
-                Exit::Superseded(charter) => {
+                Exit::Restart(restart) => restart,
+            };
+            shared.set_phase(Phase::Loading);
+            machine = applier.await.map_err(fatal)?;
+            (held_index, has_founded) = (0, matches!(restart, Restart::Overruled(_)));
+            let disk = disk.clone();
+            match restart {
+                Restart::Superseded(charter) => {
                     tracing::warn!(
                         "an overrule has ended this member's history; setting its data aside"
                     );
-                    shared.set_phase(Phase::Loading);
                     let identity = Identity {
                         charter: Some(charter),
                         ..identity
@@ -137,15 +140,21 @@ impl<R: Send + 'static> Runner<R> {
                         storage::set_aside(&*disk).await?;
                         storage::write_identity(&*disk, &identity).await
                     };
-                    machine = applier.await.map_err(fatal)?;
                     workers.run("rejoin", rejoin).await?;
                 }
-                Exit::Misidentified => {
-                    tracing::warn!(
-                        "this member's id was removed; setting its data aside to ask for a new one"
-                    );
-                    shared.set_phase(Phase::Loading);
-                    machine = applier.await.map_err(fatal)?;
+                Restart::Reseated { id, charter, held } => {
+                    tracing::warn!("this member was removed and added again; taking its new id");
+                    let identity = Identity {
+                        id,
+                        charter: Some(charter),
+                        ..identity
+                    };
+                    held_index = held.position.unwrap_or_default().index;
+                    machine = workers
+                        .run("rejoin", checkpoint(disk, machine, held, identity))
+                        .await?;
+                }
+                Restart::Misidentified => {
                     workers
                         .run(
                             "rejoin",
@@ -153,12 +162,10 @@ impl<R: Send + 'static> Runner<R> {
                         )
                         .await?;
                 }
-                Exit::Overruled(overrule) => {
-                    shared.set_phase(Phase::Loading);
-                    founded_at = Some(overrule.position.index);
-                    let current = applier.await.map_err(fatal)?;
+                Restart::Overruled(overrule) => {
+                    held_index = overrule.position.index;
                     machine = workers
-                        .run("overrule", refound(disk, current, identity, *overrule))
+                        .run("overrule", refound(disk, machine, identity, *overrule))
                         .await?;
                 }
             }
@@ -189,7 +196,7 @@ async fn open<R: Send + 'static>(
     shared: Arc<Shared>,
     disk: Arc<dyn Disk>,
     mut machine: Machine<R>,
-    founded_at: Option<u64>,
+    held_index: u64,
     workers: &Workers,
 ) -> Result<(Identity, Loaded, Machine<R>), Fatal> {
     let reader = disk.clone();
@@ -216,16 +223,10 @@ async fn open<R: Send + 'static>(
             storage::write_identity(&*disk, &identity).await?;
         }
         let charter = identity.charter.clone().unwrap_or_default();
-        let others_hold_a_copy = charter.voters().any(|voter| voter != identity.id);
-        let loaded = match storage::load(
-            &*disk,
-            charter.clone(),
-            &mut machine,
-            founded_at.unwrap_or(0),
-        )
-        .await
-        {
-            Err(error) if error.kind() == io::ErrorKind::InvalidData && others_hold_a_copy => {
+        // Starting over replays the log from its beginning, which needs an empty machine.
+        let can_start_over = held_index == 0 && charter.voters().any(|voter| voter != identity.id);
+        let loaded = match storage::load(&*disk, charter.clone(), &mut machine, held_index).await {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData && can_start_over => {
                 tracing::error!(
                     "{error}; setting the data aside to fetch it from the other members"
                 );
@@ -264,15 +265,26 @@ async fn refound<R: Send + 'static>(
         position: Some(position),
         charter: Some(charter),
     };
-    snapshot::write(&*disk, &header, machine.freeze(), history).await?;
-    storage::write_identity(
-        &*disk,
-        &Identity {
-            charter: header.charter,
-            ..identity
-        },
-    )
-    .await?;
+    let identity = Identity {
+        charter: header.charter.clone(),
+        ..identity
+    };
+    let machine = checkpoint(disk, machine, header, identity).await?;
+
     drop(replier.send(Ok(history)));
+    Ok(machine)
+}
+
+/// Makes the disk agree with `machine`, so that the next incarnation applies nothing twice.
+async fn checkpoint<R: Send + 'static>(
+    disk: Arc<dyn Disk>,
+    mut machine: Machine<R>,
+    header: SnapshotHeader,
+    identity: Identity,
+) -> io::Result<Machine<R>> {
+    if header.position.is_some_and(|position| position.index > 0) {
+        snapshot::write(&*disk, &header, machine.freeze(), identity.id).await?;
+    }
+    storage::write_identity(&*disk, &identity).await?;
     Ok(machine)
 }

@@ -34,6 +34,7 @@ use self::proposals::Proposals;
 use self::reads::Reads;
 use self::replication::Writes;
 use self::snapshots::Snapshots;
+use self::standing::Readiness;
 use crate::applier::Job;
 use crate::charter::random_id;
 use crate::config::ELECTION_TICKS;
@@ -42,7 +43,7 @@ use crate::recovery::Trust;
 use crate::storage::segments::Segments;
 use crate::storage::snapshot::Snapshot;
 use crate::storage::{Loaded, fatal};
-use crate::wire::{Charter, Entry, Position, frame};
+use crate::wire::{Charter, Entry, Position, SnapshotHeader, frame};
 use crate::workers::Workers;
 use crate::{Disk, Fatal, Member, MemberId, Phase};
 
@@ -57,10 +58,20 @@ const APPENDS_IN_FLIGHT: usize = 128;
 pub enum Exit {
     Stopped,
     Failed(Fatal),
+    Restart(Restart),
+}
+
+/// Why the member goes on as a new incarnation.
+pub enum Restart {
     /// An overrule elsewhere ended this history, in favour of the charter's.
     Superseded(Charter),
-    /// This id was removed, but the member may have another: it was added again, or it is empty and
-    /// took the id from a peer that was behind.
+    /// This member was removed and added again, as `id`. Its state machine is at `held`.
+    Reseated {
+        id: MemberId,
+        charter: Charter,
+        held: SnapshotHeader,
+    },
+    /// An empty member took an id from a peer that did not know of its removal yet.
     Misidentified,
     Overruled(Box<Overrule>),
 }
@@ -89,8 +100,8 @@ enum Event {
     SnapshotSaved(io::Result<Box<Snapshot>>),
     SnapshotFetched(io::Result<Box<Snapshot>>),
     Trimmed,
-    /// The state machine has published all that this member had to recover.
-    CaughtUp,
+    /// The state machine has published a lap of catching up.
+    LapApplied,
     DiskFailed(io::Error),
 }
 
@@ -126,13 +137,6 @@ pub struct Engine<R> {
     /// Set on shutdown: the tick by which to stop even without a successor.
     stop_by: Option<u64>,
     exit: Option<Exit>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Readiness {
-    Behind,
-    Applying,
-    Serving,
 }
 
 impl<R: Send + 'static> Engine<R> {
@@ -174,8 +178,8 @@ impl<R: Send + 'static> Engine<R> {
         let raft = Raft::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()));
         shared.applied.store(loaded.log.commit, Ordering::Release);
         shared
-            .replay_commands
-            .store(loaded.replayed_commands, Ordering::Relaxed);
+            .replay_cost
+            .store(loaded.replay_cost, Ordering::Relaxed);
         let mut engine = Self {
             id,
             incarnation: random_id(&mut random),
@@ -187,7 +191,7 @@ impl<R: Send + 'static> Engine<R> {
             trust: Trust::Waiting(
                 "asking the other members whether this disk is current".to_owned(),
             ),
-            readiness: Readiness::Behind,
+            readiness: Readiness::Behind { laps: 0 },
             peers: BTreeMap::new(),
             reports_due: false,
             election: Election::default(),
@@ -273,7 +277,7 @@ impl<R: Send + 'static> Engine<R> {
             Event::SnapshotSaved(result) => self.handle_snapshot_saved(result),
             Event::SnapshotFetched(result) => self.handle_snapshot_fetched(result),
             Event::Trimmed => self.snapshots.trimming = false,
-            Event::CaughtUp => self.readiness = Readiness::Serving,
+            Event::LapApplied => self.finish_lap(),
             Event::DiskFailed(error) => self.exit = Some(Exit::Failed(fatal(error))),
         }
     }

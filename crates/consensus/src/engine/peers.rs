@@ -8,10 +8,10 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::link::Link;
-use super::{Engine, Exit};
+use super::{Engine, Exit, Restart};
 use crate::config::ELECTION_TICKS;
 use crate::recovery::Trust;
-use crate::wire::{Frame, Promises, Report, Subscription, frame};
+use crate::wire::{Charter, Frame, Promises, Report, Seat, Subscription, frame};
 use crate::{Config, Fatal, MemberId};
 
 pub struct Peer {
@@ -279,25 +279,14 @@ impl<R: Send + 'static> Engine<R> {
         if charter.superseded.contains(&self.charter.history) {
             let is_member = charter.seat(self.id).is_some();
             self.exit = Some(if is_member {
-                Exit::Superseded(charter)
+                Exit::Restart(Restart::Superseded(charter))
             } else {
                 Exit::Failed(Fatal::Removed)
             });
         } else if is_compatible {
             let is_newer = charter.index > self.charter.index;
-            if is_newer && charter.seat(self.id).is_none() {
-                let Config { name, members, .. } = &self.shared.config;
-                let was_added_again = charter
-                    .seats
-                    .iter()
-                    .any(|seat| seat.url == members[name] && ["", name].contains(&&*seat.name));
-                // With nobody on its command line to ask, it would found a cluster of its own.
-                let can_ask = members.len() > 1;
-                self.exit = Some(if can_ask && (was_added_again || self.is_blank()) {
-                    Exit::Misidentified
-                } else {
-                    Exit::Failed(Fatal::Removed)
-                });
+            if charter.index >= self.charter.index && charter.seat(self.id).is_none() {
+                self.exit = Some(self.exit_unseated(charter));
                 return;
             }
             if is_newer && !self.trust.is_trusted() {
@@ -307,6 +296,23 @@ impl<R: Send + 'static> Engine<R> {
                 self.renew_term();
             }
             self.reconsider_trust();
+        }
+    }
+
+    /// What follows from a committed charter that lacks this member's id.
+    fn exit_unseated(&self, charter: Charter) -> Exit {
+        let Config { name, members, .. } = &self.shared.config;
+        // The URL must match too, or a retired machine could take its replacement's seat.
+        let is_ours = |seat: &&Seat| seat.url == members[name] && ["", name].contains(&&*seat.name);
+        match charter.seats.iter().find(is_ours).map(|seat| seat.id) {
+            Some(id) => Exit::Restart(Restart::Reseated {
+                id,
+                charter,
+                held: self.snapshot_header(),
+            }),
+            // With nobody on its command line to ask, it would found a cluster of its own.
+            None if self.is_blank() && members.len() > 1 => Exit::Restart(Restart::Misidentified),
+            None => Exit::Failed(Fatal::Removed),
         }
     }
 }

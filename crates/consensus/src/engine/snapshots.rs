@@ -24,8 +24,6 @@ use crate::wire::snapshot_piece::Body;
 use crate::wire::{Charter, SnapshotHeader, SnapshotPiece, SnapshotRequest};
 use crate::{Chunks, Disk, MemberId};
 
-/// The least that a command counts for. Small ones take little disk, but as long to replay.
-const COMMAND_COST_BYTES: u64 = 1 << 10;
 const RETRY_TICKS: u64 = 5 * ELECTION_TICKS;
 /// How long either end of a transfer waits for the other to move one chunk.
 const TRANSFER_PATIENCE: Duration = Duration::from_secs(5);
@@ -73,7 +71,7 @@ impl<R: Send + 'static> Engine<R> {
         );
         // Writing the state costs no more than writing the log that it replaces.
         let threshold = self.shared.config.snapshot_log_bytes.max(snapshots.bytes);
-        let replay_cost = self.shared.replay_commands.load(Ordering::Relaxed) * COMMAND_COST_BYTES;
+        let replay_cost = self.shared.replay_cost.load(Ordering::Relaxed);
         let is_due = self.segments.bytes_after(snapshots.index).max(replay_cost) >= threshold
             && self.now >= snapshots.save_after;
         let has_news = self.raft.raft_log.applied > snapshots.index && self.charter.history != 0;
@@ -90,18 +88,19 @@ impl<R: Send + 'static> Engine<R> {
     fn freeze(&self) -> (SnapshotHeader, oneshot::Receiver<Chunks>) {
         let (sender, chunks) = oneshot::channel();
         self.submit(Job::Freeze(sender));
-        (
-            SnapshotHeader {
-                position: Some(self.raft.store().applied),
-                charter: Some(self.charter.clone()),
-            },
-            chunks,
-        )
+        (self.snapshot_header(), chunks)
+    }
+
+    pub(super) fn snapshot_header(&self) -> SnapshotHeader {
+        SnapshotHeader {
+            position: Some(self.raft.store().applied),
+            charter: Some(self.charter.clone()),
+        }
     }
 
     fn save_snapshot(&mut self, threshold: u64) {
         self.snapshots.saving = true;
-        self.shared.replay_commands.store(0, Ordering::Relaxed);
+        self.shared.replay_cost.store(0, Ordering::Relaxed);
         let (header, chunks) = self.freeze();
         let pace = Pace {
             segments: self.segments.clone(),

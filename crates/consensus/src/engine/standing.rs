@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use raft::INVALID_ID;
 
-use super::{Engine, Event, Exit, Overrule, Readiness};
+use super::{Engine, Event, Exit, Overrule, Restart};
 use crate::ChangeError;
 use crate::applier::Job;
 use crate::charter::random_id;
@@ -15,6 +15,30 @@ use crate::wire::{Entry, Position, Promises, frame};
 
 /// A sole voter has nobody to ask. If it has since been given company, they dial within a tick.
 const SOLE_VOTER_GRACE_TICKS: u64 = 5;
+
+/// A lap this short leaves the member close enough behind to serve.
+const LAST_LAP_TICKS: u64 = 2;
+/// A member that cannot get that close is still better than none.
+const MAX_LAPS: u32 = 8;
+
+/// Writes go on while a member catches up, and a client that it took on too early would wait for
+/// all of them. So it chases the leader in laps, and serves after a short one.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Readiness {
+    Behind { laps: u32 },
+    Fetching(Lap),
+    Applying(Lap),
+    Serving,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Lap {
+    /// How many came before.
+    laps: u32,
+    /// The leader's last index when it began.
+    goal: u64,
+    began_at: u64,
+}
 
 impl<R: Send + 'static> Engine<R> {
     /// Skips the poll, for a disk that this very process has just founded a history on.
@@ -85,29 +109,58 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     pub(super) fn update_standing(&mut self) {
-        if self.readiness != Readiness::Behind {
-            return;
-        }
         if let Trust::Bounded(promises) = self.trust
             && self.position(self.raft.raft_log.persisted) >= promises.position()
         {
             self.trust = Trust::Trusted(promises);
             self.reports_due = true;
         }
-        // An entry of the current term was committed after everything that this member ever held.
-        let applied = self.raft.store().applied;
-        if let Trust::Trusted(promises) = self.trust
-            && applied >= promises.position()
-            && applied.term == self.raft.term
-            && self.leader().is_some()
-            && self.charter.history != 0
-            && applied.index >= self.charter.index
+        if let Readiness::Behind { laps } = self.readiness
+            && self.has_recovered()
         {
-            self.readiness = Readiness::Applying;
+            self.readiness = Readiness::Fetching(Lap {
+                laps,
+                goal: self.leaders_last_index(),
+                began_at: self.now,
+            });
+        }
+        if let Readiness::Fetching(lap) = self.readiness
+            && self.raft.raft_log.applied >= lap.goal.min(self.leaders_last_index())
+        {
+            self.readiness = Readiness::Applying(lap);
             let events = self.events.clone();
             self.submit(Job::Then(Box::new(move || {
-                drop(events.send(Event::CaughtUp))
+                drop(events.send(Event::LapApplied))
             })));
+        }
+    }
+
+    /// Whether the applier has been handed everything that this member ever held.
+    fn has_recovered(&self) -> bool {
+        let applied = self.raft.store().applied;
+        matches!(self.trust, Trust::Trusted(promises) if applied >= promises.position())
+            && applied.term == self.raft.term
+            && applied.index >= self.charter.index
+            && self.leader().is_some()
+            && self.charter.history != 0
+    }
+
+    /// Zero on the leader itself.
+    fn leaders_last_index(&self) -> u64 {
+        let report = self.leader().and_then(|leader| self.live_report(leader));
+        report
+            .and_then(|report| report.last)
+            .map_or(0, |last| last.index)
+    }
+
+    pub(super) fn finish_lap(&mut self) {
+        if let Readiness::Applying(Lap { laps, began_at, .. }) = self.readiness {
+            let is_close = self.now <= began_at + LAST_LAP_TICKS || laps == MAX_LAPS;
+            self.readiness = if is_close {
+                Readiness::Serving
+            } else {
+                Readiness::Behind { laps: laps + 1 }
+            };
         }
     }
 
@@ -180,12 +233,12 @@ impl<R: Send + 'static> Engine<R> {
             self.charter
                 .clone()
                 .refounded(self.id, position.index, random_id(&mut self.random));
-        self.exit = Some(Exit::Overruled(Box::new(Overrule {
+        self.exit = Some(Exit::Restart(Restart::Overruled(Box::new(Overrule {
             uncommitted,
             position,
             charter,
             replier,
-        })));
+        }))));
     }
 
     fn check_overrule(&self) -> Result<(), String> {

@@ -54,7 +54,7 @@ pub async fn write_identity(disk: &dyn Disk, identity: &Identity) -> io::Result<
     file.publish(disk).await
 }
 
-/// Turns the directory back into an empty one.
+/// Turns a directory that holds no entries back into an empty one.
 pub async fn forget_identity(disk: &dyn Disk) -> io::Result<()> {
     set_aside(disk).await?;
     disk.remove(IDENTITY_FILE)?;
@@ -96,7 +96,7 @@ pub struct Loaded {
     pub restart_after: Option<Position>,
     pub snapshot_index: u64,
     pub snapshot_bytes: u64,
-    pub replayed_commands: u64,
+    pub replay_cost: u64,
 }
 
 /// Reads the directory into `machine`, which is left alone if there is damage. `held_index` is
@@ -125,7 +125,7 @@ pub async fn load<R: Send + 'static>(
         snapshot::remove_older(disk, position.index)?;
     }
 
-    let (mut uncommitted, mut next, mut replayed_commands) = (Vec::new(), position.index + 1, 0);
+    let (mut uncommitted, mut next, mut replay_cost) = (Vec::new(), position.index + 1, 0);
     while next <= log.outline.last_index {
         // The machine has changed by now, so damage can no longer be repaired in this process.
         let entries = log
@@ -144,7 +144,7 @@ pub async fn load<R: Send + 'static>(
             {
                 charter = newer;
             }
-            apply_entry(machine, charter.history, &entry, |_| replayed_commands += 1);
+            replay_cost += apply_entry(machine, charter.history, &entry, drop);
         }
     }
     log.outline
@@ -158,7 +158,7 @@ pub async fn load<R: Send + 'static>(
         restart_after,
         snapshot_index: position.index,
         snapshot_bytes,
-        replayed_commands,
+        replay_cost,
     })
 }
 

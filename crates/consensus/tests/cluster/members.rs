@@ -62,6 +62,7 @@ async fn a_dead_member_is_replaced_under_its_own_name() {
     let mut cluster = Cluster::start(3, 1).await;
     let (_, follower, dead) = cluster.roles().await;
     let old_id = cluster.status(dead).id;
+    cluster.write(dead, 5).await;
     cluster.kill(dead).await;
     cluster.write(follower, 3).await;
     cluster.node(follower).remove_member(old_id).await.unwrap();
