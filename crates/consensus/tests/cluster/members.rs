@@ -210,6 +210,8 @@ async fn a_removed_founder_with_nobody_to_ask_founds_no_second_cluster() {
         .add_member(String::new(), url(0), false)
         .await
         .unwrap();
+    cluster.write(1, 3).await;
     cluster.boot(0);
-    assert!(matches!(cluster.exit_of(0).await, Err(Fatal::Removed)));
+    cluster.assert_holds_all_writes().await;
+    assert_ne!(cluster.status(0).id, founder);
 }
