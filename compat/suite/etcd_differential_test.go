@@ -80,6 +80,8 @@ func (d *differential) round() {
 	}
 	// A stream without a watch gets no progress.
 	d.send(&pb.WatchCreateRequest{Key: []byte("/registry/"), RangeEnd: []byte("/registry0"), PrevKv: true})
+	// Automatic ids must skip this one.
+	d.send(&pb.WatchCreateRequest{Key: []byte("/registry/a"), WatchId: 2})
 	for range requestsPerRound {
 		d.send(d.nextRequest())
 	}

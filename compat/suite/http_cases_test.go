@@ -43,6 +43,11 @@ func withDeliberateDifferences(target string, theirs answer) answer {
 	case has(`resourceVersion=(abc|-1)|limit=-1`):
 		status := object{"kind": "Status", "apiVersion": "v1", "metadata": object{}, "status": "Failure", "reason": "BadRequest", "code": 400.0}
 		return answer{http.StatusBadRequest, []object{status}}
+	case has(`limit=.*Selector=`) && len(theirs.Values) > 1:
+		if last := len(theirs.Values) - 1; len(theirs.Values[last]["items"].([]any)) == 0 {
+			theirs.Values = theirs.Values[:last]
+			delete(at(theirs.Values[last-1], "metadata"), "continue")
+		}
 	case has(`sendInitialEvents=true`) && !has(`allowWatchBookmarks`) && theirs.Code == http.StatusOK:
 		metadata := object{"resourceVersion": "current", "annotations": object{"k8s.io/initial-events-end": "true"}}
 		theirs.Values = append(theirs.Values, object{"type": "BOOKMARK", "object": object{"kind": "Pod", "apiVersion": "v1", "metadata": metadata}})

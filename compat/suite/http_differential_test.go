@@ -211,7 +211,7 @@ func (p *pair) compare(target, accept string) {
 	sortInitialEvents(target, want.Values)
 	want = withDeliberateDifferences(target, want)
 	if difference := cmp.Diff(want, got); difference != "" {
-		p.t.Errorf("%s, Accept: %s (-kube-apiserver +cache)\n%.1500s", target, accept, difference)
+		p.t.Errorf("%s, Accept: %s (-kube-apiserver +cache)\n%s", target, accept, changedLines(difference))
 	}
 }
 
@@ -251,4 +251,14 @@ func sortInitialEvents(target string, events []object) {
 		return fmt.Sprint(event["type"], metadata["namespace"], "/", metadata["name"])
 	}
 	slices.SortStableFunc(events, func(a, b object) int { return strings.Compare(key(a), key(b)) })
+}
+
+// changedLines cuts a diff of whole pods down to a readable size.
+func changedLines(difference string) (changed string) {
+	for line := range strings.Lines(difference) {
+		if strings.HasPrefix(line, "-") || strings.HasPrefix(line, "+") {
+			changed += fmt.Sprintf("%.200s\n", strings.TrimSpace(line))
+		}
+	}
+	return fmt.Sprintf("%.3000s", changed)
 }

@@ -170,7 +170,7 @@ func (r *requests) watch() *pb.WatchCreateRequest {
 		Key: key, RangeEnd: end,
 		StartRevision: sometimes(r, 2, r.someRevision()),
 		PrevKv:        r.oneIn(2),
-		WatchId:       sometimes(r, 3, 1+r.Int64N(3)),
+		WatchId:       sometimes(r, 3, 100+r.Int64N(3)),
 		Fragment:      r.oneIn(4),
 		Filters:       sometimes(r, 4, []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_FilterType(r.IntN(2))}),
 	}
