@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::clock::Micros;
 use crate::objects::{Contents, Fingerprint, Revision, Selector};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReaderId {
     /// The class's position in every phase.
     pub class: u16,

@@ -1,7 +1,6 @@
 //! Reads through etcd v3. It has no selectors, so the reader takes the whole key range and filters.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::StreamExt;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
@@ -12,6 +11,7 @@ use tidemark_proto::mvccpb::{self, KeyValue};
 use tonic::transport::Channel;
 use tonic::{Code, Status, Streaming};
 
+use super::log::Log;
 use super::parse::malformed;
 use super::{Item, Outcome, Route};
 use crate::dial::Dialer;
@@ -64,16 +64,16 @@ pub struct Client {
     dialer: Dialer,
     route: Route,
     channel: Option<Channel>,
-    received: Arc<AtomicU64>,
+    log: Arc<Log>,
 }
 
 impl Client {
-    pub fn new(dialer: Dialer, route: Route, received: Arc<AtomicU64>) -> Self {
+    pub fn new(dialer: Dialer, route: Route, log: Arc<Log>) -> Self {
         Self {
             dialer,
             route,
             channel: None,
-            received,
+            log,
         }
     }
 
@@ -123,8 +123,7 @@ impl Client {
                 request.revision = response.header.unwrap_or_default().revision;
             }
             for stored in &response.kvs {
-                self.received
-                    .fetch_add(stored.value.len() as u64, Ordering::Relaxed);
+                self.log.count_received(stored.value.len());
                 selected(filter, stored)?.inspect(|object| contents.add(*object));
             }
             let Some(last) = response.kvs.last().filter(|_| response.more) else {
@@ -156,7 +155,7 @@ impl Client {
         Ok(Watch {
             responses: Box::new(responses),
             filter,
-            received: self.received.clone(),
+            log: self.log.clone(),
         })
     }
 }
@@ -164,7 +163,7 @@ impl Client {
 pub struct Watch {
     responses: Box<Streaming<WatchResponse>>,
     filter: Filter,
-    received: Arc<AtomicU64>,
+    log: Arc<Log>,
 }
 
 impl Watch {
@@ -197,8 +196,7 @@ impl Watch {
     fn translate(&self, event: mvccpb::Event) -> Outcome<Option<Event>> {
         let deleted = event.r#type() == mvccpb::event::EventType::Delete;
         let stored = event.kv.unwrap_or_default();
-        self.received
-            .fetch_add(stored.value.len() as u64, Ordering::Relaxed);
+        self.log.count_received(stored.value.len());
         let old = match &event.prev_kv {
             Some(previous) => selected(self.filter, previous)?,
             None if !deleted && stored.create_revision == stored.mod_revision => None,

@@ -53,7 +53,7 @@ impl Position {
 impl Reader {
     pub(super) async fn follow(&mut self) -> Infallible {
         let selector = self.context.catalog.selector(&self.class, self.id.index);
-        self.record(Observation::Started(selector));
+        self.log.record(Observation::Started(selector));
         let mut position = None;
         loop {
             let began = clock::local();
@@ -100,7 +100,7 @@ impl Reader {
         let mut outcome = Ok(());
         loop {
             items.iter().for_each(|item| position.pass(item));
-            self.record_items(&mut items);
+            self.log.record_items(&mut items);
             outcome?;
             outcome = watch.read(&mut items).await;
         }
@@ -115,7 +115,7 @@ impl Reader {
             .source
             .watch(&self.context.catalog, selector, after)
             .await?;
-        self.record(Observation::Watching { selector, after });
+        self.log.record(Observation::Watching { selector, after });
         self.stall().await;
         Ok(watch)
     }
@@ -156,8 +156,8 @@ impl Reader {
                 }
             }
         };
-        self.record(Observation::Synced(answer));
-        self.record_received();
+        self.log.record(Observation::Synced(answer));
+        self.log.record_received();
         Ok((answer.revision.expect("lists state their revision"), watch))
     }
 
@@ -166,7 +166,9 @@ impl Reader {
         while clock::seconds(clock::local() - began) < self.class.stall_seconds {
             clock::sleep_seconds(STALL_POLL_SECONDS).await;
             if self.source.was_reset() {
-                return self.record(Observation::Dropped(clock::local() - began));
+                return self
+                    .log
+                    .record(Observation::Dropped(clock::local() - began));
             }
         }
     }

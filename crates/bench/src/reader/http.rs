@@ -1,7 +1,6 @@
 //! One reader's HTTP connection, and the bodies that arrive on it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +12,7 @@ use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use socket2::{SockRef, Socket};
 
+use super::log::Log;
 use super::parse::{failure, malformed};
 use super::{Outcome, Route};
 use crate::dial::{CONNECTION_WINDOW, Dialer, STREAM_WINDOW, Target};
@@ -46,7 +46,7 @@ pub struct Client {
     connection: Option<(Target, Sender)>,
     /// Lets a reader that has stopped reading see a reset.
     socket: Option<Socket>,
-    received: Arc<AtomicU64>,
+    log: Arc<Log>,
 }
 
 impl Client {
@@ -55,7 +55,7 @@ impl Client {
         route: Route,
         class: Arc<Class>,
         shared: Option<SharedConnection>,
-        received: Arc<AtomicU64>,
+        log: Arc<Log>,
     ) -> Self {
         Self {
             dialer,
@@ -64,7 +64,7 @@ impl Client {
             shared,
             connection: None,
             socket: None,
-            received,
+            log,
         }
     }
 
@@ -166,7 +166,7 @@ impl Client {
             incoming,
             inflater: gzip.then(|| (Decompress::new_gzip(15), Vec::with_capacity(INFLATE_BYTES))),
             bytes_per_second: self.class.bytes_per_second,
-            received: self.received.clone(),
+            log: self.log.clone(),
         };
         if matches!(head.status, StatusCode::OK | StatusCode::NOT_FOUND) {
             return Ok((head.status, head.headers, body));
@@ -187,7 +187,7 @@ pub struct Body {
     incoming: Incoming,
     inflater: Option<(Decompress, Vec<u8>)>,
     bytes_per_second: u32,
-    received: Arc<AtomicU64>,
+    log: Arc<Log>,
 }
 
 impl Body {
@@ -199,8 +199,7 @@ impl Body {
         let Ok(chunk) = frame.map_err(|_| Interruption::Broken)?.into_data() else {
             return Ok(true);
         };
-        self.received
-            .fetch_add(chunk.len() as u64, Ordering::Relaxed);
+        self.log.count_received(chunk.len());
         match &mut self.inflater {
             None => consume(&chunk)?,
             Some((inflater, output)) => inflate(inflater, &chunk, output, consume)?,

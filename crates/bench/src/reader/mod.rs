@@ -4,6 +4,7 @@ pub mod etcd;
 mod follow;
 mod http;
 mod kube;
+mod log;
 mod parse;
 mod retry;
 mod source;
@@ -11,7 +12,6 @@ mod source;
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -22,10 +22,12 @@ use tokio_util::sync::CancellationToken;
 use crate::clock::{self, Micros};
 use crate::dial::{Dialer, Target};
 use crate::objects::{Catalog, Revision, Selector};
-use crate::observation::{Answer, Demand, Event, Interruption, Observation, ReaderId, Record};
+use crate::observation::{Answer, Demand, Event, Interruption, Observation, ReaderId};
 use crate::worker::Floors;
 use crate::workload::{Action, Class, Protocol};
 pub use kube::selection_path;
+use log::Log;
+pub use log::Recorder;
 use source::Source;
 
 type Outcome<T> = Result<T, Interruption>;
@@ -77,9 +79,6 @@ pub struct Context {
     pub connections: Mutex<HashMap<u32, http::SharedConnection>>,
 }
 
-/// Where readers leave their observations for the next report.
-pub type Recorder = Arc<Mutex<Vec<Record>>>;
-
 pub struct Reader {
     id: ReaderId,
     /// The class as it was when this reader started.
@@ -89,9 +88,8 @@ pub struct Reader {
     /// The revision at which the load ended. History before it is not asked for.
     loaded: Revision,
     context: Arc<Context>,
-    recorder: Recorder,
     source: Source,
-    received: Arc<AtomicU64>,
+    log: Arc<Log>,
     backoff: retry::Backoff,
     random: SmallRng,
 }
@@ -106,7 +104,7 @@ impl Reader {
     ) -> Self {
         let class = updates.borrow().clone();
         let agent = id.index / class.watches;
-        let received = Arc::<AtomicU64>::default();
+        let log = Arc::new(Log::new(id, recorder));
         let (targets, kube) = match class.protocol {
             Protocol::Http1 | Protocol::Http2 if !context.http.is_empty() => (&context.http, true),
             Protocol::Etcd if !context.http.is_empty() => (&context.etcd, false),
@@ -132,10 +130,10 @@ impl Reader {
                 route,
                 class.clone(),
                 shared,
-                received.clone(),
+                log.clone(),
             )))
         } else {
-            Source::Etcd(Box::new(etcd::Client::new(dialer, route, received.clone())))
+            Source::Etcd(Box::new(etcd::Client::new(dialer, route, log.clone())))
         };
         let random = SmallRng::seed_from_u64(
             context.catalog.seed ^ (u64::from(id.class) << 56) ^ (u64::from(id.index) << 24),
@@ -146,9 +144,8 @@ impl Reader {
             updates,
             loaded,
             context,
-            recorder,
             source,
-            received,
+            log,
             backoff: Default::default(),
             random,
         }
@@ -161,23 +158,16 @@ impl Reader {
                 let mut due = clock::local();
                 stop.run_until_cancelled(Box::pin(self.poll(&mut due)))
                     .await;
-                self.record(Observation::Abandoned(clock::local() - due));
+                self.abandon(due);
             }
         }
-        self.record_received();
-        self.record(Observation::Stopped);
+        self.log.record_received();
+        self.log.record(Observation::Stopped);
     }
 
     /// Reads over and over. A read that the last one delayed is timed from when it was due.
     async fn poll(&mut self, due: &mut Micros) -> Infallible {
-        let interval = |class: &Class| {
-            if class.rate > 0.0 {
-                f64::from(class.readers()) / class.rate
-            } else {
-                0.0
-            }
-        };
-        *due += clock::micros(interval(&self.class) * self.random.random::<f64>());
+        *due += clock::micros(self.class.seconds_between_reads() * self.random.random::<f64>());
         loop {
             let class = self.current_class();
             if *due > clock::local() {
@@ -198,17 +188,27 @@ impl Reader {
                     }
                 }
             };
-            self.record(Observation::Read {
+            self.log.record(Observation::Read {
                 answer,
                 took: clock::local() - *due - waited,
             });
-            self.record_received();
+            self.log.record_received();
             *due = if class.rate > 0.0 {
-                *due + clock::micros(interval(&class))
+                *due + clock::micros(class.seconds_between_reads())
             } else {
                 clock::local()
             };
         }
+    }
+
+    /// Reports the read that was due at `due`, and those that have fallen due behind it.
+    fn abandon(&self, due: Micros) {
+        let step = clock::micros(self.class.seconds_between_reads());
+        let step = if step > 0 { step as usize } else { usize::MAX };
+        let now = clock::local();
+        (due..now)
+            .step_by(step)
+            .for_each(|due| self.log.record(Observation::Abandoned(now - due)));
     }
 
     /// Also returns how long the coordinator kept the read waiting, which is not the server's doing.
@@ -250,7 +250,7 @@ impl Reader {
                 Item::Event(event) => event.object.revision,
                 Item::Bookmark { revision, .. } => revision,
             });
-            self.record_items(&mut items);
+            self.log.record_items(&mut items);
             outcome?;
             if reached >= Some(until) {
                 return Ok(());
@@ -266,7 +266,7 @@ impl Reader {
         let began = clock::local();
         let floor = self.context.floors.since(due).await;
         let waited = clock::local() - began;
-        self.record(Observation::WaitedForFloor(waited));
+        self.log.record(Observation::WaitedForFloor(waited));
         Ok((floor, waited))
     }
 
@@ -275,37 +275,7 @@ impl Reader {
     }
 
     fn interrupted(&self, cause: Interruption) {
-        self.record_received();
-        self.record(Observation::Interrupted(cause));
-    }
-
-    fn record(&self, observation: Observation) {
-        self.recorder.lock().push(Record {
-            reader: self.id,
-            at: clock::now(),
-            observation,
-        });
-    }
-
-    fn record_received(&self) {
-        match self.received.swap(0, Ordering::Relaxed) {
-            0 => {}
-            bytes => self.record(Observation::Received(bytes)),
-        }
-    }
-
-    fn record_items(&self, items: &mut Vec<Item>) {
-        let at = clock::now();
-        self.recorder.lock().extend(items.drain(..).map(|item| {
-            let observation = match item {
-                Item::Event(event) => Observation::Event(event),
-                Item::Bookmark { revision, .. } => Observation::Bookmark(revision),
-            };
-            Record {
-                reader: self.id,
-                at,
-                observation,
-            }
-        }));
+        self.log.record_received();
+        self.log.record(Observation::Interrupted(cause));
     }
 }

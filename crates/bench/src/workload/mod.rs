@@ -146,6 +146,15 @@ impl Class {
         self.count * self.watches
     }
 
+    /// For each reader. Zero when they read as fast as they are answered.
+    pub fn seconds_between_reads(&self) -> f64 {
+        if self.rate > 0.0 {
+            f64::from(self.readers()) / self.rate
+        } else {
+            0.0
+        }
+    }
+
     /// Whether a phase waits for these readers, and a run fails if one never syncs.
     pub fn must_be_fresh(&self) -> bool {
         self.action == Action::Follow && self.stall_seconds == 0.0
