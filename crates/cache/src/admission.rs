@@ -5,9 +5,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::outflow::{Client, Outflow};
 use crate::ticks::{Ticks, seconds};
@@ -20,6 +22,8 @@ struct Limits {
     /// Those, plus the ones that wait for their readers. Each holds up to 0.5 MB of buffers.
     open: usize,
     waiting: usize,
+    /// How much of [`FLOODED_BYTES_PER_SECOND`] a quiet lane saves up.
+    burst: Duration,
 }
 
 const LANES: [Limits; 3] = [
@@ -28,20 +32,26 @@ const LANES: [Limits; 3] = [
         running: 1024,
         open: 4096,
         waiting: 200_000,
+        burst: Duration::from_secs(16),
     },
     Limits {
         max_bytes: 32 << 20,
         running: 256,
         open: 1024,
         waiting: 100_000,
+        burst: Duration::from_secs(16),
     },
     Limits {
         max_bytes: usize::MAX,
         running: 32,
         open: 512,
-        waiting: 1024,
+        waiting: 20_000,
+        burst: Duration::ZERO,
     },
 ];
+/// A lane is flooded when twice as many answers wait as it runs. No speed would satisfy such a
+/// crowd, so the lane slows to about one core's worth and leaves the machine to everything else.
+const FLOODED_BYTES_PER_SECOND: f64 = 500e6;
 /// An answer whose reader has kept it waiting this long makes way for another.
 const PARK_AFTER: Ticks = 2;
 /// When a lane has no room left, one that has waited this long for its reader is dropped.
@@ -71,6 +81,8 @@ struct Lane {
     open: usize,
     next_serial: u64,
     now: Ticks,
+    /// When the bytes sent so far are paid for, at the flooded rate.
+    paid_until: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -106,6 +118,7 @@ impl Default for Admission {
                 open: 0,
                 next_serial: 0,
                 now: 0,
+                paid_until: None,
             }))
         }))
     }
@@ -123,6 +136,17 @@ impl Admission {
 
     pub fn tick(&self, now: Ticks) {
         self.0.iter().for_each(|lane| lane.lock().tick(now));
+    }
+}
+
+impl Permit {
+    /// Accounts for bytes that were sent, and waits if the lane is flooded.
+    pub async fn pay(&self, bytes: usize) {
+        let now = Instant::now();
+        let paid_until = self.lane.lock().charge(bytes, now);
+        if paid_until > now {
+            tokio::time::sleep_until(paid_until).await;
+        }
     }
 }
 
@@ -166,6 +190,18 @@ impl Lane {
             .insert(self.next_serial, Answer { outflow, state });
         self.start_waiting();
         Ok(self.next_serial)
+    }
+
+    fn charge(&mut self, bytes: usize, now: Instant) -> Instant {
+        let earliest = now.checked_sub(self.limits.burst).unwrap_or(now);
+        let cost = Duration::from_secs_f64(bytes as f64 / FLOODED_BYTES_PER_SECOND);
+        let paid_until = self.paid_until.unwrap_or(earliest).max(earliest) + cost;
+        let is_flooded = self.answers.len() - self.open > 2 * self.limits.running;
+        *self.paid_until.insert(if is_flooded {
+            paid_until
+        } else {
+            paid_until.min(now)
+        })
     }
 
     fn start_waiting(&mut self) {
@@ -294,6 +330,25 @@ mod tests {
                 Some(Ok(_))
             ));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_flooded_lane_is_slowed() {
+        let (admission, client) = (Admission::default(), outflow("greedy"));
+        let running = admit_all(&admission, &client);
+        let began = Instant::now();
+        running[0].pay(BULK).await;
+        assert_eq!(began.elapsed(), Duration::ZERO);
+        let mut waiting: Vec<_> = (0..65)
+            .map(|_| Box::pin(admission.admit(&client, BULK)))
+            .collect();
+        assert!(
+            waiting
+                .iter_mut()
+                .all(|answer| answer.now_or_never().is_none())
+        );
+        running[0].pay(1_000_000_000).await;
+        assert_eq!(began.elapsed().as_secs(), 2);
     }
 
     #[test]

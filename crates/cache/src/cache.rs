@@ -28,6 +28,8 @@ const HEARTBEAT: Ticks = 2;
 /// After this long without proof, watchers are sent off to find a better cache.
 const CUT_OFF: Ticks = seconds(10);
 
+const MIN_SNAPSHOT_ALLOWANCE: u64 = 64 << 20;
+
 type Release = oneshot::Sender<Result<(), Unproven>>;
 
 /// One cache, without its sockets.
@@ -256,7 +258,14 @@ impl Cache {
             }
             let (expired, why) = self.barrier.lock().tick();
             expired.into_iter().for_each(|read| _ = read.send(Err(why)));
-            self.metrics.stalled_dropped.inc_by(self.outflows.tick(now));
+            // A snapshot keeps alive whatever has been replaced since, so this bounds the memory
+            // that all slow readers hold between them.
+            let allowance = self.settings.window_bytes.as_u64()
+                + (self.history.view().head.bytes() as u64 / 2).max(MIN_SNAPSHOT_ALLOWANCE);
+            let oldest_mark = self.metrics.replaced_bytes.get().saturating_sub(allowance);
+            self.metrics
+                .stalled_dropped
+                .inc_by(self.outflows.tick(now, oldest_mark));
             let in_touch = !self.is_cut_off();
             self.in_touch
                 .send_if_modified(|was| std::mem::replace(was, in_touch) != in_touch);

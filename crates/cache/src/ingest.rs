@@ -158,6 +158,7 @@ impl Ingest<'_> {
     ) -> Result<(), Compacted> {
         let mut next = Some(first);
         let mut events = 0;
+        let window_bytes = self.history.draft().window_bytes;
         while let Some(Ok(batch)) = next {
             events += batch.records.len();
             batch
@@ -175,6 +176,8 @@ impl Ingest<'_> {
         self.cache
             .note_applied(self.start.era, Some(self.history.draft().revision()));
         self.cache.metrics.events.inc_by(events as u64);
+        let replaced = self.history.draft().window_bytes - window_bytes;
+        self.cache.metrics.replaced_bytes.inc_by(replaced as u64);
         if events >= MAX_UNPUBLISHED_EVENTS {
             tokio::task::yield_now().await;
         }

@@ -17,6 +17,7 @@ pub struct Metrics {
     pub barrier_wait: Histogram,
     pub probes: Counter,
     pub events: Counter,
+    pub replaced_bytes: Counter,
     pub refills: Counter,
     pub backfilled: Counter,
     pub feed_moves: Counter,
@@ -34,6 +35,7 @@ impl Default for Metrics {
             barrier_wait: Histogram::new(exponential_buckets(0.000_25, 2.0, 17)),
             probes: Counter::default(),
             events: Counter::default(),
+            replaced_bytes: Counter::default(),
             refills: Counter::default(),
             backfilled: Counter::default(),
             feed_moves: Counter::default(),
@@ -114,6 +116,11 @@ impl Collector for Exporter {
             ),
             ("probes", "Revision probes begun.", &total.probes),
             ("events", "Changes applied.", &total.events),
+            (
+                "replaced_bytes",
+                "Memory of the versions that they replaced.",
+                &total.replaced_bytes,
+            ),
             (
                 "refills",
                 "Complete copies taken from upstream.",

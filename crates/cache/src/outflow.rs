@@ -41,6 +41,8 @@ pub struct Outflow {
     pub connection: Connection,
     /// When the connection was handed bytes that it has not finished with.
     blocked_since: AtomicU64,
+    /// While it is written from a snapshot: the bytes that writes had replaced when that was taken.
+    snapshot_mark: AtomicU64,
 }
 
 impl Outflow {
@@ -49,7 +51,13 @@ impl Outflow {
             client,
             connection,
             blocked_since: NOT_BLOCKED.into(),
+            snapshot_mark: u64::MAX.into(),
         })
+    }
+
+    pub fn hold_snapshot(&self, replaced_bytes: Option<u64>) {
+        self.snapshot_mark
+            .store(replaced_bytes.unwrap_or(u64::MAX), Relaxed);
     }
 
     /// How long the reader has kept it waiting.
@@ -98,17 +106,18 @@ impl Outflows {
             && (!client.is_named || held < self.max_watches.div_ceil(10))
     }
 
-    /// Disconnects the readers that have stalled for too long, and counts them.
-    pub fn tick(&self, now: Ticks) -> u64 {
+    /// Disconnects and counts the readers that have stalled for too long, and those so slow that
+    /// their snapshot was taken before `oldest_mark`.
+    pub fn tick(&self, now: Ticks, oldest_mark: u64) -> u64 {
         self.now.store(now, Relaxed);
         if !now.is_multiple_of(seconds(1)) {
             return 0;
         }
         let open = self.open.lock();
-        let stalled = open
-            .by_serial
-            .values()
-            .filter(|outflow| outflow.blocked_for(now) > self.stall_limit);
+        let stalled = open.by_serial.values().filter(|outflow| {
+            outflow.blocked_for(now) > self.stall_limit
+                || outflow.snapshot_mark.load(Relaxed) < oldest_mark
+        });
         stalled
             .inspect(|outflow| outflow.connection.abort())
             .count() as u64

@@ -48,6 +48,8 @@ impl Objects {
         limit: usize,
     ) -> Result<Self, Status> {
         let bytes = selection.cost_bytes(limit);
+        call.outflow
+            .hold_snapshot(Some(call.cache.metrics.replaced_bytes.get()));
         let admitted = call.cache.admission.admit(&call.outflow, bytes);
         let why = "the cache is sending too many answers of this size";
         let permit = call
@@ -82,7 +84,7 @@ impl Objects {
             permit,
         } = self;
         let capacity = bytes.min(CHUNK_BYTES) * 9 / 8 + tail.len();
-        let (cache, format) = (call.cache.clone(), call.read.format);
+        let (cache, outflow, format) = (call.cache.clone(), call.outflow.clone(), call.read.format);
         async_stream::stream! {
             let mut out = head;
             if is_gzipped || (*blocks::RAW > 0 && bytes > 32 << 20 && !matches!(format, Format::Table(_))) {
@@ -96,6 +98,7 @@ impl Objects {
                 });
                 let mut blocks = std::pin::pin!(blocks.buffered(if is_gzipped || *blocks::RAW == 2 { GZIP_LOOKAHEAD } else { 1 }));
                 while let Some(block) = blocks.next().await {
+                    permit.pay(block.bytes.len()).await;
                     yield Piece::Shared(block);
                     tokio::task::coop::consume_budget().await;
                 }
@@ -107,14 +110,17 @@ impl Objects {
                         out.len() < CHUNK_BYTES
                     });
                     if selection.is_exhausted() {
+                        drop(selection);
                         break;
                     }
                     if out.len() >= CHUNK_BYTES {
+                        permit.pay(out.len()).await;
                         yield Piece::Plain(std::mem::take(&mut out));
                     }
                     tokio::task::yield_now().await;
                 }
             }
+            outflow.hold_snapshot(None);
             out.extend(tail);
             yield Piece::Plain(out);
             drop(permit);

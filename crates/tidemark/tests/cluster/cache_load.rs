@@ -170,6 +170,26 @@ async fn a_watcher_that_falls_out_of_the_window_gets_an_unbroken_run_and_then_to
     assert_eq!(error["object"]["code"], 410);
 }
 
+#[tokio::test]
+async fn a_reader_whose_snapshot_keeps_too_much_alive_is_dropped() {
+    let cluster = Cluster::builder()
+        .cache_args(&["--window-bytes", "1MiB", "--stall-timeout", "1h"])
+        .start()
+        .await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    load(&store, 800, 50_000).await;
+    let _reader = cache.http().stream(PODS).await;
+    let dropped = async || {
+        cache
+            .metric("tidemark_cache_stalled_readers_dropped_total")
+            .await
+    };
+    load(&store, 800, 50_000).await;
+    assert_eq!(dropped().await, 0.0);
+    load(&store, 800, 50_000).await;
+    until("the reader to be dropped", async || dropped().await > 0.0).await;
+}
+
 /// kubernetes#48610, with the test as a round-robin balancer.
 #[tokio::test(flavor = "multi_thread")]
 async fn watchers_that_all_began_on_one_cache_spread_out_and_miss_nothing() {
