@@ -34,7 +34,7 @@ None of these was built: each fails on paper.
 
 1. The events of one revision are rendered into one write where they fit 256 KB, and no bookmark or
    voluntary close falls among them. Only a real break can split one.
-2. A revision that gave a watcher several events is followed at once by a bookmark.
+2. A revision that gave a watcher several events is followed at once by a later change or a bookmark.
 3. The safe resume point after a broken connection is the higher of the last bookmark and the last
    event's revision minus one, skipping events already seen. `tidemark bench` resumes this way.
 4. The etcd side delivers each revision in one message, so it has no such case.

@@ -192,7 +192,7 @@ pub fn shared_block(
             }
         })
     };
-    let block = if is_deflated || *RAW == 2 {
+    let block = if is_deflated {
         // Off the threads that deliver events: compressing a block takes most of a millisecond.
         let (finish, finished) = tokio::sync::oneshot::channel();
         rayon::spawn_fifo(move || _ = finish.send(make()));
@@ -201,6 +201,7 @@ pub fn shared_block(
             .boxed()
             .shared()
     } else {
+        // The first reader to need it renders it: handing that to another core costs more.
         async { make() }.boxed().shared()
     };
     kept.value_bytes += name.value_bytes;
@@ -209,5 +210,3 @@ pub fn shared_block(
     kept.forget_while(|_, value_bytes| value_bytes > room);
     block
 }
-pub static RAW: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| std::env::var("X_RAW").map_or(0, |v| v.parse().unwrap()));

@@ -16,8 +16,8 @@ use crate::selection::{SCAN_STEP, Selection};
 
 /// Small enough to still be in the core's cache when the kernel copies it.
 pub const CHUNK_BYTES: usize = 256 << 10;
-/// Below this, an answer is likely one client's own, and compressing it would be shared by nobody.
-const MIN_GZIP_BYTES: usize = 4 << 20;
+/// Below this, an answer is likely one client's own, and its blocks would be shared by nobody.
+const MIN_SHARED_BYTES: usize = 4 << 20;
 /// Blocks being compressed ahead of the fastest reader, each on its own core.
 const GZIP_LOOKAHEAD: usize = 8;
 
@@ -34,6 +34,7 @@ pub enum Framing {
 pub struct Objects {
     pub selection: Selection,
     pub is_gzipped: bool,
+    is_shared: bool,
     bytes: usize,
     identity: HistoryId,
     permit: Permit,
@@ -57,10 +58,11 @@ impl Objects {
             .await?;
         // A table's ages depend on the time, so its blocks cannot be shared.
         let is_table = matches!(call.read.format, Format::Table(_));
-        let is_gzipped = call.may_gzip && bytes >= MIN_GZIP_BYTES && !is_table;
+        let is_shared = bytes >= MIN_SHARED_BYTES && !is_table;
         Ok(Self {
             selection,
-            is_gzipped,
+            is_gzipped: is_shared && call.may_gzip,
+            is_shared,
             bytes,
             identity,
             permit,
@@ -79,6 +81,7 @@ impl Objects {
         let Self {
             mut selection,
             is_gzipped,
+            is_shared,
             bytes,
             identity,
             permit,
@@ -87,7 +90,7 @@ impl Objects {
         let (cache, outflow, format) = (call.cache.clone(), call.outflow.clone(), call.read.format);
         async_stream::stream! {
             let mut out = head;
-            if is_gzipped || (*blocks::RAW > 0 && bytes > 32 << 20 && !matches!(format, Format::Table(_))) {
+            if is_shared {
                 yield Piece::Plain(std::mem::take(&mut out));
                 let blocks = blocks::cut(selection).map(|records| {
                     let name = BlockName::new(identity, framing, format, &records);
@@ -96,7 +99,7 @@ impl Objects {
                         records.iter().for_each(|record| write(out, &mut renderer, framing, record));
                     })
                 });
-                let mut blocks = std::pin::pin!(blocks.buffered(if is_gzipped || *blocks::RAW == 2 { GZIP_LOOKAHEAD } else { 1 }));
+                let mut blocks = std::pin::pin!(blocks.buffered(if is_gzipped { GZIP_LOOKAHEAD } else { 1 }));
                 while let Some(block) = blocks.next().await {
                     permit.pay(block.bytes.len()).await;
                     yield Piece::Shared(block);

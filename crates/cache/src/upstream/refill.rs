@@ -15,7 +15,6 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tidemark_etcd::block::{self, Entry};
 use tidemark_history::{KeyRange, Revision};
-use tidemark_net::is_loopback;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
 use tidemark_proto::tidemark::v1::refill_client::RefillClient;
@@ -288,17 +287,15 @@ impl<'a> Source<'a> {
 
     async fn scan(&mut self, part: &mut Part) -> anyhow::Result<()> {
         let (key, range_end) = part.rest.to_etcd();
-        let (min_revision, compress) = (
-            self.start.revision.0,
-            !is_loopback(&self.member.url) || std::env::var("X_Z").is_ok(),
-        );
+        let min_revision = self.start.revision.0;
         let mut client =
             RefillClient::new(self.channel().await?).max_decoding_message_size(block::MAX_BYTES);
         let request = ScanRequest {
             key,
             range_end,
             min_revision,
-            compress,
+            // Faster even on loopback, since a member compresses each block once for all caches.
+            compress: true,
         };
         let mut blocks = self.patience.wait(client.scan(request)).await?.into_inner();
         let mut next = Some(
