@@ -191,12 +191,17 @@ func damageDisk(l *lane) {
 		must(file.Close())
 		l.Println("damage", path, "at", offset)
 	})
+	l.wipeIfRefused(victims[0])
+}
+
+// wipeIfRefused lets a member that has just started on a doubtful disk either serve or exit.
+func (l *lane) wipeIfRefused(n *node) {
 	time.Sleep(time.Second) // Even at the end of the run, it has this long to refuse.
-	l.awaitRecovery(victims)
-	if n := victims[0]; !n.running() {
+	l.awaitRecovery([]*node{n})
+	if !n.running() {
 		l.wipe(n)
 		n.start()
-		l.awaitRecovery(victims)
+		l.awaitRecovery([]*node{n})
 	}
 }
 

@@ -10,17 +10,25 @@ import (
 )
 
 // replaceMember kills a member for good, and adds an empty one with a new name at its address.
-func replaceMember(l *lane) {
+func replaceMember(l *lane) { l.removeAndAdd(true) }
+
+// readdMember removes a member and adds it again, but forgets to empty its disk.
+func readdMember(l *lane) { l.removeAndAdd(false) }
+
+func (l *lane) removeAndAdd(afresh bool) {
 	l.awaitRecovery(l.stores)
 	if l.ctx.Err() != nil {
 		return
 	}
 	n := l.minority()[0]
 	name := &n.argv[slices.Index(n.argv, "--name")+1]
-	old, successor := *name, fmt.Sprintf("%s-%08x", n, l.Uint32())
-	l.Println("replace", old, "with", successor)
+	old, successor := *name, *name
 	end(syscall.SIGKILL, n)
-	l.wipe(n)
+	if afresh {
+		successor = fmt.Sprintf("%s-%08x", n, l.Uint32())
+		l.wipe(n)
+	}
+	l.Println("replace", old, "with", successor)
 	endpoints := strings.Join(urls(without(l.stores, n), etcdPort), ",")
 	// A command that failed may have taken effect, so it is repeated until the list shows that it has.
 	until := func(name string, listed bool, change ...string) {
@@ -48,5 +56,9 @@ func replaceMember(l *lane) {
 		*list = strings.Replace(*list, old+"=", successor+"=", 1)
 	}
 	n.start()
-	l.awaitRecovery([]*node{n})
+	if afresh {
+		l.awaitRecovery([]*node{n})
+	} else {
+		l.wipeIfRefused(n)
+	}
 }

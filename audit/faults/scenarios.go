@@ -50,7 +50,7 @@ var Sets = map[string][]Scenario{
 		{Name: "network", Members: 3, CompactEvery: 10 * time.Second, lanes: [][]fault{networkFaults, networkFaults}},
 		{Name: "disks", Members: 3, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{diskFaults}},
 		{Name: "disks-five", Members: 5, StoreFlags: smallLog, lanes: [][]fault{diskFaults, networkFaults}},
-		{Name: "replacements", Members: 3, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{{replaceMember, replaceMember, killAllMembers, wipeDisks, oldDisks}, networkFaults}},
+		{Name: "replacements", Members: 3, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{{replaceMember, readdMember, killAllMembers, wipeDisks, oldDisks}, networkFaults}},
 		{Name: "tight-caches", Members: 3, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 100 * time.Millisecond, lanes: [][]fault{cacheFaults, {cutOffCaches}}},
 		{Name: "long-outages", Members: 3, CompactEvery: 20 * time.Second, LongestFault: 30 * time.Second, lanes: allFaults},
 		{Name: "everything", Members: 3, StoreFlags: smallLog, CompactEvery: 3 * time.Second, lanes: allFaults},
