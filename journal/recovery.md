@@ -130,6 +130,12 @@ disk with a command line that lists one member), started while all later members
 waits five ticks for them to dial it, then goes on alone. Listing the new members in `--members`
 closes the empty-disk half of that.
 
+A learner is sent only committed entries. At first it was sent them as early as a voter, before the
+leader had synced them, so after a power loss it could hold the longest log. P was then beyond every
+member that may campaign, and all waited for ever (4 of 3,000 seeds of the [simulation](simulation.md)).
+Leaving learners out of P would be unsafe, since one may have been promoted without the others' disks
+showing it.
+
 ## The overrule
 
 It founds a new history on one member's whole log, uncommitted entries included, since a dead leader

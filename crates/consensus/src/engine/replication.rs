@@ -40,6 +40,8 @@ pub struct Writes {
     pub restart_after: Option<Position>,
     /// The commit index that the followers were last told.
     announced_commit: u64,
+    /// Appends that wait for their entries to be committed.
+    for_learners: Vec<Message>,
     /// Indexes being read back.
     reading: BTreeSet<u64>,
 }
@@ -98,6 +100,7 @@ impl Writes {
             entries: Vec::new(),
             restart_after: loaded.restart_after,
             announced_commit: 0,
+            for_learners: Vec::new(),
             reading: BTreeSet::new(),
         }
     }
@@ -111,6 +114,7 @@ impl Writes {
     }
 
     pub fn drop_held_for(&mut self, peer: MemberId) {
+        self.for_learners.retain(|message| message.to != peer);
         self.unsynced
             .iter_mut()
             .for_each(|batch| batch.held.retain(|message| message.to != peer));
@@ -200,7 +204,7 @@ impl<R: Send + 'static> Engine<R> {
         self.write_batch();
 
         let vote_is_synced = self.writes.synced_vote == self.writes.written_vote;
-        for message in std::mem::take(&mut self.raft.msgs) {
+        for message in self.take_messages() {
             use MessageType::{
                 MsgAppend, MsgHeartbeat, MsgHeartbeatResponse, MsgSnapshot, MsgTimeoutNow,
             };
@@ -216,6 +220,29 @@ impl<R: Send + 'static> Engine<R> {
             }
         }
         self.read_back_missed();
+    }
+
+    /// The messages that may go out. A learner is sent only what is committed: recovery waits for
+    /// a leader with the longest log, and after a power loss that must not be a learner's.
+    fn take_messages(&mut self) -> Vec<Message> {
+        let (term, committed) = (self.raft.term, self.raft.raft_log.committed);
+        let mut messages = std::mem::take(&mut self.writes.for_learners);
+        messages.retain(|message| message.term == term && self.is_leader());
+        // A learner that has been promoted must find that out with its first uncommitted entry.
+        messages
+            .iter_mut()
+            .for_each(|message| message.commit = committed);
+        messages.append(&mut self.raft.msgs);
+        let is_early = |message: &mut Message| {
+            message.msg_type == MessageType::MsgAppend
+                && message.index + message.entries.len() as u64 > committed
+                && self
+                    .charter
+                    .seat(message.to)
+                    .is_some_and(|seat| !seat.votes())
+        };
+        self.writes.for_learners = messages.extract_if(.., is_early).collect();
+        messages
     }
 
     fn write_batch(&mut self) {

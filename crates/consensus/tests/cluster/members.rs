@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidemark_consensus::{ChangeError, Fatal, Phase};
 use tokio::time::sleep;
 
+use crate::harness::ledger::command;
 use crate::harness::network::url;
 use crate::harness::{Cluster, name, seconds};
 
@@ -214,4 +215,26 @@ async fn a_removed_founder_with_nobody_to_ask_founds_no_second_cluster() {
     cluster.boot(0);
     cluster.assert_holds_all_writes().await;
     assert_ne!(cluster.status(0).id, founder);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_learner_with_a_faster_disk_does_not_hold_up_recovery() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::start(1, seed).await;
+        let (learner, node) = (cluster.prepare_member(2), cluster.node(0));
+        node.add_member(name(learner), url(learner), true)
+            .await
+            .unwrap();
+        cluster.boot(learner);
+        cluster.settle().await;
+        cluster.members[0]
+            .disk
+            .set_sync_delay(Duration::from_millis(200));
+        tokio::spawn(async move { node.propose(command(u64::MAX, 16)).await });
+        sleep(Duration::from_millis(100)).await;
+        cluster.cut_power(0).await;
+        cluster.boot(0);
+        let serves = || cluster.status(0).phase == Phase::Serving;
+        cluster.until("the voter serves", serves).await;
+    }
 }
