@@ -252,7 +252,7 @@ impl Faults {
             .scenario
             .stores
             .clone()
-            .filter(|&other| other != host && machines[other].is_suspect());
+            .filter(|&other| other != host && machines[other].has_bad_disk());
         if others.count() < self.scenario.tolerated_disks() {
             tracing::info!(host, files = ?disk.list(), "FAULT: another disk");
             machines[host].replace_disk(disk);

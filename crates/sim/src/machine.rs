@@ -29,6 +29,7 @@ pub struct Machine {
     pub backups: Vec<MemoryDisk>,
     /// Whether the disk was tampered with, and no process has been ready since.
     is_suspect: bool,
+    has_been_ready: bool,
     /// Whether its command line names no other member.
     is_alone: bool,
     is_disk_failing: bool,
@@ -74,6 +75,7 @@ impl Machine {
             disk,
             backups: Vec::new(),
             is_suspect: false,
+            has_been_ready: false,
             is_disk_failing: false,
             slow_disk_until: None,
         }
@@ -102,7 +104,9 @@ impl Machine {
         if running.freeze.is_none() {
             running.process.step(self.scenario.tick);
         }
-        self.is_suspect &= !running.signs.has_been_ready.load(Relaxed);
+        if running.signs.has_been_ready.load(Relaxed) {
+            (self.is_suspect, self.has_been_ready) = (false, true);
+        }
         let Ok(exit) = running.exit.try_recv() else {
             return Ok(());
         };
@@ -236,8 +240,9 @@ impl Machine {
         self.running.is_some()
     }
 
-    pub fn is_suspect(&self) -> bool {
-        self.is_suspect
+    /// Nobody can tell a disk that is still empty from one that was emptied.
+    pub fn has_bad_disk(&self) -> bool {
+        self.is_suspect || !self.has_been_ready
     }
 
     pub fn leads(&self) -> bool {

@@ -41,19 +41,8 @@ pub fn take_panic() -> Option<String> {
 }
 
 pub struct Process {
-    /// Taken only when the process is dropped.
-    runtime: Option<Runtime>,
+    runtime: Runtime,
     span: tracing::Span,
-}
-
-impl Drop for Process {
-    /// A process that dies runs no destructors, so what they make of it does not count: in debug
-    /// builds, h2's assert that no stream is open.
-    fn drop(&mut self) {
-        let earlier = take_panic();
-        self.runtime = None;
-        FIRST_PANIC.set(earlier);
-    }
 }
 
 impl Process {
@@ -62,13 +51,13 @@ impl Process {
         builder.enable_time().start_paused(true);
         make_replayable(&mut builder, seed);
         Self {
-            runtime: Some(builder.build().expect("it starts no thread")),
+            runtime: builder.build().expect("it starts no thread"),
             span: tracing::error_span!("on", name),
         }
     }
 
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.runtime().spawn(task);
+        self.runtime.spawn(task);
     }
 
     /// Runs its tasks until its clock has moved by `time`.
@@ -81,13 +70,9 @@ impl Process {
         self.run(tokio::time::advance(time));
     }
 
-    fn runtime(&self) -> &Runtime {
-        self.runtime.as_ref().expect("it is alive")
-    }
-
     fn run(&self, future: impl Future<Output = ()>) {
         POLLS.set(0);
-        self.span.in_scope(|| self.runtime().block_on(future));
+        self.span.in_scope(|| self.runtime.block_on(future));
     }
 }
 

@@ -21,7 +21,9 @@ const REPLAYED_SEEDS: Range<u64> = 0..24;
 fn the_promises_hold() {
     let seeds = seeds_from_environment().unwrap_or(DEFAULT_SEEDS);
     let count = seeds.end - seeds.start;
-    let outcomes = in_parallel(seeds, run_logged);
+    let outcomes = in_parallel(seeds, |seed| {
+        run_logged(seed).inspect_err(|error| println!("seed {seed}: {error:#}"))
+    });
     let (mut tally, mut simulated, mut recoveries) = (Tally::default(), Duration::ZERO, Vec::new());
     let mut failures = Vec::new();
     for (seed, outcome) in outcomes {
@@ -31,7 +33,7 @@ fn the_promises_hold() {
                 simulated += summary.simulated;
                 recoveries.push(summary.recovery);
             }
-            Err(error) => failures.push((seed, format!("seed {seed}: {error:#}"))),
+            Err(_) => failures.push(seed),
         }
     }
     recoveries.sort();
@@ -39,10 +41,7 @@ fn the_promises_hold() {
     println!(
         "{simulated:?} simulated; fresh again after {median:?} (median), {slowest:?} (slowest)\n{tally}"
     );
-    if let Some((first, _)) = failures.first() {
-        failures
-            .iter()
-            .for_each(|(_, message)| println!("{message}"));
+    if let Some(first) = failures.first() {
         panic!(
             "{} of {count} seeds failed. To replay the first:\n\
              SEEDS={first} SIM_LOG=debug cargo test -p tidemark-sim the_promises_hold",
