@@ -251,6 +251,62 @@ async fn watches_over_the_limit_of_one_stream_are_cancelled_with_the_reason() {
 }
 
 #[tokio::test]
+async fn streams_over_the_limit_of_one_connection_wait_in_the_client() {
+    let cluster = Cluster::start(1, 1).await;
+    let cache = &cluster.caches[0];
+    let channel = Security::default().dialer().channel(&cache.url).unwrap();
+    let watch = |_| {
+        let request =
+            http::Request::get("/api/v1/services?watch=true").body(tonic::body::Body::empty());
+        tokio::spawn(channel.clone().oneshot(request.unwrap()))
+    };
+    let _requests: Vec<_> = (0..100_000).map(watch).collect();
+    let watchers = async || cache.metric("tidemark_cache_watchers").await;
+    until("the connection to fill", async || {
+        watchers().await >= 10_000.0
+    })
+    .await;
+    assert_unharmed(&cluster).await;
+    assert_eq!(watchers().await, 10_000.0);
+}
+
+#[tokio::test]
+async fn large_reads_over_the_limit_are_refused_and_small_ones_go_on() {
+    let cluster = Cluster::start(1, 0).await;
+    let store = &cluster.stores[0];
+    for index in 0..32 {
+        store.etcd().put(&format!("/k/{index}"), vec![0; MIB]).await;
+    }
+    // Nobody reads the answers, so each keeps its place.
+    let etcd = store.etcd();
+    let everything = RangeRequest {
+        key: "/k/".into(),
+        range_end: prefix_end("/k/"),
+        ..Default::default()
+    };
+    let reads = join_all((0..640).map(async |_| etcd.kv().range_stream(everything.clone()).await));
+    let outcomes = patiently("the refusals", reads).await;
+    let refusals: Vec<_> = outcomes
+        .iter()
+        .filter_map(|outcome| outcome.as_ref().err())
+        .collect();
+    assert!(
+        refusals.len() >= 640 - 64,
+        "{} were refused",
+        refusals.len()
+    );
+    assert!(
+        refusals
+            .iter()
+            .all(|status| status.message().contains("too many requests")),
+        "{refusals:?}"
+    );
+    assert_eq!(store.etcd().get("/small").await, None);
+    assert_eq!(store.etcd().list("/k/").await.0.len(), 32);
+    assert_within_memory(&cluster);
+}
+
+#[tokio::test]
 async fn writes_over_the_quota_are_refused_until_something_is_deleted() {
     let cluster = Cluster::builder()
         .store_args(&["--quota-bytes=10MiB"])
