@@ -4,7 +4,7 @@
 
 The log must tell a torn tail, which is harmless, from damage to synced records, which must never be
 cut off in silence. It must also run on a simulated disk. A log library with its own file I/O gives
-neither, so the log is about 400 lines of ours, behind the `Disk` trait.
+neither, so the log is our own, behind the `Disk` trait.
 
 **Torn or damaged?** "A bad record followed by a good one is damage" is wrong: the pages of one
 unsynced write can reach the disk in any order. So each record carries how much of the file was
@@ -33,7 +33,12 @@ compressed by each log writer (larger groups, but three times the work and no he
 once by the member that takes the write. We do the latter, with zstd level 1, on all commands of one
 turn of the engine. Turns grow with load, so the ratio improves when it matters.
 
-COMPRESSION
+In `tidemark bench writes-large`, a write cost 5.0 KB of log on each member before (118c676~) and
+0.83 KB after. The machine was too busy with other work (load average 60 to 150 on 32 cores) to compare
+latencies. Decompressing took 6% of the applier's profile. The cost falls on the engine's task: with a
+state machine that does nothing and text that compresses less well, `cargo bench -p tidemark-consensus`
+gave 26,000 writes of 5 KB a second before and 21,000 after, at different loads. If that proves real on
+a quiet machine, compress on a thread of its own.
 
 It has a side effect: 256 MiB of compressed heartbeats is millions of commands to replay. So a command
 counts for at least 1 KiB toward the next snapshot. That was not enough: 400,000 pods loaded in
@@ -49,7 +54,10 @@ A lagging follower fetches a *fresh* freeze, not the leader's file. That leaves 
 catch up on, reads nothing from the leader's disk, and cannot spread a damaged file. The leader keeps
 the log behind the transfer, up to four times the snapshot threshold.
 
-CATCHUP
+With 400,000 pods, 3,000 writes a second and a load average of 160, an emptied member served again after
+13.8 s and a killed one after 6.7 s, with no election. At first the emptied one began to serve as soon
+as it held what it had promised, 3.5 s before it had applied the writes made meanwhile, and write p99
+was 2.1 s. It now chases the leader in laps and serves after a short one: 0.37 s.
 
 ## Can the tests fail?
 

@@ -95,9 +95,8 @@ Let T\* be the greatest reported term. The member takes T = T\* + 1 and P = the 
 
 The current leader sees the member's need in its report and has itself elected again, which costs
 two rounds of syncs. The member first waits one election timeout for the absentee, so an ordinary
-restart causes no election. Crash vectors on every message (Michael, Ports, Sharma and Szekeres,
-from memory) would avoid that election, but need ordered incarnation numbers, which is a second
-protocol for a case that needs five members with two down.
+restart causes no election. Sending every member's incarnation with every message would avoid that
+election, but needs the numbers to be ordered: a second protocol, for five members with two down.
 
 ## Rule 3: a farewell
 
@@ -135,6 +134,10 @@ leader had synced them, so after a power loss it could hold the longest log. P w
 member that may campaign, and all waited for ever (4 of 3,000 seeds of the [simulation](simulation.md)).
 Leaving learners out of P would be unsafe, since one may have been promoted without the others' disks
 showing it.
+
+A member that was removed and added again under its name and URL takes the new id, and its data counts
+as an old disk of that id. My first version set the data aside and replayed the log from its start, into
+a state machine that was not empty. Seed 3180 showed every entry applied twice.
 
 ## The overrule
 
