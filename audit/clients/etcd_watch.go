@@ -49,21 +49,23 @@ func (r *run) witness(ctx context.Context, s *server) {
 }
 
 // etcdWatcher is a client that takes its watch from server to server.
-func (r *run) etcdWatcher(number int) func(context.Context, *rand.Rand) {
-	span := []Span{Pods, Quiet, Hot, Leased, Outside, Hot.From.Span(), Pods, Everything}[number]
+func (r *run) etcdWatcher(number int, patient bool) func(context.Context, *rand.Rand) {
+	span := []Span{Pods, Quiet, Hot, Leased, Outside, Hot.From.Span(), Pods, Everything}[number%8]
 	at := r.newPosition(fmt.Sprintf("etcd watcher %d", number))
 	return func(ctx context.Context, rng *rand.Rand) {
-		ctx, cancel := context.WithTimeout(ctx, time.Duration(200+rng.IntN(8000))*time.Millisecond)
-		defer cancel()
 		w := Watch{Filter: Filter{Span: span}, After: at.Load()}
-		if !r.settling.Load() {
+		s, limit := pick(rng, r.servers...), time.Duration(200+rng.IntN(8000))*time.Millisecond
+		if patient {
+			s, limit = r.servers[len(r.servers)-1-number%min(3, len(r.servers))], patientWatch
+		} else if !r.settling.Load() {
 			w.After = pick(rng, w.After, w.After, w.After, 0, r.pastRevision(rng), r.acknowledged.Load()+rng.Int64N(50))
 		}
-		s := pick(rng, r.servers...)
+		ctx, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
 		if w.After == 0 || rng.IntN(2) == 0 {
 			r.watchBare(ctx, s, &w, func(revision int64) {
 				at.Store(revision)
-				if number >= 6 {
+				if number == 6 || number == 7 {
 					r.dawdle(ctx, rng)
 				}
 			})

@@ -15,7 +15,7 @@ import (
 )
 
 // httpWatcher is a client that starts from a streamed state, and resumes on any cache as docs/http-api.md says.
-func (r *run) httpWatcher(number int) func(context.Context, *rand.Rand) {
+func (r *run) httpWatcher(number int, patient bool) func(context.Context, *rand.Rand) {
 	rng := rand.New(rand.NewPCG(r.Seed, uint64(1000+number)))
 	filter := Filter{Span: Pods}
 	if number >= 2 {
@@ -25,8 +25,11 @@ func (r *run) httpWatcher(number int) func(context.Context, *rand.Rand) {
 	return func(ctx context.Context, rng *rand.Rand) {
 		w := Watch{Filter: filter, After: at.Load()}
 		seconds := 1 + rng.IntN(8)
+		if patient {
+			seconds = int(patientWatch.Seconds())
+		}
 		limit := time.Duration(seconds+10) * time.Second
-		if !r.settling.Load() {
+		if !patient && !r.settling.Load() {
 			w.After = pick(rng, w.After, w.After, w.After, w.After, 0, r.pastRevision(rng))
 			limit = pick(rng, limit, limit, time.Duration(rng.IntN(2000))*time.Millisecond)
 		}

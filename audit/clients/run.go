@@ -18,6 +18,7 @@ import (
 const (
 	writers        = 32
 	requestTimeout = 2 * time.Second
+	patientWatch   = 30 * time.Second
 	// settleLimit is how long after the load ends every server and watcher has to be fresh again.
 	settleLimit = 60 * time.Second
 )
@@ -76,11 +77,12 @@ func Run(options Options, during func()) (*Record, error) {
 		r.repeat(watching, &watchers, 50*time.Millisecond, func(ctx context.Context, _ *rand.Rand) { r.witness(ctx, s) })
 	}
 	r.fill()
-	for i := range 8 {
-		r.repeat(watching, &watchers, 50*time.Millisecond, r.etcdWatcher(i))
+	// Most watchers move every few seconds. The patient ones stay, to meet whatever a server goes through meanwhile.
+	for i := range 12 {
+		r.repeat(watching, &watchers, 50*time.Millisecond, r.etcdWatcher(i, i >= 8))
 	}
-	for i := range 16 {
-		r.repeat(watching, &watchers, 50*time.Millisecond, r.httpWatcher(i))
+	for i := range 22 {
+		r.repeat(watching, &watchers, 50*time.Millisecond, r.httpWatcher(i, i >= 16))
 	}
 	for range writers {
 		r.repeat(loading, &loaders, writers*time.Second/time.Duration(r.WritesPerSecond), r.writeSomething)

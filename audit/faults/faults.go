@@ -241,3 +241,26 @@ func cutOffCaches(l *lane) {
 	side := l.someCaches()
 	l.separate(side, without(l.nodes(), side...))
 }
+
+// outlastHistory keeps caches from the store until what they missed is compacted and freed, but not so long
+// that they send their watchers away. They must then refill under those watchers.
+func outlastHistory(l *lane) {
+	caches := l.caches[:2]
+	l.Println("reset from", caches, "to the store")
+	defer l.impose(reset, caches, l.stores)()
+	l.wait(5 * time.Second)
+	l.Println("heal", caches)
+}
+
+// refillSlowly restarts the caches behind slow links, so that the copy and the watch that corrects it drift apart.
+func refillSlowly(l *lane) {
+	slow := append(l.shuffled(l.stores)[:1+l.IntN(len(l.stores))], l.caches[1])
+	l.Println("delay from", slow, "to the caches")
+	defer l.impose(delay, slow, l.caches)()
+	for range 3 {
+		l.Println("kill and start", l.caches)
+		end(syscall.SIGKILL, l.caches...)
+		each(l.caches, (*node).start)
+		l.wait(1500 * time.Millisecond)
+	}
+}

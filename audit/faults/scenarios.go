@@ -28,13 +28,13 @@ type Scenario struct {
 var (
 	memberFaults  = []fault{killMembers, pauseMembers, killAllMembers, stopMembers, pauseMembers, moveLeader}
 	diskFaults    = []fault{wipeDisks, oldDisks, forgetfulMajority, damageDisk}
-	cacheFaults   = []fault{killCaches, stopCaches, pauseCaches}
+	cacheFaults   = []fault{killCaches, stopCaches, pauseCaches, outlastHistory, refillSlowly}
 	networkFaults = []fault{partitionMembers, partitionWithCache, cutOneLink, cutOffCaches}
 	allFaults     = [][]fault{slices.Concat(memberFaults, diskFaults), cacheFaults, networkFaults}
 
 	smallLog     = []string{"--snapshot-log-bytes", "512KiB"}
 	smallHistory = append([]string{"--history-age", "10s"}, smallLog...)
-	smallWindow  = []string{"--window-age", "2s", "--window-bytes", "1MiB", "--stall-timeout", "3s", "--rebalance-period", "5s"}
+	smallWindow  = []string{"--window-age", "2s", "--window-bytes", "1MiB", "--stall-timeout", "3s", "--rebalance-period", "20s"}
 )
 
 // Sets holds the scenarios of the short set, for CI, and of the long one.

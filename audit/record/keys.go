@@ -52,7 +52,12 @@ func KeyNamed(name string) (Key, bool) {
 	return Key(at), found
 }
 
-func (k Key) String() string { return names[k] }
+func (k Key) String() string {
+	if int(k) == len(names) {
+		return "the end"
+	}
+	return names[k]
+}
 
 // Span is the span of this key alone.
 func (k Key) Span() Span { return Span{k, k + 1} }
