@@ -33,3 +33,22 @@ A bound of 256 MiB of waiting writes looked generous and harmless. On a starved 
 commit 13,600 writes a second, offering 30,000 gave 2,000 a second acknowledged in time, and nothing
 was refused. A small fixed bound would refuse writes during every election instead. So the bound
 drops to 32 MiB while the latest successful write took over 500 ms.
+That is tested under simulated time; the overloaded run was not repeated.
+
+## Where write latency stood
+
+Commit 1555e75, before the log was compressed. `tidemark bench writes-small` and `writes-large`: three
+members on one disk, 32 idle cores, ranges of three runs.
+
+| | 300 B | 5 KB, 2 GB live |
+|---|---|---|
+| p99 at 3,000 a second | 3.1 to 3.4 ms | 12 to 21 ms |
+| p99 at 15,000 | 4.7 to 12.6 ms | 18 to 42 ms |
+| p99 at 30,000 | 7.5 to 20 ms | 35 to 124 ms |
+| 256 writers, flat out | 34,000 to 44,000 a second | 23,000 to 28,000 a second |
+
+The 5 KB tail is high even at 3,000 a second, just after loading, so the write rate alone does not
+explain it. Three suspects are not yet told apart: snapshots syncing to the same disk, deleted
+segments on a file system mounted with `discard`, and first touches of memory, which were a quarter of
+all samples while history grew. Next: compare `--store-arg=--history-bytes=512MiB` with a run that
+sets both that flag and `--snapshot-log-bytes` to 100GB.
