@@ -60,7 +60,7 @@ func cache(_ context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	return become(peer.Tuned(server).Argv)
+	return become(peer.Tuned(server, 0.85).Argv)
 }
 
 // become replaces this process, so that its id is the node's.

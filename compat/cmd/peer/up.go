@@ -43,7 +43,8 @@ func up(ctx context.Context, args []string) error {
 		if err != nil {
 			return err
 		}
-		description.Caches = append(description.Caches, peer.Tuned(server))
+		// The other half of the memory is for the etcds and the benchmark.
+		description.Caches = append(description.Caches, peer.Tuned(server, 0.5/float64(*caches)))
 	}
 
 	client, err := description.HTTPClient()

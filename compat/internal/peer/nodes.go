@@ -1,5 +1,5 @@
 // Package peer builds the command lines of etcd and kube-apiserver, tuned to give their best.
-// journal/peer.md has the measurement behind each setting.
+// journal/peer.md has the reasons and the measurements.
 package peer
 
 import (
@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"tidemark/compat/internal/cluster"
 )
@@ -80,9 +81,15 @@ func APIServer(binary, name, address string, stores []string, credentialsDir str
 }
 
 // Tuned gives a kube-apiserver the settings under which it did best on the restart workload.
-// Those spend memory on speed, so to compare memory set GOGC lower.
-func Tuned(server cluster.Node) cluster.Node {
-	server.Argv = append([]string{"/usr/bin/env", "GOGC=" + cmp.Or(os.Getenv("GOGC"), "200")}, server.Argv...)
+// Those spend memory on speed, up to memoryShare of the machine's; GOGC and GOMEMLIMIT overrule them.
+func Tuned(server cluster.Node, memoryShare float64) cluster.Node {
+	var machine syscall.Sysinfo_t
+	_ = syscall.Sysinfo(&machine) // Fails only on a bad pointer.
+	server.Argv = append([]string{
+		"/usr/bin/env",
+		"GOGC=" + cmp.Or(os.Getenv("GOGC"), "400"),
+		"GOMEMLIMIT=" + cmp.Or(os.Getenv("GOMEMLIMIT"), fmt.Sprintf("%.0f", memoryShare*float64(machine.Totalram))),
+	}, server.Argv...)
 	server.Argv = append(server.Argv,
 		"--feature-gates=WatchList=true,ConcurrentWatchObjectDecode=true,"+
 			"DetectCacheInconsistency=false,SizeBasedListCostEstimate=false,APIServerIdentity=false",
