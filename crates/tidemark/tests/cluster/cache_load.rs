@@ -81,7 +81,7 @@ async fn stalled_readers_are_dropped_and_hold_up_nobody() {
         .start()
         .await;
     let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
-    load(&store, 400, 100_000).await;
+    load(&store, 800, 50_000).await;
     let (start, http) = (store.revision().await, cache.http());
     let (from_now, with_state) = (
         format!("{PODS}?watch=true&resourceVersion={start}"),
@@ -101,7 +101,7 @@ async fn stalled_readers_are_dropped_and_hold_up_nobody() {
         http.names(&format!("{PODS}?fieldSelector=spec.nodeName=n2"))
             .await
             .len(),
-        4
+        8
     );
     until("the stalled readers to go", async || {
         cache.metric("tidemark_cache_watchers").await == 1.0
