@@ -28,6 +28,7 @@ const HEARTBEAT: Ticks = 2;
 /// After this long without proof, watchers are sent off to find a better cache.
 const CUT_OFF: Ticks = seconds(10);
 
+const HOMECOMING_INTERVAL: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(20);
 const MIN_SNAPSHOT_ALLOWANCE: u64 = 64 << 20;
 
 type Release = oneshot::Sender<Result<(), Unproven>>;
@@ -219,6 +220,7 @@ impl Cache {
         let mut tasks = tokio::task::JoinSet::new();
         tasks.spawn(self.clone().send_probes());
         tasks.spawn(self.clone().keep_house());
+        tasks.spawn(self.clone().return_home());
         tasks.spawn(crate::ingest::run(self, history));
         tasks
             .join_next()
@@ -243,6 +245,13 @@ impl Cache {
             self.upstream
                 .send_if_modified(|known| std::mem::replace(known, mark) != mark);
             self.probe_wanted.notified().await;
+        }
+    }
+
+    async fn return_home(self: Arc<Self>) -> anyhow::Error {
+        loop {
+            tokio::time::sleep(self.jitter(HOMECOMING_INTERVAL)).await;
+            self.members.try_home().await;
         }
     }
 

@@ -145,11 +145,6 @@ pub fn parse_url(url: &str) -> anyhow::Result<String> {
     Target::parse(url).map(|target| target.url(target.scheme()))
 }
 
-/// Whether a URL names this machine, where compressing costs more than it saves.
-pub fn is_loopback(url: &str) -> bool {
-    Target::parse(url).is_ok_and(|target| target.is_loopback())
-}
-
 #[derive(Clone)]
 struct Target {
     secure: bool,
@@ -223,6 +218,7 @@ mod tests {
 
     #[test]
     fn loopback_is_recognised_without_resolving_names() {
+        let is_loopback = |url| Target::parse(url).unwrap().is_loopback();
         for url in [
             "http://127.0.0.9:1",
             "https://localhost:1",

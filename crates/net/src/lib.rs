@@ -20,7 +20,7 @@ mod tls;
 pub use accept::Listener;
 pub use capacity::raise_open_file_limit;
 pub use connection::{Connection, Peer};
-pub use dialer::{Dialer, endpoint, is_loopback, parse_url};
+pub use dialer::{Dialer, endpoint, parse_url};
 pub use identity::{Identity, Role};
 pub use security::{Security, SecurityArgs};
 pub use server::{Service, serve, serve_stream};

@@ -36,12 +36,12 @@ pub struct Compacted;
 /// Every change after `start`, once and in order. It never ends, but nothing follows an error.
 pub fn feed(cache: &Cache, start: Mark) -> impl Stream<Item = Result<Batch, Compacted>> + Send {
     async_stream::stream! {
-        let mut feed = Feed { cache, position: start, probed: cache.upstream.subscribe(), patience: SILENCE, debt: None };
+        let mut feed = Feed { cache, position: start, probed: cache.upstream.subscribe(), patience: SILENCE, debt: None, is_struggling: false };
         let mut member = cache.members.preferred();
         loop {
             let failure = match feed.open(member).await {
                 Ok(mut watch) => loop {
-                    match feed.next(&mut watch).await {
+                    match feed.next(&mut watch, member).await {
                         Ok(Update::Changes { changes, through }) => yield Ok(feed.decode(&changes, through)),
                         Ok(Update::Compacted(_)) => yield Err(Compacted),
                         Err(failure) => break failure,
@@ -52,7 +52,10 @@ pub fn feed(cache: &Cache, start: Mark) -> impl Stream<Item = Result<Batch, Comp
             tracing::debug!(member = member.url, "leaving the upstream watch: {failure:#}");
             feed.debt = None;
             cache.metrics.feed_moves.inc();
-            sleep(RETRY_PAUSE).await;
+            // Only a second failure in a row suggests that the next member may be down too.
+            if std::mem::replace(&mut feed.is_struggling, true) {
+                sleep(RETRY_PAUSE).await;
+            }
             member = cache.members.instead_of(member);
         }
     }
@@ -64,6 +67,8 @@ struct Feed<'a> {
     probed: watch::Receiver<Mark>,
     patience: Patience,
     debt: Option<Debt>,
+    /// No update has arrived since the last move.
+    is_struggling: bool,
 }
 
 /// A revision that a probe has shown and the watch has not reached.
@@ -97,7 +102,7 @@ impl Feed<'_> {
 
     /// Waits for an update. Meanwhile it asks for progress whenever a probe is ahead of the watch,
     /// and fails if the member takes too long to get there.
-    async fn next(&mut self, watch: &mut Watch) -> anyhow::Result<Update> {
+    async fn next(&mut self, watch: &mut Watch, member: &Member) -> anyhow::Result<Update> {
         loop {
             let now = Instant::now();
             let probed = *self.probed.borrow_and_update();
@@ -127,6 +132,7 @@ impl Feed<'_> {
             let ask_again = self.debt.map(|debt| debt.ask_again);
             tokio::select! {
                 biased;
+                () = self.cache.members.recall_from(member) => bail!("the home member is back"),
                 update = watch.next() => return update,
                 () = self.cache.probing.notified() => watch.request_progress(),
                 _ = self.probed.changed(), if ask_again.is_none() => {}
@@ -137,6 +143,7 @@ impl Feed<'_> {
 
     fn decode(&mut self, changes: &[Change], through: Revision) -> Batch {
         self.position.revision = through;
+        self.is_struggling = false;
         self.debt = self.debt.filter(|debt| debt.revision > through);
         match &mut self.debt {
             Some(debt) => debt.last_heard = Instant::now(),

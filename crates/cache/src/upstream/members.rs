@@ -13,6 +13,7 @@ use tidemark_net::Dialer;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
 use tidemark_proto::etcdserverpb::{RangeRequest, StatusRequest};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 
@@ -25,8 +26,13 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Members {
     all: Vec<Member>,
-    /// The one that answered the latest probe. It starts at random, which spreads the caches.
+    /// The one that answered the latest probe.
     preferred: AtomicUsize,
+    /// Chosen at random, and returned to after trouble. Otherwise every cache would end up on
+    /// whichever member was the last one standing.
+    home: usize,
+    /// Tells the feed that the home member answers.
+    home_answered: Notify,
     /// The cached keys.
     pub range: KeyRange,
     /// Any one key will do, and an absent one makes the answer small.
@@ -45,7 +51,7 @@ pub struct Member {
 }
 
 impl Members {
-    pub fn new(settings: &Settings, dialer: Dialer, first: usize) -> anyhow::Result<Self> {
+    pub fn new(settings: &Settings, dialer: Dialer, home: usize) -> anyhow::Result<Self> {
         let member = |(position, url): (usize, &String)| {
             anyhow::Ok(Member {
                 url: url.clone(),
@@ -63,7 +69,9 @@ impl Members {
                 .enumerate()
                 .map(member)
                 .collect::<Result<_, _>>()?,
-            preferred: first.into(),
+            preferred: home.into(),
+            home,
+            home_answered: Notify::new(),
             range: KeyRange::prefix(
                 std::env::var("X_RANGE")
                     .unwrap_or(settings.prefix.clone())
@@ -101,6 +109,29 @@ impl Members {
         Some(self.preferred())
             .filter(|member| member.position != failed.position)
             .unwrap_or(next)
+    }
+
+    /// Prefers the home member again, if it answers.
+    pub async fn try_home(&self) {
+        if self.all[self.home]
+            .probe(self.probe_key.clone())
+            .await
+            .is_ok()
+        {
+            self.preferred.store(self.home, Relaxed);
+            self.home_answered.notify_one();
+        }
+    }
+
+    /// Completes when a stream on `member` should move to the preferred one. Cancelling it loses
+    /// nothing.
+    pub async fn recall_from(&self, member: &Member) {
+        loop {
+            self.home_answered.notified().await;
+            if member.position != self.home && self.preferred.load(Relaxed) == self.home {
+                return;
+            }
+        }
     }
 
     /// Asks until some member gives the store's current revision. An unsafe member is an error

@@ -129,6 +129,28 @@ async fn a_cache_leaves_a_member_that_dies_freezes_or_lags_and_nobody_relists() 
     assert_eq!(refills(cache).await, 1.0);
 }
 
+#[tokio::test]
+async fn a_cache_returns_to_its_own_member_so_that_caches_stay_spread() {
+    let cluster = Cluster::start(3, 1).await;
+    let cache = &cluster.caches[0];
+    let moves = async || cache.metric("tidemark_cache_feed_moves_total").await;
+    // Longer than the time between two attempts to return.
+    tokio::time::sleep(std::time::Duration::from_secs(21)).await;
+    let home = upstream_of(&cluster, cache).await;
+    let (store, settled) = (cluster.stores[0].etcd(), moves().await);
+    cluster.link(cache, home, Link::Cut);
+    store.put_pod("a", "n1").await;
+    assert_eq!(fresh_names(cache, "").await, ["a"]);
+    assert_ne!(upstream_of(&cluster, cache).await.name, home.name);
+    let away = moves().await;
+    assert!(away > settled);
+    cluster.heal();
+    until("the probes and the watch to return", async || {
+        upstream_of(&cluster, cache).await.name == home.name && moves().await > away
+    })
+    .await;
+}
+
 /// etcd#20418.
 #[tokio::test]
 async fn a_thawed_cache_answers_only_once_it_has_caught_up() {

@@ -10,7 +10,9 @@ const PODS: &str = "/api/v1/pods";
 
 fn padded(name: &str, node: &str, bytes: usize) -> (String, String) {
     let mut pod = pod(name, node);
-    pod["padding"] = "x".repeat(bytes).into();
+    // Random hexadecimal, which compresses to half and no further.
+    let digits = (0..bytes / 32).map(|_| format!("{:032x}", rand::random::<u128>()));
+    pod["padding"] = digits.collect::<String>().into();
     (pod_key(name), pod.to_string())
 }
 
@@ -40,7 +42,7 @@ async fn reads_and_watches_served(store: &Node) -> f64 {
 /// kubernetes#138728.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_relist_storm_costs_the_store_one_copy() {
-    const DATA_BYTES: f64 = 2_000.0 * 5_000.0;
+    const COMPRESSED_BYTES: f64 = 2_000.0 * 5_000.0 / 2.0;
     let cluster = Cluster::start(1, 1).await;
     let (member, cache) = (&cluster.stores[0], &cluster.caches[0]);
     cache.kill();
@@ -68,7 +70,7 @@ async fn a_relist_storm_costs_the_store_one_copy() {
     assert_eq!((agents, controllers), (vec![20; 400], vec![2_000; 5]));
     let sent = reads_and_watches_served(member).await - before;
     assert!(
-        (DATA_BYTES..1.2 * DATA_BYTES).contains(&sent),
+        (COMPRESSED_BYTES..1.2 * COMPRESSED_BYTES).contains(&sent),
         "the store sent {sent} bytes"
     );
 }

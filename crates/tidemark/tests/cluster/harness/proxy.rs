@@ -87,11 +87,20 @@ async fn relay(
     target: SocketAddr,
     mut links: watch::Receiver<Links>,
 ) {
-    let mut copying = std::pin::pin!(async move {
+    let mut unchecked = std::pin::pin!(async move {
         let mut server = TcpStream::connect(target).await?;
         client.set_nodelay(true)?;
         server.set_nodelay(true)?;
         tokio::io::copy_bidirectional_with_sizes(&mut client, &mut server, 64 << 10, 64 << 10).await
+    });
+    // Holding the table keeps `set` from returning while bytes still move under the old state.
+    let table = links.clone();
+    let mut copying = std::future::poll_fn(|cx| {
+        let table = table.borrow();
+        match table.get(&(from, target.ip())) {
+            None | Some(Link::Open) => unchecked.as_mut().poll(cx),
+            Some(_) => std::task::Poll::Pending,
+        }
     });
     loop {
         let link = links
