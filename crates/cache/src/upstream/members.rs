@@ -46,6 +46,7 @@ pub struct Member {
     /// For small requests. Streams get connections of their own, so no probe queues behind them.
     control: Mutex<Channel>,
     has_safe_version: AtomicBool,
+    is_cache: AtomicBool,
     /// So that a member that stays down is logged once.
     is_failing: AtomicBool,
 }
@@ -59,6 +60,7 @@ impl Members {
                 dialer: dialer.clone(),
                 control: Mutex::new(dialer.channel(url)?),
                 has_safe_version: false.into(),
+                is_cache: false.into(),
                 is_failing: false.into(),
             })
         };
@@ -111,13 +113,11 @@ impl Members {
             .unwrap_or(next)
     }
 
-    /// Prefers the home member again, if it answers.
+    /// Prefers the home member again, if it answers. Not if it is a cache: two that name each
+    /// other would keep forming a cycle.
     pub async fn try_home(&self) {
-        if self.all[self.home]
-            .probe(self.probe_key.clone())
-            .await
-            .is_ok()
-        {
+        let home = &self.all[self.home];
+        if home.probe(self.probe_key.clone()).await.is_ok() && !home.is_cache.load(Relaxed) {
             self.preferred.store(self.home, Relaxed);
             self.home_answered.notify_one();
         }
@@ -211,6 +211,7 @@ impl Member {
                 .await?
                 .into_inner();
             let header = response.header.context("a response has no header")?;
+            self.is_cache.store(header.member_id == 0, Relaxed);
             Ok((HistoryId(header.cluster_id), Revision(header.revision)))
         };
         let answer = match timeout(PROBE_TIMEOUT, linearizable_read).await {
