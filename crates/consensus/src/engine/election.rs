@@ -171,7 +171,7 @@ impl<R: Send + 'static> Engine<R> {
                 };
                 let covers_promises = self.trust.is_trusted() || log >= promises.position();
                 if term <= promises.term || !covers_promises {
-                    return;
+                    return self.tell_of_later_term(&message);
                 }
                 self.prepare_to_vote(&message);
             }
@@ -213,6 +213,19 @@ impl<R: Send + 'static> Engine<R> {
             MsgRequestVote if self.raft.vote == from => self.election.awaited = Some(from),
             MsgAppendResponse => self.repair_progress(from),
             _ => {}
+        }
+    }
+
+    /// The sender may be the only member that can campaign, and would ask for a spent term for ever.
+    fn tell_of_later_term(&mut self, request: &Message) {
+        if request.msg_type == MessageType::MsgRequestPreVote && request.term <= self.raft.term {
+            self.raft.msgs.push(Message {
+                msg_type: MessageType::MsgRequestPreVoteResponse,
+                to: request.from,
+                term: self.raft.term,
+                reject: true,
+                ..Message::default()
+            });
         }
     }
 

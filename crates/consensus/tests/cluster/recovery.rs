@@ -1,5 +1,7 @@
 //! Members that come back with an empty disk, or an old one.
 
+use std::time::Duration;
+
 use tidemark_consensus::{ChangeError, Fatal, MemoryDisk, Phase, found};
 use tokio::time::sleep;
 
@@ -281,4 +283,30 @@ async fn a_disk_of_another_member_or_cluster_is_never_served() {
     cluster.boot(follower);
     cluster.assert_waits(follower).await;
     cluster.write(third, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_missed_a_failed_election_learns_its_term_from_recovering_members() {
+    // One of these instants falls between the others' votes and their leader's first entry.
+    for cut_after_ms in (800..1600).step_by(40) {
+        let mut cluster = Cluster::start(3, cut_after_ms).await;
+        let (leader, first, second) = cluster.roles().await;
+        for follower in [first, second] {
+            cluster.members[follower]
+                .disk
+                .set_sync_delay(Duration::from_millis(100));
+        }
+        cluster.isolate(leader);
+        let node = cluster.node(leader);
+        tokio::spawn(async move { node.propose(command(u64::MAX, 16)).await });
+        sleep(Duration::from_millis(cut_after_ms)).await;
+        for follower in [first, second] {
+            cluster.cut_power(follower).await;
+        }
+        sleep(seconds(5)).await;
+        cluster.network.heal();
+        cluster.boot(first);
+        cluster.boot(second);
+        cluster.settle().await;
+    }
 }
