@@ -126,10 +126,14 @@ impl<B: Backend> Call<B> {
             .map_err(unreachable)?;
         outcome_in(answer.headers()).transpose()?;
         let (mut outlet, response) = self.outlet(bulk::CHUNK_BYTES);
+        let connection = self.peer.connection.clone();
         tokio::spawn(async move {
             let mut body = answer.into_body();
             let copy = async {
                 while let Some(frame) = body.frame().await {
+                    // A status inside a message reads as an internal error, which clients do not
+                    // retry. They do retry a broken connection, which is what this is.
+                    let frame = frame.inspect_err(|_| connection.abort());
                     match frame.map_err(unreachable)?.into_data() {
                         Ok(bytes) => outlet.send(bytes).await?,
                         Err(last) => {
