@@ -12,7 +12,7 @@ import (
 // replaceMember kills a member for good, and adds an empty one with a new name at its address.
 func replaceMember(l *lane) { l.removeAndAdd(true) }
 
-// readdMember removes a member and adds it again, but forgets to empty its disk.
+// readdMember removes a member and adds it again, with the data that it has.
 func readdMember(l *lane) { l.removeAndAdd(false) }
 
 func (l *lane) removeAndAdd(afresh bool) {
@@ -56,9 +56,5 @@ func (l *lane) removeAndAdd(afresh bool) {
 		*list = strings.Replace(*list, old+"=", successor+"=", 1)
 	}
 	n.start()
-	if afresh {
-		l.awaitRecovery([]*node{n})
-	} else {
-		l.wipeIfRefused(n)
-	}
+	l.awaitRecovery([]*node{n})
 }
