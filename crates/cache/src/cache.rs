@@ -29,7 +29,7 @@ const HEARTBEAT: Ticks = 2;
 const CUT_OFF: Ticks = seconds(10);
 
 const HOMECOMING_INTERVAL: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(20);
-const MIN_SNAPSHOT_ALLOWANCE: u64 = 64 << 20;
+const MIN_SNAPSHOT_ALLOWANCE: usize = 64 << 20;
 
 type Release = oneshot::Sender<Result<(), Unproven>>;
 
@@ -269,9 +269,14 @@ impl Cache {
             expired.into_iter().for_each(|read| _ = read.send(Err(why)));
             // A snapshot keeps alive whatever has been replaced since, so this bounds the memory
             // that all slow readers hold between them.
-            let allowance = self.settings.window_bytes.as_u64()
-                + (self.history.view().head.bytes() as u64 / 2).max(MIN_SNAPSHOT_ALLOWANCE);
-            let oldest_mark = self.metrics.replaced_bytes.get().saturating_sub(allowance);
+            let live = self.history.view().head.bytes();
+            let allowance =
+                self.settings.window_limit(live) + (live / 2).max(MIN_SNAPSHOT_ALLOWANCE);
+            let oldest_mark = self
+                .metrics
+                .replaced_bytes
+                .get()
+                .saturating_sub(allowance as u64);
             self.metrics
                 .stalled_dropped
                 .inc_by(self.outflows.tick(now, oldest_mark));

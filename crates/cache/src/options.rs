@@ -38,9 +38,9 @@ pub struct Settings {
     /// How long changes are kept for watchers that resume or fall behind
     #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub window_age: Duration,
-    /// The most memory that those changes may take
-    #[arg(long, default_value = "1GiB", value_name = "SIZE")]
-    pub window_bytes: ByteSize,
+    /// The most memory that those changes may take [default: half the live data, at least 1GiB]
+    #[arg(long, value_name = "SIZE")]
+    pub window_bytes: Option<ByteSize>,
     /// The most HTTP watches at once. One authenticated client may hold a tenth of them
     #[arg(long, default_value_t = 500_000, value_name = "COUNT")]
     pub max_watches: usize,
@@ -54,6 +54,16 @@ pub struct Settings {
     /// Which clients that accept gzip get it, on large answers
     #[arg(long, default_value = "remote")]
     pub gzip: Gzip,
+}
+
+impl Settings {
+    /// The window's limit beside this much live data. More data takes longer to list, and the
+    /// window has to hold whatever changes meanwhile.
+    pub(crate) fn window_limit(&self, live_bytes: usize) -> usize {
+        let by_default = (live_bytes / 2).max(1 << 30);
+        self.window_bytes
+            .map_or(by_default, |limit| limit.as_u64() as usize)
+    }
 }
 
 /// When to compress.
