@@ -1,0 +1,96 @@
+# The independent check
+
+The simulation and `tidemark bench` were written alongside the servers, and could share their
+misreadings. [`audit/`](../audit/README.md) was written by a model that wrote none of that code, from
+the brief and the docs, in another language, on other people's clients.
+[PROMISES.md](../audit/PROMISES.md) lists what it covers and what it does not.
+
+**No run on unaltered code broke any of the five promises, lost a write or failed porcupine.** One
+sentence of the docs was wrong. Every run is below; none was repeated to make it pass.
+
+## Design
+
+The checker needs the store's true history.
+
+| Source | Verdict |
+|---|---|
+| Acknowledged writes alone | Has holes: writes of unknown outcome, and lease expiries |
+| Reading old revisions back at the end | Rules out compaction, which is a fault worth having |
+| A watch of all keys on every member | Chosen. It comes from the system under test, so a model must explain each revision by exactly one write that was sent |
+
+Porcupine runs on each key apart, since it keeps a bit for every request in every state that it visits.
+That cannot see a wrong order across keys, so revisions are also checked against real time. Neither
+alternative was built.
+
+## Runs on ten machines
+
+Nine two-core servers and an eight-core client, with `audit record` and faults drawn at random from
+outside. One of the four caches was fed by two others. Power loss drops unsynced writes.
+
+| Commit | Members | Time | Faults | Acknowledged writes | Unknown | Reads | Events | Result |
+|---|---|---|---|---|---|---|---|---|
+| `1314f40` | 5 | 615 s | 12 power losses (4 of all members), 7 pauses, 19 partitions (5 one-way), 4 spells of slow disks | 434,661 | 2,414 | 915,812 | 7,768,387 | pass |
+| `0e21c29` | 3 | 335 s | Disks held to 500 operations a second throughout; 8 power losses (2 of all members), 4 pauses, 8 partitions, 3 clock jumps of an hour and back, 8 spells of packet loss | 192,446 | 3,145 | 425,789 | 2,977,933 | pass |
+
+The second offered 3,000 writes a second, but 32 writers that each wait for an answer reached 570 on those disks.
+
+## Runs on one machine
+
+It had 32 cores and a load average of 100 to 280 from other work, so the long set reached about 70 to 340
+of the 600 writes a second that it offers. The audit grew between runs, as the next section says.
+
+| Commit | Set | Seed | Acknowledged writes | Unknown | Reads | Events | Result |
+|---|---|---|---|---|---|---|---|
+| `1314f40` | No faults, 6 s | 1 | 2,697 | 0 | 4,897 | 44,219 | pass |
+| `1314f40` | short | 1 | 11,516 | 790 | 54,347 | 189,971 | 3 of 3 pass |
+| `1314f40` | long | 1 | 226,109 | 25,645 | 522,243 | 3,382,243 | 10 of 10 pass |
+| `0e21c29` | long | 2 | 350,735 | 48,509 | 601,311 | 5,817,800 | 10 of 10 pass |
+| `0e21c29` | Two caches on etcd 3.7.4, killed and paused, 45 s | 1 | 13,173 | 166 | 15,728 | 163,849 | pass |
+| `194a548` | long | 3 | 336,635 | 43,253 | 570,101 | 5,642,298 | 10 of 10 pass |
+| `9fd3c8e` | `audit/run` held to two of those cores: 2 min 33 s, built beforehand | 1 | 15,411 | 1,378 | 44,137 | 310,417 | 3 of 3 pass |
+| `9fd3c8e` | long | 4 | 409,358 | 72,083 | 671,592 | 7,601,082 | 10 of 10 pass |
+| `9fd3c8e` | long, `replacements` | 5 | 58,980 | 6,767 | 101,879 | 1,191,661 | pass |
+| `c1a9653` | long | 6 | 331,396 | 71,530 | 509,406 | 5,927,446 | 10 of 10 pass |
+
+**The one failure.** The docs said that a revision of several events is followed by a bookmark. A check
+of that, applied to the first short run's `processes` record, failed 2,467 times: the bookmark comes
+only if no later change follows in the same write. The resume rule is right either way. The guarantee
+now says "a later change or a bookmark", and that check was dropped.
+
+## Can it fail?
+
+Each of the 26 faults in `audit/plant`, put into a real record, is caught as the right kind. CI repeats that.
+
+That tests the checker, not the load. So the bugs in `crates/sim/sabotage` were also built into real
+binaries, at `83d3260`, and given the short set.
+
+| Bug | Scenarios of 3 that failed | As |
+|---|---|---|
+| No barrier | 3 | `fresh`, `linearizable` |
+| A read joins a probe in flight | 3 | `fresh` |
+| Progress ahead of events | 3 | `stream`, `snapshot` |
+| The leader vouches alone | 2 | `fresh`, `linearizable` |
+| A watcher skips trimmed events | 1 | `stream`, `snapshot` |
+| An old disk is trusted | 1 | `durable`, and most others |
+| A refill is served before its replay | 0; with `refillSlowly` added, 1 and then 0; the long `tight-caches` failed | `snapshot`, `stream` |
+| A watch outlives a refill | 0, three times | |
+| The same, also leaving the skipped revisions unmarked | `tight-network`, the only one tried | `stream`, `snapshot` |
+
+The two misses led to `refillSlowly`, `outlastHistory` and watchers that stay for 30 s. The short set
+still finds an early refill only by luck. The miss on the watch was taken for a hole in the load, but
+that patch leaves a second guard standing, so within one history watchers still get "too old".
+Acknowledging before fsync was not tried: on one machine, a killed process loses no unsynced write.
+
+Another wrong guess: 16 writers choosing servers at random all got stuck on a frozen one within
+moments, so that little was written during exactly the faults that matter. After the first long run
+and the first on ten machines, there are 32, and they avoid a server that holds two of their writes.
+
+## Changed fault tests
+
+| Change | Finding |
+|---|---|
+| `296f199`: a re-added founder rejoins, where it used to stop | As strict: it demands one history, every write and a new id |
+| `ecf7174`: the simulation counts a disk that was never used as a bad one | Right: two empty disks of three are outside the promise. No check changed |
+| `74ecbc0`, `033ba72`: the storm tests count the refill as compressed | As strict, or stricter |
+| `488a5dc`: the stalled readers get 800 objects of 50 KB, not 400 of 100 KB | The same bytes and checks |
+| `74ecbc0`: the test proxy moves no byte once a link is cut, after one hang | The test is unchanged. By reading, a starved proxy could still miss a short cut altogether, which would hang it in the same way |
