@@ -247,3 +247,30 @@ async fn a_restore_ends_watches_at_every_level() {
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_dies_inside_a_passed_on_answer_breaks_the_connection() {
+    let cluster = Cluster::start(1, 1).await;
+    let store = cluster.stores[0].etcd();
+    // More than the windows of both hops hold.
+    for key in 0..40 {
+        store
+            .put(&format!("/outside/{key}"), vec![b'x'; 1 << 20])
+            .await;
+    }
+    let mut client = tonic::client::Grpc::new(cluster.caches[0].etcd().channel)
+        .max_decoding_message_size(usize::MAX);
+    client.ready().await.unwrap();
+    let path = "/etcdserverpb.KV/Range".parse().unwrap();
+    let codec = tonic_prost::ProstCodec::<RangeRequest, RangeResponse>::default();
+    let answer = client
+        .server_streaming(tonic::Request::new(range_of("/outside/")), path, codec)
+        .await;
+    let mut answer = answer.unwrap().into_inner();
+    cluster.stores[0].kill();
+    let error = answer.message().await.map(drop).unwrap_err();
+    assert!(
+        std::error::Error::source(&error).is_some(),
+        "not the transport's error: {error}"
+    );
+}
