@@ -186,7 +186,7 @@ async fn show_signs(routes: Router, signs: Arc<Signs>) {
         let leads = status.map(tonic::Response::into_inner).is_ok_and(|status| {
             status
                 .header
-                .is_some_and(|header| header.member_id == status.leader)
+                .is_some_and(|header| header.member_id == status.leader && status.leader != 0)
         });
         signs.leads.store(leads, Relaxed);
     }
