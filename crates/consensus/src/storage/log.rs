@@ -3,6 +3,9 @@
 //! A record's mark says how much of its file was synced when it was written, and each sync is
 //! followed by an empty record. So a bad record was either never synced (a torn tail, which is cut
 //! off), or a later mark shows that it was (damage, which is reported).
+//!
+//! The newest segment ends in zeroes, written ahead. A sync that changes a file's length must also
+//! write the file system's records, which takes twice as long as one that only overwrites.
 
 use std::io;
 use std::sync::Arc;
@@ -16,6 +19,9 @@ use super::record::{FILE_HEADER_BYTES, RecordFile, damaged, decode};
 use super::segments::{SEGMENTS, Segments};
 use crate::Disk;
 use crate::wire::{Batch, Position};
+
+/// The most zeroes written at once, which the group that they ride with must wait for.
+const ZEROES_BYTES: u64 = 128 << 10;
 
 /// What the log's files hold.
 #[derive(Default)]
@@ -55,11 +61,14 @@ impl Scan {
                 if !is_newest || file.greatest_mark_from(intact, size)? > intact {
                     return Err(file.damage_at(intact));
                 }
-                tracing::warn!(
-                    file = file.name,
-                    bytes = size - intact,
-                    "dropping the log's torn tail"
-                );
+                let tail = file.file.read_at(intact, (size - intact) as usize)?;
+                if let Some(last) = tail.iter().rposition(|&byte| byte != 0) {
+                    tracing::warn!(
+                        file = file.name,
+                        bytes = last + 1,
+                        "dropping the log's torn tail"
+                    );
+                }
                 file.file.truncate(intact)?;
             }
             if is_newest {
@@ -129,6 +138,8 @@ pub struct LogWriter {
     /// The newest segment and its size; `None` before the first.
     open: Option<(Arc<RecordFile>, u64)>,
     synced_size: u64,
+    /// Where the newest segment's zeroes end; never past `segment_bytes`.
+    zeroed_size: u64,
     buffer: Vec<u8>,
 }
 
@@ -142,6 +153,7 @@ impl LogWriter {
             random,
             open: scan.newest.clone(),
             synced_size: scan.newest.as_ref().map_or(0, |(_, size)| *size),
+            zeroed_size: 0,
             buffer: Vec::new(),
         }
     }
@@ -160,6 +172,8 @@ impl LogWriter {
             });
             bounds.push(start + self.buffer.len() as u64);
         }
+        let end = start + self.buffer.len() as u64;
+        self.add_zeroes(start, end);
         file.file.write_at(start, &self.buffer)?;
         if let Err(error) = file.file.sync().await {
             // The kernel may now hold these pages as if they were on disk. A restart must not
@@ -167,7 +181,7 @@ impl LogWriter {
             drop(file.file.truncate(start));
             return Err(error);
         }
-        self.synced_size = start + self.buffer.len() as u64;
+        self.synced_size = end;
         for (batch, bounds) in batches.iter().zip(bounds.windows(2)) {
             self.segments.note(batch, bounds[0], bounds[1]);
         }
@@ -179,7 +193,18 @@ impl LogWriter {
             // A full segment must end with synced bytes, so its successor vouches for it instead.
             self.start_segment().await?
         });
-        Ok(self.buffer.len() as u64)
+        Ok(end - start)
+    }
+
+    /// Pads a group that outgrows the file, unless too few like it would fit to repay the padding.
+    fn add_zeroes(&mut self, start: u64, end: u64) {
+        let zeroes = ZEROES_BYTES
+            .min(end / 4)
+            .min(self.segment_bytes.saturating_sub(end));
+        if end > self.zeroed_size && zeroes >= 4 * (end - start) {
+            self.zeroed_size = end + zeroes;
+            self.buffer.resize((self.zeroed_size - start) as usize, 0);
+        }
     }
 
     async fn start_segment(&mut self) -> io::Result<(Arc<RecordFile>, u64)> {
@@ -188,7 +213,7 @@ impl LogWriter {
         file.publish(&*self.disk).await?;
         self.segments.push(file.clone());
         self.next_segment += 1;
-        self.synced_size = FILE_HEADER_BYTES;
+        (self.synced_size, self.zeroed_size) = (FILE_HEADER_BYTES, 0);
         Ok((file, FILE_HEADER_BYTES))
     }
 }
