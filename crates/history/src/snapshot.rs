@@ -90,7 +90,10 @@ impl<N> Snapshot<N> {
     }
 
     fn find(&self, key: &[u8]) -> (usize, Option<&Arc<Record<N>>>) {
-        let (position, next) = self.records.search(|record| *record.key < *key);
+        let (position, next) = self.records.search_cold(
+            |record| record.key.last().copied().unwrap_or(0),
+            |record| *record.key < *key,
+        );
         (position, next.filter(|record| *record.key == *key))
     }
 }

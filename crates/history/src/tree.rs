@@ -3,6 +3,7 @@
 //! An ordinary persistent map offers neither ranks (etcd's `count`, even splits of a refill) nor
 //! bulk loading (a refill arrives sorted), and both sit on the main path.
 
+use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -59,7 +60,18 @@ impl<T: Clone> Tree<T> {
     }
 
     /// The first position whose item is not `before`, and that item.
-    pub fn search(&self, mut before: impl FnMut(&T) -> bool) -> (usize, Option<&T>) {
+    pub fn search(&self, before: impl FnMut(&T) -> bool) -> (usize, Option<&T>) {
+        self.search_cold(|_| 0, before)
+    }
+
+    /// [`Tree::search`] for items whose keys lie behind pointers. Bisecting them waits for memory
+    /// at every step. So `peek`, which reads a byte of a key, first runs over a small subtree's
+    /// whole node, and those waits overlap.
+    pub fn search_cold(
+        &self,
+        peek: impl Fn(&T) -> u8,
+        mut before: impl FnMut(&T) -> bool,
+    ) -> (usize, Option<&T>) {
         let Some(mut child) = self.root.as_ref() else {
             return (0, None);
         };
@@ -67,10 +79,14 @@ impl<T: Clone> Tree<T> {
         loop {
             match &*child.node {
                 Node::Leaf(items) => {
+                    black_box(items.iter().fold(0, |all, item| all ^ peek(item)));
                     let index = items.partition_point(&mut before);
                     return (position + index, items.get(index).or(successor));
                 }
                 Node::Branch(children) => {
+                    if child.len <= MAX_WIDTH * MAX_WIDTH {
+                        black_box(children.iter().fold(0, |all, next| all ^ peek(&next.first)));
+                    }
                     let index = children[1..].partition_point(|next| before(&next.first));
                     position += children[..index]
                         .iter()
