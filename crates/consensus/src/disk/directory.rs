@@ -2,14 +2,19 @@
 
 use std::fs;
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
 use super::{Disk, File};
+
+/// Freeing 256 MiB at once stalls the device for tens of milliseconds, so it goes in steps.
+const FREE_STEP_BYTES: u64 = 1 << 20;
+const FREE_STEP_REST: Duration = Duration::from_millis(2);
 
 /// A data directory, locked against other processes for as long as this value lives.
 pub struct Directory {
@@ -75,6 +80,20 @@ impl Disk for Directory {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         fs::remove_file(self.path.join(name))
+    }
+
+    async fn remove_gently(&self, name: &str) -> io::Result<()> {
+        let file = fs::File::options().write(true).open(self.path.join(name))?;
+        self.remove(name)?;
+        self.sync_names().await?;
+        // A hard link elsewhere is somebody's copy.
+        if file.metadata()?.nlink() == 0 {
+            for step in (0..file.size()?.div_ceil(FREE_STEP_BYTES)).rev() {
+                file.truncate(step * FREE_STEP_BYTES)?;
+                tokio::time::sleep(FREE_STEP_REST).await;
+            }
+        }
+        Ok(())
     }
 
     async fn sync_names(&self) -> io::Result<()> {

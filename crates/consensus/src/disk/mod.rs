@@ -27,6 +27,11 @@ pub trait Disk: Send + Sync + 'static {
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Removes a file. Open handles stay usable.
     fn remove(&self, name: &str) -> io::Result<()>;
+    /// Removes a large file durably, without holding up other files' syncs. Nobody may be reading it.
+    async fn remove_gently(&self, name: &str) -> io::Result<()> {
+        self.remove(name)?;
+        self.sync_names().await
+    }
     /// Makes the directory's names durable.
     async fn sync_names(&self) -> io::Result<()>;
     /// Runs `work` where it may block without holding up other tasks.

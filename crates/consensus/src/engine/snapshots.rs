@@ -342,14 +342,14 @@ async fn save(
         // Lets a shutdown through.
         tokio::task::yield_now().await;
     }
-    writer.finish().await
+    // The applier froze this state, so it has finished with every older one.
+    writer.finish_gently().await
 }
 
 /// A gap among the segments would look like damage, so each removal is durable before the next.
 async fn remove_in_order(disk: &dyn Disk, names: Vec<String>) -> io::Result<()> {
     for name in names {
-        disk.remove(&name)?;
-        disk.sync_names().await?;
+        disk.remove_gently(&name).await?;
     }
     Ok(())
 }

@@ -92,9 +92,11 @@ impl Segments {
             let oldest = &segments[0];
             let awaited =
                 oldest.last_index > retention.follower_index && bytes <= retention.max_bytes;
+            let is_being_read = Arc::strong_count(&oldest.file) > 1;
             if oldest.last_index > retention.snapshot_index
                 || bytes <= retention.min_bytes
                 || awaited
+                || is_being_read
             {
                 break;
             }

@@ -67,10 +67,23 @@ impl<'a> SnapshotWriter<'a> {
 
     /// Makes the snapshot durable, and removes older ones.
     pub async fn finish(self) -> io::Result<Snapshot> {
-        self.file.write(self.size, END, &[])?;
-        self.file.publish(self.disk).await?;
+        self.publish().await?;
         remove_older(self.disk, self.index)?;
         Snapshot::from_file(self.file)
+    }
+
+    /// The same, sparing the log's syncs. No older snapshot may be being restored.
+    pub async fn finish_gently(self) -> io::Result<Snapshot> {
+        self.publish().await?;
+        for name in names_before(self.disk, self.index)? {
+            self.disk.remove_gently(&name).await?;
+        }
+        Snapshot::from_file(self.file)
+    }
+
+    async fn publish(&self) -> io::Result<()> {
+        self.file.write(self.size, END, &[])?;
+        self.file.publish(self.disk).await
     }
 }
 
@@ -89,13 +102,17 @@ pub async fn write(
 }
 
 pub fn remove_older(disk: &dyn Disk, index: u64) -> io::Result<()> {
+    names_before(disk, index)?
+        .iter()
+        .try_for_each(|name| disk.remove(name))
+}
+
+fn names_before(disk: &dyn Disk, index: u64) -> io::Result<Vec<String>> {
     let older = SNAPSHOTS
         .list(disk)?
         .into_iter()
         .filter(|older| *older < index);
-    older
-        .into_iter()
-        .try_for_each(|older| disk.remove(&SNAPSHOTS.name(older)))
+    Ok(older.map(|older| SNAPSHOTS.name(older)).collect())
 }
 
 /// An open snapshot, whose chunks are checked as they are read.

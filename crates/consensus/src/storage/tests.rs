@@ -267,3 +267,41 @@ fn a_real_directory_keeps_the_log_and_admits_one_process() {
     drop((disk, writer));
     assert_eq!(read_all(&Directory::open(&path).unwrap()).unwrap(), entries);
 }
+
+#[test]
+fn a_gentle_removal_spares_a_hard_link() {
+    let folder = tempfile::tempdir().unwrap();
+    let (disk, path) = (Directory::open(folder.path()).unwrap(), folder.path());
+    let contents = vec![7; 3 << 20];
+    for name in ["alone", "linked"] {
+        disk.create(name).unwrap().write_at(0, &contents).unwrap();
+    }
+    std::fs::hard_link(path.join("linked"), path.join("copy")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for name in ["alone", "linked"] {
+        runtime.block_on(disk.remove_gently(name)).unwrap();
+    }
+    assert_eq!(disk.list().unwrap(), ["copy"]);
+    assert!(std::fs::read(path.join("copy")).unwrap() == contents);
+}
+
+#[test]
+fn most_small_appends_leave_the_length_of_the_file_alone() {
+    let disk = Arc::new(MemoryDisk::default());
+    let mut log = Modelled::open(disk.clone(), 0);
+    log.writer = LogWriter::new(
+        disk.clone(),
+        &Scan::default(),
+        1 << 20,
+        StdRng::seed_from_u64(0),
+    );
+    let mut sizes = Vec::new();
+    for _ in 0..1_000 {
+        log.append(&(0, vec![100])).unwrap();
+        sizes.push(disk.open(&SEGMENTS.name(0)).unwrap().size().unwrap());
+    }
+    sizes.dedup();
+    assert!(sizes.len() < 50, "{sizes:?}");
+    disk.lose_power(0);
+    assert_eq!(read_all(&*disk).unwrap(), log.entries);
+}
