@@ -1,0 +1,89 @@
+# The deterministic simulation
+
+**Problem.** The promises break in orderings that real processes reach rarely and never twice. We
+want the real store and cache under thousands of fault schedules, each of which replays.
+[docs/testing.md](../docs/testing.md) says what it covers and how to run it.
+
+## Design
+
+Only the chosen column was built, so these are judgements, not measurements.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Where to cut | At `http::Request`: faster, but no flow control, keepalive, or break inside a message | At TCP's bytes. Slow readers and half-sent revisions then need no special code |
+| Scheduler | One runtime for all: it cannot kill or freeze the tasks that a server has spawned. turmoil: we wanted freezes, clock jumps and power loss with no FIN, and had our own disk | One paused tokio runtime for each process, stepped 1 to 4 ms at a time. A crash drops it; a freeze skips it |
+| The truth | A watch on the store: the system would vouch for itself | Each write also puts a ledger key. The ledger settles unanswered writes, and a model replays them |
+| What is stale | Older than an acknowledged write | Older than any revision that any client had seen, which is stricter |
+| Which faults | All kinds in every run | A random subset for each seed, so that some runs go deep in one kind |
+
+A seed is about 15 simulated seconds and costs 0.5 s of one core, with debug assertions on.
+
+## What did not replay
+
+- `tokio::sync::watch` wakes its receivers in an order drawn from tokio's own generator. Seeding that
+  needs `--cfg tokio_unstable`, hence `.cargo/config.toml`. Found by reading tokio.
+- hyper's `Date` header changes the length of HTTP/2 headers. The simulation sets its own.
+- 5 of 200 seeds replayed alone, but not beside other seeds. I suspected h2, which expires reset
+  streams by the real clock. It was tokio: a dropped runtime drops its tasks in an order that depends
+  on task ids, which all threads share, and each socket's close drew a random delay. After that was
+  removed, 300 of 300 replayed. h2's clock remains: a seed that takes over five real seconds could
+  diverge, though none has been seen to.
+
+## It can fail
+
+`SEEDS=0..100 crates/sim/sabotage/run` applies each patch to a scratch copy. The first seven rows are
+from `ecf7174`, the last two from `7336d5e`.
+
+| Planted bug | Seeds of 100 that caught it | First | As |
+|---|---|---|---|
+| No barrier | 98 | 0 | stale answer |
+| A read joins a probe in flight | 5 | 11 | stale answer |
+| Progress ahead of events | 34 | 3 | gap |
+| Acknowledge before fsync | 8 | 38 | lost write |
+| A leader confirms reads alone | 4 | 15 | stale answer |
+| A refill published before its replay | 7 | 3 | wrong contents |
+| A watcher skips trimmed events | 27 | 3 | gap |
+| No recovery from an old disk | 8 | 8 | lost write (6), not fresh, store down |
+| Watchers outlive a refill | 9 | 9 | wrong event |
+
+Two earlier patches were not caught, because they planted no bug. One let a backfill keep events
+without previous values, which only real etcd sends. The other removed one of the two things that
+each make a watcher too old after a refill.
+
+## What it found
+
+Each now has a test of its own.
+
+| Bug | Seeds | Fix |
+|---|---|---|
+| A sole voter crashes while adding a learner, then waits for a learner that is told it is no member | 2 of 1,300 | `8cff420` |
+| A removed and re-added founder, with only itself in `--members`, founds a second, empty cluster | 1 of 100 | `a04f6bd`, then `90c0d81` |
+| A re-added member applies its log twice, and **acknowledged writes are lost** | 10 of 3,000 | `90c0d81`, made before the run ended |
+| After a power loss a learner holds the longest log, and nobody can campaign | 4 of 3,000 | `6277255` |
+| Two recovering members ignore the third's pre-votes for a term that it never heard of; down for good | 2 of 10,000 | `aa6603e` |
+| A member dies inside an answer that a cache pipes through, and the client gets an error that it does not retry | 1 of 10,000 | `7336d5e` |
+
+The first 1,000 seeds, with fixed members, found nothing. Four of these six needed the operator who
+changes members, and two needed more than 4,000 seeds, so the 300 in `cargo test` are a smoke test.
+
+Two failures were the simulation's own. It damaged one disk while another member had never got past
+first boot: two empty disks of three, where the store waits by design. And h2 asserts, in debug builds,
+that no stream is open when a connection is dropped, which an abort does on purpose; that assertion is
+now off.
+
+## The long run
+
+```sh
+SEEDS=0..10000 cargo test -p tidemark-sim promises -- --nocapture
+```
+
+| Commit | Failed | CPU time |
+|---|---|---|
+| `ecf7174` | 3: the last two bugs above, neither a wrong answer | 85 min |
+| `7336d5e` | **0** | 87 min (8 min on 26 shared threads) |
+
+The second covered 41.7 simulated hours: 2.8 million acknowledged writes, 3.3 million gets, pages,
+streamed lists and etcd reads, 10.7 million events, 110,000 HTTP resumes and 9,757 added members. In the
+median run the last client was known to be fresh 1.4 s after the faults ended. The slowest runs show
+the full 10 s, because a quiet watcher may get no bookmark to prove it fresh; the checker then
+confirms from the true history that it is missing nothing.
