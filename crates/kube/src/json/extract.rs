@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use super::layout::{Layout, Span};
+use super::outline::outline;
 use super::paths::{PathTree, Role};
 use super::repair::repair;
 use super::scanner::{Scan, Scanner};
@@ -19,7 +20,12 @@ pub(crate) fn decode(collection: &Collection, value: &[u8]) -> Result<Object, De
     if scanner.peek() != b'{' {
         return Err(Defect::NotAnObject);
     }
-    std::str::from_utf8(value).map_err(|error| Defect::Unicode(error.valid_up_to() as u32))?;
+    if !value.is_ascii() {
+        std::str::from_utf8(value).map_err(|error| Defect::Unicode(error.valid_up_to() as u32))?;
+    }
+    // kube-apiserver ends what it stores with a line break.
+    let containers = outline(value.trim_ascii_end()).unwrap_or_default();
+    scanner.outline = &containers;
 
     let mut found = Findings {
         fields: vec![None; collection.fields.len()],

@@ -3,6 +3,7 @@
 
 mod extract;
 mod layout;
+mod outline;
 mod paths;
 mod repair;
 mod scanner;

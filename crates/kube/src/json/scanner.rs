@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use wide::u8x16;
 
+use super::outline::Container;
 use crate::decoded::Defect;
 
 /// How deep objects and arrays may nest in a stored value. It bounds the scanner's recursion.
@@ -22,6 +23,10 @@ pub(super) struct Scanner<'a> {
     /// Whether a line break has been passed.
     pub multiline: bool,
     depth: usize,
+    /// If the rest is known to be valid, its containers, which are then passed in one step.
+    pub outline: &'a [Container],
+    /// How many containers have opened.
+    opened: usize,
 }
 
 impl<'a> Scanner<'a> {
@@ -31,6 +36,8 @@ impl<'a> Scanner<'a> {
             at: 0,
             multiline: false,
             depth: 0,
+            outline: &[],
+            opened: 0,
         }
     }
 
@@ -98,6 +105,10 @@ impl<'a> Scanner<'a> {
     fn skip_any(&mut self) -> Scan {
         match self.peek() {
             b'"' => self.skip(),
+            b'{' | b'[' if let Some(container) = self.outline.get(self.opened) => {
+                (self.at, self.opened) = (container.end as usize, container.next as usize);
+                Ok(())
+            }
             b'{' => self.sequence(
                 b'}',
                 #[inline(always)]
@@ -109,6 +120,14 @@ impl<'a> Scanner<'a> {
                 },
             ),
             b'[' => self.sequence(b']', Self::skip),
+            _ => self.scalar(),
+        }
+    }
+
+    /// Passes the literal or number that begins right here.
+    #[inline]
+    pub fn scalar(&mut self) -> Scan {
+        match self.byte() {
             b't' => self.literal(b"true"),
             b'f' => self.literal(b"false"),
             b'n' => self.literal(b"null"),
@@ -123,6 +142,7 @@ impl<'a> Scanner<'a> {
             return Err(Defect::TooDeep);
         }
         self.depth += 1;
+        self.opened += 1;
         self.at += 1;
         if self.peek() != close {
             element(self)?;
@@ -152,7 +172,9 @@ impl<'a> Scanner<'a> {
         Ok(escaped)
     }
 
-    fn escape(&mut self) -> Scan {
+    /// Passes the escape that begins right here.
+    #[inline]
+    pub fn escape(&mut self) -> Scan {
         if let Some(b'"' | b'\\' | b'/' | b'b' | b'f' | b'n' | b'r' | b't') =
             self.bytes.get(self.at + 1)
         {

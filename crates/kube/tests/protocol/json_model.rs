@@ -122,17 +122,25 @@ fn pod() -> Text {
     ])
 }
 
+/// Half of them with no white space, which takes another path through the decoder.
+fn pod_text() -> impl Strategy<Value = String> {
+    (pod(), any::<bool>()).prop_map(|(text, is_compact)| match is_compact {
+        true => text.split_ascii_whitespace().collect(),
+        false => text,
+    })
+}
+
 proptest! {
-    #![proptest_config(seeded(4000))]
+    #![proptest_config(seeded(8000))]
 
     #[test]
-    fn any_json_is_served_as_written_with_its_revision(text in pod()) {
+    fn any_json_is_served_as_written_with_its_revision(text in pod_text()) {
         object_model::check(pods(), text.as_bytes());
     }
 
     #[test]
     fn damaged_json_is_refused_exactly_when_it_is_invalid(
-        text in pod(),
+        text in pod_text(),
         edits in vec((any::<Index>(), 0..3usize, vec(select(&b"\"\\{}[],:0-.eud \n\0\x1f\x7f\x80\xff"[..]), 0..2)), 1..3),
     ) {
         let mut bytes = text.into_bytes();
