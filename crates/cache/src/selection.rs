@@ -53,13 +53,18 @@ impl Selection {
     pub fn cost_bytes(&self, limit: usize) -> usize {
         let samples = (self.rest.len() / SCAN_STEP * 4).clamp(MIN_SAMPLES, MAX_SAMPLES);
         let stride = self.rest.len().div_ceil(samples).max(1);
-        let sampled = self
-            .rest
-            .clone()
-            .step_by(stride)
-            .filter_map(|at| self.candidate(at));
+        let places = self.rest.clone().step_by(stride);
+        let sampled: Vec<_> = match &self.indexed {
+            Some(keys) => self
+                .snapshot
+                .get_each(places.map(|at| &*keys[at]))
+                .collect(),
+            None => places.map(|at| self.snapshot.records().get(at)).collect(),
+        };
         // The first counts as a match in any case, since matches may lie between the samples.
         let matching = sampled
+            .into_iter()
+            .flatten()
             .enumerate()
             .filter(|(nth, record)| *nth == 0 || self.passes(record));
         let (count, bytes) = matching.fold((0, 0), |(count, bytes), (_, record)| {
@@ -89,7 +94,10 @@ impl Selection {
                 .is_none_or(&mut take)
         };
         match &self.indexed {
-            Some(keys) => keys[batch].iter().all(|key| offer(self.snapshot.get(key))),
+            Some(keys) => self
+                .snapshot
+                .get_each(keys[batch].iter().map(|key| &**key))
+                .all(offer),
             None => self
                 .snapshot
                 .records()
@@ -126,13 +134,6 @@ impl Selection {
     /// Leaves out everything that `later`, a clone that went ahead, has not taken.
     pub fn end_at(&mut self, later: &Self) {
         self.rest.end = later.rest.start;
-    }
-
-    fn candidate(&self, at: usize) -> Option<&Arc<Record>> {
-        match &self.indexed {
-            Some(keys) => self.snapshot.get(&keys[at]),
-            None => self.snapshot.records().get(at),
-        }
     }
 
     fn passes(&self, record: &Record) -> bool {

@@ -5,6 +5,9 @@ use std::sync::Arc;
 
 use crate::{Iter, KeyRange, Record, Revision, Tree};
 
+/// About twice the reads from memory that a core can have under way.
+const KEYS_IN_STEP: usize = 32;
+
 /// Every live key at one revision. Cloning is O(1).
 pub struct Snapshot<N = ()> {
     /// The revision that the contents are exact at.
@@ -54,6 +57,19 @@ impl<N> Snapshot<N> {
     /// The live version of a key.
     pub fn get(&self, key: &[u8]) -> Option<&Arc<Record<N>>> {
         self.find(key).1
+    }
+
+    /// The live version of each key. Faster than [`Snapshot::get`] on each.
+    pub fn get_each<'k>(
+        &self,
+        keys: impl IntoIterator<Item = &'k [u8]>,
+    ) -> impl Iterator<Item = Option<&Arc<Record<N>>>> {
+        let mut keys = keys.into_iter();
+        let groups = std::iter::from_fn(move || {
+            let group: Vec<_> = keys.by_ref().take(KEYS_IN_STEP).collect();
+            (!group.is_empty()).then(|| self.records.find_each(&group, |record| &record.key))
+        });
+        groups.flatten()
     }
 
     /// Where the keys of `range` stand in [`Snapshot::records`]. Its length counts them.

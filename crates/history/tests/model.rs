@@ -109,6 +109,21 @@ proptest! {
     }
 
     #[test]
+    fn looking_keys_up_together_finds_what_each_alone_does(
+        loaded in 0..1500usize,
+        edits in prop::collection::vec((0..3000usize, any::<bool>()), 0..3000),
+    ) {
+        let keys: Vec<_> = (0..3000).map(|number| format!("/k{number:04}")).collect();
+        let records = keys.iter().skip(1).step_by(2).take(loaded).map(|key| put(key, 1));
+        let mut state = Snapshot::from_sorted(Revision(1), records);
+        for (at, is_put) in edits {
+            state.set(keys[at].as_bytes(), is_put.then(|| put(&keys[at], 2)));
+        }
+        let keys = keys.iter().rev().map(|key| key.as_bytes());
+        prop_assert!(state.get_each(keys.clone()).eq(keys.map(|key| state.get(key))));
+    }
+
+    #[test]
     fn cursors_and_rewinds_agree_with_the_full_log(steps in prop::collection::vec(step(), 0..200)) {
         let mut history = empty_history(IDENTITY, 1);
         let reader = history.reader();

@@ -3,6 +3,8 @@
 //! An ordinary persistent map offers neither ranks (etcd's `count`, even splits of a refill) nor
 //! bulk loading (a refill arrives sorted), and both sit on the main path.
 
+mod lookup;
+
 use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
@@ -200,10 +202,11 @@ impl<T: Clone> Node<T> {
         }
     }
 
-    fn first(&self) -> Option<&T> {
+    /// The first item of the entry at `index`.
+    fn first_of(&self, index: usize) -> Option<&T> {
         match self {
-            Node::Leaf(items) => items.first(),
-            Node::Branch(children) => children.first().map(|child| &child.first),
+            Node::Leaf(items) => items.get(index),
+            Node::Branch(children) => children.get(index).map(|child| &child.first),
         }
     }
 
@@ -217,7 +220,7 @@ impl<T: Clone> Node<T> {
 
 impl<T: Clone> Child<T> {
     fn new(node: Node<T>) -> Self {
-        let first = node.first().expect("nodes are never empty").clone();
+        let first = node.first_of(0).expect("nodes are never empty").clone();
         Self {
             first,
             len: node.len(),
@@ -240,7 +243,7 @@ impl<T: Clone> Child<T> {
         };
         self.len = node.len();
         if position == 0
-            && let Some(first) = node.first()
+            && let Some(first) = node.first_of(0)
         {
             self.first = first.clone();
         }
