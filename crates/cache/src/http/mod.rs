@@ -10,9 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use http::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER, USER_AGENT, WARNING};
+use futures::{FutureExt, TryFutureExt};
+use http::header::{ACCEPT, CONNECTION, CONTENT_TYPE, RETRY_AFTER, USER_AGENT, WARNING};
 use http::request::Parts;
-use http::{HeaderName, HeaderValue, Response, StatusCode};
+use http::{HeaderName, HeaderValue, Response, StatusCode, Version};
 use tidemark_history::Revision;
 use tidemark_kube::{Freshness, Read, Renderer, Request, Status, Verb, WatchStart};
 use tidemark_net::{Identity, Peer};
@@ -22,7 +23,7 @@ pub use self::blocks::SharedBlocks;
 use crate::index::{Record, Snapshot, View};
 use crate::outflow::{Client, Outflow};
 use crate::selection::unreadable;
-use crate::{Cache, Gzip};
+use crate::{Cache, Gzip, Unproven};
 
 /// States the revision of the snapshot behind a get, a 404 or a list.
 const REVISION_HEADER: HeaderName = HeaderName::from_static("tidemark-revision");
@@ -44,9 +45,15 @@ struct Call {
 impl Cache {
     /// Answers one request of the Kubernetes API.
     pub async fn respond(self: &Arc<Self>, peer: &Peer, request: &Parts) -> Response<Body> {
-        self.try_respond(peer, request)
-            .await
-            .unwrap_or_else(|status| self.refuse(&status))
+        let answer = self.try_respond(peer, request).await;
+        let mut response = answer.unwrap_or_else(|status| self.refuse(&status));
+        // Or the client would send its next request into a connection that is about to close.
+        if request.version < Version::HTTP_2 && peer.connection.closing().now_or_never().is_some() {
+            response
+                .headers_mut()
+                .insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
     }
 
     async fn try_respond(
@@ -159,7 +166,13 @@ impl Call {
     }
 
     async fn fresh_view(&self) -> Result<Arc<View>, Status> {
-        self.hold(self.cache.barrier()).await
+        let proof = self.cache.barrier().inspect_err(|why| {
+            // The client's next attempt should get the chance of another cache.
+            if *why == Unproven::Stale {
+                self.outflow.connection.close_gracefully();
+            }
+        });
+        self.hold(proof).await
     }
 
     async fn any_view(&self) -> Result<Arc<View>, Status> {

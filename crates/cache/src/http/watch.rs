@@ -123,6 +123,7 @@ async fn begin(call: Call, start: WatchStart, bookmarks: bool) -> Result<Respons
 async fn resume(call: &Call, revision: Revision) -> Result<Arc<View>, Status> {
     let mut view = call.any_view().await?;
     if call.cache.is_cut_off() {
+        call.outflow.connection.close_gracefully();
         return Err(call.retry_later(crate::Unproven::Stale));
     }
     if view.revision() < revision && revision <= call.cache.reach.borrow().replaced_head {

@@ -76,6 +76,7 @@ async fn a_cut_off_cache_refuses_consistent_reads_and_dates_the_others() {
         ] {
             let reply = cache.http().get(&path).await;
             assert_eq!(reply.status, 429, "{path}");
+            assert_eq!(reply.headers["connection"], "close");
             assert_eq!(
                 reply.headers["retry-after"],
                 reply.json()["details"]["retryAfterSeconds"].to_string()

@@ -26,7 +26,14 @@ pub enum Link {
     BlackHole,
 }
 
-type Links = HashMap<(IpAddr, IpAddr), Link>;
+type Links = HashMap<(IpAddr, IpAddr), State>;
+
+#[derive(Clone, Copy, Default)]
+struct State {
+    link: Link,
+    /// How often it has been cut, so that a relay that slept through a cut still ends.
+    cuts: usize,
+}
 
 #[derive(Default)]
 pub struct Network {
@@ -53,12 +60,16 @@ impl Network {
     }
 
     pub fn set(&self, from: IpAddr, to: IpAddr, link: Link) {
-        self.links
-            .send_modify(|links| _ = links.insert((from, to), link));
+        self.links.send_modify(|links| {
+            let state = links.entry((from, to)).or_default();
+            state.link = link;
+            state.cuts += usize::from(link == Link::Cut);
+        });
     }
 
     pub fn heal(&self) {
-        self.links.send_modify(Links::clear);
+        self.links
+            .send_modify(|links| links.values_mut().for_each(|state| state.link = Link::Open));
     }
 }
 
@@ -93,21 +104,26 @@ async fn relay(
         server.set_nodelay(true)?;
         tokio::io::copy_bidirectional_with_sizes(&mut client, &mut server, 64 << 10, 64 << 10).await
     });
+    let state = |links: &Links| links.get(&(from, target.ip())).copied().unwrap_or_default();
+    let cuts = state(&links.borrow()).cuts;
+    let link_in = |links: &Links| {
+        if state(links).cuts > cuts {
+            Link::Cut
+        } else {
+            state(links).link
+        }
+    };
     // Holding the table keeps `set` from returning while bytes still move under the old state.
     let table = links.clone();
     let mut copying = std::future::poll_fn(|cx| {
         let table = table.borrow();
-        match table.get(&(from, target.ip())) {
-            None | Some(Link::Open) => unchecked.as_mut().poll(cx),
-            Some(_) => std::task::Poll::Pending,
+        match link_in(&table) {
+            Link::Open => unchecked.as_mut().poll(cx),
+            _ => std::task::Poll::Pending,
         }
     });
     loop {
-        let link = links
-            .borrow_and_update()
-            .get(&(from, target.ip()))
-            .copied()
-            .unwrap_or_default();
+        let link = link_in(&links.borrow_and_update());
         match link {
             Link::Cut => return,
             Link::BlackHole => std::future::pending().await,
