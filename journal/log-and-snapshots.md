@@ -23,8 +23,8 @@ other work (p50, ms):
 | After `fallocate` | 2.98, 1.23 | 3.93, 1.15 |
 | Over zeroes written earlier | 3.96, 1.48 | 1.18, 1.01 |
 
-The noise is larger than any difference, so the log appends. On a journalling file system this is
-worth measuring again.
+The noise is larger than any difference, so at first the log appended. A better measurement reversed that:
+see [write-path.md](write-path.md).
 
 ## Compression
 
