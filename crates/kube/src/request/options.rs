@@ -98,8 +98,10 @@ impl<'a> Options<'a> {
             .map(|seconds| Duration::from_secs(seconds.unsigned_abs()));
         let duration = match self.get("timeout") {
             "" => None,
-            text => Some(humantime::parse_duration(text).map_err(|error| {
-                Status::bad_request(format!("invalid timeout {text:?}: {error}"))
+            text => Some(go_duration(text).ok_or_else(|| {
+                Status::bad_request(format!(
+                    "invalid timeout {text:?}: it must be a duration such as 5m30s"
+                ))
             })?),
         };
         let timeout = seconds
@@ -239,6 +241,31 @@ impl<'a> Options<'a> {
         };
         Ok(Verb::Watch { start, bookmarks })
     }
+}
+
+/// A duration as Go writes it, cut to [`MAX_TIMEOUT`]. `humantime` panics on some huge ones.
+fn go_duration(mut text: &str) -> Option<Duration> {
+    if text == "0" {
+        return Some(Duration::ZERO);
+    }
+    let is_numeric = |c: char| c.is_ascii_digit() || c == '.';
+    let mut seconds = 0.0;
+    while !text.is_empty() {
+        let (number, rest) = text.split_at(text.find(|c| !is_numeric(c))?);
+        let (unit, rest) = rest.split_at(rest.find(is_numeric).unwrap_or(rest.len()));
+        let unit_seconds = match unit {
+            "ns" => 1e-9,
+            "us" | "µs" => 1e-6,
+            "ms" => 1e-3,
+            "s" => 1.0,
+            "m" => 60.0,
+            "h" => 3600.0,
+            _ => return None,
+        };
+        seconds += number.parse::<f64>().ok()? * unit_seconds;
+        text = rest;
+    }
+    Duration::try_from_secs_f64(seconds.min(MAX_TIMEOUT.as_secs_f64())).ok()
 }
 
 fn at_least(revision: Option<i64>) -> Freshness {

@@ -130,6 +130,8 @@ fn bad_options_are_refused_by_name() {
         ("limit=-1", 400, "limit"),
         ("timeoutSeconds=soon", 400, "timeoutSeconds"),
         ("timeout=soon", 400, "timeout"),
+        ("timeout=5", 400, "timeout"),
+        ("timeout=-5s", 400, "timeout"),
         ("includeObject=All", 400, "includeObject"),
         ("shardSelector=x", 400, "shardSelector"),
         ("labelSelector=a&labelSelector=b", 400, "twice"),
@@ -244,6 +246,9 @@ fn timeouts_come_in_seconds_or_as_go_durations() {
         ("timeoutSeconds=0", None),
         ("timeout=5m3s", Some(303)),
         ("timeout=32s&timeoutSeconds=2", Some(2)),
+        ("timeout=0", None),
+        ("timeout=1.5h2000ms", Some(5402)),
+        ("timeout=18446744073709551615s1000ms", Some(365 * 24 * 3600)),
     ] {
         assert_eq!(
             read(&format!("/api/v1/pods?{query}")).timeout,
