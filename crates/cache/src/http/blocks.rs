@@ -1,18 +1,18 @@
 //! Renders and compresses each run of objects once, for all the answers that hold it.
 //!
 //! Answers come from different snapshots, so blocks are cut where the keys say and named by the
-//! versions in them. A write then spoils one block, and the others still match.
+//! records in them. A write then spoils one block, and the others still match.
 
 use std::cell::RefCell;
 use std::collections::{HashMap, VecDeque};
-use std::sync::Arc;
+use std::hash::{Hash, Hasher};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use flate2::{Compress, Compression, FlushCompress};
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, Stream};
 use parking_lot::Mutex;
-use tidemark_history::{HistoryId, Key, Revision};
 use tidemark_kube::Format;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -45,11 +45,28 @@ pub struct Block {
 /// Everything that a block's bytes depend on.
 #[derive(PartialEq, Eq, Hash)]
 pub struct BlockName {
-    identity: HistoryId,
     framing: Framing,
     format: Format,
-    versions: Vec<(Key, Revision)>,
+    records: Vec<RecordName>,
     value_bytes: usize,
+}
+
+/// A record's address. A key and a revision would not do: a store that was put back to an earlier
+/// state under the same identity gives them to other contents.
+struct RecordName(Weak<Record>);
+
+impl PartialEq for RecordName {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.ptr_eq(&other.0)
+    }
+}
+
+impl Eq for RecordName {}
+
+impl Hash for RecordName {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.0.as_ptr().hash(hasher);
+    }
 }
 
 type FutureBlock = Shared<BoxFuture<'static, Arc<Block>>>;
@@ -95,23 +112,12 @@ impl Block {
 }
 
 impl BlockName {
-    pub fn new(
-        identity: HistoryId,
-        framing: Framing,
-        format: Format,
-        records: &[Arc<Record>],
-    ) -> Self {
-        let versions = records
-            .iter()
-            .map(|record| (record.key.clone(), record.mod_revision))
-            .collect();
-        let value_bytes = records.iter().map(|record| record.value.len()).sum();
+    pub fn new(framing: Framing, format: Format, records: &[Arc<Record>]) -> Self {
         Self {
-            identity,
             framing,
             format,
-            versions,
-            value_bytes,
+            records: records.iter().map(Arc::downgrade).map(RecordName).collect(),
+            value_bytes: records.iter().map(|record| record.value.len()).sum(),
         }
     }
 }
@@ -179,7 +185,7 @@ pub fn shared_block(
     cache.metrics.blocks_made.inc();
     let room = (cache.history.view().head.bytes() as f64 * share) as usize;
     let (name, now) = (Arc::new(name), kept.now);
-    let capacity = name.value_bytes + name.versions.len() * 128;
+    let capacity = name.value_bytes + name.records.len() * 128;
     let make = move || {
         let mut raw = Vec::with_capacity(capacity);
         render(&mut raw);

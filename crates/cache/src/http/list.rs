@@ -76,7 +76,7 @@ pub async fn list(
     drop(view);
 
     let limit = limit.map_or(usize::MAX, |limit| limit as usize);
-    let mut objects = Objects::admit(&call, identity, selection, limit).await?;
+    let mut objects = Objects::admit(&call, selection, limit).await?;
     let mut meta = ListMeta {
         revision: revision.0,
         next: None,

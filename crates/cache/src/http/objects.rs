@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures::{Stream, StreamExt};
-use tidemark_history::{HistoryId, Revision};
+use tidemark_history::Revision;
 use tidemark_kube::{EventType, Format, Renderer, Status, Stored};
 
 use super::Call;
@@ -36,18 +36,12 @@ pub struct Objects {
     pub is_gzipped: bool,
     is_shared: bool,
     bytes: usize,
-    identity: HistoryId,
     permit: Permit,
 }
 
 impl Objects {
     /// Waits until the answer may be sent.
-    pub async fn admit(
-        call: &Call,
-        identity: HistoryId,
-        selection: Selection,
-        limit: usize,
-    ) -> Result<Self, Status> {
+    pub async fn admit(call: &Call, selection: Selection, limit: usize) -> Result<Self, Status> {
         let bytes = selection.cost_bytes(limit);
         call.outflow
             .hold_snapshot(Some(call.cache.metrics.replaced_bytes.get()));
@@ -64,7 +58,6 @@ impl Objects {
             is_gzipped: is_shared && call.may_gzip,
             is_shared,
             bytes,
-            identity,
             permit,
         })
     }
@@ -83,7 +76,6 @@ impl Objects {
             is_gzipped,
             is_shared,
             bytes,
-            identity,
             permit,
         } = self;
         let capacity = bytes.min(CHUNK_BYTES) * 9 / 8 + tail.len();
@@ -93,7 +85,7 @@ impl Objects {
             if is_shared {
                 yield Piece::Plain(std::mem::take(&mut out));
                 let blocks = blocks::cut(selection).map(|records| {
-                    let name = BlockName::new(identity, framing, format, &records);
+                    let name = BlockName::new(framing, format, &records);
                     let mut renderer = renderer.clone();
                     blocks::shared_block(&cache, name, is_gzipped, move |out| {
                         records.iter().for_each(|record| write(out, &mut renderer, framing, record));

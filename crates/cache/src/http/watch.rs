@@ -82,7 +82,7 @@ async fn begin(call: Call, start: WatchStart, bookmarks: bool) -> Result<Respons
         }
         let selection = Selection::new(&view, view.head.clone(), &call.read);
         drop(view);
-        let mut objects = Objects::admit(&call, identity, selection, usize::MAX).await?;
+        let mut objects = Objects::admit(&call, selection, usize::MAX).await?;
         // The first event of a table names the columns, so the live renderer must be the one to
         // write it.
         let (mut head, mut tail) = (Vec::new(), Vec::new());
@@ -144,6 +144,13 @@ struct Watcher {
     bookmarks: bool,
     /// The rest of a revision that is too large to render at once. The cursor is past it already.
     unsent: VecDeque<Event>,
+}
+
+/// What an event means to one watcher.
+struct Change<'a> {
+    kind: EventType,
+    record: &'a Record,
+    revision: Revision,
 }
 
 struct Output {
@@ -266,12 +273,17 @@ impl Watcher {
         let mut head = cursor.position();
         if unsent.is_empty() {
             let (mut failure, mut visited) = (None, 0);
+            let (mut revision, mut revision_start) = (Revision(0), 0);
             let read = cursor.read(|event| {
                 visited += 1;
-                if output.is_full() {
-                    unsent.extend(output.concerns(event).then(|| event.clone()));
-                } else if failure.is_none() {
-                    failure = output.write(event).err();
+                if event.revision != revision {
+                    (revision, revision_start) = (event.revision, output.bytes.len());
+                }
+                match output.change(event) {
+                    Ok(None) => {}
+                    Ok(Some(_)) if output.is_full() => unsent.push_back(event.clone()),
+                    Ok(Some(change)) => output.write(&change),
+                    Err(status) => _ = failure.get_or_insert(status),
                 }
                 if output.is_full() || failure.is_some() || visited >= SCAN_STEP {
                     Flow::Enough
@@ -280,11 +292,15 @@ impl Watcher {
                 }
             });
             head = read.map_err(|too_old| Status::too_old(cursor.position().0, too_old.floor.0))?;
-            failure.map_or(Ok(()), Err)?;
+            if let Some(status) = failure {
+                // A client resumes after its last event, so a revision goes whole or not at all.
+                output.bytes.truncate(revision_start);
+                return Err(status);
+            }
             is_caught_up = cursor.position() >= head;
         }
         while let Some(event) = unsent.pop_front_if(|_| !output.is_full()) {
-            output.write(&event)?;
+            output.write(&output.change(&event)?.expect("it was kept for its change"));
         }
         // After a revision of several events, a bookmark tells the client that it has them all.
         if self.bookmarks
@@ -316,40 +332,39 @@ impl Output {
         is_in_reach && matches(&read.selector, record)
     }
 
-    fn concerns(&self, event: &Event) -> bool {
-        event
-            .previous
-            .iter()
-            .chain(event.current())
-            .any(|version| self.selects(version))
-    }
-
-    /// Writes what an event means to this watcher, which may be nothing.
-    fn write(&mut self, event: &Event) -> Result<(), Status> {
+    /// What an event means to this watcher, which may be nothing.
+    fn change<'a>(&self, event: &'a Event) -> Result<Option<Change<'a>>, Status> {
+        let is_readable = |record: &Record| matches!(record.note, Some(Decoded::Object(_)));
         let held = event
             .previous
             .as_ref()
             .filter(|previous| self.selects(previous));
         let (kind, record) = match (held, event.current()) {
             (None, Some(current)) if self.selects(current) => (EventType::Added, current),
-            (None, _) => return Ok(()),
-            // An object that turns unreadable has not left the selector: rendering it is the error.
-            (Some(_), Some(current))
-                if self.selects(current) || !matches!(current.note, Some(Decoded::Object(_))) =>
-            {
+            (None, _) => return Ok(None),
+            // An object that turns unreadable has not left the selector.
+            (Some(_), Some(current)) if self.selects(current) || !is_readable(current) => {
                 (EventType::Modified, current)
             }
             (Some(previous), _) => (EventType::Deleted, previous),
         };
-        self.bytes.reserve(record.value.len() + 256);
-        self.renderer.event(
-            &mut self.bytes,
+        if !is_readable(record) {
+            return Err(unreadable(record));
+        }
+        Ok(Some(Change {
             kind,
-            stored(record, event.revision),
-            unix_time(),
-        )?;
-        self.last = (event.revision, self.last.0 == event.revision);
-        Ok(())
+            record,
+            revision: event.revision,
+        }))
+    }
+
+    fn write(&mut self, change: &Change) {
+        self.bytes.reserve(change.record.value.len() + 256);
+        let object = stored(change.record, change.revision);
+        self.renderer
+            .event(&mut self.bytes, change.kind, object, unix_time())
+            .expect("a change is readable");
+        self.last = (change.revision, self.last.0 == change.revision);
     }
 }
 static REST: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {

@@ -77,6 +77,30 @@ async fn a_malformed_value_fails_only_the_answers_that_would_hold_it_until_it_he
     assert!(!healed.headers.contains_key("warning"));
 }
 
+/// A client resumes from its last event, so a part of the revision would hide the rest from it.
+#[tokio::test]
+async fn a_revision_that_holds_a_malformed_value_is_not_sent_in_part() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, http) = (cluster.stores[0].etcd(), cluster.caches[0].http());
+    // The second is more than a watcher renders at once.
+    for padding in [0, 1 << 20] {
+        let before = store.put_pod("before", "n1").await;
+        let mut large = pod("a", "n1");
+        large["padding"] = "x".repeat(padding).into();
+        let values = [
+            ("a", large.to_string()),
+            ("b", "{garbage".to_owned()),
+            ("c", pod("c", "n1").to_string()),
+        ];
+        store
+            .put_all(values.map(|(name, value)| (pod_key(name), value)))
+            .await;
+        let mut watch = http.watch(&watch_path(before - 1, "")).await;
+        assert_eq!(revision_of(&watch.next_change().await["object"]), before);
+        assert!(expect_error(&mut watch, 500).await.contains(&pod_key("b")));
+    }
+}
+
 #[tokio::test]
 async fn a_value_that_heals_is_added_for_the_watchers_it_now_matches() {
     let cluster = Cluster::start(1, 1).await;

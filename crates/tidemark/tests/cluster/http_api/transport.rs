@@ -15,17 +15,20 @@ async fn loaded_cluster() -> Cluster {
         .cache_args(&["--gzip", "always"])
         .start()
         .await;
-    let store = cluster.stores[0].etcd();
+    load(&cluster.stores[0].etcd(), "p").await;
+    cluster
+}
+
+async fn load(store: &Etcd, filler: &str) {
     let entry = |number: usize| {
         let name = format!("p{number:04}");
         let mut pod = pod(&name, &format!("n{}", number % 2));
-        pod["spec"]["padding"] = json!(name.repeat(2400));
+        pod["spec"]["padding"] = json!(format!("{filler}{number:04}").repeat(2400));
         (pod_key(&name), pod.to_string())
     };
     for start in (0..COUNT).step_by(128) {
         store.put_all((start..start + 128).map(entry)).await;
     }
-    cluster
 }
 
 fn both_versions(cluster: &Cluster) -> [Http; 2] {
@@ -73,6 +76,30 @@ async fn a_large_list_is_the_same_however_it_travels() {
                 expected
             );
         }
+    }
+}
+
+/// An older disk keeps the store's identity, so the same keys come again at the same revisions.
+#[tokio::test]
+async fn nothing_prepared_for_a_replaced_history_is_sent_again() {
+    let cluster = Cluster::builder()
+        .cache_args(&["--gzip", "always"])
+        .start()
+        .await;
+    let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    store.kill();
+    let empty = store.copy_disk();
+    for filler in ["x", "y"] {
+        store.restore_disk(&empty);
+        store.start();
+        cluster.ready().await;
+        load(&store.etcd(), filler).await;
+        let compressed = cache.http().header("accept-encoding", "gzip");
+        let list = gunzip(&compressed.get(PODS).await.body);
+        assert_eq!(
+            list.matches(&format!("\"padding\":\"{filler}")).count(),
+            COUNT
+        );
     }
 }
 
