@@ -51,7 +51,6 @@ pub struct Cache {
     pub(crate) metrics: Metrics,
     barrier: Mutex<Barrier<Release>>,
     probe_wanted: Notify,
-    pub(crate) probing: Notify,
     random: Mutex<SmallRng>,
 }
 
@@ -118,7 +117,6 @@ impl Cache {
             metrics: Metrics::default(),
             barrier: Mutex::default(),
             probe_wanted: Notify::new(),
-            probing: Notify::new(),
             random: Mutex::new(random),
         });
         Ok((cache.clone(), cache.maintain(history)))
@@ -230,13 +228,9 @@ impl Cache {
     }
 
     async fn send_probes(self: Arc<Self>) -> anyhow::Error {
-        let overlaps = std::env::var("X_OVERLAP").is_ok();
         loop {
             let probe = self.barrier.lock().begin_probe();
             self.metrics.probes.inc();
-            if overlaps {
-                self.probing.notify_one();
-            }
             let (identity, revision) = match self.members.probe(probe.is_first()).await {
                 Ok(answer) => answer,
                 Err(untrusted) => return untrusted.into(),

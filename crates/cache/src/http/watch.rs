@@ -234,7 +234,7 @@ impl Watcher {
                 if is_ending {
                     break;
                 }
-                let rest = *REST * self.cursor.audience() as u32;
+                let rest = REST_PER_WATCHER * self.cursor.audience() as u32;
                 if !is_caught_up {
                     tokio::task::yield_now().await;
                 } else if rest >= MIN_REST && (is_writing || !owes_bookmark) {
@@ -367,8 +367,3 @@ impl Output {
         self.last = (change.revision, self.last.0 == change.revision);
     }
 }
-static REST: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-    std::env::var("X_REST").map_or(REST_PER_WATCHER, |v| {
-        Duration::from_micros(v.parse().unwrap())
-    })
-});

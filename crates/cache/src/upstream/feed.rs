@@ -134,7 +134,6 @@ impl Feed<'_> {
                 biased;
                 () = self.cache.members.recall_from(member) => bail!("the home member is back"),
                 update = watch.next() => return update,
-                () = self.cache.probing.notified() => watch.request_progress(),
                 _ = self.probed.changed(), if ask_again.is_none() => {}
                 () = async { sleep_until(ask_again.unwrap_or(now)).await }, if ask_again.is_some() => {}
             }

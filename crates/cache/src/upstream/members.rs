@@ -74,11 +74,7 @@ impl Members {
             preferred: home.into(),
             home,
             home_answered: Notify::new(),
-            range: KeyRange::prefix(
-                std::env::var("X_RANGE")
-                    .unwrap_or(settings.prefix.clone())
-                    .as_bytes(),
-            ),
+            range: KeyRange::prefix(settings.prefix.as_bytes()),
             probe_key: format!("{}tidemark-probe", settings.prefix).into(),
         })
     }
