@@ -29,6 +29,7 @@ const BUILT_IN: &[(&str, &str)] = workloads![
     "ten-watches",
     "collections",
     "selectors",
+    "comparison",
     "stretch",
     "observe",
     "observe-wide",
