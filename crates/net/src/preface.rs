@@ -54,6 +54,10 @@ impl AsyncRead for Sniffed {
         let end = self.filled.min(self.replayed + buffer.remaining());
         buffer.put_slice(&self.first[self.replayed..end]);
         self.replayed = end;
+        // After a read that holds only part of a request, hyper doubles its buffer for good.
+        if buffer.remaining() > 0 {
+            _ = Pin::new(&mut self.io).poll_read(cx, buffer)?;
+        }
         Poll::Ready(Ok(()))
     }
 }
