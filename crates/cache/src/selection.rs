@@ -12,6 +12,7 @@ use crate::index::{Record, Snapshot, View, foreign_topic, malformed_topic, term_
 const LOOKUP_COST: usize = 8;
 /// Testing a record costs about as much as sending this many bytes.
 const SCAN_COST_BYTES: usize = 64;
+const TESTED_TOGETHER: usize = 32;
 const MIN_SAMPLES: usize = 8;
 const MAX_SAMPLES: usize = 512;
 /// Candidates to test between two chances for other tasks to run: about 0.2 ms.
@@ -80,31 +81,44 @@ impl Selection {
 
     /// Tests at most `candidates` more, and offers each match to `take` until it returns false.
     /// The bound lets a caller yield during a long scan that finds little.
-    pub fn advance(&mut self, candidates: usize, mut take: impl FnMut(&Arc<Record>) -> bool) {
+    pub fn advance(&mut self, candidates: usize, take: impl FnMut(&Arc<Record>) -> bool) {
         let batch = self.rest.start
             ..self
                 .rest
                 .end
                 .min(self.rest.start.saturating_add(candidates));
-        let mut tested = 0;
-        let mut offer = |record: Option<&Arc<Record>>| {
-            tested += 1;
-            record
-                .filter(|record| self.passes(record))
-                .is_none_or(&mut take)
+        self.rest.start += match &self.indexed {
+            Some(keys) => self.offer(
+                self.snapshot.get_each(keys[batch].iter().map(|key| &**key)),
+                take,
+            ),
+            None => self.offer(self.snapshot.records().slice(batch).map(Some), take),
         };
-        match &self.indexed {
-            Some(keys) => self
-                .snapshot
-                .get_each(keys[batch].iter().map(|key| &**key))
-                .all(offer),
-            None => self
-                .snapshot
-                .records()
-                .slice(batch)
-                .all(|record| offer(Some(record))),
-        };
-        self.rest.start += tested;
+    }
+
+    /// Offers the matches among `candidates` until `take` returns false, and counts those tested.
+    fn offer<'a>(
+        &self,
+        mut candidates: impl Iterator<Item = Option<&'a Arc<Record>>>,
+        mut take: impl FnMut(&Arc<Record>) -> bool,
+    ) -> usize {
+        let (mut tested, mut group) = (0, Vec::with_capacity(TESTED_TOGETHER));
+        loop {
+            group.clear();
+            group.extend(candidates.by_ref().take(TESTED_TOGETHER));
+            if self.filter.is_some() {
+                Decoded::prefetch(group.iter().flatten().flat_map(|record| &record.note));
+            }
+            let wants_more = group.iter().all(|record| {
+                tested += 1;
+                record
+                    .filter(|record| self.passes(record))
+                    .is_none_or(&mut take)
+            });
+            if !wants_more || group.len() < TESTED_TOGETHER {
+                return tested;
+            }
+        }
     }
 
     /// Takes the next match.

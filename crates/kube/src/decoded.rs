@@ -196,6 +196,17 @@ impl Decoded {
             && collection.owner.is_some_and(is_owner)
     }
 
+    /// Brings the labels and fields of these objects into the processor's cache side by side,
+    /// where testing one object after another would wait for each in turn.
+    pub fn prefetch<'a>(objects: impl Iterator<Item = &'a Self>) {
+        const CACHE_LINE: usize = 64;
+        let ends = objects.map(|object| {
+            let packed = object.packed();
+            [packed.first(), packed.get(CACHE_LINE), packed.last()]
+        });
+        std::hint::black_box(ends.flatten().flatten().fold(0, |all, byte| all ^ byte));
+    }
+
     pub(crate) fn field<'a>(
         &'a self,
         collection: &Collection,
@@ -218,9 +229,13 @@ impl Decoded {
     }
 
     fn strings(&self) -> impl Iterator<Item = &[u8]> {
-        unpack(match self {
+        unpack(self.packed())
+    }
+
+    fn packed(&self) -> &[u8] {
+        match self {
             Self::Object(object) => &object.strings,
             _ => &[],
-        })
+        }
     }
 }
