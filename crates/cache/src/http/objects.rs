@@ -14,8 +14,12 @@ use crate::admission::{Overloaded, Permit};
 use crate::index::Record;
 use crate::selection::{SCAN_STEP, Selection};
 
-/// Small enough to still be in the core's cache when the kernel copies it.
-pub const CHUNK_BYTES: usize = 256 << 10;
+/// A chunk is closed at this length. Few enough bytes for a socket to take at once, so that its
+/// buffer serves the next answer while still in the core's cache.
+pub const CHUNK_BYTES: usize = 60 << 10;
+/// Leaves room for the last object. The allocator reuses buffers up to this size; larger ones
+/// linger on the thread that made them, and a storm then takes fresh memory for each answer.
+const CHUNK_CAPACITY: usize = 80 << 10;
 /// Below this, an answer is likely one client's own, and its blocks would be shared by nobody.
 const MIN_SHARED_BYTES: usize = 4 << 20;
 /// Blocks being compressed ahead of the fastest reader, each on its own core.
@@ -78,7 +82,7 @@ impl Objects {
             bytes,
             permit,
         } = self;
-        let capacity = bytes.min(CHUNK_BYTES) * 9 / 8 + tail.len();
+        let capacity = (bytes * 9 / 8 + tail.len()).min(CHUNK_CAPACITY);
         let (cache, outflow, format) = (call.cache.clone(), call.outflow.clone(), call.read.format);
         async_stream::stream! {
             let mut out = head;
