@@ -4,6 +4,7 @@ mod backfill;
 mod feed;
 mod members;
 mod refill;
+mod runway;
 mod version;
 mod watch;
 

@@ -24,6 +24,7 @@ use tonic::Code;
 use tonic::transport::Channel;
 
 use super::members::Member;
+use super::runway::Runway;
 use super::{Patience, RETRY_PAUSE, revision_in};
 use crate::Cache;
 use crate::barrier::Mark;
@@ -65,18 +66,28 @@ impl Copy {
             .into_iter()
             .map(|part| (part.records, part.postings))
             .unzip();
-        let (mut state, mut index) = rayon::join(
-            || Snapshot::from_sorted(through, records.into_iter().flatten()),
-            || Index::assemble(cache.catalog.clone(), postings, through),
-        );
-        let mut settled = HashSet::new();
-        for last in changes
-            .into_iter()
-            .rev()
-            .filter(|change| settled.insert(change.key.clone()))
-        {
-            let previous = state.set(&last.key, (!last.is_tombstone()).then(|| last.clone()));
-            index.change(previous.as_deref(), &last);
+        let replay = || {
+            let mut state = Snapshot::from_sorted(through, records.into_iter().flatten());
+            let mut settled = HashSet::new();
+            let latest = changes
+                .iter()
+                .rev()
+                .filter(|change| settled.insert(&change.key));
+            let replaced: Vec<_> = latest
+                .map(|last| {
+                    (
+                        state.set(&last.key, (!last.is_tombstone()).then(|| last.clone())),
+                        last,
+                    )
+                })
+                .collect();
+            (state, replaced)
+        };
+        let ((state, replaced), mut index) = rayon::join(replay, || {
+            Index::assemble(cache.catalog.clone(), postings, through)
+        });
+        for (previous, last) in replaced {
+            index.change(previous.as_deref(), last);
         }
         (state, index)
     }
@@ -91,7 +102,8 @@ enum Protocol {
 
 /// Copies the range at `start` or later. It keeps trying until it has all of it.
 pub async fn refill(cache: &Arc<Cache>, start: Mark) -> Copy {
-    let mut source = Source::new(cache, start, cache.members.preferred());
+    let runway = Arc::<Runway>::default();
+    let mut source = Source::new(cache, &runway, start, cache.members.preferred());
     let (protocol, cuts) = loop {
         match source.survey().await {
             Ok(survey) => break survey,
@@ -108,14 +120,14 @@ pub async fn refill(cache: &Arc<Cache>, start: Mark) -> Copy {
     let streams = parts.len().min(STREAMS);
     let queue = Arc::new(Mutex::new(Vec::from_iter(parts.into_iter().enumerate())));
     let copy_parts = |stream| {
-        let (cache, queue) = (cache.clone(), queue.clone());
+        let (cache, queue, runway) = (cache.clone(), queue.clone(), runway.clone());
         on_own_thread(async move {
             let member = cache
                 .members
                 .rotation(stream)
                 .next()
                 .expect("it has no end");
-            let mut source = Source::new(&cache, start, member);
+            let mut source = Source::new(&cache, &runway, start, member);
             let mut copied = Vec::new();
             while let Some((position, rest)) = source.take_part(&queue) {
                 let mut part = Part {
@@ -175,6 +187,7 @@ struct Part {
 /// One stream's way to the store.
 struct Source<'a> {
     cache: &'a Cache,
+    runway: &'a Runway,
     start: Mark,
     member: &'a Member,
     channel: Option<Channel>,
@@ -182,9 +195,10 @@ struct Source<'a> {
 }
 
 impl<'a> Source<'a> {
-    fn new(cache: &'a Cache, start: Mark, member: &'a Member) -> Self {
+    fn new(cache: &'a Cache, runway: &'a Runway, start: Mark, member: &'a Member) -> Self {
         Self {
             cache,
+            runway,
             start,
             member,
             channel: None,
@@ -357,6 +371,8 @@ impl<'a> Source<'a> {
         }
         // Also with no entries: that there are none is a fact of this revision.
         part.newest = part.newest.max(revision);
+        self.runway
+            .take(entries.iter().map(Entry::encoded_len).sum());
         for entry in entries {
             let record = admit(&self.cache.catalog, entry);
             part.postings.push(&self.cache.catalog, &record);
