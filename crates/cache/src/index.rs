@@ -145,12 +145,15 @@ impl Index {
         }
     }
 
-    /// The keys on `topic` from `start` up to but without `end`, in order.
-    pub fn keys(&self, topic: Topic, keys: Range<&[u8]>) -> impl ExactSizeIterator<Item = &Key> {
-        let positions = self.position(topic, keys.start)..self.position(topic, keys.end);
-        self.shards[shard_of(topic)]
-            .slice(positions)
-            .map(|posting| &posting.key)
+    /// The keys on `topic`. It costs O(1), so any number of requests may hold them.
+    pub fn postings(&self, topic: Topic) -> Postings {
+        let shard = self.shards[shard_of(topic)].clone();
+        Postings { topic, shard }
+    }
+
+    /// How many keys are on `topic` from `start` up to but without `end`.
+    pub fn count(&self, topic: Topic, keys: Range<&[u8]>) -> usize {
+        (self.position(topic, keys.start)..self.position(topic, keys.end)).len()
     }
 
     /// All the keys on `topic`, in order.
@@ -161,9 +164,41 @@ impl Index {
     }
 
     fn position(&self, topic: Topic, key: &[u8]) -> usize {
-        self.shards[shard_of(topic)]
-            .partition_point(|posting| (posting.topic, &*posting.key) < (topic, key))
+        position(&self.shards[shard_of(topic)], topic, key)
     }
+}
+
+/// The keys on one topic, in order, as they stood when they were taken from the index.
+#[derive(Clone)]
+pub struct Postings {
+    topic: Topic,
+    shard: Tree<Posting>,
+}
+
+impl Postings {
+    /// Adds `key` to this copy alone, unless it is there.
+    pub fn include(&mut self, key: &Key) {
+        let (topic, at) = (self.topic, position(&self.shard, self.topic, key));
+        let next = self.shard.get(at);
+        if next.is_none_or(|next| (next.topic, &next.key) != (topic, key)) {
+            let key = key.clone();
+            self.shard.insert(at, Posting { topic, key });
+        }
+    }
+
+    /// Where the keys from `start` up to but without `end` stand.
+    pub fn positions(&self, keys: Range<&[u8]>) -> Range<usize> {
+        position(&self.shard, self.topic, keys.start)..position(&self.shard, self.topic, keys.end)
+    }
+
+    /// The keys at some of those positions.
+    pub fn keys(&self, positions: Range<usize>) -> impl Iterator<Item = &[u8]> {
+        self.shard.slice(positions).map(|posting| &*posting.key)
+    }
+}
+
+fn position(shard: &Tree<Posting>, topic: Topic, key: &[u8]) -> usize {
+    shard.partition_point(|posting| (posting.topic, &*posting.key) < (topic, key))
 }
 
 /// Sorted, with no repeats.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidemark_history::{Key, KeyRange, Revision, Topic};
 use tidemark_kube::{Decoded, Read, Selector, Status};
 
-use crate::index::{Record, Snapshot, View, foreign_topic, malformed_topic, term_topic};
+use crate::index::{Postings, Record, Snapshot, View, foreign_topic, malformed_topic, term_topic};
 
 /// Looking a key up costs about as much as testing this many neighbours in a scan.
 const LOOKUP_COST: usize = 8;
@@ -25,7 +25,7 @@ pub struct Selection {
     /// `None` when every candidate matches.
     filter: Option<Selector>,
     /// The candidates that an index named; without them, the snapshot's own records.
-    indexed: Option<Arc<[Key]>>,
+    indexed: Option<Postings>,
     /// The candidates not yet taken.
     rest: Range<usize>,
 }
@@ -36,10 +36,12 @@ impl Selection {
         let positions = snapshot.positions(&key_range(read));
         let indexed = narrowest_term(view, read)
             .filter(|&(count, _)| count * LOOKUP_COST < positions.len())
-            .map(|(_, topic)| Arc::<[Key]>::from(candidates(view, snapshot.revision, topic, read)));
+            .map(|(_, topic)| candidates(view, snapshot.revision, topic, read));
         Self {
             filter: (!read.selector.takes_whole_range()).then(|| read.selector.clone()),
-            rest: indexed.as_ref().map_or(positions, |keys| 0..keys.len()),
+            rest: indexed.as_ref().map_or(positions, |postings| {
+                postings.positions(&read.keys.start..&read.keys.end)
+            }),
             indexed,
             snapshot,
         }
@@ -56,9 +58,9 @@ impl Selection {
         let stride = self.rest.len().div_ceil(samples).max(1);
         let places = self.rest.clone().step_by(stride);
         let sampled: Vec<_> = match &self.indexed {
-            Some(keys) => self
+            Some(postings) => self
                 .snapshot
-                .get_each(places.map(|at| &*keys[at]))
+                .get_each(places.flat_map(|at| postings.keys(at..at + 1)))
                 .collect(),
             None => places.map(|at| self.snapshot.records().get(at)).collect(),
         };
@@ -88,10 +90,7 @@ impl Selection {
                 .end
                 .min(self.rest.start.saturating_add(candidates));
         self.rest.start += match &self.indexed {
-            Some(keys) => self.offer(
-                self.snapshot.get_each(keys[batch].iter().map(|key| &**key)),
-                take,
-            ),
+            Some(postings) => self.offer(self.snapshot.get_each(postings.keys(batch)), take),
             None => self.offer(self.snapshot.records().slice(batch).map(Some), take),
         };
     }
@@ -249,35 +248,19 @@ fn narrowest_term(view: &View, read: &Read) -> Option<(usize, Topic)> {
         .selector
         .terms()
         .filter_map(|term| term_topic(read.collection(), term));
+    let keys = &*read.keys.start..&*read.keys.end;
     topics
-        .map(|topic| {
-            (
-                view.indexes
-                    .keys(topic, &read.keys.start..&read.keys.end)
-                    .len(),
-                topic,
-            )
-        })
+        .map(|topic| (view.indexes.count(topic, keys.clone()), topic))
         .min()
 }
 
-/// Includes every key of the request's range that was on `topic` at `revision`, in order.
-fn candidates(view: &View, revision: Revision, topic: Topic, read: &Read) -> Vec<Key> {
-    let mut keys: Vec<Key> = view
-        .indexes
-        .keys(topic, &read.keys.start..&read.keys.end)
-        .cloned()
-        .collect();
-    if revision < view.revision() {
-        keys.extend(
-            changed_in(view, revision..view.revision(), topic)
-                .filter(|key| read.keys.contains(key))
-                .cloned(),
-        );
-        keys.sort();
-        keys.dedup();
-    }
-    keys
+/// Includes every key of the request's range that was on `topic` at `revision`.
+fn candidates(view: &View, revision: Revision, topic: Topic, read: &Read) -> Postings {
+    let mut postings = view.indexes.postings(topic);
+    changed_in(view, revision..view.revision(), topic)
+        .filter(|key| read.keys.contains(key))
+        .for_each(|key| postings.include(key));
+    postings
 }
 
 /// The index describes only the head. A key that has left a topic since did so in an event.
