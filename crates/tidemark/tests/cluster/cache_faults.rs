@@ -152,6 +152,20 @@ async fn a_cache_returns_to_its_own_member_so_that_caches_stay_spread() {
     .await;
 }
 
+/// client-go#374. Over HTTP/1.1 the kernel notices instead, which a proxy cannot show.
+#[tokio::test]
+async fn the_watch_of_an_agent_that_went_silent_is_freed() {
+    let cluster = Cluster::start(1, 1).await;
+    let cache = &cluster.caches[0];
+    let agent = Http::new(&Default::default(), &cache.proxied_url).http2();
+    let _watch = agent.watch(&resume("", 1)).await;
+    let watchers = async || cache.metric("tidemark_cache_watchers").await;
+    assert_eq!(watchers().await, 1.0);
+    cluster.client_link(cache, Link::BlackHole);
+    cluster.stores[0].etcd().put_pod("a", "n1").await;
+    until("the watch to be freed", async || watchers().await == 0.0).await;
+}
+
 /// etcd#20418.
 #[tokio::test]
 async fn a_thawed_cache_answers_only_once_it_has_caught_up() {

@@ -235,28 +235,3 @@ async fn watchers_that_all_began_on_one_cache_spread_out_and_miss_nothing() {
         () = writer => {}
     }
 }
-
-#[tokio::test]
-async fn watches_beyond_the_limit_are_refused_with_spread_out_hints() {
-    let cluster = Cluster::builder()
-        .cache_args(&["--max-watches", "5"])
-        .start()
-        .await;
-    let (http, path) = (cluster.caches[0].http(), format!("{PODS}?watch=true"));
-    let mut open = Vec::new();
-    for _ in 0..5 {
-        open.push(http.watch(&path).await);
-    }
-    let refusals = join_all((0..50).map(|_| http.get(&path))).await;
-    assert!(refusals.iter().all(|reply| reply.status == 429));
-    assert!(
-        refusals
-            .iter()
-            .any(|reply| reply.headers["retry-after"] != refusals[0].headers["retry-after"])
-    );
-    open.pop();
-    until("room for one more", async || {
-        http.try_send("GET", &path).await.unwrap().status() == 200
-    })
-    .await;
-}

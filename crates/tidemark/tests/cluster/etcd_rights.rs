@@ -294,13 +294,7 @@ async fn without_the_grant_no_request_touches_a_secret() {
 async fn without_the_grant_a_lease_neither_names_nor_deletes_a_secret() {
     let cluster = cluster().await;
     let administrator = cluster.stores[0].etcd();
-    let id = administrator
-        .lease()
-        .lease_grant(LeaseGrantRequest { ttl: 600, id: 0 })
-        .await
-        .unwrap()
-        .into_inner()
-        .id;
+    let id = administrator.grant(600).await;
     let attached = PutRequest {
         key: SECRET.into(),
         value: "hunter2".into(),

@@ -1,5 +1,6 @@
 //! Every limit at ten times its size: a refusal that names it, in bounded memory, losing nothing.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 
 use bytes::Bytes;
@@ -197,7 +198,7 @@ async fn a_value_nested_too_deeply_fails_only_the_answers_that_hold_it() {
 }
 
 #[tokio::test]
-async fn watches_over_the_limit_get_a_retry_hint_and_the_others_go_on() {
+async fn watches_over_the_limit_get_spread_out_hints_and_the_others_go_on() {
     let cluster = Cluster::builder()
         .cache_args(&["--max-watches=50"])
         .start()
@@ -210,12 +211,12 @@ async fn watches_over_the_limit_get_a_retry_hint_and_the_others_go_on() {
         .map(Result::unwrap)
         .partition(|response| response.status() == 200);
     assert_eq!(held.len(), 50);
-    assert!(
-        refused
-            .iter()
-            .all(|response| response.status() == 429
-                && response.headers().contains_key("retry-after"))
-    );
+    assert!(refused.iter().all(|response| response.status() == 429));
+    let hints: BTreeSet<_> = refused
+        .iter()
+        .map(|response| &response.headers()["retry-after"])
+        .collect();
+    assert!(hints.len() > 1, "{hints:?}");
     assert_unharmed(&cluster).await;
     for response in held {
         assert_eq!(
@@ -223,6 +224,11 @@ async fn watches_over_the_limit_get_a_retry_hint_and_the_others_go_on() {
             "last"
         );
     }
+    until("room for another", async || {
+        let response = http.try_send("GET", "/api/v1/pods?watch=true").await;
+        response.unwrap().status() == 200
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -268,6 +274,78 @@ async fn streams_over_the_limit_of_one_connection_wait_in_the_client() {
     .await;
     assert_unharmed(&cluster).await;
     assert_eq!(watchers().await, 10_000.0);
+}
+
+/// Loads `count` pods that hold next to nothing, every ninth of them on the node `n1`.
+async fn load_tiny_pods(store: &Etcd, count: usize) {
+    let entry = |number: usize| {
+        let value = match number % 9 {
+            0 => r#"{"spec":{"nodeName":"n1"}}"#,
+            _ => "{}",
+        };
+        (pod_key(&number.to_string()), value.to_owned())
+    };
+    stream::iter((0..count).step_by(100))
+        .for_each_concurrent(16, async |start| {
+            store.put_all((start..start + 100).map(entry)).await;
+        })
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lists_that_wait_their_turn_hold_no_copy_of_their_keys() {
+    let cluster = Cluster::start(1, 1).await;
+    let cache = &cluster.caches[0];
+    load_tiny_pods(&cluster.stores[0].etcd(), 180_000).await;
+    cache.ready().await;
+    let before = cache.peak_memory_bytes();
+    let channel = Security::default().dialer().channel(&cache.url).unwrap();
+    // Nobody reads the answers. A copy of each one's 20,000 keys would come to 3.2 GB.
+    let list = |_| {
+        let request = http::Request::get("/api/v1/pods?fieldSelector=spec.nodeName=n1")
+            .body(tonic::body::Body::empty());
+        tokio::spawn(channel.clone().oneshot(request.unwrap()))
+    };
+    let outcomes = patiently("the answers", join_all((0..10_000).map(list))).await;
+    let is_served = |outcome: &Result<http::Response<_>, _>| {
+        outcome.as_ref().is_ok_and(|answer| answer.status() == 200)
+    };
+    assert!(outcomes.iter().flatten().any(is_served));
+    let growth = cache.peak_memory_bytes() - before;
+    assert!(growth < 2 * MEMORY_CAP, "it grew by {growth} bytes");
+}
+
+#[tokio::test]
+async fn a_write_that_reads_too_many_keys_is_refused() {
+    let cluster = Cluster::start(1, 0).await;
+    let etcd = cluster.stores[0].etcd();
+    load_tiny_pods(&etcd, 180_000).await;
+    let revision = etcd.revision().await;
+    let everything = RequestOp {
+        request: Some(Request::RequestRange(RangeRequest {
+            key: "/registry/".into(),
+            range_end: prefix_end("/registry/"),
+            ..Default::default()
+        })),
+    };
+    let mut request = puts(1, 1);
+    request.success.resize(128, everything);
+    assert_refused(etcd.kv().txn(request).await, "request is too large");
+    assert_eq!(etcd.revision().await, revision);
+    assert_within_memory(&cluster);
+}
+
+#[tokio::test]
+async fn a_write_passes_through_eight_caches_and_no_more() {
+    let mut cluster = Cluster::start(1, 1).await;
+    for level in 1..9 {
+        let upstream = cluster.caches[level - 1].etcd_url.clone();
+        cluster.add_cache(&upstream, &[]).start();
+    }
+    cluster.ready().await;
+    let refusal = cluster.caches[8].etcd().try_put("/a", "1").await;
+    assert_eq!(refusal.unwrap_err().code(), Code::FailedPrecondition);
+    assert_eq!(cluster.caches[7].etcd().put("/a", "1").await, 2);
 }
 
 #[tokio::test]

@@ -83,13 +83,7 @@ async fn reads(etcd: &Etcd, prefix: &str) -> Vec<bool> {
 
 /// Whether each way of changing `key` is allowed.
 async fn writes(etcd: &Etcd, administrator: &Etcd, key: &str) -> Vec<bool> {
-    let lease = administrator
-        .lease()
-        .lease_grant(LeaseGrantRequest { ttl: 600, id: 0 })
-        .await
-        .unwrap()
-        .into_inner()
-        .id;
+    let lease = administrator.grant(600).await;
     administrator
         .kv()
         .put(PutRequest {

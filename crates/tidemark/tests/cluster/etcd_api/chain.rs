@@ -134,13 +134,7 @@ async fn leases_and_status_pass_through() {
     let cluster = chain(Cluster::builder()).await;
     for node in cluster.nodes() {
         let etcd = node.etcd();
-        let id = etcd
-            .lease()
-            .lease_grant(LeaseGrantRequest { ttl: 600, id: 0 })
-            .await
-            .unwrap()
-            .into_inner()
-            .id;
+        let id = etcd.grant(600).await;
         let renewals =
             futures::stream::iter([id, 12345, id].map(|id| LeaseKeepAliveRequest { id }));
         let answers = etcd

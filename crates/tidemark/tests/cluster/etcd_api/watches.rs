@@ -80,13 +80,7 @@ async fn a_revoked_lease_arrives_as_one_response() {
     let cluster = chain(Cluster::builder()).await;
     for node in cluster.nodes() {
         let etcd = node.etcd();
-        let lease = etcd
-            .lease()
-            .lease_grant(LeaseGrantRequest { ttl: 600, id: 0 })
-            .await
-            .unwrap()
-            .into_inner()
-            .id;
+        let lease = etcd.grant(600).await;
         // Together far more than a watch's usual batch.
         for key in ["/registry/l/c", "/registry/l/a", "/registry/l/b"] {
             let value = vec![0; 1 << 20].into();

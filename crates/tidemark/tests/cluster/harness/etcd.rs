@@ -114,6 +114,13 @@ impl Etcd {
         response.unwrap().into_inner().header.unwrap().revision
     }
 
+    /// Grants a lease, and returns its id.
+    pub async fn grant(&self, ttl: i64) -> i64 {
+        let request = LeaseGrantRequest { id: 0, ttl };
+        let granted = patiently("a lease", self.lease().lease_grant(request)).await;
+        granted.unwrap().into_inner().id
+    }
+
     /// Deletes a key, and returns the revision.
     pub async fn delete(&self, key: &str) -> i64 {
         let request = DeleteRangeRequest {

@@ -24,7 +24,7 @@ async fn renew(etcd: &Etcd, id: i64) -> Option<i64> {
 async fn a_lease_is_the_same_on_every_member_and_is_revoked_in_one_revision() {
     let cluster = stores(3, &[]).await;
     let [a, b, c] = [0, 1, 2].map(|index| cluster.stores[index].etcd());
-    let id = grant(&a, 1000).await;
+    let id = a.grant(1000).await;
     put_on_lease(&b, "/y", id).await;
     let revision = put_on_lease(&c, "/x", id).await;
     for etcd in [&a, &b, &c] {
@@ -57,7 +57,7 @@ async fn a_lease_is_the_same_on_every_member_and_is_revoked_in_one_revision() {
 async fn a_lease_still_ends_after_every_member_restarted() {
     let cluster = stores(3, &[]).await;
     let etcd = cluster.stores[0].etcd();
-    let written = put_on_lease(&etcd, "/a", grant(&etcd, 10).await).await;
+    let written = put_on_lease(&etcd, "/a", etcd.grant(10).await).await;
     cluster.stores.iter().for_each(Node::kill);
     cluster.stores.iter().for_each(Node::start);
     cluster.ready().await;
@@ -76,7 +76,7 @@ async fn a_thawed_leader_does_not_revoke_a_lease_that_was_renewed_meanwhile() {
     let cluster = stores(3, &[]).await;
     let leader = cluster.leader().await;
     let follower = cluster.stores_except(leader)[0].etcd();
-    let id = grant(&follower, 10).await;
+    let id = follower.grant(10).await;
     let written = put_on_lease(&follower, "/a", id).await;
 
     let renewing = async {

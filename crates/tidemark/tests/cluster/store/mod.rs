@@ -98,14 +98,6 @@ async fn loses_no_write(cluster: &Cluster, survivors: &[&Node], faults: impl Fut
     }
 }
 
-async fn grant(etcd: &Etcd, ttl: i64) -> i64 {
-    let granted = etcd
-        .lease()
-        .lease_grant(pb::LeaseGrantRequest { id: 0, ttl })
-        .await;
-    granted.unwrap().into_inner().id
-}
-
 async fn put_on_lease(etcd: &Etcd, key: &'static str, lease: i64) -> i64 {
     let request = pb::PutRequest {
         key: key.into(),

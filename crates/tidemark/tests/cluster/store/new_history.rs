@@ -66,7 +66,7 @@ async fn assert_new_history(store: &Node, old: pb::ResponseHeader) {
 async fn restoring_twice_never_reuses_a_revision() {
     let cluster = stores(3, &[]).await;
     let store = &cluster.stores[0];
-    let lease = grant(&store.etcd(), 1000).await;
+    let lease = store.etcd().grant(1000).await;
     put_on_lease(&store.etcd(), "/leased", lease).await;
     for number in 0..30 {
         store
