@@ -8,3 +8,29 @@ guarantee](mvcc-watch-and-progress.md).
 broken promise and every client fresh again. Six runs of `tidemark bench` on 32 cores (AMD EPYC,
 virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last controller 4.89 to
 7.82 s, peak memory 3.1 GB for each cache and 2.9 to 3.0 GB for each store.
+
+| Entry | Decision |
+| --- | --- |
+| **Store and cache** | |
+| [mvcc-watch-and-progress](mvcc-watch-and-progress.md) | What a watch and a progress notification prove, and what they do not |
+| [history-structure](history-structure.md) | One structure for the keys, past states and watchers of both servers |
+| [large-reads](large-reads.md) | Sending gigabytes over gRPC in little memory |
+| [accepting-a-storm](accepting-a-storm.md) | Accepting a whole fleet's connections at once |
+| **Cache** | |
+| [barrier](barrier.md) | How a read is proven fresh, and in how many round trips |
+| [fan-out](fan-out.md) | Waking a watcher for each event, or in batches |
+| [object-decoding](object-decoding.md) | Reading each object's JSON once, and splicing in its revision |
+| [split-revisions](split-revisions.md) | Why no server can repair an HTTP connection that breaks inside a revision |
+| **Store** | |
+| [raft-library](raft-library.md) | Which Raft library, and how much of it |
+| [log-and-snapshots](log-and-snapshots.md) | The log's own format, and telling a torn tail from damage |
+| [recovery](recovery.md) | Starting from a disk that may be old |
+| [store-restart](store-restart.md) | Restoring a snapshot that includes history |
+| [compaction](compaction.md) | Freeing history, and what a full store refuses |
+| [leases](leases.md) | Why renewals go through the log |
+| [new-history](new-history.md) | The first revision after a restore |
+| **Checking and measuring** | |
+| [checker](checker.md) | Checking every byte of a fleet's answers with no clock |
+| [simulation](simulation.md) | The seeded simulation, and the bugs planted to test it |
+| [independent-check](independent-check.md) | The audit's runs, and what it missed |
+| [peer](peer.md) | How kube-apiserver and etcd were tuned for the comparison |

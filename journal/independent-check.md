@@ -2,7 +2,7 @@
 
 The simulation and `tidemark bench` were written alongside the servers, and could share their
 misreadings. [`audit/`](../audit/README.md) was written by a model that wrote none of that code, from
-the brief and the docs, in another language, on other people's clients.
+the five promises and the docs, in another language, on other people's clients.
 [PROMISES.md](../audit/PROMISES.md) lists what it covers and what it does not.
 
 **No run on unaltered code broke any of the five promises, lost a write or failed porcupine.** One
