@@ -14,8 +14,8 @@ use crate::wire::Entry;
 use crate::{Chunks, Error};
 
 /// Publishing costs about as much as a command, so it is shared by all that are waiting, up to
-/// this cost: a few milliseconds of work.
-const PUBLISH_EVERY_COST: u64 = 256 << 10;
+/// this cost: about half a millisecond of work. More would keep their senders idle meanwhile.
+const PUBLISH_EVERY_COST: u64 = 64 << 10;
 
 pub type Replier<R> = oneshot::Sender<Result<R, Error>>;
 
