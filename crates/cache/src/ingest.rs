@@ -187,7 +187,7 @@ impl Ingest<'_> {
     fn trim(&mut self) {
         let (now, settings) = (Instant::now(), &self.cache.settings);
         let limit = settings.window_limit(self.history.draft().head.bytes());
-        let mut floor = self.history.floor_to_fit(limit);
+        let mut floor = self.history.draft().floor_to_fit(limit);
         while let Some((_, aged)) = self
             .ages
             .pop_front_if(|(at, _)| now - *at >= settings.window_age)

@@ -120,11 +120,6 @@ impl<I: Indexes> History<I> {
             .retain(|state| state.revision >= view.floor);
     }
 
-    /// See [`View::floor_to_fit`].
-    pub fn floor_to_fit(&self, max_bytes: usize) -> Revision {
-        self.draft.floor_to_fit(max_bytes)
-    }
-
     /// Extends the window back to `floor`. `changes` are all those after it up to the present
     /// floor, oldest first, each with the version that it replaced.
     pub fn prepend(

@@ -249,7 +249,7 @@ fn rewinding_crosses_checkpoints_and_a_prepended_past() {
     }
     let oldest = history.draft().snapshot_at(Revision(5)).unwrap();
     assert!(oldest.records().iter().eq([&put("/old", 2)]));
-    history.trim(history.floor_to_fit(10_000));
+    history.trim(history.draft().floor_to_fit(10_000));
     assert!((9_000..=10_000).contains(&history.draft().window_bytes));
 }
 

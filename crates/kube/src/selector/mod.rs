@@ -3,7 +3,6 @@
 mod fields;
 mod labels;
 
-use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use self::fields::FieldRequirement;
@@ -204,12 +203,6 @@ impl PartialEq for Selector {
 }
 
 impl Eq for Selector {}
-
-impl Hash for Selector {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.identity().hash(hasher);
-    }
-}
 
 fn normalized<T: Ord>(mut items: Vec<T>) -> Vec<T> {
     items.sort_unstable();
