@@ -4,6 +4,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tidemark_history::Snapshot;
+use tidemark_net::threads;
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::alarm_request::AlarmAction;
 use tonic::Status;
@@ -116,7 +117,7 @@ pub async fn hash<B: Backend>(mut call: Call<B>) -> Reply {
         };
         drop(view);
         Ok(pb::HashKvResponse {
-            hash: bulk::run(checksum(snapshot)).await,
+            hash: threads::run_pooled(checksum(snapshot)).await,
             ..summary
         })
     })
@@ -145,7 +146,7 @@ pub async fn snapshot<B: Backend>(mut call: Call<B>) -> Reply {
     let mut header = None;
     call.front.complete_header(&mut header);
     let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
-    bulk::runtime().spawn(async move {
+    threads::pool().spawn(async move {
         let outcome = send_backup(&mut outlet, header, pieces).await;
         outlet.finish(outcome).await;
         drop(slot);

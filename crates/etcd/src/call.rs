@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use http::Request;
 use prost::Message;
-use tidemark_net::Peer;
+use tidemark_net::{Peer, threads};
 use tidemark_proto::etcdserverpb as pb;
 use tonic::Status;
 
@@ -117,7 +117,7 @@ impl<B: Backend> Call<B> {
             .wait_for(&self.peer, length)
             .await;
         let (mut outlet, response) = self.outlet(bulk::CHUNK_BYTES);
-        bulk::runtime().spawn(async move {
+        threads::pool().spawn(async move {
             let outcome = bulk::within_lifetime(outlet.put(&message)).await;
             outlet.finish(outcome).await;
             drop(memory);

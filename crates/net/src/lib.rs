@@ -3,6 +3,7 @@
 //! [`SecurityArgs`] loads a [`Security`], which binds a [`Listener`] and makes a [`Dialer`].
 //! [`serve`] speaks HTTP/1.1, HTTP/2 and gRPC on that one port, and hands every request a [`Peer`].
 //! What an [`Identity`] may do is decided here; refusing a request is up to the service.
+//! [`threads`] keeps heavy work away from the threads that serve.
 
 mod accept;
 mod capacity;
@@ -15,6 +16,7 @@ mod preface;
 mod security;
 mod server;
 mod socket;
+pub mod threads;
 mod tls;
 
 pub use accept::Listener;

@@ -15,11 +15,11 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tidemark_etcd::block::{self, Entry};
 use tidemark_history::{KeyRange, Revision};
+use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
 use tidemark_proto::tidemark::v1::refill_client::RefillClient;
 use tidemark_proto::tidemark::v1::{ScanRequest, SplitRequest};
-use tokio::runtime::{Builder, Handle, RuntimeFlavor};
 use tonic::Code;
 use tonic::transport::Channel;
 
@@ -121,7 +121,8 @@ pub async fn refill(cache: &Arc<Cache>, start: Mark) -> Copy {
     let queue = Arc::new(Mutex::new(Vec::from_iter(parts.into_iter().enumerate())));
     let copy_parts = |stream| {
         let (cache, queue, runway) = (cache.clone(), queue.clone(), runway.clone());
-        on_own_thread(async move {
+        // A block is then still in one core's cache from the socket to the index.
+        threads::run_alone(async move {
             let member = cache
                 .members
                 .rotation(stream)
@@ -149,29 +150,6 @@ pub async fn refill(cache: &Arc<Cache>, start: Mark) -> Copy {
         .collect();
     parts.sort_by_key(|&(position, _)| position);
     Copy(parts.into_iter().map(|(_, part)| part).collect())
-}
-
-/// Runs `work`, and the connections that it makes, on one thread. A block is then still in that
-/// core's cache from the socket to the index, and no request waits behind it. A single-threaded
-/// runtime, such as a simulation's, keeps the work to itself.
-async fn on_own_thread<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
-    if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
-        return work.await;
-    }
-    let (mut finish, finished) = tokio::sync::oneshot::channel();
-    tokio::task::spawn_blocking(move || {
-        let runtime = Builder::new_current_thread()
-            .enable_all()
-            .build()
-            .expect("a runtime can be made");
-        runtime.block_on(async {
-            tokio::select! {
-                outcome = work => drop(finish.send(outcome)),
-                () = finish.closed() => {}
-            }
-        });
-    });
-    finished.await.expect("a refill does not panic")
 }
 
 /// A part of the range that is being copied.

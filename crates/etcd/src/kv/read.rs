@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_history::{Indexes, KeyRange, Revision, View};
+use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::range_request::SortTarget;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
@@ -76,10 +77,10 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
         call.front.clone(),
         call.front.header(view.identity, view.revision()),
     );
-    let selection = bulk::run(async move { select(&front, &view, &request) }).await?;
+    let selection = threads::run_pooled(async move { select(&front, &view, &request) }).await?;
     let summary = selection.summary(header);
     let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
-    bulk::runtime().spawn(async move {
+    threads::pool().spawn(async move {
         let outcome = bulk::within_lifetime(answer::stream(&mut outlet, summary, selection)).await;
         outlet.finish(outcome).await;
         drop(slot);
@@ -200,7 +201,7 @@ async fn respond<B: Backend>(
     drop(view);
     let slot = call.front.large_reads.take(&call.peer, 1).await?;
     let front = call.front.clone();
-    let answer = bulk::run(async move {
+    let answer = threads::run_pooled(async move {
         let view = front.view();
         // The barrier vouched for one history, and for nothing behind the view that it ended on.
         if view.identity != identity || view.revision() < revision {
@@ -210,7 +211,7 @@ async fn respond<B: Backend>(
     })
     .await?;
     let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
-    bulk::runtime().spawn(async move {
+    threads::pool().spawn(async move {
         let outcome = bulk::within_lifetime(answer.send(&mut outlet)).await;
         outlet.finish(outcome).await;
         drop(slot);

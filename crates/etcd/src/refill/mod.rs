@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use tidemark_history::{KeyRange, Revision, Snapshot, View};
+use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::ResponseHeader;
 use tidemark_proto::tidemark::v1::{Block, ScanRequest, SplitRequest, SplitResponse};
 use tonic::Status;
@@ -81,7 +82,7 @@ pub async fn scan<B: Backend>(mut call: Call<B>) -> Reply {
     let frames = request
         .compress
         .then(|| (call.front.frames.join(), lineage));
-    bulk::runtime().spawn(async move {
+    threads::pool().spawn(async move {
         let positions = snapshot.positions(&keys);
         let sending = send_blocks(&mut outlet, header, snapshot, positions, frames.as_ref());
         let outcome = bulk::within_lifetime(sending).await;

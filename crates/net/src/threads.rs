@@ -1,0 +1,56 @@
+//! Keeps heavy work off the threads that serve requests, so that no request waits behind it.
+//!
+//! A single-threaded runtime, such as a simulation's, keeps all of it to itself.
+
+use std::sync::LazyLock;
+
+use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
+use tokio_util::task::AbortOnDropHandle;
+
+static POOL: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_multi_thread()
+        .thread_name("bulk")
+        .enable_time()
+        .build()
+        .expect("threads can be started")
+});
+
+fn is_single_threaded() -> bool {
+    Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread
+}
+
+/// The threads that all large answers share. They own no sockets.
+pub fn pool() -> Handle {
+    if is_single_threaded() {
+        Handle::current()
+    } else {
+        POOL.handle().clone()
+    }
+}
+
+/// Runs `work` on the [`pool`], and waits for it.
+pub async fn run_pooled<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
+    let task = AbortOnDropHandle::new(pool().spawn(work));
+    task.await.expect("the work does not panic")
+}
+
+/// Runs `work`, and the connections that it makes, on a thread of its own, and waits for it.
+pub async fn run_alone<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
+    if is_single_threaded() {
+        return work.await;
+    }
+    let (mut finish, finished) = tokio::sync::oneshot::channel();
+    tokio::task::spawn_blocking(move || {
+        let runtime = Builder::new_current_thread()
+            .enable_all()
+            .build()
+            .expect("a runtime can be made");
+        runtime.block_on(async {
+            tokio::select! {
+                outcome = work => drop(finish.send(outcome)),
+                () = finish.closed() => {}
+            }
+        });
+    });
+    finished.await.expect("the work does not panic")
+}
