@@ -20,6 +20,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [barrier](barrier.md) | How a read is proven fresh, and in how many round trips |
 | [fan-out](fan-out.md) | Waking a watcher for each event, or in batches |
 | [object-decoding](object-decoding.md) | Reading each object's JSON once, and splicing in its revision |
+| [hot-paths](hot-paths.md) | Where a restarted cache's time and memory go: page faults, key lookups, JSON on bitmaps |
 | [split-revisions](split-revisions.md) | Why no server can repair an HTTP connection that breaks inside a revision |
 | **Store** | |
 | [raft-library](raft-library.md) | Which Raft library, and how much of it |

@@ -37,7 +37,8 @@ from 8 to 16 bytes had (3.7 to 3.5). What decided it is that one pass gives offs
 paths from a file at run time, and sees repeated members.
 
 At 3.3 µs, Tidewater costs a cache 1.3 core-seconds of decoding, which divides over cores. The next
-step would be to check the grammar on bitmaps with no branch per token. It was not tried.
+step would be to check the grammar on bitmaps with no branch per token. It was built later:
+see [hot paths](hot-paths.md).
 
 ## What is kept
 

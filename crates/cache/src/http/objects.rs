@@ -17,8 +17,7 @@ use crate::selection::{SCAN_STEP, Selection};
 /// A chunk is closed at this length. Few enough bytes for a socket to take at once, so that its
 /// buffer serves the next answer while still in the core's cache.
 pub const CHUNK_BYTES: usize = 60 << 10;
-/// Leaves room for the last object. The allocator reuses buffers up to this size; larger ones
-/// linger on the thread that made them, and a storm then takes fresh memory for each answer.
+/// Leaves room for the last object, and is the largest size that the allocator keeps at hand.
 const CHUNK_CAPACITY: usize = 80 << 10;
 /// Below this, an answer is likely one client's own, and its blocks would be shared by nobody.
 const MIN_SHARED_BYTES: usize = 4 << 20;
