@@ -7,7 +7,6 @@ mod admission;
 mod assembly;
 pub mod backup;
 mod expiry;
-mod headroom;
 mod member;
 mod metrics;
 mod operator;

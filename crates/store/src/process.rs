@@ -13,9 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::assembly::assemble_around;
-use crate::replica::Replica;
-use crate::{Limits, headroom};
+use crate::{Limits, assemble};
 
 /// The flags of `tidemark store`.
 #[derive(Clone, Debug, clap::Args)]
@@ -115,16 +113,9 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     let disk = Arc::new(options.seat.open_disk()?);
     tracing::info!(name = config.name, address = %listener.local_addr(), "store listening");
 
-    let replica = Replica::default();
-    let history = replica.0.published().history().clone();
-    let (routes, member) =
-        assemble_around(replica, config, limits, disk, security.dialer(), shutdown);
+    let (routes, member) = assemble(config, limits, disk, security.dialer(), shutdown);
     // The port outlives the member, which needs it to hand over its leadership.
     let stopped = CancellationToken::new();
-    let until = stopped.clone();
-    std::thread::Builder::new()
-        .name("headroom".to_owned())
-        .spawn(move || headroom::keep(&history, &until))?;
     let member = async {
         // As a task it runs on the thread that read its input. Here, each message would wake two.
         let outcome = AbortOnDropHandle::new(tokio::spawn(member)).await?;
