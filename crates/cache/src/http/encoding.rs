@@ -16,6 +16,8 @@ use crate::outflow::Registered;
 
 /// Deflate, with no name, time or operating system.
 const GZIP_HEADER: &[u8] = &[0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
+/// A few live events go out as they are. An answer, or a backlog, is worth compressing.
+const MIN_COMPRESSED_BYTES: usize = 48 << 10;
 const EMPTY_FINAL_BLOCK: [u8; 2] = [3, 0];
 
 /// The next part of an answer.
@@ -71,19 +73,20 @@ fn gzip_member(pieces: impl Stream<Item = Piece>) -> impl Stream<Item = Bytes> {
         let mut checksum = crc32fast::Hasher::new();
         let mut length = 0;
         for await piece in pieces {
-            match piece {
-                Piece::Plain(bytes) => {
+            let block = match piece {
+                Piece::Plain(bytes) if bytes.len() < MIN_COMPRESSED_BYTES => {
                     checksum.update(&bytes);
                     length += bytes.len();
                     yield stored_blocks(&bytes);
+                    continue;
                 }
-                Piece::Shared(block) => {
-                    let (its_checksum, its_length) = block.inflated.as_ref().expect("it is compressed");
-                    checksum.combine(its_checksum);
-                    length += its_length;
-                    yield block.bytes.clone();
-                }
-            }
+                Piece::Plain(bytes) => Arc::new(Block::compress(&bytes)),
+                Piece::Shared(block) => block,
+            };
+            let (its_checksum, its_length) = block.inflated.as_ref().expect("it is compressed");
+            checksum.combine(its_checksum);
+            length += its_length;
+            yield block.bytes.clone();
         }
         // gzip keeps the length modulo 2^32.
         let trailer = [checksum.finalize(), length as u32].map(u32::to_le_bytes);
@@ -116,6 +119,7 @@ mod tests {
         let block = Arc::new(Block::compress(&shared));
         let pieces = [
             Piece::Plain(Vec::new()),
+            Piece::Plain(b"short".to_vec()),
             Piece::Shared(block.clone()),
             Piece::Plain(long.clone()),
             Piece::Shared(block),
@@ -125,7 +129,7 @@ mod tests {
         flate2::read::GzDecoder::new(&body.concat()[..])
             .read_to_end(&mut decoded)
             .unwrap();
-        assert!(decoded == [&shared[..], &long, &shared].concat());
+        assert!(decoded == [&b"short"[..], &shared, &long, &shared].concat());
     }
 
     #[test]

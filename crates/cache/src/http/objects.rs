@@ -21,6 +21,8 @@ pub const CHUNK_BYTES: usize = 60 << 10;
 const CHUNK_CAPACITY: usize = 80 << 10;
 /// Below this, an answer is likely one client's own, and its blocks would be shared by nobody.
 const MIN_SHARED_BYTES: usize = 4 << 20;
+/// Less than this fits a few packets, which compressing would only delay.
+const MIN_GZIP_BYTES: usize = 64 << 10;
 /// Blocks being compressed ahead of the fastest reader, each on its own core.
 const GZIP_LOOKAHEAD: usize = 8;
 
@@ -58,7 +60,7 @@ impl Objects {
         let is_shared = bytes >= MIN_SHARED_BYTES && !is_table;
         Ok(Self {
             selection,
-            is_gzipped: is_shared && call.may_gzip,
+            is_gzipped: call.may_gzip && bytes >= MIN_GZIP_BYTES,
             is_shared,
             bytes,
             permit,
