@@ -28,6 +28,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [recovery](recovery.md) | Starting from a disk that may be old |
 | [store-restart](store-restart.md) | Restoring a snapshot that includes history |
 | [compaction](compaction.md) | Freeing history, and what a full store refuses |
+| [write-path](write-path.md) | Where a write's milliseconds go |
 | [leases](leases.md) | Why renewals go through the log |
 | [new-history](new-history.md) | The first revision after a restore |
 | **Checking and measuring** | |

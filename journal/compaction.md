@@ -50,5 +50,4 @@ members on one disk, 32 idle cores, ranges of three runs.
 The 5 KB tail is high even at 3,000 a second, just after loading, so the write rate alone does not
 explain it. Three suspects are not yet told apart: snapshots syncing to the same disk, deleted
 segments on a file system mounted with `discard`, and first touches of memory, which were a quarter of
-all samples while history grew. Next: compare `--store-arg=--history-bytes=512MiB` with a run that
-sets both that flag and `--snapshot-log-bytes` to 100GB.
+all samples while history grew. [write-path.md](write-path.md) takes it from there.
