@@ -1,0 +1,38 @@
+# Sending 2 GB to twenty controllers
+
+## The problem
+
+Controllers are 0.25% of the clients and 95% of the bytes. They arrive within 250 ms of each other,
+but each gets its own snapshot, since each must pass its own barrier.
+
+Sharing one older snapshot and sending the changes since before the closing bookmark would be simplest.
+But clients expect only ADDED events inside an initial state, so we share blocks
+instead: they are cut at keys chosen by hash and named by the exact versions in them, and a write
+spoils only its own block. In one storm on separate machines, 83 to 86% of blocks were reused.
+
+## On loopback
+
+Seconds until the last controller is fresh, Tidewater, 32 idle cores, commit `886aa6e`. Each design ran
+four times, twice with each kind of refill.
+
+| Design | Raw refill | Compressed refill |
+| --- | --- | --- |
+| Each reader renders its own chunks | 4.95, 4.57 | 4.47, 4.54 |
+| Shared plain blocks, rendered by the first reader to need one | 4.33, 4.42 | 5.22, 3.79 |
+| Shared plain blocks, rendered ahead on a thread pool | 5.35, 5.76 | 5.30, 4.86 |
+
+We kept the second. Its 5.22 came in a run whose virtual CPUs waited 58 s for the host, against 3 to
+19 s in its other three. We had expected the third to win, by taking rendering off each reader's path.
+Handing 128 KB to another core and back costs more than rendering it. The losers left in `4c57a8b`.
+
+gzip is off towards loopback by default, by reasoning and not by measurement: a reader inflates far
+more slowly than the 0.7 GB/s at which it gets plain bytes here.
+
+## Across a network
+
+Blocks are deflated once at level 2, sync-flushed, and spliced into one gzip member for each reader.
+The comparison with plain blocks is in [many-machines](many-machines.md).
+
+At first only answers of 4 MB or more were compressed, since nobody shares an agent's answer. On a
+thousand machines those answers were most of what left a cache, and the links dropped packets. They
+are now compressed from 64 KiB, each for itself.
