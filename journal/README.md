@@ -18,6 +18,8 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [accepting-a-storm](accepting-a-storm.md) | Accepting a whole fleet's connections at once |
 | **Cache** | |
 | [barrier](barrier.md) | How a read is proven fresh, and in how many round trips |
+| [refill](refill.md) | Getting a restarted cache its data, with no revision pinned |
+| [bulk-transfer](bulk-transfer.md) | Rendering and compressing a large answer once for all its readers |
 | [fan-out](fan-out.md) | Waking a watcher for each event, or in batches |
 | [object-decoding](object-decoding.md) | Reading each object's JSON once, and splicing in its revision |
 | [hot-paths](hot-paths.md) | Where a restarted cache's time and memory go: page faults, key lookups, JSON on bitmaps |
@@ -36,3 +38,4 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [simulation](simulation.md) | The seeded simulation, and the bugs planted to test it |
 | [independent-check](independent-check.md) | The audit's runs, and what it missed |
 | [peer](peer.md) | How kube-apiserver and etcd were tuned for the comparison |
+| [many-machines](many-machines.md) | What 47 and 1,000 machines showed, and the limits at a million agents |

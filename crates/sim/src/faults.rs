@@ -311,8 +311,10 @@ fn flip_a_byte(disk: &MemoryDisk, random: &mut StdRng) -> std::io::Result<()> {
     names.shuffle(random);
     for name in names {
         let file = disk.open(&name)?;
-        if file.size()? > 0 {
-            let offset = random.random_range(0..file.size()?);
+        // Not among the zeroes that the log writes ahead of itself, where a flip harms nothing.
+        let contents = file.read_at(0, file.size()? as usize)?;
+        if let Some(last) = contents.iter().rposition(|&byte| byte != 0) {
+            let offset = random.random_range(0..=last as u64);
             return file.write_at(offset, &[!file.read_at(offset, 1)?[0]]);
         }
     }

@@ -1,0 +1,63 @@
+# From 47 machines to 1,000
+
+The figures are in [performance](../docs/performance.md#many-machines). This is what the runs changed,
+and what they say about going further.
+
+## What the rehearsals on 47 machines showed
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| One member sent all three caches their feed: 227 MB against 0.2 | At first boot every cache settled on whichever member answered first, and nothing moved it back | Each cache has a random home member and returns to it (`74ecbc0`) |
+| Reads on a cut-off cache took 16 s, the whole partition | A 429 left the connection open, so the client retried in the same place | A refusal for staleness closes the connection (`0825c27`). On 1,000 machines the slowest such read took 3.3 s |
+| By arithmetic, a 10 GB list (26 s) outlasts a 1 GiB window (14 s at 15,000 writes a second) | A fixed default | The window may take half the live data (`a8a80f3`). No controller then relisted |
+| A cache that follows a 10 GB bulk load ends over half a minute behind | The feed is one uncompressed connection; the load comes over many | None. Start caches after a bulk load: a refill takes 3 s |
+
+Homes are random, so the spread is uneven: of twelve caches' feeds the members carried three, two and seven.
+
+## What 1,000 machines showed
+
+**The network, not the cache.** In the first storm the agents' p99 was 4.9 s against 2.2 s on 47
+machines, with the caches at about one core. One cache's link had dropped 29,000 packets. Agents'
+answers were 2 GB uncompressed against the controllers' 6 GB compressed, but they all leave in the same
+second. We now compress them too (`e98f0f1`). A second storm on the same machines gave 3.1 s. That is
+one run against one, and other things differed: newer servers, a more even spread of clients, and
+tunnels that were already warm.
+
+**The refill took 2 s, not 0.7 s,** also in a rolling restart with no storm. We did not find out why.
+The code was nearly the same, so we suspect the machines or their tunnels.
+
+**Clients spread very unevenly.** Of 100,000 agents, one of twelve caches was offered 20,900 and another
+2,500, although all began to listen within 30 ms. The first ran out of descriptors and refused 1,296. The
+simulator's clients take any cache that accepts them; a balancer that counts connections would not do this.
+We think that this is why the p99 was 7.4 s when the median was 3.9 s, but did not test it.
+
+**Faults compound.** The rolling restart and the partition left nearly every agent on one cache, since
+watchers move only every 5 to 10 minutes. That cache was then given a 2 s round trip, which ended 1 s before
+the store began to keep only 5 s of history. Its feed had not caught up, so it had to fill again, and 99.7%
+of the agents were told "too old". No promise broke and all were fresh again, with a p99 of 8.9 s, but the two
+other caches could have resumed them. A cache that must refill within one history could send its watchers
+away first, and say "too old" only to those that come back. That is not built.
+
+One machine could not reach the caches for three minutes. Its nine agents are the 129 s maximum.
+
+## A million agents and 100 GB
+
+From the costs measured at 2 GB and 10 GB, with writes growing in step to 150,000 a second:
+
+| Cost | Measured | At that size | Verdict |
+| --- | --- | --- | --- |
+| Memory of a cache or a member | 19 to 20 GB for 10 GB | About 200 GB each | Possible, and wasteful fifty times over |
+| Refill on 8 cores | 2.9 s for 10 GB | 29 s | Time to fresh is lost |
+| Connections | 19,600 a process here | 51 caches or more | Fine with more descriptors |
+| Feed | 75 MB/s already lagged by 0.6 s at p99 | 750 MB/s to each cache, 38 GB/s in all | **Breaks first** |
+| Writes | 37,000 a second, applied by one thread | Four times too many | **Breaks** |
+| One controller's list | 26 s for 10 GB | Over four minutes, then 750 MB/s for ever | **Breaks** |
+
+Agents are not the limit: twelve caches held 100,000 of them on 0.4 cores each. The limit is that every
+cache holds and receives everything. What would have to change, in order:
+
+1. Compress the feed in shared blocks, as the refill is. That buys about five times.
+2. Partition the caches by owner, so that each holds only its own agents' objects, behind a tier that decodes
+   once and filters. Progress notifications already make the barrier work on a filtered feed.
+3. Shard the controllers by namespace or hash.
+4. Split the store by collection. Revisions are then per collection, which is all that Kubernetes promises.
