@@ -5,8 +5,8 @@ misreadings. [`audit/`](../audit/README.md) was written by a model that wrote no
 the five promises and the docs, in another language, on other people's clients.
 [PROMISES.md](../audit/PROMISES.md) lists what it covers and what it does not.
 
-**No run on unaltered code broke any of the five promises, lost a write or failed porcupine.** One
-sentence of the docs was wrong. Every run is below; none was repeated to make it pass.
+**No run on unaltered code broke any of the five promises, lost a write or failed porcupine.** Two
+sentences of the docs were wrong. Every run is below; none was repeated to make it pass.
 
 ## Design
 
@@ -36,7 +36,7 @@ The second offered 3,000 writes a second, but 32 writers that each wait for an a
 
 ## Runs on one machine
 
-It had 32 cores and a load average of 100 to 280 from other work, so the long set reached about 70 to 340
+It had 32 cores and a load average of up to 280 from other work, so the long set reached about 70 to 400
 of the 600 writes a second that it offers. The audit grew between runs, as the next section says.
 
 | Commit | Set | Seed | Acknowledged writes | Unknown | Reads | Events | Result |
@@ -51,11 +51,19 @@ of the 600 writes a second that it offers. The audit grew between runs, as the n
 | `9fd3c8e` | long | 4 | 409,358 | 72,083 | 671,592 | 7,601,082 | 10 of 10 pass |
 | `9fd3c8e` | long, `replacements` | 5 | 58,980 | 6,767 | 101,879 | 1,191,661 | pass |
 | `c1a9653` | long | 6 | 331,396 | 71,530 | 509,406 | 5,927,446 | 10 of 10 pass |
+| `e2f2d83` | long | 7 | 556,037 | 56,659 | 954,667 | 11,128,248 | 10 of 10 pass |
+| `e2f2d83` | short, with compressed answers counted by size | 1 | 18,234 | 807 | 85,283 | 383,942 | 3 of 3 pass |
 
 **The one failure.** The docs said that a revision of several events is followed by a bookmark. A check
 of that, applied to the first short run's `processes` record, failed 2,467 times: the bookmark comes
 only if no later change follows in the same write. The resume rule is right either way. The guarantee
 now says "a later change or a bookmark", and that check was dropped.
+
+**Compression.** `e98f0f1` compresses answers from 64 KiB, in another way than the shared ones from 4 MiB.
+With seed 7, 1,560 answers were compressed, but the record could not say which way. It now does: the
+short set read 113 whole lists and states under 4 MiB, and 54 above. By hand, with curl on `e2f2d83`, a
+47 KB list came plain and a 78 KB one compressed. So did a table, which the docs said is never
+compressed; its contents decoded.
 
 ## Can it fail?
 
@@ -94,3 +102,9 @@ and the first on ten machines, there are 32, and they avoid a server that holds 
 | `74ecbc0`, `033ba72`: the storm tests count the refill as compressed | As strict, or stricter |
 | `488a5dc`: the stalled readers get 800 objects of 50 KB, not 400 of 100 KB | The same bytes and checks |
 | `74ecbc0`: the test proxy moves no byte once a link is cut, after one hang | The test is unchanged. By reading, a starved proxy could still miss a short cut altogether, which would hang it in the same way |
+| `0825c27`: the proxy counts cuts, and healing keeps the counts | Stricter, and closes that gap: a relay that slept through a cut ends. It can still miss a short black hole, but every test that makes one waits for its effect |
+| `374b3ca`: two tests of `--max-watches` become one | A little weaker, though not a fault test. One closed watch of 5 had to make room for another; now all 50 close first, so a leak of some places would pass |
+| `374b3ca`, `512176b`, `a8a80f3`: shared helpers for leases and loading; a setting's new type | The same loads and checks |
+| `738f205`: the simulation no longer takes an empty member for the leader | Stricter: faults aimed at the leader reach it. No check changed |
+| `6394ba2`: the planted "watch outlives a refill" removes the second guard | Right: the old patch was the harmless one above |
+| `a2a3ad8`: the simulation flips no byte in a file's trailing zeroes | Stricter for data, as `damageDisk` already was. Neither now damages the zeroes. This and `738f205` change what a seed does |

@@ -95,6 +95,13 @@ func (r *run) send(ctx context.Context, client *http.Client, what, address strin
 	return nil
 }
 
+// countGzipped tallies a compressed answer that was read whole. A cache makes those from 4 MiB in another way.
+func (r *run) countGzipped(what string, response *http.Response, bytes int) {
+	if response.Uncompressed {
+		r.count(fmt.Sprintf("gzipped %s, under 4 MiB %t", what, bytes < 4<<20))
+	}
+}
+
 // noteIfGarbled tells damaged contents from a connection that merely broke.
 func (r *run) noteIfGarbled(address string, err error) {
 	var syntax *json.SyntaxError
@@ -204,6 +211,7 @@ func (r *run) fetch(ctx context.Context, client *http.Client, server, path strin
 		r.noteIfGarbled(address, err)
 		return read, "", false
 	}
+	r.countGzipped("lists", response, len(body))
 	read.Return, read.Revision = r.now(), revisionOf(response.Header.Get("Tidemark-Revision"))
 	if !single && revisionOf(list.Metadata.ResourceVersion) != read.Revision {
 		r.breach("%s: revision %d in the header, %q in the list", address, read.Revision, list.Metadata.ResourceVersion)

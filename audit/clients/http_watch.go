@@ -52,7 +52,7 @@ func (r *run) httpWatcher(number int, patient bool) func(context.Context, *rand.
 			return
 		}
 		defer response.Body.Close()
-		r.follow(&w, bufio.NewReader(response.Body), at, func() {
+		r.follow(&w, response, at, func() {
 			if number%6 == 1 {
 				r.dawdle(ctx, rng)
 			}
@@ -64,8 +64,10 @@ func (r *run) httpWatcher(number int, patient bool) func(context.Context, *rand.
 }
 
 // follow reads a stream to its end, keeping at on the safe resume point. After 0 means that a state comes first.
-func (r *run) follow(w *Watch, body *bufio.Reader, at *position, pause func()) {
+func (r *run) follow(w *Watch, response *http.Response, at *position, pause func()) {
+	body := bufio.NewReader(response.Body)
 	var state []Item
+	var stateBytes int
 	last, safe := w.After, w.After
 	for {
 		pause()
@@ -107,10 +109,11 @@ func (r *run) follow(w *Watch, body *bufio.Reader, at *position, pause func()) {
 			}
 			return
 		case w.After == 0 && event.Type == "ADDED":
-			state = append(state, r.objectItem(object.Object))
+			state, stateBytes = append(state, r.objectItem(object.Object)), stateBytes+len(line)
 			continue
 		case w.After == 0 && event.Type == "BOOKMARK" && closing:
 			r.count("streamed states")
+			r.countGzipped("states", response, stateBytes)
 			w.After, w.Return, safe = revision, r.now(), revision
 			keep(r, &r.record.Reads, Read{Exchange: w.Exchange, Filter: w.Filter, Freshness: Consistent, Revision: revision, Items: state, Count: -1})
 		case w.After == 0 || closing:
