@@ -63,7 +63,7 @@ now says "a later change or a bookmark", and that check was dropped.
 With seed 7, 1,560 answers were compressed, but the record could not say which way. It now does: the
 short set read 113 whole lists and states under 4 MiB, and 54 above. By hand, with curl on `e2f2d83`, a
 47 KB list came plain and a 78 KB one compressed. So did a table, which the docs said is never
-compressed; its contents decoded.
+compressed. Its contents decoded, and `1152d86` corrected the docs.
 
 ## Can it fail?
 
