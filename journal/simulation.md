@@ -81,6 +81,7 @@ SEEDS=0..10000 cargo test -p tidemark-sim promises -- --nocapture
 |---|---|---|
 | `ecf7174` | 3: the last two bugs above, neither a wrong answer | 85 min |
 | `7336d5e` | **0** | 87 min (8 min on 26 shared threads) |
+| `1152d86` | **0** | Not recorded (5 min on 32 shared threads) |
 
 The second covered 41.7 simulated hours: 2.8 million acknowledged writes, 3.3 million gets, pages,
 streamed lists and etcd reads, 10.7 million events, 110,000 HTTP resumes and 9,757 added members. In the

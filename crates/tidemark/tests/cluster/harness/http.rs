@@ -8,8 +8,9 @@ use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde_json::Value;
 use tidemark_net::Security;
+use tokio::time::error::Elapsed;
 
-use super::{name_of, patiently};
+use super::{eventually, name_of, patiently};
 
 /// Methods named `try_` return failures of the connection; the others panic on them.
 #[derive(Clone)]
@@ -51,7 +52,13 @@ impl Http {
         for (name, value) in &self.headers {
             request = request.header(name, value);
         }
-        let io = TokioIo::new(self.security.connect(&self.url).await?);
+        // The dialer gives up after seconds, which on a starved machine says nothing of the server.
+        let connected = eventually("a connection", async || {
+            let outcome = self.security.connect(&self.url).await;
+            let timed_out = outcome.as_ref().is_err_and(|error| error.is::<Elapsed>());
+            (!timed_out).then_some(outcome)
+        });
+        let io = TokioIo::new(connected.await?);
         let body = Empty::<Bytes>::new();
         let exchange = async {
             if self.http2 {
