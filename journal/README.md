@@ -38,4 +38,5 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [simulation](simulation.md) | The seeded simulation, and the bugs planted to test it |
 | [independent-check](independent-check.md) | The audit's runs, and what it missed |
 | [peer](peer.md) | How kube-apiserver and etcd were tuned for the comparison |
+| [missed-goals](missed-goals.md) | The speed goals not met, and what to try next |
 | [many-machines](many-machines.md) | What 47 and 1,000 machines showed, and the limits at a million agents |

@@ -30,6 +30,7 @@ const BUILT_IN: &[(&str, &str)] = workloads![
     "collections",
     "selectors",
     "comparison",
+    "goals",
     "stretch",
     "observe",
     "observe-wide",
