@@ -21,3 +21,10 @@ instead of 1.4 to 1.7, and one of three runs had twice the usual steady p99, whi
 
 A mistake: the first three peer runs waited without bound for controllers under client-go's backoff, and gave no
 figures. That is why the three-run comparison is at a tenth of Tidewater and not a quarter.
+
+## The frozen leader's late events
+
+In a `failover` run at a tenth of the size, the cache's log shows its feed leaving the frozen member 1.2 s after
+the freeze, while delivery p99 was still 3.9 s. Delivery is timed from when a write was sent, and the freeze lasts
+4 s. So the late events are probably writes that sat in the frozen member's socket and took effect after the thaw.
+We did not trace them one by one.

@@ -218,12 +218,14 @@ async fn watches_over_the_limit_get_spread_out_hints_and_the_others_go_on() {
         .collect();
     assert!(hints.len() > 1, "{hints:?}");
     assert_unharmed(&cluster).await;
-    for response in held {
-        assert_eq!(
-            name_of(&Events::from(response.into_body()).next_change().await["object"]),
-            "last"
-        );
+    let mut held: Vec<_> = held
+        .into_iter()
+        .map(|response| Events::from(response.into_body()))
+        .collect();
+    for watch in &mut held {
+        assert_eq!(name_of(&watch.next_change().await["object"]), "last");
     }
+    held.pop();
     until("room for another", async || {
         let response = http.try_send("GET", "/api/v1/pods?watch=true").await;
         response.unwrap().status() == 200
@@ -256,7 +258,7 @@ async fn watches_over_the_limit_of_one_stream_are_cancelled_with_the_reason() {
     assert_unharmed(&cluster).await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn streams_over_the_limit_of_one_connection_wait_in_the_client() {
     let cluster = Cluster::start(1, 1).await;
     let cache = &cluster.caches[0];
@@ -348,7 +350,7 @@ async fn a_write_passes_through_eight_caches_and_no_more() {
     assert_eq!(cluster.caches[7].etcd().put("/a", "1").await, 2);
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn large_reads_over_the_limit_are_refused_and_small_ones_go_on() {
     let cluster = Cluster::start(1, 0).await;
     let store = &cluster.stores[0];
