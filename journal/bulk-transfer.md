@@ -31,7 +31,7 @@ more slowly than the 0.7 GB/s at which it gets plain bytes here.
 ## Across a network
 
 Blocks are deflated once at level 2, sync-flushed, and spliced into one gzip member for each reader.
-The comparison with plain blocks is in [many-machines](many-machines.md).
+On 47 machines the controllers' first sync took 48 s with plain blocks (one run) and about 5 s with these.
 
 At first only answers of 4 MB or more were compressed, since nobody shares an agent's answer. On a
 thousand machines those answers were most of what left a cache, and the links dropped packets. They
