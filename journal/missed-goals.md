@@ -13,7 +13,7 @@ causes are guesses.
 | Gets, 10× the peer | 512 clients in a closed loop wait 5 ms each, with the cache on 4 to 5 cores, so the workload bounds our rate. The peer uses 13 to 15 cores for its 23,000 | Nothing | More clients, and a profile |
 | Small writes, 2× etcd | Also a closed loop, so bound by latency. Later changes raised 47,000 to 55,000, not beside etcd | In write-path | Compare again, with more writers |
 | TLS within 1.5× | Controllers' 40 GB are encrypted and decrypted on the same 32 cores. Blocks are shared, their encryption cannot be | Nothing | gzip for loopback TLS; kernel TLS |
-| Misbehaving fleet within 2× | 2.0 to 2.6×, all under 20 ms | Slowing a flooded lane (`19e0cbb`) | Threads of their own for the bulk lane |
+| Misbehaving fleet within 2× | Writes meet it. Readers range from 1.0 to 4.5× over four runs | Slowing a flooded lane (`19e0cbb`) | Threads of their own for the bulk lane |
 | Events within 1.5 s of a frozen leader | Reads are back in 1.2 s, as probes are hedged. Writes sent to the frozen member wait for the client's timeout; delivery p99 is 1.8 s later still | Nothing | Trace which feed or write waits |
 
 Two regressions against the baseline are unexplained: a member killed during a storm restarts in 3.0 to 4.3 s
