@@ -27,19 +27,32 @@ pub struct OwnCluster {
     up: Child,
     pub file: PathBuf,
     _scratch: TempDir,
+    _ports: Option<Ports>,
 }
 
-fn free_base_port() -> Result<u16> {
-    let blocks = PORTS.step_by(PORTS_PER_CLUSTER.into());
-    let mut blocks = blocks
-        .clone()
-        .cycle()
-        .skip(rand::random_range(0..blocks.len()))
-        .take(blocks.len());
-    let free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-    blocks
-        .find(|&base| (base..base + PORTS_PER_CLUSTER).all(free))
-        .context("no 100 consecutive ports are free")
+/// A block of ports. `up` leaves the last one unused, and holding it keeps other runs out of the
+/// block, also while nodes are still starting or have been killed.
+struct Ports {
+    base: u16,
+    _last: TcpListener,
+}
+
+impl Ports {
+    fn claim() -> Result<Self> {
+        let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
+        let claim = |base| {
+            let last = base + PORTS_PER_CLUSTER - 1;
+            // First, since trying the others would itself take them from their owner for a moment.
+            let _last = bind(last)?;
+            (base..last)
+                .all(|port| bind(port).is_some())
+                .then_some(Self { base, _last })
+        };
+        PORTS
+            .step_by(PORTS_PER_CLUSTER.into())
+            .find_map(claim)
+            .context("no 100 consecutive ports are free")
+    }
 }
 
 /// Declares the workload's custom kinds to the caches.
@@ -73,11 +86,12 @@ impl OwnCluster {
         }
         let mut up = Command::new(std::env::current_exe()?);
         up.arg("up").arg("--data-dir").arg(&directory);
-        up.arg(format!(
-            "--base-port={}",
-            options.base_port.map_or_else(free_base_port, Ok)?
-        ));
+        let (base_port, ports) = match options.base_port {
+            Some(port) => (port, None),
+            None => Ports::claim().map(|ports| (ports.base, Some(ports)))?,
+        };
         up.args([
+            format!("--base-port={base_port}"),
             format!("--stores={}", workload.stores),
             format!("--caches={}", workload.caches),
         ]);
@@ -110,6 +124,7 @@ impl OwnCluster {
             up,
             file,
             _scratch: scratch,
+            _ports: ports,
         })
     }
 
@@ -166,4 +181,17 @@ pub fn workers(
         }
     }
     Ok(children)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runs_that_start_together_get_different_ports() {
+        let claims = [(); 8].map(|()| std::thread::spawn(Ports::claim));
+        let held = claims.map(|claim| claim.join().unwrap().unwrap());
+        let bases = std::collections::BTreeSet::from_iter(held.iter().map(|ports| ports.base));
+        assert_eq!(bases.len(), held.len());
+    }
 }
