@@ -4,7 +4,6 @@ mod backfill;
 mod feed;
 mod members;
 mod refill;
-mod runway;
 mod version;
 mod watch;
 

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidemark_etcd::block::{self, Entry};
-use tidemark_history::{KeyRange, Revision};
+use tidemark_history::{KeyRange, Revision, Runway};
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
@@ -24,7 +24,6 @@ use tonic::Code;
 use tonic::transport::Channel;
 
 use super::members::Member;
-use super::runway::Runway;
 use super::{Patience, RETRY_PAUSE, revision_in};
 use crate::Cache;
 use crate::barrier::Mark;

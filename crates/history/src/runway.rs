@@ -1,4 +1,4 @@
-//! Has the kernel clear memory ahead of a refill, on all cores.
+//! Has the kernel clear memory ahead of a bulk load, on all cores.
 //!
 //! The allocator hands neighbouring pieces of one huge page to all the streams. Each then faults on
 //! it, and the kernel clears a whole page for each and keeps one. So the streams stop now and then,
@@ -16,7 +16,7 @@ const MAX_PIECES: usize = 32;
 /// Well under a huge page, wherever in one a piece begins.
 const TOUCH_EVERY: usize = 256 << 10;
 
-/// The cleared memory ahead of one refill's streams.
+/// The cleared memory ahead of one load's streams.
 #[derive(Default)]
 pub struct Runway(Mutex<Progress>);
 
@@ -27,7 +27,8 @@ struct Progress {
 }
 
 impl Runway {
-    /// Call before keeping records of this size. It blocks while more memory is being cleared.
+    /// Call before keeping records of this size. It blocks while more memory is being cleared,
+    /// so never call it on one of rayon's threads.
     pub fn take(&self, bytes: usize) {
         let mut progress = self.0.lock();
         // Size classes and indexes add about a quarter.
