@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-use crate::machine::{Machine, apply_entry};
+use crate::machine::{Machine, apply_entry, replay_entries};
 use crate::node::Shared;
 use crate::storage::snapshot::Snapshot;
 use crate::wire::Entry;
@@ -25,6 +25,11 @@ pub enum Job<R> {
         entry: Entry,
         history: u64,
         repliers: Vec<Replier<R>>,
+    },
+    /// Entries of a member that is catching up, and so has proposed none of them.
+    Replay {
+        entries: Vec<Entry>,
+        history: u64,
     },
     Restore(Box<Snapshot>),
     Freeze(oneshot::Sender<Chunks>),
@@ -56,6 +61,11 @@ pub async fn run<R: Send + 'static>(
 
                     bytes += entry.weight();
                     applied = Some(entry.index);
+                }
+                Job::Replay { entries, history } => {
+                    cost += replay_entries(&mut machine, history, &entries);
+                    bytes += entries.iter().map(Entry::weight).sum::<u64>();
+                    applied = entries.last().map(|entry| entry.index);
                 }
                 Job::Restore(snapshot) => {
                     applied = Some(snapshot.position.index);

@@ -45,7 +45,6 @@ pub fn pack(commands: Vec<Bytes>) -> Bytes {
 
 /// Panics on anything that [`pack`] did not make: entries come only from members, behind checksums.
 pub fn unpack(data: Bytes) -> Vec<Bytes> {
-    let decode = |data| Commands::decode(data).expect("members log valid commands");
     let Commands {
         commands,
         compressed,
@@ -57,6 +56,14 @@ pub fn unpack(data: Bytes) -> Vec<Bytes> {
     let plain =
         DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(&compressed, plain_length as usize));
     decode(plain.expect("members log valid commands").into()).commands
+}
+
+pub fn unpacked_bytes(data: Bytes) -> usize {
+    data.len().max(decode(data).plain_length as usize)
+}
+
+fn decode(data: Bytes) -> Commands {
+    Commands::decode(data).expect("members log valid commands")
 }
 
 #[cfg(test)]

@@ -78,6 +78,14 @@ impl Entry {
         commands::unpack(self.data.clone())
     }
 
+    /// Roughly what [`commands`](Self::commands) takes in memory.
+    pub fn unpacked_bytes(&self) -> usize {
+        if self.tag == CHARTER_TAG {
+            return 0;
+        }
+        commands::unpacked_bytes(self.data.clone())
+    }
+
     /// Roughly what it takes in memory.
     pub fn weight(&self) -> u64 {
         (self.data.len() + size_of::<Self>()) as u64

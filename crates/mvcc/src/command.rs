@@ -5,6 +5,7 @@ use std::io;
 use bytes::Bytes;
 use prost::Message;
 use tidemark_history::Revision;
+use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{LeaseGrantRequest, TxnRequest};
 
 use crate::LeaseId;
@@ -81,7 +82,7 @@ impl Command {
         }
     }
 
-    /// Reads a command. Its keys and values share the buffer.
+    /// Reads a command. The values that it puts are copied, as a kept slice would pin the buffer.
     pub fn decode(bytes: Bytes) -> io::Result<Self> {
         let unknown = || {
             let start = &bytes[..bytes.len().min(2)];
@@ -94,7 +95,11 @@ impl Command {
         };
         let message = bytes.slice(2..);
         Ok(match kind {
-            TXN => Self::Txn(Message::decode(message)?),
+            TXN => {
+                let mut request = Message::decode(message)?;
+                copy_values(&mut request);
+                Self::Txn(request)
+            }
             COMPACT => Self::Compact(Revision(Message::decode(message)?)),
             TRIM => Self::Trim(Revision(Message::decode(message)?)),
             GRANT => Self::Grant(Message::decode(message)?),
@@ -104,6 +109,16 @@ impl Command {
             RAISE => Self::Raise(Revision(Message::decode(message)?)),
             _ => return Err(unknown()),
         })
+    }
+}
+
+fn copy_values(request: &mut TxnRequest) {
+    for operation in request.success.iter_mut().chain(&mut request.failure) {
+        match &mut operation.request {
+            Some(Request::RequestPut(put)) => put.value = Bytes::copy_from_slice(&put.value),
+            Some(Request::RequestTxn(nested)) => copy_values(nested),
+            _ => {}
+        }
     }
 }
 

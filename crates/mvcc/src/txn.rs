@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tidemark_etcd::{Error, query};
 use tidemark_history::{KeyRange, Record, Revision, View};
 use tidemark_proto::etcdserverpb as pb;
@@ -106,7 +105,7 @@ impl Machine {
             Step::Range(range) => {
                 StepResult::Range(Box::new((self.history.draft().clone(), range)))
             }
-            Step::Put(put) => self.put(&put, revision),
+            Step::Put(put) => self.put(put, revision),
             Step::Delete(delete) => self.delete_range(&delete, revision),
             Step::Txn(nested) => StepResult::Txn(self.run(nested, revision)),
         });
@@ -117,9 +116,8 @@ impl Machine {
         }
     }
 
-    fn put(&mut self, put: &pb::PutRequest, revision: Revision) -> StepResult {
-        // The request shares a buffer with its whole batch, which a kept slice would pin.
-        let value = Bytes::copy_from_slice(&put.value);
+    fn put(&mut self, put: pb::PutRequest, revision: Revision) -> StepResult {
+        let value = put.value;
         let record = match self.history.draft().head.get(&put.key) {
             Some(old) => Record {
                 key: old.key.clone(),

@@ -3,9 +3,10 @@
 use std::io;
 
 use bytes::Bytes;
+use rayon::prelude::*;
 use tidemark_consensus::{Chunks, StateMachine};
 use tidemark_etcd::Error;
-use tidemark_history::HistoryId;
+use tidemark_history::{HistoryId, Runway};
 use tidemark_mvcc::{Command, Machine, Outcome};
 
 pub(crate) type Reply = Result<Outcome, Error>;
@@ -17,9 +18,19 @@ impl StateMachine for Replica {
     type Reply = Reply;
 
     fn apply(&mut self, command: Bytes, term: u64) -> Reply {
-        // Skipping it would leave this member different from those that can read it.
-        let command = Command::decode(command).expect("a committed command must be readable");
-        self.0.apply(command, term)
+        self.0.apply(decode(command), term)
+    }
+
+    /// Most of the work is copying values into fresh memory, which needs no order.
+    fn replay(&mut self, commands: Vec<(Bytes, u64)>) {
+        Runway::default().take(commands.iter().map(|(command, _)| command.len()).sum());
+        let decoded: Vec<_> = commands
+            .into_par_iter()
+            .map(|(command, term)| (decode(command), term))
+            .collect();
+        for (command, term) in decoded {
+            _ = self.0.apply(command, term);
+        }
     }
 
     fn publish(&mut self) {
@@ -37,4 +48,9 @@ impl StateMachine for Replica {
     fn restore(&mut self, chunks: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {
         self.0.restore(chunks)
     }
+}
+
+fn decode(command: Bytes) -> Command {
+    // Skipping it would leave this member different from those that can read it.
+    Command::decode(command).expect("a committed command must be readable")
 }

@@ -13,7 +13,7 @@ use rand::rngs::StdRng;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::{Engine, Event};
+use super::{Engine, Event, Readiness};
 use crate::applier::Job;
 use crate::node::Shared;
 use crate::storage::Loaded;
@@ -160,6 +160,7 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     pub(super) fn apply_committed(&mut self) {
+        let mut backlog = Vec::new();
         while self.raft.raft_log.applied < self.raft.raft_log.committed && self.exit.is_none() {
             let log = &mut self.raft.raft_log;
             log.applied += 1;
@@ -171,23 +172,36 @@ impl<R: Send + 'static> Engine<R> {
                 .clone();
             log.store.applied = Position::of(&entry);
             if let Some(charter) = entry.charter() {
+                self.replay(std::mem::take(&mut backlog));
                 self.commit_charter(charter);
             }
             let repliers = self.settle_proposals(&entry);
             self.shared
                 .unapplied_bytes
                 .fetch_add(entry.weight(), Ordering::Relaxed);
-            self.submit(Job::Apply {
-                entry,
-                history: self.charter.history,
-                repliers,
-            });
+            if self.readiness == Readiness::Serving {
+                self.submit(Job::Apply {
+                    entry,
+                    history: self.charter.history,
+                    repliers,
+                });
+            } else {
+                backlog.push(entry);
+            }
         }
+        self.replay(backlog);
         let log = &mut self.raft.raft_log;
         log.store.evict(
             log.applied.min(log.persisted),
             self.shared.config.snapshot_log_bytes / 8,
         );
+    }
+
+    fn replay(&self, entries: Vec<Entry>) {
+        if !entries.is_empty() {
+            let history = self.charter.history;
+            self.submit(Job::Replay { entries, history });
+        }
     }
 
     /// Starts the turn's write, and sends or holds its messages.

@@ -71,8 +71,7 @@ impl<R: Send + 'static> Engine<R> {
         );
         // Writing the state costs no more than writing the log that it replaces.
         let threshold = self.shared.config.snapshot_log_bytes.max(snapshots.bytes);
-        let replay_cost = self.shared.replay_cost.load(Ordering::Relaxed);
-        let is_due = self.segments.bytes_after(snapshots.index).max(replay_cost) >= threshold
+        let is_due = growth(&self.shared, &self.segments, snapshots.index) >= threshold
             && self.now >= snapshots.save_after;
         let has_news = self.raft.raft_log.applied > snapshots.index && self.charter.history != 0;
         if is_due && has_news && !snapshots.saving && !snapshots.fetching {
@@ -103,6 +102,7 @@ impl<R: Send + 'static> Engine<R> {
         self.shared.replay_cost.store(0, Ordering::Relaxed);
         let (header, chunks) = self.freeze();
         let pace = Pace {
+            shared: self.shared.clone(),
             segments: self.segments.clone(),
             index: self.raft.raft_log.applied,
             hurry_bytes: threshold / 2,
@@ -316,9 +316,22 @@ impl<R: Send + 'static> Engine<R> {
 
 /// A snapshot rests for as long as it works, unless the log has grown by `hurry_bytes` meanwhile.
 struct Pace {
+    shared: Arc<Shared>,
     segments: Segments,
     index: u64,
     hurry_bytes: u64,
+}
+
+impl Pace {
+    fn may_rest(&self) -> bool {
+        growth(&self.shared, &self.segments, self.index) < self.hurry_bytes
+    }
+}
+
+/// How much the log has grown since the snapshot at `index`, on disk or as work for a restart.
+fn growth(shared: &Shared, segments: &Segments, index: u64) -> u64 {
+    let replay_cost = shared.replay_cost.load(Ordering::Relaxed);
+    segments.bytes_after(index).max(replay_cost)
 }
 
 async fn save(
@@ -334,7 +347,7 @@ async fn save(
         writer.push(&chunk).await?;
         let worked = rested_at.elapsed();
         if worked >= MIN_REST {
-            if pace.segments.bytes_after(pace.index) < pace.hurry_bytes {
+            if pace.may_rest() {
                 tokio::time::sleep(worked).await;
             }
             rested_at = Instant::now();

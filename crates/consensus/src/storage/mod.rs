@@ -17,13 +17,13 @@ use self::outline::Outline;
 use self::record::{FILE_HEADER_BYTES, RecordFile, TEMPORARY_PREFIX, damaged, decode};
 use self::segments::SEGMENTS;
 use self::snapshot::{SNAPSHOTS, Snapshot};
-use crate::machine::{Machine, apply_entry};
+use crate::machine::{Machine, replay_entries};
 use crate::wire::{Charter, Entry, Identity, Position};
 use crate::{Disk, Fatal};
 
 const IDENTITY_FILE: &str = "member";
 const ASIDE_PREFIX: &str = "aside-";
-const REPLAY_BYTES: u64 = 4 << 20;
+const REPLAY_BYTES: u64 = 16 << 20;
 
 /// Sorts a storage error into damage and a failing disk.
 pub fn fatal(error: io::Error) -> Fatal {
@@ -128,23 +128,22 @@ pub async fn load<R: Send + 'static>(
     let (mut uncommitted, mut next, mut replay_cost) = (Vec::new(), position.index + 1, 0);
     while next <= log.outline.last_index {
         // The machine has changed by now, so damage can no longer be repaired in this process.
-        let entries = log
+        let mut entries = log
             .segments
             .read(next, log.outline.last_index, REPLAY_BYTES)
             .map_err(io::Error::other)?;
         next = entries.last().expect("the scan found this entry").index + 1;
-        for entry in entries {
-            if entry.index > log.commit {
-                uncommitted.push(entry);
-                continue;
-            }
-            if let Some(newer) = entry
+        let committed = entries.partition_point(|entry| entry.index <= log.commit);
+        uncommitted.extend(entries.split_off(committed));
+        // A charter may name the history, so each begins a run.
+        for run in entries.chunk_by(|_, next| next.charter().is_none()) {
+            if let Some(newer) = run[0]
                 .charter()
                 .filter(|logged| logged.index > charter.index)
             {
                 charter = newer;
             }
-            replay_cost += apply_entry(machine, charter.history, &entry, drop);
+            replay_cost += replay_entries(machine, charter.history, run);
         }
     }
     log.outline

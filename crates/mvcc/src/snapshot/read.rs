@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, mpsc};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use prost::Message;
 use tidemark_etcd::block;
-use tidemark_history::{History, HistoryId, Record, Revision};
+use tidemark_history::{History, HistoryId, Record, Revision, Runway};
 
 use super::{FORMAT_VERSION, Header, rebuild};
 use crate::{Lease, Leases};
@@ -36,6 +36,7 @@ pub(crate) fn read(
     };
     let mut entries = Entries {
         chunks: chunks.fuse(),
+        runway: Runway::default(),
         unpacking: VecDeque::new(),
         block: Vec::new().into_iter(),
     };
@@ -69,6 +70,7 @@ type Unpacked = io::Result<Vec<Arc<Record>>>;
 /// Hands out entries in order, so the number of threads has no bearing on the result.
 struct Entries<C> {
     chunks: C,
+    runway: Runway,
     unpacking: VecDeque<mpsc::Receiver<Unpacked>>,
     block: std::vec::IntoIter<Arc<Record>>,
 }
@@ -85,8 +87,13 @@ impl<C: Iterator<Item = io::Result<Bytes>>> Entries<C> {
                 .by_ref()
                 .take(BLOCKS_IN_FLIGHT - self.unpacking.len())
             {
-                let (chunk, (done, unpacked)) = (chunk?, mpsc::sync_channel(1));
-                rayon::spawn(move || _ = done.send(unpack(&chunk)));
+                let (mut frame, (done, unpacked)) = (chunk?, mpsc::sync_channel(1));
+                let length = frame
+                    .try_get_u32_le()
+                    .map_err(|_| damaged("has a short chunk"))?
+                    as usize;
+                self.runway.take(length);
+                rayon::spawn(move || _ = done.send(unpack(&frame, length)));
                 self.unpacking.push_back(unpacked);
             }
             let Some(oldest) = self.unpacking.pop_front() else {
@@ -98,13 +105,9 @@ impl<C: Iterator<Item = io::Result<Bytes>>> Entries<C> {
     }
 }
 
-fn unpack(chunk: &[u8]) -> Unpacked {
-    let (length, frame) = chunk
-        .split_first_chunk()
-        .ok_or_else(|| damaged("has a short chunk"))?;
+fn unpack(frame: &[u8], length: usize) -> Unpacked {
     let mut raw = Vec::new();
-    block::decompress(frame, u32::from_le_bytes(*length) as usize, &mut raw)
-        .map_err(io::Error::other)?;
+    block::decompress(frame, length, &mut raw).map_err(io::Error::other)?;
     block::entries(&raw)
         .map(|entry| Ok(Arc::new(entry.map_err(io::Error::other)?.to_record(()))))
         .collect()
