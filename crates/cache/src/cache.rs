@@ -16,10 +16,12 @@ use tokio::time::{Instant, MissedTickBehavior};
 use crate::Settings;
 use crate::admission::Admission;
 use crate::barrier::{Barrier, Mark, Unproven};
+use crate::evacuation::Evacuation;
 use crate::http::SharedBlocks;
 use crate::index::{Index, Snapshot, View};
 use crate::metrics::Metrics;
 use crate::outflow::Outflows;
+use crate::rebalance::Rebalancer;
 use crate::ticks::{TICK, Ticks, seconds};
 use crate::upstream::Members;
 
@@ -45,6 +47,8 @@ pub struct Cache {
     pub(crate) reach: watch::Sender<Reach>,
     /// The opposite of [`Cache::is_cut_off`] as of the last tick, for streams that wait on it.
     pub(crate) in_touch: watch::Sender<bool>,
+    pub(crate) evacuation: Evacuation,
+    pub(crate) rebalancer: Mutex<Rebalancer>,
     pub(crate) admission: Admission,
     pub(crate) outflows: Outflows,
     pub(crate) blocks: SharedBlocks,
@@ -112,6 +116,8 @@ impl Cache {
             upstream: watch::Sender::default(),
             reach: watch::Sender::default(),
             in_touch: watch::Sender::new(true),
+            evacuation: Evacuation::default(),
+            rebalancer: Mutex::default(),
             admission: Admission::default(),
             blocks: SharedBlocks::default(),
             metrics: Metrics::default(),
@@ -188,6 +194,20 @@ impl Cache {
     /// Whether the cache has gone so long without proof that its watchers are better off elsewhere.
     pub(crate) fn is_cut_off(&self) -> bool {
         self.barrier.lock().staleness() > CUT_OFF
+    }
+
+    /// Sends the watchers away, before a refill within one history.
+    pub(crate) fn evacuate(&self) {
+        self.evacuation.begin();
+        self.outflows.close_all();
+    }
+
+    /// If a watch from `revision` has better chances on another cache: how long to hold it before
+    /// sending it off.
+    pub(crate) fn referral(&self, revision: Revision) -> Option<Duration> {
+        let pause = self.evacuation.pause()?;
+        let is_lost = !self.is_filled() || revision < self.history.view().floor;
+        (is_lost && revision <= self.upstream.borrow().revision).then_some(pause)
     }
 
     pub(crate) fn request_probe(&self) {
@@ -277,6 +297,8 @@ impl Cache {
             let in_touch = !self.is_cut_off();
             self.in_touch
                 .send_if_modified(|was| std::mem::replace(was, in_touch) != in_touch);
+            let watchers = self.history.cursors();
+            self.rebalancer.lock().tick(watchers);
             self.admission.tick(now);
             self.blocks.tick(now);
         }

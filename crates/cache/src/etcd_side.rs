@@ -8,6 +8,7 @@ use prometheus_client::registry::Registry;
 use tidemark_etcd::{Authority, Backend, Error, Responder, Upstream};
 use tidemark_history::{Reader, Revision};
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 use tonic::transport::Channel;
@@ -44,6 +45,9 @@ impl Backend for EtcdSide {
     }
 
     async fn ready(&self) -> Result<(), Status> {
+        if !self.0.is_filled() && self.refers(Revision(0)).await {
+            return Err(Error::Unhealthy.into());
+        }
         self.0.any_view().await.map(drop).map_err(refusal)
     }
 
@@ -57,6 +61,18 @@ impl Backend for EtcdSide {
 
     async fn reach_back(&self, revision: Revision) {
         self.0.reach_back(revision).await;
+    }
+
+    async fn evacuated_since(&self, arrived: Instant) {
+        self.0.evacuation.wait_since(arrived).await;
+    }
+
+    async fn refers(&self, after: Revision) -> bool {
+        let Some(pause) = self.0.referral(after) else {
+            return false;
+        };
+        sleep(pause).await;
+        true
     }
 
     fn replaced_head(&self) -> Revision {

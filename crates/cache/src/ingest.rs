@@ -34,27 +34,55 @@ pub async fn run(cache: Arc<Cache>, mut history: History<Index>) -> anyhow::Erro
     const SENDER: &str = "the cache holds the sender";
     let mut probed = cache.upstream.subscribe();
     let mut spent = Mark::default();
-    let mut replaced_head = Revision(0);
+    let mut lineage = Lineage::default();
     loop {
         let start = *probed.wait_for(|mark| *mark != spent).await.expect(SENDER);
         if start.era != spent.era {
-            replaced_head = history.draft().revision();
+            cache.evacuation.cancel();
+            lineage = Lineage::replacing(history.draft().revision());
         }
         spent = start;
         let mut ingest = Ingest {
             cache: &cache,
             history: &mut history,
             start,
+            lineage: &mut lineage,
             ages: VecDeque::new(),
         };
-        let reason = tokio::select! {
+        tokio::select! {
             biased;
-            () = probed.wait_for(|mark| mark.era != start.era).map(drop) => "the store's history was replaced",
-            Compacted = ingest.follow(replaced_head) => "the store has compacted the changes that come next",
-        };
-        tracing::warn!("{reason}; filling again, and watchers must list again");
+            () = probed.wait_for(|mark| mark.era != start.era).map(drop) => {
+                tracing::warn!("the store's history was replaced; filling again, and watchers must list again");
+            }
+            Compacted = ingest.follow() => {
+                tracing::warn!("the store has compacted the changes that come next; filling again, and sending watchers elsewhere");
+                // Otherwise they have been sent already, or belong to the history before.
+                if cache.is_filled() {
+                    cache.evacuate();
+                }
+            }
+        }
         cache.note_applied(start.era, None);
         cache.request_probe();
+    }
+}
+
+/// What all the fills of one era share.
+#[derive(Default)]
+struct Lineage {
+    /// The head of the history that this one replaced, or zero.
+    replaced_head: Revision,
+    /// The window is never extended below this. After a replacement it is the first state that was
+    /// held, since a client with a lower revision may have it from the replaced history.
+    oldest: Option<Revision>,
+}
+
+impl Lineage {
+    fn replacing(replaced_head: Revision) -> Self {
+        Self {
+            replaced_head,
+            oldest: (replaced_head == Revision(0)).then_some(Revision(1)),
+        }
     }
 }
 
@@ -62,14 +90,15 @@ struct Ingest<'a> {
     cache: &'a Arc<Cache>,
     history: &'a mut History<Index>,
     start: Mark,
+    lineage: &'a mut Lineage,
     /// When the head stood at which revision, oldest first.
     ages: VecDeque<(Instant, Revision)>,
 }
 
 impl Ingest<'_> {
-    async fn follow(&mut self, replaced_head: Revision) -> Compacted {
+    async fn follow(&mut self) -> Compacted {
         let mut feed = pin!(feed(self.cache, self.start));
-        if let Err(compacted) = self.fill(&mut feed, replaced_head).await {
+        if let Err(compacted) = self.fill(&mut feed).await {
             return compacted;
         }
         let mut reach = self.cache.reach.subscribe();
@@ -87,7 +116,8 @@ impl Ingest<'_> {
                         && wanted < self.history.draft().floor
                     {
                         let floor = self.history.draft().floor;
-                        backfills.spawn(backfill(self.cache.clone(), self.start.identity, floor, wanted));
+                        let oldest = self.lineage.oldest.expect("it has filled");
+                        backfills.spawn(backfill(self.cache.clone(), self.start.identity, oldest..floor, wanted));
                     }
                 }
                 batch = feed.batch() => if let Err(compacted) = self.apply(batch, &mut feed).await {
@@ -98,11 +128,7 @@ impl Ingest<'_> {
     }
 
     /// Replaces the history with an exact state. Readers keep the old one until then.
-    async fn fill(
-        &mut self,
-        feed: &mut impl Feed,
-        replaced_head: Revision,
-    ) -> Result<(), Compacted> {
+    async fn fill(&mut self, feed: &mut impl Feed) -> Result<(), Compacted> {
         let began = Instant::now();
         // The old window is of no more use, and the new copy needs the room.
         self.history.trim(self.history.draft().revision());
@@ -134,13 +160,10 @@ impl Ingest<'_> {
         let copied = began.elapsed();
         let (state, index) = copy.make_exact(self.cache, changes, through);
         let (objects, bytes) = (state.records().len(), state.bytes());
-        // A revision from before a replaced history's end may be one of its own, so nobody resumes
-        // from there.
-        let extensible = replaced_head == Revision(0);
         self.cache.reach.send_replace(Reach {
             wanted: None,
-            extensible,
-            replaced_head,
+            extensible: *self.lineage.oldest.get_or_insert(through) < through,
+            replaced_head: self.lineage.replaced_head,
         });
         self.history
             .restart(History::new(self.start.identity, state, index));

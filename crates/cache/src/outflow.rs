@@ -106,6 +106,13 @@ impl Outflows {
             && (!client.is_named || held < self.max_watches.div_ceil(10))
     }
 
+    /// Asks every connection that carries an answer to close after it. That ends its watches.
+    pub fn close_all(&self) {
+        let open = Vec::from_iter(self.open.lock().by_serial.values().cloned());
+        open.iter()
+            .for_each(|outflow| outflow.connection.close_gracefully());
+    }
+
     /// Disconnects and counts the readers that have stalled for too long, and those so slow that
     /// their snapshot was taken before `oldest_mark`.
     pub fn tick(&self, now: Ticks, oldest_mark: u64) -> u64 {

@@ -183,7 +183,7 @@ pub struct Unreadable {
 
 impl Unreadable {
     /// Fails as [`Unreadable::rule_out_foreign`] does.
-    pub fn find(view: &View, snapshot: &Snapshot, read: &Read) -> Result<Self, Status> {
+    pub fn find(view: &View, snapshot: &Snapshot, read: &Read) -> Result<Self, Arc<Record>> {
         Self::rule_out_foreign(view, snapshot, read)?;
         let (selected, passed_over): (Vec<_>, Vec<_>) =
             maybe_on_topic(view, snapshot, read, malformed_topic(read.collection()))
@@ -203,11 +203,15 @@ impl Unreadable {
         })
     }
 
-    /// Fails if the collection holds a foreign value anywhere, since that could match anything.
-    pub fn rule_out_foreign(view: &View, snapshot: &Snapshot, read: &Read) -> Result<(), Status> {
+    /// Fails with a foreign value if the collection holds one anywhere, since that could match anything.
+    pub fn rule_out_foreign(
+        view: &View,
+        snapshot: &Snapshot,
+        read: &Read,
+    ) -> Result<(), Arc<Record>> {
         let mut suspects = maybe_on_topic(view, snapshot, read, foreign_topic(read.collection()));
         let foreign = suspects.find(|record| matches!(record.note, Some(Decoded::Foreign(_))));
-        foreign.map_or(Ok(()), |record| Err(unreadable(record)))
+        foreign.map_or(Ok(()), |record| Err(record.clone()))
     }
 }
 

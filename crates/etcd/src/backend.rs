@@ -8,6 +8,7 @@ use futures::stream::BoxStream;
 use tidemark_history::{Indexes, Reader, Revision};
 use tidemark_proto::etcdserverpb as pb;
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tonic::Status;
 use tonic::transport::Channel;
 
@@ -38,6 +39,17 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Extends the history backwards, if it can, until it holds every event after `revision`.
     async fn reach_back(&self, _revision: Revision) {}
+
+    /// Completes when the watches that were asked for at `arrived` should resume on another server.
+    async fn evacuated_since(&self, _arrived: Instant) {
+        std::future::pending().await
+    }
+
+    /// Whether a watch from `after` should try another server before it is told "too old". It takes
+    /// its time to say so, lest the client spin.
+    async fn refers(&self, _after: Revision) -> bool {
+        false
+    }
 
     /// The head of the history that this one replaced, if any. A watch that resumes from between
     /// the present head and there began in the old history, and would wait for the wrong events.

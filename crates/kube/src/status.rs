@@ -4,7 +4,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::collection::Collection;
-use crate::decoded::Decoded;
+use crate::decoded::{Decoded, Encoding};
 use crate::json;
 use crate::render::write_event;
 
@@ -166,6 +166,15 @@ impl Status {
                 String::from_utf8_lossy(key)
             ),
         )
+    }
+
+    /// 500: as [`Status::unreadable`], for a client that may not learn the key.
+    pub fn unreadable_collection(collection: &Collection, encoding: Encoding) -> Self {
+        let message = format!(
+            "{} cannot be served: one is stored as {encoding}, and only JSON is read",
+            collection.plural
+        );
+        Self::new(500, "InternalError", message)
     }
 
     /// 504: the store has not reached `requested`.

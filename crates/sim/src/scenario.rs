@@ -57,6 +57,13 @@ pub struct Forgetting {
     pub has_compactor: bool,
 }
 
+impl Forgetting {
+    /// Whether a cache may drop events from its window before the run is over.
+    pub fn trims_window(self) -> bool {
+        self.window_age < Duration::from_secs(60) || self.window_bytes < 1 << 30
+    }
+}
+
 /// One of `options`, each as likely as the next.
 pub fn pick<T: Clone>(random: &mut StdRng, options: &[T]) -> T {
     options[random.random_range(0..options.len())].clone()

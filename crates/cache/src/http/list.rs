@@ -11,7 +11,7 @@ use super::objects::{Framing, Objects, stored, unix_time};
 use super::{Call, describe, encoding, json};
 use crate::index::Record;
 use crate::outflow::Registered;
-use crate::selection::{SCAN_STEP, Selection, Unreadable, unreadable};
+use crate::selection::{SCAN_STEP, Selection, Unreadable};
 
 pub async fn get(
     call: &Call,
@@ -33,7 +33,8 @@ pub async fn get(
             &format!("{} has no such object of its own", caller.name()),
         ));
     }
-    Unreadable::rule_out_foreign(&view, &snapshot, &call.read)?;
+    Unreadable::rule_out_foreign(&view, &snapshot, &call.read)
+        .map_err(|bad| call.unreadable(&bad))?;
     let mut response = match found {
         Some(record) => {
             let mut body = Vec::with_capacity(record.value.len() + 128);
@@ -71,7 +72,8 @@ pub async fn list(
         outcome => outcome,
     }?;
     let (identity, revision) = (view.identity, snapshot.revision);
-    let bad = Unreadable::find(&view, &snapshot, &call.read)?;
+    let bad =
+        Unreadable::find(&view, &snapshot, &call.read).map_err(|bad| call.unreadable(&bad))?;
     let selection = Selection::new(&view, snapshot, &call.read);
     drop(view);
 
@@ -91,7 +93,7 @@ pub async fn list(
         .selected
         .filter(|bad| page_end.is_none_or(|(last, _)| bad.key <= last.key))
     {
-        return Err(unreadable(&record));
+        return Err(call.unreadable(&record));
     }
 
     let mut renderer = call.read.renderer();
@@ -117,7 +119,7 @@ pub async fn list(
     describe(
         &mut response,
         revision,
-        bad.passed_over.as_deref().filter(|_| call.may_warn),
+        bad.passed_over.as_deref().filter(|_| call.may_name_others),
     );
     Ok(response)
 }

@@ -15,9 +15,9 @@ use http::header::{ACCEPT, CONNECTION, CONTENT_TYPE, RETRY_AFTER, USER_AGENT, WA
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Response, StatusCode, Version};
 use tidemark_history::Revision;
-use tidemark_kube::{Freshness, Read, Renderer, Request, Status, Verb, WatchStart};
+use tidemark_kube::{Decoded, Freshness, Read, Renderer, Request, Status, Verb, WatchStart};
 use tidemark_net::{Identity, Peer};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 pub use self::blocks::SharedBlocks;
 use crate::index::{Record, Snapshot, View};
@@ -37,9 +37,10 @@ struct Call {
     cache: Arc<Cache>,
     read: Read,
     outflow: Arc<Outflow>,
+    arrived: Instant,
     may_gzip: bool,
     /// A node is not told the names of objects that it may not read.
-    may_warn: bool,
+    may_name_others: bool,
 }
 
 impl Cache {
@@ -92,7 +93,8 @@ impl Cache {
                     Gzip::Remote => !peer.address.ip().to_canonical().is_loopback(),
                     Gzip::Never => false,
                 },
-            may_warn: peer.identity.node().is_none() || read.collection().shared,
+            arrived: Instant::now(),
+            may_name_others: peer.identity.node().is_none() || read.collection().shared,
             read,
         };
         let count = |verb| _ = self.metrics.requests.get_or_create(&[("verb", verb)]).inc();
@@ -145,6 +147,17 @@ impl Call {
             .cache
             .jitter(Duration::from_secs(1)..Duration::from_secs(4));
         Status::too_many_requests(why.to_string(), wait.as_secs() as u32)
+    }
+
+    /// The error of an answer that would have to hold `record`. A malformed value fails only those
+    /// who select it or held it, but a foreign one may be anybody's.
+    fn unreadable(&self, record: &Record) -> Status {
+        match record.note {
+            Some(Decoded::Foreign(encoding)) if !self.may_name_others => {
+                Status::unreadable_collection(self.read.collection(), encoding)
+            }
+            _ => unreadable(record),
+        }
     }
 
     /// Waits for `step`, unless the connection is told to close first.

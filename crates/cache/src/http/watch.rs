@@ -17,7 +17,7 @@ use super::objects::{CHUNK_BYTES, Framing, Objects, stored, unix_time};
 use super::{Call, describe, json};
 use crate::index::{Event, Index, Record, View};
 use crate::outflow::Registered;
-use crate::selection::{SCAN_STEP, Selection, Unreadable, matches, unreadable, watch_topic};
+use crate::selection::{SCAN_STEP, Selection, Unreadable, matches, watch_topic};
 
 /// A resume costs a restarted cache the events since the client's last bookmark, so they are frequent.
 const BOOKMARK_INTERVAL: Duration = Duration::from_secs(4);
@@ -36,6 +36,11 @@ pub async fn watch(
     bookmarks: bool,
 ) -> Result<Response<Body>, Status> {
     let cache = call.cache.clone();
+    if let WatchStart::After(revision) = start
+        && let Some(pause) = cache.referral(Revision(revision))
+    {
+        return Ok(refer(call, Revision(revision), bookmarks, pause).await);
+    }
     match begin(call, start, bookmarks).await {
         // Clients act on these only as events: kube-rs retries an HTTP 410 for ever.
         Err(status) if matches!(status.code, 410 | 504) => {
@@ -46,6 +51,22 @@ pub async fn watch(
         }
         outcome => outcome,
     }
+}
+
+/// Ends a watch before it began, and closes its connection. After a 429 client-go would back off
+/// for seconds; after this it asks again at once.
+async fn refer(call: Call, after: Revision, bookmarks: bool, pause: Duration) -> Response<Body> {
+    let mut body = Vec::new();
+    if bookmarks {
+        call.read.renderer().bookmark(&mut body, after.0);
+        sleep(pause).await;
+    } else {
+        sleep(MIN_SILENT_LIFETIME).await;
+    }
+    call.outflow.connection.close_gracefully();
+    let mut response = json(body);
+    describe(&mut response, after, None);
+    response
 }
 
 async fn begin(call: Call, start: WatchStart, bookmarks: bool) -> Result<Response<Body>, Status> {
@@ -68,17 +89,18 @@ async fn begin(call: Call, start: WatchStart, bookmarks: bool) -> Result<Respons
     }
     let outflow = Registered::new(&call.cache, call.outflow.clone());
     let (identity, revision) = (view.identity, view.revision());
-    let bad = Unreadable::find(&view, &view.head, &call.read)?;
+    let bad =
+        Unreadable::find(&view, &view.head, &call.read).map_err(|bad| call.unreadable(&bad))?;
     let cursor = call.cache.history.watch(
         identity,
         watch_topic(&view, &call.read),
         after.unwrap_or(revision),
     );
-    let passed_over = bad.passed_over.filter(|_| call.may_warn);
+    let passed_over = bad.passed_over.filter(|_| call.may_name_others);
     let mut renderer = call.read.renderer();
     let mut response = if let WatchStart::State { end_bookmark, .. } = start {
         if let Some(record) = bad.selected {
-            return Err(unreadable(&record));
+            return Err(call.unreadable(&record));
         }
         let selection = Selection::new(&view, view.head.clone(), &call.read);
         drop(view);
@@ -134,7 +156,9 @@ async fn resume(call: &Call, revision: Revision) -> Result<Arc<View>, Status> {
             )));
         }
     }
-    call.view_back_to(view, revision).await
+    let view = call.view_back_to(view, revision).await?;
+    call.cache.rebalancer.lock().note_resume();
+    Ok(view)
 }
 
 /// The live part of a watch.
@@ -187,6 +211,7 @@ impl Watcher {
             self.output.call.outflow.connection.clone(),
         );
         let began = Instant::now();
+        let share_of_round = cache.jitter(Duration::from_millis(500)..Duration::from_secs(1));
         let longest = if self.bookmarks {
             cache.settings.rebalance_period
         } else {
@@ -213,9 +238,16 @@ impl Watcher {
             let ends = began + lifetime;
             let mut closing = pin!(connection.closing().fuse());
             let mut timer = pin!(sleep_until(ends.min(Instant::now() + cache.jitter(interval / 2..interval))));
-            let (mut is_ending, mut owes_bookmark) = (false, false);
+            let (mut is_ending, mut owes_bookmark, mut is_moving) = (false, false, false);
             loop {
-                let rendered = self.render(owes_bookmark);
+                let mut rendered = self.render(owes_bookmark);
+                // It was too slow to leave before the window went.
+                if rendered.as_ref().is_err_and(|status| status.code == 410)
+                    && cache.evacuation.began_since(self.output.call.arrived)
+                {
+                    self.bookmark();
+                    (rendered, is_ending, is_moving) = (Ok(true), true, true);
+                }
                 if let Err(status) = &rendered {
                     cache.count_refusal(status);
                     status.event(&mut self.output.bytes);
@@ -246,7 +278,10 @@ impl Watcher {
                     () = &mut timer => {
                         let now = Instant::now();
                         timer.as_mut().reset(ends.min(now + interval));
-                        (now >= ends || cache.is_cut_off(), true)
+                        let round = cache.rebalancer.lock().round().filter(|_| self.bookmarks);
+                        is_moving = cache.is_cut_off()
+                            || round.is_some_and(|round| now - began >= round.mul_f64(share_of_round.as_secs_f64()));
+                        (now >= ends || is_moving, true)
                     }
                     () = self.cursor.ready() => (false, false),
                 };
@@ -255,7 +290,7 @@ impl Watcher {
                 sleep_until(ends.min(began + MIN_SILENT_LIFETIME)).await;
             }
             // A client would otherwise send its next watch down the same connection, to this cache.
-            if began.elapsed() >= longest / 2 || cache.is_cut_off() {
+            if began.elapsed() >= longest / 2 || is_moving {
                 connection.close_gracefully();
             }
         }
@@ -303,17 +338,19 @@ impl Watcher {
             output.write(&output.change(&event)?.expect("it was kept for its change"));
         }
         // After a revision of several events, a bookmark tells the client that it has them all.
-        if self.bookmarks
-            && unsent.is_empty()
-            && (owes_bookmark || output.last.1)
-            && cursor.position() <= head
-        {
-            output
-                .renderer
-                .bookmark(&mut output.bytes, cursor.position().0);
-            output.last.1 = false;
+        if unsent.is_empty() && (owes_bookmark || output.last.1) && cursor.position() <= head {
+            self.bookmark();
         }
         Ok(is_caught_up)
+    }
+
+    fn bookmark(&mut self) {
+        let output = &mut self.output;
+        if self.bookmarks {
+            let position = self.cursor.position();
+            output.renderer.bookmark(&mut output.bytes, position.0);
+        }
+        output.last.1 = false;
     }
 }
 
@@ -349,7 +386,7 @@ impl Output {
             (Some(previous), _) => (EventType::Deleted, previous),
         };
         if !is_readable(record) {
-            return Err(unreadable(record));
+            return Err(self.call.unreadable(record));
         }
         Ok(Some(Change {
             kind,

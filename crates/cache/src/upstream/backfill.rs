@@ -1,6 +1,7 @@
 //! Fetches events from before a new cache's window, so that its clients can resume.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,18 +29,20 @@ pub struct Past {
     pub is_oldest: bool,
 }
 
-/// Takes one step back from `floor` towards `wanted`. It keeps trying until a member answers.
+/// Takes one step back from the end of `missing` towards `wanted`. It keeps trying until a member
+/// answers.
 pub async fn backfill(
     cache: Arc<Cache>,
     identity: HistoryId,
-    floor: Revision,
+    missing: Range<Revision>,
     wanted: Revision,
 ) -> Past {
+    let (oldest, floor) = (missing.start, missing.end);
     // Clients return over a while, each from a little further back, so a step has a least length.
     let target = wanted
         .min(floor - STEP_REVISIONS / 8)
         .max(floor - STEP_REVISIONS)
-        .max(Revision(1));
+        .max(oldest);
     let mut step = Step {
         cache: &cache,
         identity,
@@ -64,7 +67,7 @@ pub async fn backfill(
     });
     let reached = incomplete.map_or(step.after, |change| Revision(change.version.mod_revision));
     let usable = changes.partition_point(|change| change.version.mod_revision <= reached.0);
-    let is_oldest = reached > target || reached <= Revision(1);
+    let is_oldest = reached > target || reached <= oldest;
     Past {
         floor: reached,
         changes: share_versions(&cache, floor, &changes[usable..]),

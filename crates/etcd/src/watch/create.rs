@@ -75,6 +75,9 @@ impl<B: Backend> WatchStream<B> {
             start => FIRST_REVISION.max(Revision(start - 1)),
         };
         let (source, created) = match upstream {
+            None if self.call.front.backend.refers(after).await => {
+                return Err(self.send_elsewhere());
+            }
             None => (self.follow(&request, keys, identity, after), created),
             Some(upstream) => {
                 let channel = self

@@ -24,11 +24,11 @@ use tokio::time::{Instant, MissedTickBehavior};
 use tonic::Status;
 use tonic::transport::Channel;
 
-use crate::Backend;
 use crate::budget::Claim;
 use crate::call::Call;
 use crate::grpc::{Inlet, Outlet, Reply};
 use crate::validate::MAX_KEY_BYTES;
+use crate::{Backend, Error};
 use progress::Progress;
 use ready::ReadyQueue;
 use source::{Ending, SEARCH_STEP, Source};
@@ -46,6 +46,7 @@ const NO_WATCH: i64 = -1;
 const NO_LIMIT: Revision = Revision(i64::MAX);
 
 pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
+    let arrived = Instant::now();
     call.front.backend.ready().await?;
     let requests = call.requests();
     let (outlet, response) = call.outlet(CHUNK_BYTES);
@@ -59,7 +60,7 @@ pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
         relay_channel: None,
     };
     tokio::spawn(async move {
-        let Err(status) = stream.serve(requests).await;
+        let Err(status) = stream.serve(requests, arrived).await;
         while let Some(&id) = stream.watches.keys().next() {
             stream.remove(id);
         }
@@ -96,8 +97,14 @@ struct Watch<I: Indexes> {
 impl<B: Backend> WatchStream<B> {
     /// Runs until the stream must end, which is always between two messages unless the client is
     /// no longer reading.
-    async fn serve(&mut self, mut requests: Inlet) -> Result<std::convert::Infallible, Status> {
+    async fn serve(
+        &mut self,
+        mut requests: Inlet,
+        arrived: Instant,
+    ) -> Result<std::convert::Infallible, Status> {
         let mut interruption = pin!(self.call.interruption());
+        let backend = self.call.front.backend.clone();
+        let mut evacuated = backend.evacuated_since(arrived);
         let mut ticks =
             tokio::time::interval_at(Instant::now() + PROGRESS_INTERVAL, PROGRESS_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -107,6 +114,7 @@ impl<B: Backend> WatchStream<B> {
             tokio::select! {
                 biased;
                 status = &mut interruption => return Err(status),
+                () = &mut evacuated => return Err(self.send_elsewhere()),
                 status = self.outlet.abandoned() => return Err(status),
                 () = self.progress.awaited() => {}
                 _ = ticks.tick() => self.send_periodic_progress().await?,
@@ -123,6 +131,12 @@ impl<B: Backend> WatchStream<B> {
             self.outlet.flush().await?;
             tokio::task::consume_budget().await;
         }
+    }
+
+    /// An ending that clients resume after, on a new connection.
+    fn send_elsewhere(&self) -> Status {
+        self.call.peer.connection.close_gracefully();
+        Error::Unhealthy.into()
     }
 
     async fn handle(&mut self, requests: Vec<WatchRequest>) -> Result<(), Status> {

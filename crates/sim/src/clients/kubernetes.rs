@@ -231,6 +231,7 @@ impl Actor {
             pick(&mut self.random, &[1, 2, 5, 300]),
         );
         let target = format!("{target}&watch=true&timeoutSeconds={seconds}");
+        let mut has_begun = position.is_none();
         let (mut lines, after) = match *position {
             Some(after) => {
                 let bookmarks = self.random.random_bool(0.9);
@@ -246,7 +247,24 @@ impl Actor {
         // A connection may break inside a revision, so an event proves only those before it complete.
         let (complete, mut latest, mut beyond) = (position.insert(after), after, 0);
         self.log.complete_through(query, after, 0);
-        while let Some(message) = self.next_message(&mut lines).await? {
+        // Not even when compaction makes the cache fill again, since another may have kept up.
+        let may_be_overtaken = self
+            .scenario
+            .forgetting
+            .is_some_and(|limits| limits.trims_window());
+        loop {
+            let message = match self.next_message(&mut lines).await {
+                Ok(Some(message)) => message,
+                Ok(None) => break,
+                Err(Setback::TooOld) if has_begun && !may_be_overtaken => {
+                    self.log.complain(
+                        "needless relist: a watch under way was not sent elsewhere".to_owned(),
+                    );
+                    return Err(Setback::TooOld);
+                }
+                Err(setback) => return Err(setback),
+            };
+            has_begun = true;
             match &message {
                 Message::Change(change) => {
                     beyond = if latest == change.item.revision {

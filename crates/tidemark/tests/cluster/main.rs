@@ -11,6 +11,7 @@ mod etcd_api;
 mod etcd_rights;
 mod http_api;
 mod limits;
+mod overtaken;
 mod security;
 mod store;
 mod up;

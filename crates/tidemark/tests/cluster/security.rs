@@ -308,6 +308,40 @@ async fn a_node_is_not_told_the_key_of_a_bad_value_that_is_not_its_own() {
 }
 
 #[tokio::test]
+async fn a_node_is_told_the_encoding_of_a_foreign_value_and_not_its_key() {
+    let cluster = fleet().await;
+    let node = client(&cluster, Subject::node("n1"));
+    let mut watch = node.stream(OWN_PODS).await;
+    watch.initial_state().await;
+    let store = cluster.stores[0].etcd();
+    let written = store.put(&pod_key("theirs"), "k8s\0\n\t").await;
+    let mut errors = vec![watch.next_change().await["object"].take()];
+    let resume = |after: i64| format!("{OWN_PODS}&watch=true&resourceVersion={after}");
+    for path in [
+        OWN_PODS,
+        "/api/v1/namespaces/default/pods/mine-1",
+        &resume(0),
+        &resume(written),
+    ] {
+        errors.push(node.get(path).await.json());
+    }
+    let reader = client(&cluster, Subject::client("controller", &[Role::Reader]));
+    assert!(reader.get(OWN_PODS).await.text().contains("theirs"));
+    // The value is gone, but a watch that resumes from before it meets it.
+    store.delete(&pod_key("theirs")).await;
+    assert_eq!(node.names(OWN_PODS).await.len(), 2);
+    errors.push(node.watch(&resume(written - 1)).await.next().await["object"].take());
+    for error in errors {
+        assert_eq!(error["code"], 500, "{error}");
+        let text = error.to_string();
+        assert!(
+            text.contains("protobuf") && !text.contains("theirs"),
+            "{text}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn a_declared_collection_has_its_own_owner_field_and_secrets_need_their_grant() {
     let collections = tempfile::NamedTempFile::new().unwrap();
     let volumes = "[[collection]]\ngroup = 'example.com'\nversion = 'v1'\nkind = 'Volume'\nplural = 'volumes'\nowner = 'status.host'\n";

@@ -1,0 +1,66 @@
+//! Sends watchers to other caches when this one loses its window to compaction.
+//!
+//! The store's history is still the same, so a cache that did not lag can resume them. This one
+//! does not know whether there is another, and a balancer may bring a client straight back. So for
+//! a while it ends such a client's watch again, and only then says "too old".
+
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+/// All that a client loses if there is no other cache.
+const PERIOD: Duration = Duration::from_secs(3);
+const MIN_PAUSE: Duration = Duration::from_millis(25);
+
+/// When the latest evacuation from the present history began.
+#[derive(Default)]
+pub struct Evacuation(watch::Sender<Option<Instant>>);
+
+impl Evacuation {
+    pub fn begin(&self) {
+        self.0.send_replace(Some(Instant::now()));
+    }
+
+    /// Nobody can resume the watchers of a history that was replaced.
+    pub fn cancel(&self) {
+        self.0.send_replace(None);
+    }
+
+    /// Whether it concerns a watch that was asked for at `arrived`.
+    pub fn began_since(&self, arrived: Instant) -> bool {
+        *self.0.borrow() >= Some(arrived)
+    }
+
+    /// Completes once [`Evacuation::began_since`] holds.
+    pub async fn wait_since(&self, arrived: Instant) {
+        let mut began = self.0.subscribe();
+        _ = began.wait_for(|began| *began >= Some(arrived)).await;
+    }
+
+    /// While it lasts: how long to hold a client that came back before sending it off again. That
+    /// doubles each time, so a client gets eight tries and does not spin.
+    pub fn pause(&self) -> Option<Duration> {
+        let elapsed = self.0.borrow().as_ref()?.elapsed();
+        (elapsed < PERIOD).then(|| elapsed.max(MIN_PAUSE).min(PERIOD - elapsed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_that_keeps_coming_back_is_sent_off_a_few_times_and_no_more() {
+        let (evacuation, began) = (Evacuation::default(), Instant::now());
+        assert_eq!(evacuation.pause(), None);
+        evacuation.begin();
+        let mut tries = 0;
+        while let Some(pause) = evacuation.pause() {
+            tokio::time::sleep(pause).await;
+            tries += 1;
+        }
+        assert_eq!((tries, began.elapsed()), (8, PERIOD));
+        assert!(evacuation.began_since(began) && !evacuation.began_since(Instant::now()));
+    }
+}
