@@ -16,6 +16,7 @@ use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use socket2::{SockRef, TcpKeepalive};
+use tokio::io::BufReader;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -35,8 +36,10 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
 /// Go's HTTP/2 client allows as much.
 pub const STREAM_WINDOW: u32 = 4 << 20;
 pub const CONNECTION_WINDOW: u32 = 1 << 30;
+/// Each connection keeps its buffer, and touching gigabytes of new memory would slow a storm.
+pub const SMALL_READ_BYTES: usize = 32 << 10;
 
-pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+pub type Stream = Either<TcpStream, Box<TlsStream<BufReader<TcpStream>>>>;
 
 /// A URL, resolved once.
 #[derive(Clone, Debug)]
@@ -146,17 +149,20 @@ impl Dialer {
         })
     }
 
-    /// Adds TLS if the target's URL asks for it.
+    /// Adds TLS if the target's URL asks for it, reading the socket `read_bytes` at a time where
+    /// rustls would read 4 KB.
     pub async fn secure(
         &self,
         target: &Target,
         stream: TcpStream,
         http2: bool,
+        read_bytes: usize,
     ) -> io::Result<Stream> {
         let Some(name) = target.tls_name.clone() else {
             return Ok(Either::Left(stream));
         };
         let connector = if http2 { &self.http2 } else { &self.http1 };
+        let stream = BufReader::with_capacity(read_bytes, stream);
         let secured =
             tokio::time::timeout(HANDSHAKE_TIMEOUT, connector.connect(name, stream)).await??;
         Ok(Either::Right(Box::new(secured)))
@@ -179,7 +185,7 @@ impl Dialer {
     pub async fn get(&self, target: &Target, path: &str, patience: Duration) -> Result<Bytes> {
         let exchange = async {
             let stream = self
-                .secure(target, target.connect(None).await?, false)
+                .secure(target, target.connect(None).await?, false, SMALL_READ_BYTES)
                 .await?;
             let (mut sender, connection) =
                 hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
@@ -208,7 +214,12 @@ impl Dialer {
             let (dialer, target) = (dialer.clone(), target.clone());
             async move {
                 dialer
-                    .secure(&target, target.connect(client).await?, true)
+                    .secure(
+                        &target,
+                        target.connect(client).await?,
+                        true,
+                        SMALL_READ_BYTES,
+                    )
                     .await
                     .map(TokioIo::new)
             }

@@ -11,11 +11,10 @@ use super::fleet::Fleet;
 use super::server::Role;
 use crate::check::{Checker, Verdict};
 use crate::clock;
-use crate::dial::Target;
 use crate::link::Report;
 use crate::objects::{Filter, Selector};
 use crate::observation::{Answer, Demand, Observation};
-use crate::reader::{Route, etcd};
+use crate::reader::{Route, Servers, etcd};
 use crate::report::Measurer;
 
 const DRAIN_POLL_SECONDS: f64 = 0.25;
@@ -73,7 +72,7 @@ impl Run<'_> {
             .servers
             .iter()
             .filter(|server| server.role == Role::Store);
-        let targets: Arc<[Target]> = stores.map(|store| store.target.clone()).collect();
+        let targets: Servers = stores.map(|store| Arc::new(store.target.clone())).collect();
         let mut selectors = Vec::new();
         for (collection, each) in (0..).zip(&self.writers.catalog.collections) {
             let namespaces = 0..=each.namespace_of(each.keys.end - 1);
@@ -83,11 +82,7 @@ impl Run<'_> {
             }));
         }
         let read = |(turn, selector): (usize, Selector)| {
-            let route = Route {
-                targets: targets.clone(),
-                client: 0,
-                turn,
-            };
+            let route = Route::new(targets.clone(), usize::MAX, turn as u32);
             let mut client = etcd::Client::new(self.dialer.clone(), route, Arc::default());
             let collection = self.writers.catalog.collection(selector).clone();
             let demand = Demand::AtLeast(self.writers.acknowledged());

@@ -1,10 +1,12 @@
 //! Reduces an object's bytes to what the checker compares, without parsing them as JSON.
 
+use std::hash::Hasher;
 use std::sync::LazyLock;
 
 use memchr::memmem::Finder;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
+use twox_hash::XxHash3_64;
+use twox_hash::xxhash3_64::{RawHasher, SecretBuffer};
 
 use super::{KeyId, Placement, Revision, decimal, key_of};
 
@@ -34,10 +36,10 @@ pub struct Fingerprint {
 pub fn fingerprint(object: &[u8]) -> Option<Fingerprint> {
     let object = &object[METADATA.find(object)?..];
     let key = key_of(&object[string_after(&NAME, object)?])?;
-    let mut hasher = Xxh3Default::new();
+    let mut hasher = RawHasher::new(SecretBuffer::default());
     let mut revision = 0;
     match string_after(&RESOURCE_VERSION, object) {
-        None => hasher.update(object),
+        None => hasher.write(object),
         Some(digits) => {
             let (start, end) = (
                 digits.start - RESOURCE_VERSION.needle().len(),
@@ -50,14 +52,14 @@ pub fn fingerprint(object: &[u8]) -> Option<Fingerprint> {
             } else {
                 (start - 1, end)
             };
-            hasher.update(&object[..start]);
-            hasher.update(&object[end..]);
+            hasher.write(&object[..start]);
+            hasher.write(&object[end..]);
         }
     }
     Some(Fingerprint {
         key,
         revision,
-        digest: hasher.digest(),
+        digest: hasher.finish(),
     })
 }
 
@@ -96,7 +98,7 @@ impl Contents {
 
     /// Hashed together, so that two objects cannot swap revisions unnoticed.
     fn term(object: Fingerprint) -> u64 {
-        xxh3_64_with_seed(&object.revision.to_le_bytes(), object.digest)
+        XxHash3_64::oneshot_with_seed(object.digest, &object.revision.to_le_bytes())
     }
 }
 

@@ -6,7 +6,7 @@ use std::fmt::{self, Display, Write};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_distr::{Distribution, LogNormal};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use super::{
     Collection, KeyId, OBJECTS_PER_APP, Placement, namespace_name, node_name, object_name,
@@ -56,8 +56,9 @@ pub fn render(
     placement: Placement,
     serial: u64,
 ) -> String {
-    let generator =
-        |number: u32, seed| SmallRng::seed_from_u64(xxh3_64_with_seed(&number.to_le_bytes(), seed));
+    let generator = |number: u32, seed| {
+        SmallRng::seed_from_u64(XxHash3_64::oneshot_with_seed(seed, &number.to_le_bytes()))
+    };
     let mut object = Object {
         text: String::with_capacity(2 * collection.mean_bytes as usize),
         collection,

@@ -13,7 +13,8 @@ use tonic::{Code, Status, Streaming};
 
 use super::log::Log;
 use super::parse::malformed;
-use super::{Item, Outcome, Route};
+use super::route::{Attempt, Route};
+use super::{Item, Outcome};
 use crate::dial::Dialer;
 use crate::objects::{Collection, Contents, Filter, Fingerprint, Revision, fingerprint, placement};
 use crate::observation::{Demand, Event, Interruption};
@@ -80,10 +81,8 @@ impl Client {
     /// Takes the channel. It is put back after a success, so a failure moves on to the next server.
     fn channel(&mut self) -> Outcome<Channel> {
         let another = || {
-            Some(
-                self.dialer
-                    .channel(&self.route.next_round().next()?, Some(self.route.client)),
-            )
+            let target = self.route.next(&mut Attempt::default())?;
+            Some(self.dialer.channel(&target, Some(self.route.client)))
         };
         self.channel
             .take()

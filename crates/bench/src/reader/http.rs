@@ -1,5 +1,7 @@
 //! One reader's HTTP connection, and the bodies that arrive on it.
 
+use std::cell::RefCell;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,22 +14,25 @@ use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use socket2::{SockRef, Socket};
 
+use super::Outcome;
 use super::log::Log;
 use super::parse::{failure, malformed};
-use super::{Outcome, Route};
-use crate::dial::{CONNECTION_WINDOW, Dialer, STREAM_WINDOW, Target};
+use super::route::{Attempt, Route};
+use crate::dial::{CONNECTION_WINDOW, Dialer, SMALL_READ_BYTES, STREAM_WINDOW, Target};
 use crate::observation::Interruption;
-use crate::workload::Class;
+use crate::workload::{Action, Class};
 
 /// Fits a core's cache, so a chunk is hashed without going back to memory.
 const BULK_READ_BYTES: usize = 256 << 10;
-/// Each connection keeps its buffer, and touching gigabytes of new memory would slow a storm.
-const SMALL_READ_BYTES: usize = 32 << 10;
 /// A class no larger than this gets the large buffers.
 const FEW_READERS: u32 = 1000;
-const INFLATE_BYTES: usize = 64 << 10;
 /// Only guards against a server that never answers: holding a request is allowed.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
+
+thread_local! {
+    /// Shared by a thread's readers, so that it stays in the core's cache.
+    static INFLATED: RefCell<Vec<u8>> = RefCell::new(Vec::with_capacity(BULK_READ_BYTES));
+}
 
 /// An agent's HTTP/2 connection, which all its readers use.
 pub type SharedConnection =
@@ -74,8 +79,7 @@ impl Client {
             .is_some_and(|socket| socket.peer_addr().is_err())
     }
 
-    /// Keeps the connection if it still works. Otherwise tries each server in turn, as a balancer
-    /// in front of them would.
+    /// Keeps the connection if it still works. Otherwise makes one attempt at a new one.
     pub async fn connect(&mut self) -> Outcome<()> {
         let usable = match &mut self.connection {
             Some((_, Sender::Http1(sender))) => sender.ready().await.is_ok(),
@@ -95,10 +99,14 @@ impl Client {
             self.connection = Some((target.clone(), Sender::Http2(sender.clone())));
             return Ok(());
         }
-        for target in self.route.next_round() {
+        let mut attempt = Attempt::default();
+        while let Some(target) = self.route.next(&mut attempt) {
             let Ok(sender) = self.open(&target).await else {
                 continue;
             };
+            self.route.accepted(attempt);
+            // A copy, because only the route counts as a client of the server.
+            let target = Target::clone(&target);
             if let (Some(shared), Sender::Http2(sender)) = (&mut shared, &sender) {
                 **shared = Some((target.clone(), sender.clone()));
             }
@@ -108,14 +116,20 @@ impl Client {
         Err(Interruption::Unreachable)
     }
 
-    async fn open(&mut self, target: &Target) -> anyhow::Result<Sender> {
+    async fn open(&mut self, target: &Target) -> io::Result<Sender> {
         let stream = target.connect(Some(self.route.client)).await?;
         if self.class.stall_seconds > 0.0 {
             self.socket = Some(SockRef::from(&stream).try_clone()?);
         }
+        let read_bytes = if self.class.readers() <= FEW_READERS && self.class.action != Action::Get
+        {
+            BULK_READ_BYTES
+        } else {
+            SMALL_READ_BYTES
+        };
         let stream = TokioIo::new(
             self.dialer
-                .secure(target, stream, self.shared.is_some())
+                .secure(target, stream, self.shared.is_some(), read_bytes)
                 .await?,
         );
         if self.shared.is_some() {
@@ -123,18 +137,17 @@ impl Client {
             builder
                 .initial_stream_window_size(STREAM_WINDOW)
                 .initial_connection_window_size(CONNECTION_WINDOW);
-            let (sender, connection) = builder.max_frame_size(1 << 20).handshake(stream).await?;
+            let (sender, connection) = builder
+                .max_frame_size(1 << 20)
+                .handshake(stream)
+                .await
+                .map_err(io::Error::other)?;
             tokio::spawn(connection);
             return Ok(Sender::Http2(sender));
         }
         let mut builder = http1::Builder::new();
-        let few = self.class.readers() <= FEW_READERS;
-        builder.read_buf_exact_size(Some(if few {
-            BULK_READ_BYTES
-        } else {
-            SMALL_READ_BYTES
-        }));
-        let (sender, connection) = builder.handshake(stream).await?;
+        builder.read_buf_exact_size(Some(read_bytes));
+        let (sender, connection) = builder.handshake(stream).await.map_err(io::Error::other)?;
         tokio::spawn(connection);
         Ok(Sender::Http1(sender))
     }
@@ -164,7 +177,7 @@ impl Client {
             .is_some_and(|encoding| encoding == "gzip");
         let mut body = Body {
             incoming,
-            inflater: gzip.then(|| (Decompress::new_gzip(15), Vec::with_capacity(INFLATE_BYTES))),
+            inflater: gzip.then(|| Decompress::new_gzip(15)),
             bytes_per_second: self.class.bytes_per_second,
             log: self.log.clone(),
         };
@@ -185,7 +198,7 @@ pub fn number<T: std::str::FromStr>(headers: &HeaderMap, name: &str) -> Option<T
 
 pub struct Body {
     incoming: Incoming,
-    inflater: Option<(Decompress, Vec<u8>)>,
+    inflater: Option<Decompress>,
     bytes_per_second: u32,
     log: Arc<Log>,
 }
@@ -202,7 +215,9 @@ impl Body {
         self.log.count_received(chunk.len());
         match &mut self.inflater {
             None => consume(&chunk)?,
-            Some((inflater, output)) => inflate(inflater, &chunk, output, consume)?,
+            Some(inflater) => {
+                INFLATED.with_borrow_mut(|output| inflate(inflater, &chunk, output, consume))?
+            }
         }
         if self.bytes_per_second > 0 {
             crate::clock::sleep_seconds(chunk.len() as f64 / f64::from(self.bytes_per_second))

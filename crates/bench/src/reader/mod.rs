@@ -7,6 +7,7 @@ mod kube;
 mod log;
 mod parse;
 mod retry;
+mod route;
 mod source;
 
 use std::collections::HashMap;
@@ -20,7 +21,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::clock::{self, Micros};
-use crate::dial::{Dialer, Target};
+use crate::dial::Dialer;
 use crate::objects::{Catalog, Revision, Selector};
 use crate::observation::{Answer, Demand, Event, Interruption, Observation, ReaderId};
 use crate::worker::Floors;
@@ -28,6 +29,7 @@ use crate::workload::{Action, Class, Protocol};
 pub use kube::selection_path;
 use log::Log;
 pub use log::Recorder;
+pub use route::{Route, Servers};
 use source::Source;
 
 type Outcome<T> = Result<T, Interruption>;
@@ -45,36 +47,13 @@ pub enum Item {
     },
 }
 
-/// The servers that one client may use, and which it tries first.
-pub struct Route {
-    pub targets: Arc<[Target]>,
-    pub client: u32,
-    pub turn: usize,
-}
-
-impl Route {
-    /// Every server once. Each round begins one further on and goes round in the client's own
-    /// direction, so the clients of a dead server spread over the others.
-    fn next_round(&mut self) -> impl Iterator<Item = Target> + use<> {
-        let (targets, first) = (self.targets.clone(), self.turn);
-        let count = targets.len();
-        let step = if (self.client as usize / count.max(1)).is_multiple_of(2) {
-            1
-        } else {
-            count - 1
-        };
-        self.turn += step;
-        (0..count).map(move |offset| targets[(first + offset * step) % count].clone())
-    }
-}
-
 /// What all the readers of one worker share.
 pub struct Context {
     pub catalog: Catalog,
     pub dialer: Dialer,
-    pub stores: Arc<[Target]>,
-    pub http: Arc<[Target]>,
-    pub etcd: Arc<[Target]>,
+    pub stores: Servers,
+    pub http: Servers,
+    pub etcd: Servers,
     pub floors: Floors,
     pub connections: Mutex<HashMap<u32, http::SharedConnection>>,
 }
@@ -111,16 +90,11 @@ impl Reader {
             // A cluster without caches is read at its stores.
             _ => (&context.stores, false),
         };
-        let targets = if class.one_cache {
-            targets.iter().take(1).cloned().collect()
-        } else {
-            targets.clone()
-        };
-        let route = Route {
-            targets,
-            client: u32::from(id.class) * ADDRESSES_PER_CLASS + agent,
-            turn: agent as usize,
-        };
+        let route = Route::new(
+            targets.clone(),
+            if class.one_cache { 1 } else { usize::MAX },
+            u32::from(id.class) * ADDRESSES_PER_CLASS + agent,
+        );
         let dialer = context.dialer.clone();
         let source = if kube {
             let shared = (class.protocol == Protocol::Http2)

@@ -18,7 +18,7 @@ use crate::dial::{Dialer, Target};
 use crate::link::{self, Hello, Inbox, Outbox, Purpose, Report, Share, ToWorker};
 use crate::objects::Revision;
 use crate::observation::ReaderId;
-use crate::reader::{Context, Reader, Recorder};
+use crate::reader::{Context, Reader, Recorder, Servers};
 use crate::usage;
 use crate::workload::Class;
 pub use floors::Floors;
@@ -69,9 +69,9 @@ pub async fn run(options: Options) -> Result<()> {
     let context = Arc::new(Context {
         catalog: setup.catalog,
         dialer,
-        stores: Target::resolve_all(&setup.endpoints.stores).await?.into(),
-        http: Target::resolve_all(&setup.endpoints.http).await?.into(),
-        etcd: Target::resolve_all(&setup.endpoints.etcd).await?.into(),
+        stores: servers(&setup.endpoints.stores).await?,
+        http: servers(&setup.endpoints.http).await?,
+        etcd: servers(&setup.endpoints.etcd).await?,
         floors,
         connections: Mutex::default(),
     });
@@ -95,6 +95,11 @@ pub async fn run(options: Options) -> Result<()> {
     ];
     _ = futures::future::select_all(tasks).await.0?;
     Ok(())
+}
+
+async fn servers(urls: &[String]) -> Result<Servers> {
+    let targets = Target::resolve_all(urls).await?;
+    Ok(targets.into_iter().map(Arc::new).collect())
 }
 
 async fn join(options: &Options, purpose: Purpose) -> Result<(Inbox, Outbox)> {

@@ -26,7 +26,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tonic::Status;
 use tonic::transport::Channel;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use crate::check::{Effect, Ledger, Version, Write};
 use crate::clock::{self, Micros};
@@ -249,7 +249,7 @@ impl Writers {
             };
             let effect = Effect {
                 key: id,
-                put: Some((Version { digest, placement }, xxh3_64(&value))),
+                put: Some((Version { digest, placement }, XxHash3_64::oneshot(&value))),
             };
             anyhow::Ok((
                 Request::RequestPut(PutRequest {

@@ -10,7 +10,7 @@ use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::{CompactionRequest, WatchCreateRequest};
 use tidemark_proto::mvccpb::event::EventType;
 use tonic::Status;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::store::{PATIENCE, REQUEST_TIMEOUT, RETRY_PAUSE};
 use super::{OFFERED, Writers};
@@ -120,7 +120,7 @@ impl Writers {
                 };
                 let change = key_of(&stored.key)
                     .filter(ours)
-                    .map(|key| (key, put.then(|| xxh3_64(&stored.value))));
+                    .map(|key| (key, put.then(|| XxHash3_64::oneshot(&stored.value))));
                 revisions
                     .entry(stored.mod_revision)
                     .or_default()

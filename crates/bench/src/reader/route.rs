@@ -1,0 +1,137 @@
+//! Which server a client connects to. Each worker stands in for a TCP balancer that counts
+//! connections. It makes no health checks, so a server that accepts and cannot answer gets clients.
+
+use std::sync::Arc;
+
+use crate::dial::Target;
+
+/// One try and three retries, as in `deploy/haproxy.cfg`.
+const TRIES_PER_ATTEMPT: usize = 4;
+
+/// A server's count of references tells how many of this worker's clients are on it.
+pub type Servers = Arc<[Arc<Target>]>;
+
+/// One client's choice among the servers.
+pub struct Route {
+    pub client: u32,
+    servers: Servers,
+    /// The servers that this client has tried or left. They come last until it has been to all.
+    visited: Vec<bool>,
+    place: Option<Arc<Target>>,
+}
+
+/// The servers that one attempt to connect has tried.
+#[derive(Default)]
+pub struct Attempt(Vec<usize>);
+
+impl Route {
+    /// The client uses only the first `most` servers.
+    pub fn new(servers: Servers, most: usize, client: u32) -> Self {
+        Self {
+            client,
+            visited: vec![false; servers.len().min(most)],
+            servers,
+            place: None,
+        }
+    }
+
+    /// Moves to the server with the fewest clients, or to none if the attempt is used up.
+    pub fn next(&mut self, attempt: &mut Attempt) -> Option<Arc<Target>> {
+        self.place = None;
+        if !self.visited.contains(&false) {
+            self.visited.fill(false);
+        }
+        let count = self.visited.len();
+        // Ties go by the client's number, which spreads clients that each have a worker of their own.
+        let chosen = (0..count)
+            .map(|offset| (self.client as usize + offset) % count)
+            .filter(|server| attempt.0.len() < TRIES_PER_ATTEMPT && !attempt.0.contains(server))
+            .min_by_key(|&server| {
+                (
+                    self.visited[server],
+                    Arc::strong_count(&self.servers[server]),
+                )
+            })?;
+        attempt.0.push(chosen);
+        self.visited[chosen] = true;
+        self.place = Some(self.servers[chosen].clone());
+        self.place.clone()
+    }
+
+    /// The last server tried took the connection, so the others' refusals are forgotten.
+    pub fn accepted(&mut self, Attempt(tried): Attempt) {
+        for (server, visited) in self.visited.iter_mut().enumerate() {
+            *visited = tried.last() == Some(&server);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn fleet(servers: usize, clients: u32) -> Vec<Route> {
+        let urls: Vec<_> = (0..servers)
+            .map(|port| format!("http://127.0.0.1:{port}"))
+            .collect();
+        let targets = Target::resolve_all(&urls).await.unwrap();
+        let servers: Servers = targets.into_iter().map(Arc::new).collect();
+        (0..clients)
+            .map(|client| Route::new(servers.clone(), usize::MAX, client))
+            .collect()
+    }
+
+    /// One attempt. Returns the server that took it.
+    fn connect(route: &mut Route, listens: impl Fn(usize) -> bool) -> Option<usize> {
+        let mut attempt = Attempt::default();
+        while route.next(&mut attempt).is_some() {
+            let server = *attempt.0.last().unwrap();
+            if listens(server) {
+                route.accepted(attempt);
+                return Some(server);
+            }
+        }
+        None
+    }
+
+    #[tokio::test]
+    async fn the_first_of_twelve_servers_to_listen_gets_no_more_than_its_share() {
+        let mut routes = fleet(12, 1200).await;
+        for (client, route) in routes.iter_mut().enumerate() {
+            (0..client % 7).for_each(|_| assert_eq!(connect(route, |_| false), None));
+        }
+        let mut clients = [0; 12];
+        // A fifth of the clients come while it is alone.
+        for (client, route) in routes.iter_mut().enumerate() {
+            let early = connect(route, |server| server == 0 || client >= 240);
+            clients[early.or_else(|| connect(route, |_| true)).unwrap()] += 1;
+        }
+        assert!(
+            clients.iter().all(|each| (90..=110).contains(each)),
+            "{clients:?}"
+        );
+    }
+
+    #[tokio::test]
+    async fn a_client_finds_the_only_server_that_listens() {
+        for (servers, attempts) in [(3, 1), (12, 3)] {
+            for route in &mut fleet(servers, 24).await {
+                connect(route, |_| true).unwrap();
+                let found = (0..attempts).find_map(|_| connect(route, |server| server == 1));
+                assert_eq!(found, Some(1));
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_client_that_is_sent_away_does_not_go_straight_back_to_the_emptiest_server() {
+        let mut routes = fleet(3, 30).await;
+        let first: Vec<_> = routes
+            .iter_mut()
+            .map(|route| connect(route, |_| true))
+            .collect();
+        for (route, first) in routes.iter_mut().zip(first) {
+            assert_ne!(connect(route, |_| true), first);
+        }
+    }
+}
