@@ -1,9 +1,10 @@
-//! Sends watchers to other caches when this one loses its window to compaction.
+//! Sends watchers to other caches while this one cannot resume them.
 //!
-//! The store's history is still the same, so a cache that did not lag can resume them. This one
-//! does not know whether there is another, and a balancer may bring a client straight back. So for
-//! a while it ends such a client's watch again, and only then says "too old".
+//! When it loses its window to compaction, a cache that did not lag still can. This one does not
+//! know whether there is another, and a balancer may bring a client straight back. So for a while it
+//! ends such a client's watch again, and only then says "too old".
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -12,37 +13,49 @@ use tokio::time::Instant;
 /// All that a client loses if there is no other cache.
 const PERIOD: Duration = Duration::from_secs(3);
 const MIN_PAUSE: Duration = Duration::from_millis(25);
+/// A cache that starts beside ready ones meets a trickle of resumes. A flood means that all caches
+/// are starting, and passing it round would only slow them down.
+const REFERRALS_WHILE_STARTING: usize = 500;
 
-/// When the latest evacuation from the present history began.
 #[derive(Default)]
-pub struct Evacuation(watch::Sender<Option<Instant>>);
+pub struct Evacuation {
+    /// When the latest one from the present history began.
+    began: watch::Sender<Option<Instant>>,
+    resumes_while_starting: AtomicUsize,
+}
 
 impl Evacuation {
     pub fn begin(&self) {
-        self.0.send_replace(Some(Instant::now()));
+        self.began.send_replace(Some(Instant::now()));
     }
 
     /// Nobody can resume the watchers of a history that was replaced.
     pub fn cancel(&self) {
-        self.0.send_replace(None);
+        self.began.send_replace(None);
     }
 
     /// Whether it concerns a watch that was asked for at `arrived`.
     pub fn began_since(&self, arrived: Instant) -> bool {
-        *self.0.borrow() >= Some(arrived)
+        *self.began.borrow() >= Some(arrived)
     }
 
     /// Completes once [`Evacuation::began_since`] holds.
     pub async fn wait_since(&self, arrived: Instant) {
-        let mut began = self.0.subscribe();
+        let mut began = self.began.subscribe();
         _ = began.wait_for(|began| *began >= Some(arrived)).await;
     }
 
     /// While it lasts: how long to hold a client that came back before sending it off again. That
     /// doubles each time, so a client gets eight tries and does not spin.
     pub fn pause(&self) -> Option<Duration> {
-        let elapsed = self.0.borrow().as_ref()?.elapsed();
+        let elapsed = self.began.borrow().as_ref()?.elapsed();
         (elapsed < PERIOD).then(|| elapsed.max(MIN_PAUSE).min(PERIOD - elapsed))
+    }
+
+    /// The same for a client that resumes before the first fill.
+    pub fn pause_while_starting(&self) -> Option<Duration> {
+        let earlier = self.resumes_while_starting.fetch_add(1, Relaxed);
+        (earlier < REFERRALS_WHILE_STARTING).then_some(MIN_PAUSE)
     }
 }
 

@@ -1,4 +1,4 @@
-//! Shortens the lives of watches after clients have been displaced, so that load evens out.
+//! Decides when watchers move on: gradually in a drain, and early once clients have been displaced.
 //!
 //! A cache sees neither the others nor the balancer. But when resuming clients swell its number of
 //! watchers, some cache has lost them, and will be empty when it is back. One round of reconnects
@@ -12,6 +12,10 @@ use crate::ticks::{TICK, Ticks, seconds};
 const SHORTEST_ROUND: Ticks = seconds(20);
 /// Fewer additional watchers than this are chance, and no burden.
 const MIN_SURGE: usize = 50;
+/// Watchers that all left at once would queue at the next cache, or overflow its port.
+const DEPARTURE_GAP: Duration = Duration::from_micros(250);
+/// Well within the time that a stopping server gives its connections.
+const LONGEST_DRAIN: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Rebalancer {
@@ -37,6 +41,11 @@ impl Rebalancer {
         if self.gained >= MIN_SURGE.max(watchers / 5) {
             (self.gained, self.since_surge) = (0, Some(0));
         }
+    }
+
+    /// The time over which the watchers leave when all are told to.
+    pub fn drain_time(&self) -> Duration {
+        (DEPARTURE_GAP * self.watchers as u32).min(LONGEST_DRAIN)
     }
 
     /// The longest that a watcher should stay now, if there has been a surge.

@@ -76,6 +76,9 @@ fn read_catalog(options: &Options) -> anyhow::Result<Catalog> {
 
 /// Ready means able to prove freshness, so the check is a proof.
 async fn check_ready(cache: Arc<Cache>) -> Result<(), String> {
+    if cache.evacuation.pause().is_some() {
+        return Err("the cache is sending its watchers to others".to_owned());
+    }
     let proof = match cache.is_filled() {
         true => tokio::time::timeout(READINESS_PATIENCE, cache.barrier())
             .await

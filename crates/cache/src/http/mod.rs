@@ -32,6 +32,10 @@ const FUTURE_PATIENCE: Duration = Duration::from_secs(3);
 /// How long a resuming client is held while the window is extended back to it.
 const BACKFILL_PATIENCE: Duration = Duration::from_secs(10);
 
+/// Marks the response of a watch, whose connection may be told to close long after its head left.
+#[derive(Clone)]
+struct Open;
+
 /// One read that is being answered.
 struct Call {
     cache: Arc<Cache>,
@@ -48,8 +52,11 @@ impl Cache {
     pub async fn respond(self: &Arc<Self>, peer: &Peer, request: &Parts) -> Response<Body> {
         let answer = self.try_respond(peer, request).await;
         let mut response = answer.unwrap_or_else(|status| self.refuse(&status));
+        let is_closing = peer.connection.closing().now_or_never().is_some();
         // Or the client would send its next request into a connection that is about to close.
-        if request.version < Version::HTTP_2 && peer.connection.closing().now_or_never().is_some() {
+        if request.version < Version::HTTP_2
+            && (is_closing || response.extensions().get::<Open>().is_some())
+        {
             response
                 .headers_mut()
                 .insert(CONNECTION, HeaderValue::from_static("close"));

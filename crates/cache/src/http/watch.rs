@@ -14,7 +14,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::encoding::{self, Piece};
 use super::objects::{CHUNK_BYTES, Framing, Objects, stored, unix_time};
-use super::{Call, describe, json};
+use super::{Call, Open, describe, json};
+use crate::Cache;
 use crate::index::{Event, Index, Record, View};
 use crate::outflow::Registered;
 use crate::selection::{SCAN_STEP, Selection, Unreadable, matches, watch_topic};
@@ -37,7 +38,9 @@ pub async fn watch(
 ) -> Result<Response<Body>, Status> {
     let cache = call.cache.clone();
     if let WatchStart::After(revision) = start
-        && let Some(pause) = cache.referral(Revision(revision))
+        && let Some(pause) = cache
+            .referral(Revision(revision))
+            .or_else(|| referral_while_starting(&cache, Revision(revision), bookmarks))
     {
         return Ok(refer(call, Revision(revision), bookmarks, pause).await);
     }
@@ -51,6 +54,13 @@ pub async fn watch(
         }
         outcome => outcome,
     }
+}
+
+/// A client that takes no bookmarks cannot be sent off in less time than a refill takes.
+fn referral_while_starting(cache: &Cache, after: Revision, bookmarks: bool) -> Option<Duration> {
+    let is_starting = cache.metrics.refills.get() == 0;
+    (is_starting && bookmarks && after <= cache.upstream.borrow().revision)
+        .then(|| cache.evacuation.pause_while_starting())?
 }
 
 /// Ends a watch before it began, and closes its connection. After a 429 client-go would back off
@@ -138,6 +148,7 @@ async fn begin(call: Call, start: WatchStart, bookmarks: bool) -> Result<Respons
         after.unwrap_or(revision),
         passed_over.as_deref(),
     );
+    response.extensions_mut().insert(Open);
     Ok(response)
 }
 
@@ -236,6 +247,7 @@ impl Watcher {
                 }
             }
             let ends = began + lifetime;
+            let mut leaves = ends;
             let mut closing = pin!(connection.closing().fuse());
             let mut timer = pin!(sleep_until(ends.min(Instant::now() + cache.jitter(interval / 2..interval))));
             let (mut is_ending, mut owes_bookmark, mut is_moving) = (false, false, false);
@@ -274,14 +286,20 @@ impl Watcher {
                 }
                 (is_ending, owes_bookmark) = tokio::select! {
                     biased;
-                    () = &mut closing => (true, true),
+                    () = &mut closing => {
+                        let is_urgent = cache.evacuation.began_since(self.output.call.arrived);
+                        let drain_time = cache.rebalancer.lock().drain_time();
+                        leaves = ends.min(Instant::now() + cache.jitter(Duration::ZERO..drain_time));
+                        timer.as_mut().reset(leaves);
+                        (is_urgent, is_urgent)
+                    }
                     () = &mut timer => {
                         let now = Instant::now();
-                        timer.as_mut().reset(ends.min(now + interval));
+                        timer.as_mut().reset(leaves.min(now + interval));
                         let round = cache.rebalancer.lock().round().filter(|_| self.bookmarks);
                         is_moving = cache.is_cut_off()
                             || round.is_some_and(|round| now - began >= round.mul_f64(share_of_round.as_secs_f64()));
-                        (now >= ends || is_moving, true)
+                        (now >= leaves || is_moving, true)
                     }
                     () = self.cursor.ready() => (false, false),
                 };

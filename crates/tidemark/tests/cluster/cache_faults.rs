@@ -449,6 +449,15 @@ async fn a_starting_cache_holds_requests_until_it_has_filled() {
 }
 
 #[tokio::test]
+async fn a_watch_warns_that_its_connection_will_not_be_used_again() {
+    let cluster = Cluster::start(1, 1).await;
+    let (http, path) = (cluster.caches[0].http(), resume("", 1));
+    let response = http.try_send("GET", &path).await.unwrap();
+    assert_eq!(response.headers()["connection"], "close");
+    assert!(!http.get(PODS).await.headers.contains_key("connection"));
+}
+
+#[tokio::test]
 async fn a_refill_under_writes_outlives_compaction_and_a_member_that_stops_answering() {
     let cluster = Cluster::start(3, 1).await;
     let cache = &cluster.caches[0];
