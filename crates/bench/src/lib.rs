@@ -73,6 +73,9 @@ struct RunOptions {
     /// The first of the cluster's 100 ports [default: any that are free].
     #[arg(long, value_name = "PORT", help_heading = OWN_CLUSTER, conflicts_with = "given")]
     base_port: Option<u16>,
+    /// Start the servers from another build of tidemark [default: this one].
+    #[arg(long, value_name = "PROGRAM", help_heading = OWN_CLUSTER, conflicts_with = "given")]
+    servers: Option<PathBuf>,
     /// Use TLS with client certificates everywhere.
     #[arg(long, help_heading = OWN_CLUSTER, conflicts_with = "given")]
     tls: bool,

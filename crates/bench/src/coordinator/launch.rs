@@ -84,7 +84,11 @@ impl OwnCluster {
                 file.display()
             );
         }
-        let mut up = Command::new(std::env::current_exe()?);
+        let program = options
+            .servers
+            .clone()
+            .map_or_else(std::env::current_exe, Ok)?;
+        let mut up = Command::new(&program);
         up.arg("up").arg("--data-dir").arg(&directory);
         let (base_port, ports) = match options.base_port {
             Some(port) => (port, None),
@@ -119,7 +123,8 @@ impl OwnCluster {
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log)
-            .spawn()?;
+            .spawn()
+            .with_context(|| format!("starting {}", program.display()))?;
         Ok(Self {
             up,
             file,

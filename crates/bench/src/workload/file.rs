@@ -31,6 +31,7 @@ const BUILT_IN: &[(&str, &str)] = workloads![
     "selectors",
     "comparison",
     "goals",
+    "direct",
     "stretch",
     "observe",
     "observe-wide",
