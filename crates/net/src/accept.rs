@@ -61,6 +61,12 @@ fn listen(address: SocketAddr, shared: bool) -> io::Result<std::net::TcpListener
     socket.set_reuse_address(true)?;
     socket.set_reuse_port(shared)?;
     socket.set_nonblocking(true)?;
+    // Nothing congests loopback, and a system default that paces packets, such as BBR, would spend
+    // a timer on each. Linux lets any process choose Reno.
+    #[cfg(target_os = "linux")]
+    if address.ip().is_loopback() {
+        socket.set_tcp_congestion(b"reno")?;
+    }
     socket.bind(&address.into())?;
     socket.listen(i32::from(u16::MAX))?;
     Ok(socket.into())
