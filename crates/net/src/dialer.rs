@@ -11,6 +11,7 @@ use rustls::pki_types::ServerName;
 use tokio::net::{TcpSocket, TcpStream};
 use tonic::transport::{Channel, Endpoint};
 
+use crate::read_ahead::ReadAhead;
 use crate::server::FRAME_BYTES;
 use crate::socket::{Io, Socket};
 use crate::{BoxError, Security};
@@ -131,7 +132,11 @@ impl Security {
                 return anyhow::Ok(Box::new(socket) as Box<dyn Io>);
             };
             let name = ServerName::try_from(target.bare_host().to_owned())?;
-            Ok(Box::new(tls.connector().connect(name, socket).await?))
+            Ok(Box::new(
+                tls.connector()
+                    .connect(name, ReadAhead::new(socket))
+                    .await?,
+            ))
         };
         let connected = tokio::time::timeout(CONNECT_TIMEOUT, connecting).await;
         connected

@@ -13,6 +13,7 @@ mod identity;
 pub mod monitoring;
 pub mod pki;
 mod preface;
+mod read_ahead;
 mod security;
 mod server;
 mod socket;

@@ -20,6 +20,7 @@ use tower::ServiceExt;
 use crate::accept::{self, Accepted};
 use crate::monitoring::COUNTERS;
 use crate::preface::Sniffed;
+use crate::read_ahead::ReadAhead;
 use crate::socket::{Io, Socket};
 use crate::tls::Tls;
 use crate::{BoxError, Connection, Identity, Listener, Peer, capacity};
@@ -206,7 +207,7 @@ impl<S: Service> Port<S> {
 }
 
 async fn handshake(tls: &Tls, socket: Socket) -> anyhow::Result<(Box<dyn Io>, Identity)> {
-    let stream = tls.acceptor().accept(socket).await?;
+    let stream = tls.acceptor().accept(ReadAhead::new(socket)).await?;
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
     let identity = Identity::from_certificate(chain.first().context("no client certificate")?)?;
     Ok((Box::new(stream), identity))
