@@ -1,7 +1,8 @@
 //! Decides when a list or an initial state may start, by its size in bytes.
 //!
 //! Each size has its own lane, so a small answer never waits for a large one. A lane runs a few
-//! answers at full speed instead of all of them slowly, and takes waiting clients in turns.
+//! answers at full speed instead of all of them slowly, and takes waiting clients in turns. The
+//! largest answers also give way to a crowd of smaller ones: that ends much sooner, and they no later.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -52,22 +53,36 @@ const LANES: [Limits; 3] = [
 /// A lane is flooded when twice as many answers wait as it runs. No speed would satisfy such a
 /// crowd, so the lane slows to about one core's worth and leaves the machine to everything else.
 const FLOODED_BYTES_PER_SECOND: f64 = 500e6;
+/// A flood that has just been refused is about to come back.
+const FLOOD_MEMORY: Ticks = seconds(5);
+/// This many smaller answers at once are a crowd.
+const CROWD: usize = 4;
+const CROWD_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// A bulk answer gives way for at most as long as it would take at this speed, about its best.
+const COURTESY_BYTES_PER_SECOND: f64 = 2e9;
 /// An answer whose reader has kept it waiting this long makes way for another.
 const PARK_AFTER: Ticks = 2;
 /// When a lane has no room left, one that has waited this long for its reader is dropped.
 const EVICT_AFTER: Ticks = seconds(2);
 const PATIENCE: Ticks = seconds(10);
+/// Added to it in part, so that a crowd that came together is not refused, and back, together.
+const PATIENCE_SPREAD: Ticks = seconds(4);
 
 /// The lane is full, or stayed full for too long.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Overloaded;
 
-pub struct Admission([Arc<Mutex<Lane>>; 3]);
+pub struct Admission(Arc<Lanes>);
+
+type Lanes = [Mutex<Lane>; LANES.len()];
 
 /// The right to send one answer.
 pub struct Permit {
-    lane: Arc<Mutex<Lane>>,
+    lanes: Arc<Lanes>,
+    lane: usize,
     serial: u64,
+    /// How much longer it will give way to smaller answers.
+    courtesy: Duration,
 }
 
 struct Lane {
@@ -83,6 +98,7 @@ struct Lane {
     now: Ticks,
     /// When the bytes sent so far are paid for, at the flooded rate.
     paid_until: Option<Instant>,
+    flooded_until: Ticks,
 }
 
 #[derive(Default)]
@@ -99,7 +115,7 @@ struct Answer {
 
 enum State {
     Waiting {
-        since: Ticks,
+        until: Ticks,
         start: oneshot::Sender<()>,
     },
     Running,
@@ -108,8 +124,8 @@ enum State {
 
 impl Default for Admission {
     fn default() -> Self {
-        Self(LANES.map(|limits| {
-            Arc::new(Mutex::new(Lane {
+        Self(Arc::new(LANES.map(|limits| {
+            Mutex::new(Lane {
                 limits,
                 answers: BTreeMap::new(),
                 clients: BTreeMap::new(),
@@ -119,18 +135,28 @@ impl Default for Admission {
                 next_serial: 0,
                 now: 0,
                 paid_until: None,
-            }))
-        }))
+                flooded_until: 0,
+            })
+        })))
     }
 }
 
 impl Admission {
     /// Waits for the turn of an answer of about `bytes`.
     pub async fn admit(&self, outflow: &Arc<Outflow>, bytes: usize) -> Result<Permit, Overloaded> {
-        let lane = self.0[LANES.partition_point(|limits| limits.max_bytes < bytes)].clone();
+        let lane = LANES.partition_point(|limits| limits.max_bytes < bytes);
         let (start, started) = oneshot::channel();
-        let serial = lane.lock().arrive(outflow.clone(), start)?;
-        let permit = Permit { lane, serial };
+        let serial = self.0[lane].lock().arrive(outflow.clone(), start)?;
+        let courtesy = match lane == LANES.len() - 1 {
+            true => Duration::from_secs_f64(bytes as f64 / COURTESY_BYTES_PER_SECOND),
+            false => Duration::ZERO,
+        };
+        let permit = Permit {
+            lanes: self.0.clone(),
+            lane,
+            serial,
+            courtesy,
+        };
         started.await.map(|()| permit).map_err(|_| Overloaded)
     }
 
@@ -140,19 +166,28 @@ impl Admission {
 }
 
 impl Permit {
-    /// Accounts for bytes that were sent, and waits if the lane is flooded.
-    pub async fn pay(&self, bytes: usize) {
+    /// Accounts for bytes to be sent. Waits if the lane is flooded, or smaller answers go first.
+    pub async fn pay(&mut self, bytes: usize) {
         let now = Instant::now();
-        let paid_until = self.lane.lock().charge(bytes, now);
+        let paid_until = self.lanes[self.lane].lock().charge(bytes, now);
         if paid_until > now {
             tokio::time::sleep_until(paid_until).await;
         }
+        while self.courtesy >= CROWD_CHECK_INTERVAL && self.smaller_running() >= CROWD {
+            self.courtesy -= CROWD_CHECK_INTERVAL;
+            tokio::time::sleep(CROWD_CHECK_INTERVAL).await;
+        }
+    }
+
+    fn smaller_running(&self) -> usize {
+        let smaller = self.lanes[..self.lane].iter();
+        smaller.map(|lane| lane.lock().running).sum()
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let mut lane = self.lane.lock();
+        let mut lane = self.lanes[self.lane].lock();
         lane.remove(self.serial);
         lane.start_waiting();
     }
@@ -183,7 +218,7 @@ impl Lane {
             .waiting
             .push_back(self.next_serial);
         let state = State::Waiting {
-            since: self.now,
+            until: self.now + PATIENCE + self.next_serial % PATIENCE_SPREAD,
             start,
         };
         self.answers
@@ -196,8 +231,10 @@ impl Lane {
         let earliest = now.checked_sub(self.limits.burst).unwrap_or(now);
         let cost = Duration::from_secs_f64(bytes as f64 / FLOODED_BYTES_PER_SECOND);
         let paid_until = self.paid_until.unwrap_or(earliest).max(earliest) + cost;
-        let is_flooded = self.answers.len() - self.open > 2 * self.limits.running;
-        *self.paid_until.insert(if is_flooded {
+        if self.answers.len() - self.open > 2 * self.limits.running {
+            self.flooded_until = self.now + FLOOD_MEMORY;
+        }
+        *self.paid_until.insert(if self.now < self.flooded_until {
             paid_until
         } else {
             paid_until.min(now)
@@ -257,7 +294,7 @@ impl Lane {
         self.answers.retain(|_, Answer { outflow, state }| {
             let blocked = outflow.blocked_for(now);
             match state {
-                State::Waiting { since, .. } => return now - *since <= PATIENCE,
+                State::Waiting { until, .. } => return now <= *until,
                 _ if is_full && blocked >= EVICT_AFTER => outflow.connection.abort(),
                 _ => {
                     *state = if blocked >= PARK_AFTER {
@@ -335,7 +372,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_a_flooded_lane_is_slowed() {
         let (admission, client) = (Admission::default(), outflow("greedy"));
-        let running = admit_all(&admission, &client);
+        let mut running = admit_all(&admission, &client);
         let began = Instant::now();
         running[0].pay(BULK).await;
         assert_eq!(began.elapsed(), Duration::ZERO);
@@ -349,6 +386,53 @@ mod tests {
         );
         running[0].pay(1_000_000_000).await;
         assert_eq!(began.elapsed().as_secs(), 2);
+        drop(waiting);
+        running[0].pay(1_000_000_000).await;
+        assert_eq!(began.elapsed().as_secs(), 4, "the flood may come back");
+        admission.tick(FLOOD_MEMORY);
+        running[0].pay(1_000_000_000).await;
+        assert_eq!(began.elapsed().as_secs(), 4);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_bulk_answer_gives_way_while_a_crowd_lasts_but_not_for_ever() {
+        let (admission, client) = (Admission::default(), outflow("client"));
+        let admit = |bytes| {
+            admission
+                .admit(&client, bytes)
+                .now_or_never()
+                .unwrap()
+                .unwrap()
+        };
+        let crowd = || (0..CROWD).map(|_| admit(1000)).collect::<Vec<_>>();
+        let (mut bulk, mut medium, first) = (admit(2_000_000_000), admit(1 << 20), crowd());
+        let began = Instant::now();
+        medium.pay(1).await;
+        assert_eq!(began.elapsed(), Duration::ZERO);
+        tokio::join!(bulk.pay(1), async {
+            tokio::time::sleep(Duration::from_millis(295)).await;
+            drop(first);
+        });
+        assert_eq!(began.elapsed(), Duration::from_millis(300));
+        let _endless = crowd();
+        bulk.pay(1).await;
+        bulk.pay(1).await;
+        assert_eq!(began.elapsed(), Duration::from_secs(1));
+    }
+
+    #[test]
+    fn a_crowd_that_waited_together_is_refused_a_few_at_a_time() {
+        let (admission, client) = (Admission::default(), outflow("greedy"));
+        let _running = admit_all(&admission, &client);
+        let mut waiting: Vec<_> = (0..10 * PATIENCE_SPREAD)
+            .map(|_| Box::pin(admission.admit(&client, BULK)))
+            .collect();
+        for now in 0..=PATIENCE + PATIENCE_SPREAD {
+            admission.tick(now);
+            let before = waiting.len();
+            waiting.retain_mut(|answer| answer.now_or_never().is_none());
+            assert_eq!(before - waiting.len(), if now > PATIENCE { 10 } else { 0 });
+        }
     }
 
     #[test]
@@ -368,7 +452,7 @@ mod tests {
                 .all(|answer| answer.now_or_never().is_none())
         );
         held.truncate(held.len() - 2);
-        admission.tick(PATIENCE + 1);
+        admission.tick(PATIENCE + PATIENCE_SPREAD);
         let outcomes = waiting.map(|answer| answer.now_or_never().unwrap());
         assert_eq!(
             outcomes.each_ref().map(Result::is_ok),

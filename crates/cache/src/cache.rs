@@ -286,14 +286,9 @@ impl Cache {
             let live = self.history.view().head.bytes();
             let allowance =
                 self.settings.window_limit(live) + (live / 2).max(MIN_SNAPSHOT_ALLOWANCE);
-            let oldest_mark = self
-                .metrics
-                .replaced_bytes
-                .get()
-                .saturating_sub(allowance as u64);
             self.metrics
                 .stalled_dropped
-                .inc_by(self.outflows.tick(now, oldest_mark));
+                .inc_by(self.outflows.tick(now, allowance));
             let in_touch = !self.is_cut_off();
             self.in_touch
                 .send_if_modified(|was| std::mem::replace(was, in_touch) != in_touch);

@@ -200,7 +200,7 @@ impl Ingest<'_> {
             .note_applied(self.start.era, Some(self.history.draft().revision()));
         self.cache.metrics.events.inc_by(events as u64);
         let replaced = self.history.draft().window_bytes - window_bytes;
-        self.cache.metrics.replaced_bytes.inc_by(replaced as u64);
+        self.cache.outflows.note_replaced(replaced);
         if events >= MAX_UNPUBLISHED_EVENTS {
             tokio::task::yield_now().await;
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -17,7 +17,6 @@ pub struct Metrics {
     pub barrier_wait: Histogram,
     pub probes: Counter,
     pub events: Counter,
-    pub replaced_bytes: Counter,
     pub refills: Counter,
     pub backfilled: Counter,
     pub feed_moves: Counter,
@@ -35,7 +34,6 @@ impl Default for Metrics {
             barrier_wait: Histogram::new(exponential_buckets(0.000_25, 2.0, 17)),
             probes: Counter::default(),
             events: Counter::default(),
-            replaced_bytes: Counter::default(),
             refills: Counter::default(),
             backfilled: Counter::default(),
             feed_moves: Counter::default(),
@@ -119,7 +117,7 @@ impl Collector for Exporter {
             (
                 "replaced_bytes",
                 "Memory of the versions that they replaced.",
-                &total.replaced_bytes,
+                &ConstCounter::new(self.0.outflows.replaced_bytes()),
             ),
             (
                 "refills",

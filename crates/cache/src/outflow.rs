@@ -55,9 +55,8 @@ impl Outflow {
         })
     }
 
-    pub fn hold_snapshot(&self, replaced_bytes: Option<u64>) {
-        self.snapshot_mark
-            .store(replaced_bytes.unwrap_or(u64::MAX), Relaxed);
+    pub fn release_snapshot(&self) {
+        self.snapshot_mark.store(u64::MAX, Relaxed);
     }
 
     /// How long the reader has kept it waiting.
@@ -70,6 +69,8 @@ impl Outflow {
 pub struct Outflows {
     open: Mutex<Open>,
     now: AtomicU64,
+    /// The memory of all the versions that writes have replaced.
+    replaced_bytes: AtomicU64,
     stall_limit: Ticks,
     max_watches: usize,
 }
@@ -93,9 +94,23 @@ impl Outflows {
         Self {
             open: Mutex::default(),
             now: AtomicU64::new(0),
+            replaced_bytes: AtomicU64::new(0),
             stall_limit: settings.stall_timeout.div_duration_f64(TICK) as Ticks,
             max_watches: settings.max_watches,
         }
+    }
+
+    pub fn note_replaced(&self, bytes: usize) {
+        self.replaced_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub fn replaced_bytes(&self) -> u64 {
+        self.replaced_bytes.load(Relaxed)
+    }
+
+    /// From now on, `outflow` keeps alive whatever writes replace.
+    pub fn hold_snapshot(&self, outflow: &Outflow) {
+        outflow.snapshot_mark.store(self.replaced_bytes(), Relaxed);
     }
 
     /// Whether `client` may open another watch.
@@ -114,12 +129,13 @@ impl Outflows {
     }
 
     /// Disconnects and counts the readers that have stalled for too long, and those so slow that
-    /// their snapshot was taken before `oldest_mark`.
-    pub fn tick(&self, now: Ticks, oldest_mark: u64) -> u64 {
+    /// writes have replaced more than `allowance_bytes` since their snapshot.
+    pub fn tick(&self, now: Ticks, allowance_bytes: usize) -> u64 {
         self.now.store(now, Relaxed);
         if !now.is_multiple_of(seconds(1)) {
             return 0;
         }
+        let oldest_mark = self.replaced_bytes().saturating_sub(allowance_bytes as u64);
         let open = self.open.lock();
         let stalled = open.by_serial.values().filter(|outflow| {
             outflow.blocked_for(now) > self.stall_limit

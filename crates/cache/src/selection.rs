@@ -15,6 +15,8 @@ const SCAN_COST_BYTES: usize = 64;
 const TESTED_TOGETHER: usize = 32;
 const MIN_SAMPLES: usize = 8;
 const MAX_SAMPLES: usize = 512;
+/// Enough when every candidate matches. A fleet that lists in a loop pays for each, even if refused.
+const MAX_SIZE_SAMPLES: usize = 32;
 /// Candidates to test between two chances for other tasks to run: about 0.2 ms.
 pub const SCAN_STEP: usize = 2048;
 
@@ -54,7 +56,11 @@ impl Selection {
 
     /// Estimates what taking up to `limit` matches costs, as bytes to send.
     pub fn cost_bytes(&self, limit: usize) -> usize {
-        let samples = (self.rest.len() / SCAN_STEP * 4).clamp(MIN_SAMPLES, MAX_SAMPLES);
+        let most = match self.filter {
+            Some(_) => MAX_SAMPLES,
+            None => MAX_SIZE_SAMPLES,
+        };
+        let samples = (self.rest.len() / SCAN_STEP * 4).clamp(MIN_SAMPLES, most);
         let stride = self.rest.len().div_ceil(samples).max(1);
         let places = self.rest.clone().step_by(stride);
         let sampled: Vec<_> = match &self.indexed {
@@ -84,22 +90,29 @@ impl Selection {
     /// Tests at most `candidates` more, and offers each match to `take` until it returns false.
     /// The bound lets a caller yield during a long scan that finds little.
     pub fn advance(&mut self, candidates: usize, take: impl FnMut(&Arc<Record>) -> bool) {
-        let batch = self.rest.start
-            ..self
-                .rest
-                .end
-                .min(self.rest.start.saturating_add(candidates));
-        self.rest.start += match &self.indexed {
+        self.rest.start += self.look_at(0..candidates, take);
+    }
+
+    /// Offers the matches among these of the remaining candidates until `take` returns false, and
+    /// counts those tested. They all remain.
+    pub fn look_at<'a>(
+        &'a self,
+        candidates: Range<usize>,
+        take: impl FnMut(&'a Arc<Record>) -> bool,
+    ) -> usize {
+        let place = |nth| self.rest.end.min(self.rest.start.saturating_add(nth));
+        let batch = place(candidates.start)..place(candidates.end);
+        match &self.indexed {
             Some(postings) => self.offer(self.snapshot.get_each(postings.keys(batch)), take),
             None => self.offer(self.snapshot.records().slice(batch).map(Some), take),
-        };
+        }
     }
 
     /// Offers the matches among `candidates` until `take` returns false, and counts those tested.
     fn offer<'a>(
         &self,
         mut candidates: impl Iterator<Item = Option<&'a Arc<Record>>>,
-        mut take: impl FnMut(&Arc<Record>) -> bool,
+        mut take: impl FnMut(&'a Arc<Record>) -> bool,
     ) -> usize {
         let (mut tested, mut group) = (0, Vec::with_capacity(TESTED_TOGETHER));
         loop {

@@ -5,15 +5,14 @@
 
 use std::cell::RefCell;
 use std::collections::{HashMap, VecDeque};
-use std::hash::{Hash, Hasher};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use flate2::{Compress, Compression, FlushCompress};
 use futures::future::{BoxFuture, Shared};
-use futures::{FutureExt, Stream};
+use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
-use tidemark_kube::Format;
+use tidemark_kube::{Format, Renderer};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::objects::Framing;
@@ -23,8 +22,12 @@ use crate::selection::{SCAN_STEP, Selection};
 use crate::ticks::{Ticks, seconds};
 
 /// Four of deflate's windows: longer blocks compress little better, and are spoilt more often.
-const AVERAGE_BLOCK_BYTES: u64 = 128 << 10;
-const MAX_BLOCK_BYTES: usize = 4 * AVERAGE_BLOCK_BYTES as usize;
+const AVERAGE_BLOCK_BYTES: usize = 128 << 10;
+const MAX_BLOCK_BYTES: usize = 4 * AVERAGE_BLOCK_BYTES;
+/// Blocks being compressed ahead of the fastest reader, each on its own core.
+const DEFLATED_LOOKAHEAD: usize = 8;
+/// A reader that finds its block being rendered by another renders a later one, instead of waiting.
+const PLAIN_LOOKAHEAD: usize = 4;
 const LEVEL: u32 = 2;
 /// Long enough for the slowest of several controllers that started together.
 const KEPT_FOR: Ticks = seconds(20);
@@ -42,31 +45,21 @@ pub struct Block {
     pub inflated: Option<(crc32fast::Hasher, usize)>,
 }
 
+/// How an answer's objects become bytes.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Style {
+    pub framing: Framing,
+    pub format: Format,
+    pub is_deflated: bool,
+}
+
 /// Everything that a block's bytes depend on.
 #[derive(PartialEq, Eq, Hash)]
-pub struct BlockName {
-    framing: Framing,
-    format: Format,
-    records: Vec<RecordName>,
-    value_bytes: usize,
-}
-
-/// A record's address. A key and a revision would not do: a store that was put back to an earlier
-/// state under the same identity gives them to other contents.
-struct RecordName(Weak<Record>);
-
-impl PartialEq for RecordName {
-    fn eq(&self, other: &Self) -> bool {
-        self.0.ptr_eq(&other.0)
-    }
-}
-
-impl Eq for RecordName {}
-
-impl Hash for RecordName {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.0.as_ptr().hash(hasher);
-    }
+struct BlockName {
+    style: Style,
+    /// The records' addresses. A key and a revision would not do: a store that was put back to an
+    /// earlier state under the same identity gives them to other contents.
+    records: Vec<usize>,
 }
 
 type FutureBlock = Shared<BoxFuture<'static, Arc<Block>>>;
@@ -81,9 +74,17 @@ pub struct SharedBlocks {
 #[derive(Default)]
 struct Kept {
     blocks: HashMap<Arc<BlockName>, FutureBlock>,
-    oldest_first: VecDeque<(Ticks, Arc<BlockName>)>,
+    oldest_first: VecDeque<Made>,
     value_bytes: usize,
     now: Ticks,
+}
+
+struct Made {
+    at: Ticks,
+    name: Arc<BlockName>,
+    value_bytes: usize,
+    /// Keeps the addresses in the name from being given to other records.
+    _addresses: Vec<Weak<Record>>,
 }
 
 impl Block {
@@ -111,17 +112,6 @@ impl Block {
     }
 }
 
-impl BlockName {
-    pub fn new(framing: Framing, format: Format, records: &[Arc<Record>]) -> Self {
-        Self {
-            framing,
-            format,
-            records: records.iter().map(Arc::downgrade).map(RecordName).collect(),
-            value_bytes: records.iter().map(|record| record.value.len()).sum(),
-        }
-    }
-}
-
 impl SharedBlocks {
     pub fn tick(&self, now: Ticks) {
         for mut kept in [self.plain.lock(), self.deflated.lock()] {
@@ -133,49 +123,67 @@ impl SharedBlocks {
 
 impl Kept {
     fn forget_while(&mut self, unwanted: impl Fn(Ticks, usize) -> bool) {
-        while let Some((_, name)) = self
+        while let Some(made) = self
             .oldest_first
-            .pop_front_if(|(made, _)| unwanted(*made, self.value_bytes))
+            .pop_front_if(|made| unwanted(made.at, self.value_bytes))
         {
-            self.value_bytes -= name.value_bytes;
-            self.blocks.remove(&name);
+            self.value_bytes -= made.value_bytes;
+            self.blocks.remove(&made.name);
         }
     }
 }
 
-/// Cuts a selection into the records of its blocks.
-pub fn cut(mut selection: Selection) -> impl Stream<Item = Vec<Arc<Record>>> {
-    async_stream::stream! {
-        let (mut records, mut bytes) = (Vec::new(), 0);
-        while !selection.is_exhausted() {
+/// The matches of `selection`, in blocks.
+pub fn of(
+    cache: &Cache,
+    selection: Selection,
+    renderer: Renderer,
+    style: Style,
+) -> impl Stream<Item = Arc<Block>> {
+    let blocks = async_stream::stream! {
+        // Borrowed, since readers that go side by side would fight over the reference counts.
+        let (mut records, mut bytes, mut tested) = (Vec::new(), 0, 0);
+        while tested < selection.candidates() {
             let mut is_complete = false;
-            selection.advance(SCAN_STEP, |record| {
-                records.push(record.clone());
+            tested += selection.look_at(tested..tested + SCAN_STEP, |record| {
+                records.push(record);
                 bytes += record.value.len();
-                let ends_block = xxh3_64(&record.key) % AVERAGE_BLOCK_BYTES < record.value.len() as u64;
-                is_complete = ends_block || bytes >= MAX_BLOCK_BYTES;
+                is_complete = bytes >= MAX_BLOCK_BYTES || ends_block(record);
                 !is_complete
             });
-            if is_complete || (selection.is_exhausted() && !records.is_empty()) {
+            if is_complete || (tested == selection.candidates() && !records.is_empty()) {
+                yield find_or_make(cache, &records, &renderer, style);
+                records.clear();
                 bytes = 0;
-                yield std::mem::take(&mut records);
             } else {
                 tokio::task::yield_now().await;
             }
         }
-    }
+    };
+    blocks.buffered(match style.is_deflated {
+        true => DEFLATED_LOOKAHEAD,
+        false => PLAIN_LOOKAHEAD,
+    })
 }
 
-/// The block called `name`. If nobody has asked for it lately, `render` supplies its bytes.
-pub fn shared_block(
+fn ends_block(record: &Record) -> bool {
+    xxh3_64(&record.key) as usize % AVERAGE_BLOCK_BYTES < record.value.len()
+}
+
+fn find_or_make(
     cache: &Cache,
-    name: BlockName,
-    is_deflated: bool,
-    render: impl FnOnce(&mut Vec<u8>) + Send + 'static,
+    records: &[&Arc<Record>],
+    renderer: &Renderer,
+    style: Style,
 ) -> FutureBlock {
-    let (kept, share) = match is_deflated {
+    let (kept, share) = match style.is_deflated {
         true => (&cache.blocks.deflated, DEFLATED_PER_LIVE_BYTE),
         false => (&cache.blocks.plain, PLAIN_PER_LIVE_BYTE),
+    };
+    let addresses = records.iter().map(|record| Arc::as_ptr(record).addr());
+    let name = BlockName {
+        style,
+        records: addresses.collect(),
     };
     let mut kept = kept.lock();
     if let Some(block) = kept.blocks.get(&name) {
@@ -183,36 +191,51 @@ pub fn shared_block(
         return block.clone();
     }
     cache.metrics.blocks_made.inc();
+    let made = Made {
+        at: kept.now,
+        name: Arc::new(name),
+        value_bytes: records.iter().map(|record| record.value.len()).sum(),
+        _addresses: records.iter().copied().map(Arc::downgrade).collect(),
+    };
+    let capacity = made.value_bytes + records.len() * 128;
+    let records = records.iter().copied().cloned().collect();
+    let block = make(records, capacity, renderer.clone(), style);
+    kept.value_bytes += made.value_bytes;
+    kept.blocks.insert(made.name.clone(), block.clone());
+    kept.oldest_first.push_back(made);
     let room = (cache.history.view().head.bytes() as f64 * share) as usize;
-    let (name, now) = (Arc::new(name), kept.now);
-    let capacity = name.value_bytes + name.records.len() * 128;
-    let make = move || {
-        let mut raw = Vec::with_capacity(capacity);
-        render(&mut raw);
-        Arc::new(if is_deflated {
-            Block::compress(&raw)
-        } else {
-            Block {
-                bytes: raw.into(),
-                inflated: None,
-            }
-        })
-    };
-    let block = if is_deflated {
-        // Off the threads that deliver events: compressing a block takes most of a millisecond.
-        let (finish, finished) = tokio::sync::oneshot::channel();
-        rayon::spawn_fifo(move || _ = finish.send(make()));
-        finished
-            .map(|block| block.expect("compressing does not panic"))
-            .boxed()
-            .shared()
-    } else {
-        // The first reader to need it renders it: handing that to another core costs more.
-        async { make() }.boxed().shared()
-    };
-    kept.value_bytes += name.value_bytes;
-    kept.blocks.insert(name.clone(), block.clone());
-    kept.oldest_first.push_back((now, name));
     kept.forget_while(|_, value_bytes| value_bytes > room);
     block
+}
+
+fn make(
+    records: Vec<Arc<Record>>,
+    capacity: usize,
+    mut renderer: Renderer,
+    style: Style,
+) -> FutureBlock {
+    let render = move || {
+        let mut raw = Vec::with_capacity(capacity);
+        for record in records {
+            style.framing.write(&mut raw, &mut renderer, &record);
+        }
+        raw
+    };
+    if !style.is_deflated {
+        // The first reader to need it renders it: handing that to another core costs more.
+        let block = async {
+            Arc::new(Block {
+                bytes: render().into(),
+                inflated: None,
+            })
+        };
+        return block.boxed().shared();
+    }
+    // Off the threads that deliver events: compressing a block takes most of a millisecond.
+    let (finish, finished) = tokio::sync::oneshot::channel();
+    rayon::spawn_fifo(move || _ = finish.send(Arc::new(Block::compress(&render()))));
+    finished
+        .map(|block| block.expect("compressing does not panic"))
+        .boxed()
+        .shared()
 }

@@ -1,14 +1,13 @@
 //! Streams the objects of a selection, as list items or as ADDED events.
 
-use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use futures::{Stream, StreamExt};
+use futures::Stream;
 use tidemark_history::Revision;
 use tidemark_kube::{EventType, Format, Renderer, Status, Stored};
 
 use super::Call;
-use super::blocks::{self, BlockName};
+use super::blocks::{self, Style};
 use super::encoding::Piece;
 use crate::admission::{Overloaded, Permit};
 use crate::index::Record;
@@ -23,8 +22,9 @@ const CHUNK_CAPACITY: usize = 80 << 10;
 const MIN_SHARED_BYTES: usize = 4 << 20;
 /// Less than this fits a few packets, which compressing would only delay.
 const MIN_GZIP_BYTES: usize = 64 << 10;
-/// Blocks being compressed ahead of the fastest reader, each on its own core.
-const GZIP_LOOKAHEAD: usize = 8;
+/// Most agents' answers are sent in one turn. Taking turns by the chunk has a thousand half sent at
+/// once, with their buffers and sockets falling out of the processor's caches.
+const CHUNKS_PER_TURN: usize = 8;
 
 /// What surrounds each object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -48,8 +48,7 @@ impl Objects {
     /// Waits until the answer may be sent.
     pub async fn admit(call: &Call, selection: Selection, limit: usize) -> Result<Self, Status> {
         let bytes = selection.cost_bytes(limit);
-        call.outflow
-            .hold_snapshot(Some(call.cache.metrics.replaced_bytes.get()));
+        call.cache.outflows.hold_snapshot(&call.outflow);
         let admitted = call.cache.admission.admit(&call.outflow, bytes);
         let why = "the cache is sending too many answers of this size";
         let permit = call
@@ -81,7 +80,7 @@ impl Objects {
             is_gzipped,
             is_shared,
             bytes,
-            permit,
+            mut permit,
         } = self;
         let capacity = (bytes * 9 / 8 + tail.len()).min(CHUNK_CAPACITY);
         let (cache, outflow, format) = (call.cache.clone(), call.outflow.clone(), call.read.format);
@@ -89,38 +88,36 @@ impl Objects {
             let mut out = head;
             if is_shared {
                 yield Piece::Plain(std::mem::take(&mut out));
-                let blocks = blocks::cut(selection).map(|records| {
-                    let name = BlockName::new(framing, format, &records);
-                    let mut renderer = renderer.clone();
-                    blocks::shared_block(&cache, name, is_gzipped, move |out| {
-                        records.iter().for_each(|record| write(out, &mut renderer, framing, record));
-                    })
-                });
-                let mut blocks = std::pin::pin!(blocks.buffered(if is_gzipped { GZIP_LOOKAHEAD } else { 1 }));
-                while let Some(block) = blocks.next().await {
+                let style = Style { framing, format, is_deflated: is_gzipped };
+                for await block in blocks::of(&cache, selection, renderer, style) {
                     permit.pay(block.bytes.len()).await;
                     yield Piece::Shared(block);
                     tokio::task::coop::consume_budget().await;
                 }
             } else {
-                loop {
+                // Compressing a chunk, or computing its cells, is a turn's work already.
+                let is_dear = is_gzipped || matches!(format, Format::Table(_));
+                for step in 1_usize.. {
                     out.reserve(capacity.saturating_sub(out.len()));
                     selection.advance(SCAN_STEP, |record| {
-                        write(&mut out, &mut renderer, framing, record);
+                        framing.write(&mut out, &mut renderer, record);
                         out.len() < CHUNK_BYTES
                     });
                     if selection.is_exhausted() {
-                        drop(selection);
                         break;
                     }
-                    if out.len() >= CHUNK_BYTES {
+                    let is_full = out.len() >= CHUNK_BYTES;
+                    if is_full {
                         permit.pay(out.len()).await;
                         yield Piece::Plain(std::mem::take(&mut out));
                     }
-                    tokio::task::yield_now().await;
+                    if is_dear || !is_full || step.is_multiple_of(CHUNKS_PER_TURN) {
+                        tokio::task::yield_now().await;
+                    }
                 }
+                drop(selection);
             }
-            outflow.hold_snapshot(None);
+            outflow.release_snapshot();
             out.extend(tail);
             yield Piece::Plain(out);
             drop(permit);
@@ -128,16 +125,18 @@ impl Objects {
     }
 }
 
-fn write(out: &mut Vec<u8>, renderer: &mut Renderer, framing: Framing, record: &Arc<Record>) {
-    let (object, now) = (stored(record, record.mod_revision), unix_time());
-    let written = match framing {
-        Framing::Item => {
-            out.push(Renderer::LIST_SEPARATOR);
-            renderer.list_item(out, object, now)
-        }
-        Framing::Event => renderer.event(out, EventType::Added, object, now),
-    };
-    written.expect("unreadable values are ruled out before an answer begins");
+impl Framing {
+    pub fn write(self, out: &mut Vec<u8>, renderer: &mut Renderer, record: &Record) {
+        let (object, now) = (stored(record, record.mod_revision), unix_time());
+        let written = match self {
+            Self::Item => {
+                out.push(Renderer::LIST_SEPARATOR);
+                renderer.list_item(out, object, now)
+            }
+            Self::Event => renderer.event(out, EventType::Added, object, now),
+        };
+        written.expect("unreadable values are ruled out before an answer begins");
+    }
 }
 
 /// A live record of a collection, to be shown with this `resourceVersion`.
