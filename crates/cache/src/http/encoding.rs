@@ -16,20 +16,23 @@ use crate::outflow::Registered;
 
 /// Deflate, with no name, time or operating system.
 const GZIP_HEADER: &[u8] = &[0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
-/// A few live events go out as they are. An answer, or a backlog, is worth compressing.
-const MIN_COMPRESSED_BYTES: usize = 48 << 10;
+/// A few live events go out as they are. A backlog is worth compressing.
+const MIN_BACKLOG_BYTES: usize = 48 << 10;
 const EMPTY_FINAL_BLOCK: [u8; 2] = [3, 0];
 
 /// The next part of an answer.
 pub enum Piece {
-    Plain(Vec<u8>),
+    /// Part of a list or an initial state.
+    Own(Vec<u8>),
+    /// Changes, which somebody is waiting for.
+    Live(Vec<u8>),
     /// Compressed if, and only if, the answer is gzipped.
     Shared(Arc<Block>),
 }
 
 impl Piece {
     pub fn is_empty(&self) -> bool {
-        matches!(self, Self::Plain(bytes) if bytes.is_empty())
+        matches!(self, Self::Own(bytes) | Self::Live(bytes) if bytes.is_empty())
     }
 }
 
@@ -56,7 +59,7 @@ pub fn streamed(
 ) -> Response<Body> {
     if !is_gzipped {
         return json(outflow.body(pieces.map(|piece| match piece {
-            Piece::Plain(bytes) => bytes.into(),
+            Piece::Own(bytes) | Piece::Live(bytes) => bytes.into(),
             Piece::Shared(block) => block.bytes.clone(),
         })));
     }
@@ -74,13 +77,13 @@ fn gzip_member(pieces: impl Stream<Item = Piece>) -> impl Stream<Item = Bytes> {
         let mut length = 0;
         for await piece in pieces {
             let block = match piece {
-                Piece::Plain(bytes) if bytes.len() < MIN_COMPRESSED_BYTES => {
+                Piece::Live(bytes) if bytes.len() < MIN_BACKLOG_BYTES => {
                     checksum.update(&bytes);
                     length += bytes.len();
                     yield stored_blocks(&bytes);
                     continue;
                 }
-                Piece::Plain(bytes) => Arc::new(Block::compress(&bytes)),
+                Piece::Own(bytes) | Piece::Live(bytes) => Arc::new(Block::compress(&bytes)),
                 Piece::Shared(block) => block,
             };
             let (its_checksum, its_length) = block.inflated.as_ref().expect("it is compressed");
@@ -118,10 +121,10 @@ mod tests {
         let (long, shared) = (b"0123456789".repeat(20_000), b"shared ".repeat(9_000));
         let block = Arc::new(Block::compress(&shared));
         let pieces = [
-            Piece::Plain(Vec::new()),
-            Piece::Plain(b"short".to_vec()),
+            Piece::Own(Vec::new()),
+            Piece::Live(b"short".to_vec()),
             Piece::Shared(block.clone()),
-            Piece::Plain(long.clone()),
+            Piece::Own(long.clone()),
             Piece::Shared(block),
         ];
         let body: Vec<Bytes> = gzip_member(futures::stream::iter(pieces)).collect().await;
@@ -130,6 +133,17 @@ mod tests {
             .read_to_end(&mut decoded)
             .unwrap();
         assert!(decoded == [&b"short"[..], &shared, &long, &shared].concat());
+    }
+
+    #[tokio::test]
+    async fn the_short_end_of_an_answer_is_compressed_and_a_live_event_is_not() {
+        let text = b"0123456789".repeat(1000);
+        let sent = async |piece| {
+            let body: Vec<Bytes> = gzip_member(futures::stream::iter([piece])).collect().await;
+            body.concat().len()
+        };
+        assert!(sent(Piece::Own(text.clone())).await < text.len() / 10);
+        assert!(sent(Piece::Live(text.clone())).await > text.len());
     }
 
     #[test]

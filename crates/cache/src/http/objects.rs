@@ -87,7 +87,7 @@ impl Objects {
         async_stream::stream! {
             let mut out = head;
             if is_shared {
-                yield Piece::Plain(std::mem::take(&mut out));
+                yield Piece::Own(std::mem::take(&mut out));
                 let style = Style { framing, format, is_deflated: is_gzipped };
                 for await block in blocks::of(&cache, selection, renderer, style) {
                     permit.pay(block.bytes.len()).await;
@@ -109,7 +109,7 @@ impl Objects {
                     let is_full = out.len() >= CHUNK_BYTES;
                     if is_full {
                         permit.pay(out.len()).await;
-                        yield Piece::Plain(std::mem::take(&mut out));
+                        yield Piece::Own(std::mem::take(&mut out));
                     }
                     if is_dear || !is_full || step.is_multiple_of(CHUNKS_PER_TURN) {
                         tokio::task::yield_now().await;
@@ -119,7 +119,7 @@ impl Objects {
             }
             outflow.release_snapshot();
             out.extend(tail);
-            yield Piece::Plain(out);
+            yield Piece::Own(out);
             drop(permit);
         }
     }

@@ -267,7 +267,7 @@ impl Watcher {
                 let is_writing = !self.output.bytes.is_empty();
                 if is_writing {
                     has_sent = true;
-                    yield Piece::Plain(std::mem::take(&mut self.output.bytes));
+                    yield Piece::Live(std::mem::take(&mut self.output.bytes));
                 }
                 let Ok(is_caught_up) = rendered else { return };
                 // No bookmark and no close falls inside a revision.
