@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use tokio_util::sync::CancellationToken;
 
 use crate::Identity;
-use crate::priority::{Background, Priority};
 
 /// The other end of a connection. [`serve`](crate::serve) puts one in every request's extensions.
 #[derive(Clone, Debug)]
@@ -36,7 +35,6 @@ pub struct Connection {
     id: u64,
     pub(crate) closing: CancellationToken,
     pub(crate) aborted: CancellationToken,
-    pub(crate) priority: Priority,
 }
 
 impl Connection {
@@ -46,7 +44,6 @@ impl Connection {
             id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
             closing: shutdown.child_token(),
             aborted: cut_off.child_token(),
-            priority: Priority::default(),
         }
     }
 
@@ -63,11 +60,6 @@ impl Connection {
     /// Takes no more requests (GOAWAY, or the end of keep-alive) and closes after the open ones.
     pub fn close_gracefully(&self) {
         self.closing.cancel();
-    }
-
-    /// Serves the connection on threads that give way to all others, until the result is dropped.
-    pub fn to_background(&self) -> Background {
-        self.priority.lower()
     }
 
     /// Completes once the connection has been asked to close, or the server to shut down.

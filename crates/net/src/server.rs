@@ -9,7 +9,7 @@ use anyhow::Context;
 use http::{Request, Response};
 use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
@@ -20,7 +20,6 @@ use tower::ServiceExt;
 use crate::accept::{self, Accepted};
 use crate::monitoring::COUNTERS;
 use crate::preface::Sniffed;
-use crate::priority::Priority;
 use crate::read_ahead::ReadAhead;
 use crate::socket::{Io, Socket};
 use crate::tls::Tls;
@@ -221,24 +220,16 @@ async fn speak<S: Service>(
     peer: Peer,
 ) -> anyhow::Result<()> {
     let closing = peer.connection.closing.clone();
-    let priority = peer.connection.priority.clone();
     let service = hyper::service::service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(peer.clone());
         service.clone().respond(request)
     });
     if is_http2 {
-        let settings = http2_settings(priority.clone());
-        let mut http = Box::new(settings.serve_connection(TokioIo::new(io), service));
-        let served =
-            async move { finish(&mut *http, &closing, http2::Connection::graceful_shutdown).await };
-        return Ok(priority.run(served).await?);
+        let mut http = Box::new(http2_settings().serve_connection(TokioIo::new(io), service));
+        return Ok(finish(&mut *http, &closing, http2::Connection::graceful_shutdown).await?);
     }
     let mut http = Box::new(http1_settings().serve_connection(TokioIo::new(io), service));
-    let served = async move {
-        let outcome = finish(&mut *http, &closing, http1::Connection::graceful_shutdown).await;
-        (outcome, http)
-    };
-    let (outcome, http) = priority.run(served).await;
+    let outcome = finish(&mut *http, &closing, http1::Connection::graceful_shutdown).await;
     let Err(error) = outcome else { return Ok(()) };
     let http1::Parts { io, read_buf, .. } = http.into_parts();
     let mut io = io.into_inner();
@@ -280,8 +271,8 @@ fn http1_settings() -> http1::Builder {
     settings
 }
 
-fn http2_settings(priority: Priority) -> http2::Builder<Priority> {
-    let mut settings = http2::Builder::new(priority);
+fn http2_settings() -> http2::Builder<TokioExecutor> {
+    let mut settings = http2::Builder::new(TokioExecutor::new());
     settings
         .timer(TokioTimer::new())
         .max_concurrent_streams(STREAMS_PER_CONNECTION)

@@ -15,22 +15,6 @@ static POOL: LazyLock<Runtime> = LazyLock::new(|| {
         .expect("threads can be started")
 });
 
-static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
-    Builder::new_multi_thread()
-        .thread_name("background")
-        .on_thread_start(|| _ = rustix::process::nice(10))
-        .build()
-        .expect("threads can be started")
-});
-
-pub(crate) fn background() -> Handle {
-    if is_single_threaded() {
-        Handle::current()
-    } else {
-        BACKGROUND.handle().clone()
-    }
-}
-
 fn is_single_threaded() -> bool {
     Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread
 }

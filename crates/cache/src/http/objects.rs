@@ -87,9 +87,7 @@ impl Objects {
         async_stream::stream! {
             let mut out = head;
             if is_shared {
-                let _background = outflow.connection.to_background();
                 yield Piece::Own(std::mem::take(&mut out));
-                tokio::task::yield_now().await;
                 let style = Style { framing, format, is_deflated: is_gzipped };
                 for await block in blocks::of(&cache, selection, renderer, style) {
                     permit.pay(block.bytes.len()).await;
