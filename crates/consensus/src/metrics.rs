@@ -10,6 +10,7 @@ pub struct Metrics {
     pub fsync_seconds: Histogram,
     pub commit_seconds: Histogram,
     pub apply_seconds: Histogram,
+    pub barrier_seconds: Histogram,
     pub log_written_bytes: Counter,
     pub snapshot_seconds: Histogram,
     pub snapshot_failures: Counter,
@@ -30,6 +31,7 @@ impl Default for Metrics {
             fsync_seconds: latency(),
             commit_seconds: latency(),
             apply_seconds: latency(),
+            barrier_seconds: latency(),
             log_written_bytes: Counter::default(),
             snapshot_seconds: Histogram::new(exponential_buckets(0.125, 2.0, 13)),
             snapshot_failures: Counter::default(),
@@ -60,6 +62,11 @@ impl Metrics {
             "apply_seconds",
             "Time to apply and publish one group of entries",
             self.apply_seconds,
+        );
+        raft.register(
+            "barrier_seconds",
+            "Time for a linearizable read to be confirmed by a majority and caught up with",
+            self.barrier_seconds,
         );
         raft.register(
             "log_written_bytes",

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tidemark_net::Dialer;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::time::Instant;
 
 use crate::applier::Replier;
 use crate::metrics::Metrics;
@@ -158,8 +159,12 @@ impl<R: Send + 'static> Node<R> {
     pub async fn read_barrier(&self) -> Result<(), Error> {
         let permit = self.admit(&self.barrier_room, 0)?;
         let (replier, reply) = oneshot::channel();
+        let start = Instant::now();
         self.send(Request::Barrier(replier, permit))?;
-        reply.await.unwrap_or(Err(Error::Stopped))
+        reply.await.unwrap_or(Err(Error::Stopped))?;
+        let seconds = start.elapsed().as_secs_f64();
+        self.shared.metrics.barrier_seconds.observe(seconds);
+        Ok(())
     }
 
     /// Follows the phase, the leader and the members.
