@@ -2,6 +2,8 @@
 //! what it was given. The input is a list of edits to a data directory with a snapshot and a log.
 #![no_main]
 
+mod edit;
+
 use std::io;
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
@@ -92,36 +94,16 @@ static INTACT: LazyLock<MemoryDisk> = LazyLock::new(|| {
     disk
 });
 
-/// A file, an offset in it, and what to do there.
-type Edit<'a> = (u8, u16, Change<'a>);
-
-#[derive(Debug, arbitrary::Arbitrary)]
-enum Change<'a> {
-    Overwrite(&'a [u8]),
-    /// Bytes from elsewhere in the file, which can be whole records with the right salt.
-    CopyFrom(u16, u8),
-    Truncate,
-}
-
-libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
+libfuzzer_sys::fuzz_target!(|edits: Vec<(u8, edit::Edit)>| {
     let disk = INTACT.copy();
     let names = disk.list().unwrap();
-    for (file, offset, change) in edits {
+    for (file, edit) in edits {
         let file = disk.open(&names[usize::from(file) % names.len()]).unwrap();
-        let size = file.size().unwrap();
-        let within = |offset: u16| u64::from(offset) % (size + 1);
-        match change {
-            Change::Overwrite(bytes) => file.write_at(within(offset), bytes),
-            Change::CopyFrom(source, length) => {
-                let length = u64::from(length).min(size - within(source));
-                file.write_at(
-                    within(offset),
-                    &file.read_at(within(source), length as usize).unwrap(),
-                )
-            }
-            Change::Truncate => file.truncate(within(offset)),
-        }
-        .unwrap();
+        let size = file.size().unwrap() as usize;
+        let mut bytes = file.read_at(0, size).unwrap().to_vec();
+        edit.apply(&mut bytes);
+        file.truncate(0).unwrap();
+        file.write_at(0, &bytes).unwrap();
     }
     match run(&disk, 0) {
         Ok(applied) => assert!(

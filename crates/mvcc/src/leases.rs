@@ -7,8 +7,8 @@ use tidemark_history::{Key, Record, Tree};
 pub type LeaseId = i64;
 
 /// Shorter leases are lengthened to this, as etcd does, so that an election alone cannot end one.
-const MIN_TTL_SECONDS: i64 = 2;
-const MAX_TTL_SECONDS: i64 = 9_000_000_000;
+pub(crate) const MIN_TTL_SECONDS: i64 = 2;
+pub(crate) const MAX_TTL_SECONDS: i64 = 9_000_000_000;
 
 /// One lease. How much of it is left is for each member's own clock to say.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,19 +32,23 @@ pub struct Leases {
 }
 
 impl Leases {
-    /// `leases` are in order of id, and `records` are all the live ones.
+    /// `leases` are in order of id, and `records` are all the live ones. `None` if one of them has
+    /// a lease that is not there.
     pub(crate) fn restore<'a>(
         leases: Vec<Lease>,
         last_stamp: u64,
         records: impl Iterator<Item = &'a Record>,
-    ) -> Self {
+    ) -> Option<Self> {
         let mut attached: Vec<_> = records.filter_map(attachment).collect();
         attached.sort_unstable();
-        Self {
+        for (id, _) in &attached {
+            leases.binary_search_by_key(id, |lease| lease.id).ok()?;
+        }
+        Some(Self {
             leases: leases.into_iter().collect(),
             attached: attached.into_iter().collect(),
             last_stamp,
-        }
+        })
     }
 
     /// Every lease, in order of id.

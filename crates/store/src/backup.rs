@@ -7,18 +7,16 @@
 //! There are at least four zeros, and enough to reach a multiple of 512 bytes: by that length
 //! `etcdctl snapshot save` recognises a complete download.
 
-use std::fs::File;
 use std::io::{self, BufReader, Read, Seek};
 use std::iter;
-use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use sha2::{Digest, Sha256};
 use tidemark_consensus::MAX_CHUNK_BYTES;
-use tidemark_mvcc::State;
+use tidemark_mvcc::{Machine, State};
 use tonic::Status;
 
 const MAGIC: &[u8; 16] = b"tidemark backup1";
@@ -34,7 +32,8 @@ pub(crate) fn stream(state: State) -> BoxStream<'static, Result<Bytes, Status>> 
     stream::iter(pieces(state)).then(after_other_tasks).boxed()
 }
 
-fn pieces(state: State) -> impl Iterator<Item = Bytes> + Send {
+/// The backup of `state`.
+pub fn pieces(state: State) -> impl Iterator<Item = Bytes> + Send {
     let frames = state
         .chunks_of_head()
         .map(|chunk| [&(chunk.len() as u32).to_le_bytes()[..], &chunk].concat());
@@ -55,17 +54,19 @@ fn pieces(state: State) -> impl Iterator<Item = Bytes> + Send {
     })
 }
 
-/// The chunks of a backup that passes [`verify`].
-pub(crate) fn open(path: &Path) -> anyhow::Result<impl Iterator<Item = io::Result<Bytes>> + use<>> {
-    let mut file =
-        verify(path).with_context(|| format!("cannot use the backup {}", path.display()))?;
-    Ok(iter::from_fn(move || next_chunk(&mut file).transpose()))
+/// The state that a backup holds, if it passes [`verify`].
+pub fn read(file: impl Read + Seek) -> anyhow::Result<Machine> {
+    let (mut file, mut machine) = (verify(file)?, Machine::default());
+    machine.restore(iter::from_fn(|| next_chunk(&mut file).transpose()))?;
+    Ok(machine)
 }
 
 /// Checks a whole backup against its checksum, and leaves the file at its first chunk.
-pub fn verify(path: &Path) -> anyhow::Result<BufReader<File>> {
-    let file = File::open(path)?;
-    let body_bytes = file.metadata()?.len().saturating_sub(DIGEST_BYTES);
+pub fn verify<F: Read + Seek>(mut file: F) -> anyhow::Result<BufReader<F>> {
+    let body_bytes = file
+        .seek(io::SeekFrom::End(0))?
+        .saturating_sub(DIGEST_BYTES);
+    file.rewind()?;
     let mut file = BufReader::with_capacity(1 << 20, file);
     let mut magic = Vec::new();
     file.by_ref()

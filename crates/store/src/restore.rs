@@ -1,9 +1,9 @@
 //! `tidemark restore`: founds a new cluster from a backup.
 
+use std::fs::File;
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
-use tidemark_mvcc::Machine;
 
 use crate::operator::raise;
 use crate::process::Seat;
@@ -37,10 +37,9 @@ pub struct Restored {
 /// Fills one member's empty data directory. The other members start empty, and copy from it.
 pub async fn run(options: Options) -> anyhow::Result<Restored> {
     let config = options.seat.config(None)?;
-    let mut machine = Machine::default();
-    machine
-        .restore(backup::open(&options.backup)?)
-        .context("cannot read the backup")?;
+    let read = || backup::read(File::open(&options.backup)?);
+    let mut machine =
+        read().with_context(|| format!("cannot use the backup {}", options.backup.display()))?;
     let backup_revision = machine.state().view.revision();
     let revision = options.history.revision()?;
     machine.apply(

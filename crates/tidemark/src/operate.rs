@@ -101,7 +101,7 @@ pub async fn backup(options: Backup) -> anyhow::Result<()> {
             .context("cannot write the backup")?;
     }
     file.as_file().sync_all()?;
-    backup::verify(file.path()).context("the download is unusable")?;
+    backup::verify(file.as_file()).context("the download is unusable")?;
     let bytes = file.persist(&path)?.metadata()?.len();
     std::fs::File::open(directory)?.sync_all()?;
     Ok(writeln!(

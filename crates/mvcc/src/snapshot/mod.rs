@@ -5,9 +5,13 @@
 //! this order, the leases, the records that were live at the floor, and every event since. Whoever
 //! stores the chunks checksums them.
 
+mod check;
 mod read;
 mod rebuild;
 mod write;
+
+use std::fmt::Display;
+use std::io;
 
 pub(crate) use read::read;
 
@@ -31,4 +35,8 @@ struct Header {
     records: u64,
     #[prost(uint64, tag = "7")]
     events: u64,
+}
+
+fn damaged(how: impl Display) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("the snapshot {how}"))
 }

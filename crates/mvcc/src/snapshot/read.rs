@@ -9,7 +9,7 @@ use prost::Message;
 use tidemark_etcd::block;
 use tidemark_history::{History, HistoryId, Record, Revision, Runway};
 
-use super::{FORMAT_VERSION, Header, rebuild};
+use super::{FORMAT_VERSION, Header, check, damaged, rebuild};
 use crate::{Lease, Leases};
 
 /// Keeps every core of a large machine busy, for about 32 MiB.
@@ -34,6 +34,7 @@ pub(crate) fn read(
             ));
         }
     };
+    check::header(&header)?;
     let mut entries = Entries {
         chunks: chunks.fuse(),
         runway: Runway::default(),
@@ -42,14 +43,15 @@ pub(crate) fn read(
     };
 
     let leases = (0..header.leases).map(|_| entries.require().map(|entry| lease(&entry)));
-    let leases = leases.collect::<io::Result<_>>()?;
+    let leases = leases.collect::<io::Result<Vec<_>>>()?;
+    check::leases(&header, &leases)?;
     let versions = (0..header.records + header.events).map(|_| entries.require());
     let versions = versions.collect::<io::Result<Vec<_>>>()?;
-    if entries.next()?.is_some() {
-        return Err(damaged("goes on after its end"));
-    }
+    check::require(entries.next()?.is_none(), "goes on after its end")?;
+    check::versions(&header, &versions)?;
     let (floor, head) = (Revision(header.floor), Revision(header.revision));
-    let mut history = rebuild::history(identity, &versions, header.records as usize, floor, head);
+    let mut history = rebuild::history(identity, &versions, header.records as usize, floor, head)
+        .ok_or_else(|| damaged("changes a key that it never created"))?;
     history.compact(Revision(header.compacted));
 
     let live = history
@@ -59,7 +61,8 @@ pub(crate) fn read(
         .iter()
         .map(|record| &**record);
     Ok(Restored {
-        leases: Leases::restore(leases, header.last_lease_stamp, live),
+        leases: Leases::restore(leases, header.last_lease_stamp, live)
+            .ok_or_else(|| damaged("has a key on a lease that it lacks"))?,
         compacted: Revision(header.compacted),
         history,
     })
@@ -92,7 +95,7 @@ impl<C: Iterator<Item = io::Result<Bytes>>> Entries<C> {
                     .try_get_u32_le()
                     .map_err(|_| damaged("has a short chunk"))?
                     as usize;
-                self.runway.take(length);
+                self.runway.take(length.min(block::MAX_BYTES));
                 rayon::spawn(move || _ = done.send(unpack(&frame, length)));
                 self.unpacking.push_back(unpacked);
             }
@@ -106,10 +109,11 @@ impl<C: Iterator<Item = io::Result<Bytes>>> Entries<C> {
 }
 
 fn unpack(frame: &[u8], length: usize) -> Unpacked {
+    let unreadable = |error| damaged(format_args!("is unreadable: {error}"));
     let mut raw = Vec::new();
-    block::decompress(frame, length, &mut raw).map_err(io::Error::other)?;
+    block::decompress(frame, length, &mut raw).map_err(unreadable)?;
     block::entries(&raw)
-        .map(|entry| Ok(Arc::new(entry.map_err(io::Error::other)?.to_record(()))))
+        .map(|entry| Ok(Arc::new(entry.map_err(unreadable)?.to_record(()))))
         .collect()
 }
 
@@ -119,8 +123,4 @@ fn lease(entry: &Record) -> Lease {
         ttl_seconds: entry.version,
         stamp: entry.create_revision.0 as u64,
     }
-}
-
-fn damaged(how: &str) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, format!("the snapshot {how}"))
 }

@@ -20,15 +20,16 @@ type Version = u32;
 const ABSENT: Version = Version::MAX;
 
 /// The first `live_at_floor` of `versions` are in key order, and the rest are events in theirs.
+/// `None` if an event has a key that neither was live nor is created.
 pub(super) fn history(
     identity: HistoryId,
     versions: &[Arc<Record>],
     live_at_floor: usize,
     floor: Revision,
     head: Revision,
-) -> History {
+) -> Option<History> {
     assert!(versions.len() < ABSENT as usize, "too many versions");
-    let (slot_of, slot_count) = slots(versions, live_at_floor);
+    let (slot_of, slot_count) = slots(versions, live_at_floor)?;
     let events = &versions[live_at_floor..];
     let spacing = (events.len() / MOST_CHECKPOINTS).max(slot_count / KEYS_PER_EVENT);
 
@@ -62,13 +63,13 @@ pub(super) fn history(
     let mut history = History::new(identity, states.pop().expect("the head was pushed"), ());
     history.prepend(floor, events.iter().cloned().zip(previous));
     history.prepend_checkpoints(states);
-    history
+    Some(history)
 }
 
 /// The rank of each version's key among all keys, and the number of keys.
-fn slots(versions: &[Arc<Record>], live_at_floor: usize) -> (Vec<usize>, usize) {
+fn slots(versions: &[Arc<Record>], live_at_floor: usize) -> Option<(Vec<usize>, usize)> {
     if versions.len() == live_at_floor {
-        return ((0..live_at_floor).collect(), live_at_floor);
+        return Some(((0..live_at_floor).collect(), live_at_floor));
     }
     let (old, events) = versions.split_at(live_at_floor);
     let mut keys: Vec<&[u8]> = old.iter().map(|record| &*record.key).collect();
@@ -88,7 +89,7 @@ fn slots(versions: &[Arc<Record>], live_at_floor: usize) -> (Vec<usize>, usize) 
     }
     let slot_of = versions
         .par_iter()
-        .map(|record| rank[&*record.key])
-        .collect();
-    (slot_of, keys.len())
+        .map(|record| rank.get(&*record.key).copied())
+        .collect::<Option<_>>()?;
+    Some((slot_of, keys.len()))
 }

@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use tidemark_etcd::Error;
+use tidemark_etcd::{Error, block};
 use tidemark_history::{HistoryId, Revision};
 use tidemark_mvcc::{Command, Expiry, LeaseStamp, Machine};
 use tidemark_proto::etcdserverpb as pb;
@@ -212,4 +212,35 @@ fn a_snapshot_that_is_cut_short_or_overlong_leaves_the_state_alone() {
         .chain([Err(io::Error::other("checksum"))]);
     assert!(machine.restore(unverified).is_err());
     assert_eq!(keys(&machine), 2);
+}
+
+#[test]
+fn a_snapshot_whose_contents_contradict_each_other_is_damaged() {
+    let mut machine = Machine::default();
+    apply(&mut machine, [grant(LEASE)]);
+    apply(&mut machine, ["a", "b"].map(|key| put(key, "", LEASE)));
+    let chunks: Vec<_> = machine.state().chunks().collect();
+    let ((length, frame), mut intact) = (chunks[1].split_first_chunk().unwrap(), Vec::new());
+    block::decompress(frame, u32::from_le_bytes(*length) as usize, &mut intact).unwrap();
+
+    // The block holds the lease, then the two events.
+    type Edit = fn(&mut block::Entry);
+    let edits: [(usize, Edit, &str); 5] = [
+        (0, |lease| lease.version = -1, "impossible lease"),
+        (1, |event| event.lease += 1, "a lease that it lacks"),
+        (1, |event| event.version = 2, "never created"),
+        (2, |event| event.mod_revision = 1, "out of order"),
+        (2, |event| event.mod_revision = 9, "impossible revision"),
+    ];
+    for (position, edit, complaint) in edits {
+        let mut entries: Vec<_> = block::entries(&intact).map(Result::unwrap).collect();
+        edit(&mut entries[position]);
+        let mut raw = Vec::new();
+        entries.iter().for_each(|entry| entry.encode(&mut raw));
+        let edited = [&length[..], &block::compress(&raw)].concat().into();
+        let chunks = [chunks[0].clone(), edited].into_iter().map(Ok);
+        let error = Machine::default().restore(chunks).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+        assert!(error.to_string().contains(complaint), "{error}");
+    }
 }
