@@ -9,8 +9,6 @@ use tidemark_history::{HistoryId, Revision};
 
 use crate::ticks::{Ticks, seconds};
 
-/// Each waiting read costs its request's memory, about 2 KB beyond its connection.
-const MAX_WAITING: usize = 200_000;
 /// Forgetting an answer is safe: a later one releases the same reads.
 const MAX_ANSWERS: usize = 4096;
 /// Outlasts an election, and a feed's move to another member after it.
@@ -28,7 +26,9 @@ pub enum Unproven {
     #[error("the cache cannot prove that it is as fresh as the store")]
     Stale,
     /// Too many reads are waiting already.
-    #[error("too many reads are waiting for the cache to catch up")]
+    #[error(
+        "too many reads are waiting for the cache to catch up; the limit is set by --max-waiting-reads"
+    )]
     Crowded,
 }
 
@@ -66,6 +66,7 @@ struct Waiter<W> {
 /// Holds reads of type `W` in order of arrival. One probe is in flight at a time.
 pub struct Barrier<W> {
     waiting: VecDeque<Waiter<W>>,
+    max_waiting: usize,
     probes_sent: u64,
     /// Answers of this era that are not applied yet, in ascending order of probe and revision.
     answers: VecDeque<(Probe, Revision)>,
@@ -77,10 +78,11 @@ pub struct Barrier<W> {
     now: Ticks,
 }
 
-impl<W> Default for Barrier<W> {
-    fn default() -> Self {
+impl<W> Barrier<W> {
+    pub fn new(max_waiting: usize) -> Self {
         Self {
             waiting: VecDeque::new(),
+            max_waiting,
             probes_sent: 0,
             answers: VecDeque::new(),
             latest: Mark::default(),
@@ -89,12 +91,10 @@ impl<W> Default for Barrier<W> {
             now: 0,
         }
     }
-}
 
-impl<W> Barrier<W> {
     /// Queues a read, or refuses it at once if it could only time out.
     pub fn arrive(&mut self, read: W) -> Result<(), Unproven> {
-        if self.waiting.len() >= MAX_WAITING {
+        if self.waiting.len() >= self.max_waiting {
             return Err(Unproven::Crowded);
         }
         if self.is_filled() && self.staleness() > PATIENCE {
@@ -207,9 +207,10 @@ mod tests {
     use super::*;
 
     const STORE: HistoryId = HistoryId(7);
+    const MAX_WAITING: usize = 1000;
 
     fn filled_at(revision: i64) -> Barrier<&'static str> {
-        let mut barrier = Barrier::default();
+        let mut barrier = Barrier::new(MAX_WAITING);
         probe(&mut barrier, STORE, revision);
         barrier.apply(1, Some(Revision(revision)));
         barrier.release();
@@ -282,7 +283,7 @@ mod tests {
 
     #[test]
     fn a_filling_cache_holds_a_bounded_number_of_reads_for_a_bounded_time() {
-        let mut barrier = Barrier::default();
+        let mut barrier = Barrier::new(MAX_WAITING);
         (0..MAX_WAITING).for_each(|read| barrier.arrive(read).unwrap());
         assert_eq!(barrier.arrive(0), Err(Unproven::Crowded));
         assert!((0..PATIENCE_WHILE_FILLING).all(|_| barrier.tick().0.is_empty()));

@@ -110,6 +110,7 @@ impl Cache {
                 random.random_range(0..settings.upstream.len()),
             )?,
             outflows: Outflows::new(&settings),
+            barrier: Mutex::new(Barrier::new(settings.max_waiting_reads)),
             history: history.reader(),
             settings,
             catalog,
@@ -121,7 +122,6 @@ impl Cache {
             admission: Admission::default(),
             blocks: SharedBlocks::default(),
             metrics: Metrics::default(),
-            barrier: Mutex::default(),
             probe_wanted: Notify::new(),
             random: Mutex::new(random),
         });

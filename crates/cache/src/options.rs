@@ -44,6 +44,9 @@ pub struct Settings {
     /// The most HTTP watches at once. One authenticated client may hold a tenth of them
     #[arg(long, default_value_t = 500_000, value_name = "COUNT")]
     pub max_watches: usize,
+    /// The most reads that may wait for proof of freshness at once
+    #[arg(long, default_value_t = 200_000, value_name = "COUNT")]
+    pub max_waiting_reads: usize,
     /// How long a client may leave an answer unread before it is disconnected
     #[arg(long, default_value = "30s", value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub stall_timeout: Duration,

@@ -35,6 +35,7 @@ pub struct Footprint {
     /// The past revisions that it reads.
     pub revisions: Vec<i64>,
     pub writes: bool,
+    pub returns_values: bool,
 }
 
 impl Footprint {
@@ -61,14 +62,17 @@ impl Footprint {
                         .push(KeyRange::from_etcd(&range.key, &range.range_end));
                     self.revisions
                         .extend((range.revision > 0).then_some(range.revision));
+                    self.returns_values = true;
                 }
                 Request::RequestPut(put) => {
                     self.keys.push(KeyRange::key(&put.key));
+                    self.returns_values |= put.prev_kv;
                     self.writes = true;
                 }
                 Request::RequestDeleteRange(delete) => {
                     self.keys
                         .push(KeyRange::from_etcd(&delete.key, &delete.range_end));
+                    self.returns_values |= delete.prev_kv;
                     self.writes = true;
                 }
                 Request::RequestTxn(nested) => self.add(nested),

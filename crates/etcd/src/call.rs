@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use axum::body::Body;
+use futures::future::OptionFuture;
 use http::Request;
 use prost::Message;
 use tidemark_net::{Peer, threads};
 use tidemark_proto::etcdserverpb as pb;
 use tonic::Status;
 
+use crate::budget::Claim;
 use crate::front::Front;
 use crate::grpc::{self, Inlet, Outlet, Reply};
 use crate::metrics::Method;
@@ -17,7 +19,7 @@ use crate::validate::MAX_REQUEST_BYTES;
 use crate::{Authority, Backend, Error, Store, access, bulk};
 
 /// A response up to this size takes nothing from the shared budget.
-pub const UNMETERED_BYTES: usize = 32 << 10;
+const UNMETERED_BYTES: usize = 32 << 10;
 
 /// An admitted call.
 pub struct Call<B> {
@@ -88,6 +90,12 @@ impl<B: Backend> Call<B> {
         }
     }
 
+    /// Waits for a write's turn, if it `returns_values`. Hold the claim until it has been answered.
+    pub async fn admit_write(&self, returns_values: bool) -> Result<Option<Claim>, Error> {
+        let turn = returns_values.then(|| self.front.reading_writes.take(&self.peer, 1));
+        OptionFuture::from(turn).await.transpose()
+    }
+
     /// Answers with whatever the store decides.
     pub async fn delegate<Q, A, F>(
         self,
@@ -125,8 +133,17 @@ impl<B: Backend> Call<B> {
         Ok(response)
     }
 
+    /// Answers with the `length` bytes that `frame` makes, if there is memory for them now.
+    pub fn try_reply(&self, length: usize, frame: impl FnOnce() -> Vec<u8>) -> Option<Reply> {
+        if length <= UNMETERED_BYTES {
+            return Some(self.reply_framed(frame().into()));
+        }
+        let memory = self.front.response_budget.try_take(&self.peer, length)?;
+        Some(self.reply_framed(grpc::claimed(frame(), memory)))
+    }
+
     /// Answers with messages that are already framed.
-    pub fn reply_framed(&self, messages: bytes::Bytes) -> Reply {
+    fn reply_framed(&self, messages: bytes::Bytes) -> Reply {
         self.method.sent_bytes.inc_by(messages.len() as u64);
         Ok(grpc::complete(messages))
     }

@@ -23,6 +23,9 @@ use crate::{Authority, Backend, Upstream, admin, kv, lease, refill, watch};
 const REQUEST_BUDGET_BYTES: usize = 256 << 20;
 /// The memory for responses that are encoded whole.
 const RESPONSE_BUDGET_BYTES: usize = 256 << 20;
+/// Writes whose answers may hold values. An applied write cannot be refused, so this bounds the
+/// answers that wait for that memory.
+const READING_WRITES: usize = 512;
 /// The memory for the watches themselves: about two million.
 const WATCH_BUDGET_BYTES: usize = 1 << 30;
 /// Each holds about 2 MiB.
@@ -50,6 +53,7 @@ pub fn routes<B: Backend>(
         metrics,
         request_budget: Arc::new(Budget::new(REQUEST_BUDGET_BYTES)),
         response_budget: Budget::new(RESPONSE_BUDGET_BYTES),
+        reading_writes: Budget::new(READING_WRITES),
         watch_budget: Budget::new(WATCH_BUDGET_BYTES),
         large_reads: Budget::new(LARGE_READS),
         scans: Budget::new(SCANS),
@@ -107,6 +111,7 @@ pub struct Front<B> {
     pub stalls: Arc<Stalls>,
     pub request_budget: Arc<Budget>,
     pub response_budget: Budget,
+    pub reading_writes: Budget,
     pub watch_budget: Budget,
     pub large_reads: Budget,
     pub scans: Budget,

@@ -22,6 +22,7 @@ pub async fn txn<B: Backend>(mut call: Call<B>) -> Reply {
     let footprint = Footprint::of(&request);
     footprint.authorize(&call.peer.identity)?;
     if footprint.writes {
+        let _turn = call.admit_write(footprint.returns_values).await?;
         call.delegate(request, async |store, request| store.txn(request).await)
             .await
     } else {

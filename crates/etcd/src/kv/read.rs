@@ -13,7 +13,7 @@ use tonic::Status;
 
 use super::answer::{self, Answer};
 use crate::access::Footprint;
-use crate::call::{Call, UNMETERED_BYTES};
+use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::{self, Reply};
 use crate::query::{self, Selection};
@@ -35,13 +35,18 @@ type Note<B> = <<B as Backend>::Indexes as Indexes>::Note;
 pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
     let (request, keys) = range_request(&mut call).await?;
     if let Some(upstream) = call.front.upstream_for(&keys) {
-        if keys.single_key().is_none() {
-            return call.pipe(&*upstream, request).await;
+        if keys.single_key().is_some() {
+            let answer: RangeResponse = call
+                .ask_upstream(&*upstream, call.method.path, request.clone())
+                .await?;
+            let mut framed = Vec::new();
+            grpc::put_message(&mut framed, &answer)?;
+            // Otherwise it is read again as a large read, which holds nothing while it waits.
+            if let Some(reply) = call.try_reply(framed.len(), || framed) {
+                return reply;
+            }
         }
-        let answer: RangeResponse = call
-            .ask_upstream(&*upstream, call.method.path, request)
-            .await?;
-        return call.reply(answer).await;
+        return call.pipe(&*upstream, request).await;
     }
     let view = fresh_view(&call.front, request.serializable, request.revision).await?;
     let visits = visits(&view, &request, &keys);
@@ -185,16 +190,10 @@ async fn respond<B: Backend>(
 ) -> Reply {
     if visits <= SMALL_KEYS {
         let answer = plan(&call.front, &view)?.framed()?;
-        if answer.length() <= UNMETERED_BYTES {
-            return call.reply_framed(answer.to_vec().into());
-        }
         if answer.length() <= SMALL_BYTES
-            && let Some(memory) = call
-                .front
-                .response_budget
-                .try_take(&call.peer, answer.length())
+            && let Some(reply) = call.try_reply(answer.length(), || answer.to_vec())
         {
-            return call.reply_framed(grpc::claimed(answer.to_vec(), memory));
+            return reply;
         }
     }
     let (identity, revision) = (view.identity, view.revision());

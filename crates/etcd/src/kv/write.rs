@@ -18,6 +18,7 @@ pub async fn put<B: Backend>(mut call: Call<B>) -> Reply {
     validate::put(&request)?;
     access::require(call.peer.identity.may_write())?;
     access::keys(&call.peer.identity, &KeyRange::key(&request.key))?;
+    let _turn = call.admit_write(request.prev_kv).await?;
     call.delegate(request, async |store, request| {
         match alone(&*store, Request::RequestPut(request)).await? {
             (header, Some(Response::ResponsePut(put))) => Ok(PutResponse { header, ..put }),
@@ -35,6 +36,7 @@ pub async fn delete_range<B: Backend>(mut call: Call<B>) -> Reply {
         &call.peer.identity,
         &KeyRange::from_etcd(&request.key, &request.range_end),
     )?;
+    let _turn = call.admit_write(request.prev_kv).await?;
     call.delegate(request, async |store, request| {
         match alone(&*store, Request::RequestDeleteRange(request)).await? {
             (header, Some(Response::ResponseDeleteRange(delete))) => {

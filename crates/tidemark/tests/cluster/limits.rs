@@ -34,7 +34,7 @@ async fn assert_unharmed(cluster: &Cluster) {
     assert_within_memory(cluster);
 }
 
-fn assert_within_memory(cluster: &Cluster) {
+pub fn assert_within_memory(cluster: &Cluster) {
     for node in cluster.nodes() {
         assert!(
             node.peak_memory_bytes() < MEMORY_CAP,

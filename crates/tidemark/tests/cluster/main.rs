@@ -6,6 +6,7 @@ mod bench;
 mod cache_faults;
 mod cache_load;
 mod cli;
+mod crowds;
 mod deploy;
 mod etcd_api;
 mod etcd_rights;

@@ -1,0 +1,165 @@
+//! Ten times more waiting than a node has room for: a refusal, in bounded memory, losing nothing.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
+use http_body_util::{BodyExt, Full};
+use tidemark_net::Security;
+use tidemark_proto::etcdserverpb::request_op::Request;
+use tidemark_proto::etcdserverpb::*;
+use tonic::body::Body;
+use tonic::{Code, Status};
+use tonic_prost::prost::Message;
+use tower::ServiceExt;
+
+use crate::harness::*;
+use crate::limits::assert_within_memory;
+
+const MIB: usize = 1 << 20;
+/// With answers of a mebibyte, ten times the memory for responses.
+const CALLS: usize = 2560;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_over_the_limit_of_a_filling_cache_are_refused_at_once_and_the_others_served() {
+    let cluster = Cluster::builder()
+        .cache_args(&["--max-waiting-reads", "500"])
+        .build();
+    let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    store.start();
+    store.etcd().put_eventually("/first", "").await;
+    cluster.isolate(cache, Link::Cut);
+    cache.start();
+    until("the port to open", async || {
+        cache.http().try_get("/livez").await.is_ok()
+    })
+    .await;
+    let channel = Security::default().dialer().channel(&cache.url).unwrap();
+    let list = async |_| {
+        let request = http::Request::get("/api/v1/pods").body(Body::empty());
+        let response = channel.clone().oneshot(request.unwrap()).await.unwrap();
+        let (head, body) = response.into_parts();
+        let body = body.collect().await.unwrap().to_bytes();
+        (head, String::from_utf8_lossy(&body).into_owned())
+    };
+    let mut reads: FuturesUnordered<_> = (0..5000).map(list).collect();
+    let mut answers: Vec<_> = patiently("the refusals", reads.by_ref().take(4500).collect()).await;
+    assert!(cache.metric("tidemark_cache_waiting_reads").await <= 500.0);
+    cluster.heal();
+    answers.extend(patiently("the held reads", reads.collect::<Vec<_>>()).await);
+    let refused = |why| {
+        let refusals = answers.iter().filter(|(_, body)| body.contains(why));
+        refusals
+            .inspect(|(head, _)| {
+                assert!(head.status == 429 && head.headers.contains_key("retry-after"))
+            })
+            .count()
+    };
+    let served = answers
+        .iter()
+        .filter(|(head, _)| head.status == 200)
+        .count();
+    // A starved machine may take longer than a read is held.
+    let expired = refused("still filling") + refused("cannot prove");
+    let crowded = refused("--max-waiting-reads");
+    assert_eq!(served + expired + crowded, 5000);
+    assert!(
+        crowded > 0 && (expired > 0 || served == 500),
+        "{served} {expired} {crowded}"
+    );
+    cache.ready().await;
+    assert!(cache.http().names("/api/v1/pods").await.is_empty());
+    assert_within_memory(&cluster);
+}
+
+/// Makes many calls on one connection and reads no answer. Returns the answers that began.
+async fn call_and_stall(node: &Node, method: &str, request: impl Message) -> Vec<Body> {
+    let message = request.encode_to_vec();
+    let framed = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
+    let (channel, framed) = (node.etcd().channel, Arc::<[u8]>::from(framed));
+    let call = async |_| {
+        let request = http::Request::post(method)
+            .header("content-type", "application/grpc")
+            .body(Body::new(Full::new(bytes::Bytes::from_owner(
+                framed.clone(),
+            ))));
+        let response = channel.clone().oneshot(request.unwrap()).await.unwrap();
+        match Status::from_header_map(response.headers()) {
+            Some(refusal) => Err(refusal),
+            None => Ok(response.into_body()),
+        }
+    };
+    let mut calls: FuturesUnordered<_> = (0..CALLS).map(call).collect();
+    let mut begun = Vec::new();
+    // The rest may wait for their memory for as long as the connection lasts.
+    for _ in 0..CALLS / 2 {
+        loop {
+            match patiently("a refusal", calls.next())
+                .await
+                .expect("too few were refused")
+            {
+                Ok(body) => begun.push(body),
+                Err(refusal) => {
+                    assert_eq!(refusal.code(), Code::ResourceExhausted, "{refusal}");
+                    assert!(refusal.message().contains("too many requests"), "{refusal}");
+                    break;
+                }
+            }
+        }
+    }
+    begun
+}
+
+fn get(key: &str) -> RangeRequest {
+    RangeRequest {
+        key: key.to_owned().into(),
+        ..Default::default()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_answers_to_reads_are_bounded_and_other_clients_go_on() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    let value = "x".repeat(MIB);
+    let targets = [
+        (store, "/outside"),
+        (cache, "/registry/big"),
+        (cache, "/outside"),
+    ];
+    for (_, key) in targets {
+        store.etcd().put(key, &value).await;
+    }
+    let stall = async |(node, key): (&Node, &str)| {
+        let _unread = call_and_stall(node, "/etcdserverpb.KV/Range", get(key)).await;
+        assert!(node.etcd().get(key).await.as_ref() == Some(&value));
+    };
+    join_all(targets.map(stall)).await;
+    assert_within_memory(&cluster);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_answers_to_writes_are_bounded_and_a_refused_write_changes_nothing() {
+    let cluster = Cluster::start(1, 1).await;
+    let store = cluster.stores[0].etcd();
+    store.put("/big", "x".repeat(MIB)).await;
+    let stall = async |node: &Node| {
+        let put = Request::RequestPut(PutRequest {
+            key: node.name.clone().into(),
+            ..Default::default()
+        });
+        let success = [put, Request::RequestRange(get("/big"))].map(|request| RequestOp {
+            request: Some(request),
+        });
+        let txn = TxnRequest {
+            success: success.into(),
+            ..Default::default()
+        };
+        let _unread = call_and_stall(node, "/etcdserverpb.KV/Txn", txn.clone()).await;
+        let version = store.try_range(get(&node.name)).await.unwrap().kvs[0].version;
+        assert!(version as usize <= CALLS / 2, "{version} were applied");
+        assert!(node.etcd().kv().txn(txn).await.unwrap().get_ref().succeeded);
+    };
+    join_all(cluster.nodes().map(stall)).await;
+    assert_within_memory(&cluster);
+}
