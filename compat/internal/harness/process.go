@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -54,43 +53,39 @@ func InRepository(path string) string {
 // Tool is the path of a program that compat/install or compat/run put in place.
 func Tool(name string) string { return InRepository("compat/.tools/bin/" + name) }
 
-var (
-	portsMutex sync.Mutex
-	portsTaken = map[int]bool{}
-)
+// All lie below the kernel's ephemeral range, which on some hosts starts at 16,384,
+// so that no outgoing connection takes one while its node is down.
+const firstPort, endPort, blockSize = 8100, 16000, 50
 
-// freePorts returns the first of 100 free ports below the kernel's ephemeral
-// range, so that no outgoing connection takes one while its node is down.
-func freePorts() int {
-	portsMutex.Lock()
-	defer portsMutex.Unlock()
-search:
-	for {
-		base := 20000 + 100*rand.IntN(120)
-		if portsTaken[base] {
+// reservePorts returns the first of a block of ports that are the test's until it ends.
+// Holding the block's last port keeps out other tests, in any process.
+func reservePorts(t *testing.T) int {
+	for _, block := range rand.Perm((endPort - firstPort) / blockSize) {
+		first := firstPort + block*blockSize
+		last := first + blockSize - 1
+		claim, err := net.Listen("tcp", loopback(last))
+		if err != nil {
 			continue
 		}
-		for port := base; port < base+100; port++ {
-			listener, err := net.Listen("tcp", loopback(port))
-			if err != nil {
-				continue search
-			}
-			listener.Close()
+		if nobodyListens(first, last) {
+			t.Cleanup(func() { claim.Close() })
+			return first
 		}
-		portsTaken[base] = true
-		return base
+		claim.Close()
 	}
+	t.Fatal("no block of ports is free")
+	return 0
 }
 
-// reservePorts holds a block of ports until the test ends.
-func reservePorts(t *testing.T) int {
-	base := freePorts()
-	t.Cleanup(func() {
-		portsMutex.Lock()
-		defer portsMutex.Unlock()
-		delete(portsTaken, base)
-	})
-	return base
+// nobodyListens dials, because another test's fork would hold a trial listener open until its exec.
+func nobodyListens(first, end int) bool {
+	for port := first; port < end; port++ {
+		if connection, err := net.Dial("tcp", loopback(port)); err == nil {
+			connection.Close()
+			return false
+		}
+	}
+	return true
 }
 
 func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
