@@ -21,7 +21,7 @@ import (
 
 // Every node has a loopback address of its own, so the ports are the same for all. Clients reach a node
 // directly, and other nodes through the proxy.
-const etcdPort, proxyPort, httpPort = ":17400", ":17401", ":17420"
+const etcdPort, proxyPort, httpPort = ":7700", ":7701", ":7720"
 
 type node struct {
 	name, ip, data, log string

@@ -16,8 +16,9 @@ use crate::RunOptions;
 use crate::objects::Catalog;
 use crate::workload::{Kind, Workload};
 
-/// Below Linux's ephemeral ports, or a reader could take the port of a cache that is restarting.
-const PORTS: std::ops::Range<u16> = 20_000..32_000;
+/// Below the ephemeral ports, which on some hosts start at 16,384, or a reader could take the port
+/// of a cache that is restarting.
+const PORTS: std::ops::Range<u16> = 8_100..16_000;
 const PORTS_PER_CLUSTER: u16 = 100;
 const START_SECONDS: f64 = 120.0;
 /// Under the usual limit of 20,000 files, counting two for each stalled reader.

@@ -11,6 +11,7 @@ use tidemark_net::{Security, SecurityArgs};
 use crate::harness::*;
 
 /// A hundred ports that no other test will use, claimed by holding the last of them.
+/// They lie below the ephemeral range, which on some hosts starts at 16,384.
 pub struct Ports(TcpListener);
 
 impl Ports {
@@ -23,7 +24,7 @@ impl Ports {
                 .filter(|_| (base..base + 99).all(is_free))
         };
         Self(
-            (200..270)
+            (81..160)
                 .find_map(|hundreds| claim(hundreds * 100))
                 .expect("a hundred free ports"),
         )
@@ -169,7 +170,8 @@ async fn a_dead_node_stays_dead_and_its_argv_brings_it_back_with_an_empty_disk()
         .iter()
         .map(|word| word.as_str().unwrap())
         .collect();
-    assert_eq!(argv[0], env!("CARGO_BIN_EXE_tidemark"));
+    let program = std::fs::canonicalize(env!("CARGO_BIN_EXE_tidemark")).unwrap();
+    assert_eq!(Path::new(argv[0]), program);
     let _again = Process::spawn(
         Process::command(&argv[1..]).env_clear().current_dir("/"),
         &up.data_dir().join("again.log"),

@@ -14,8 +14,8 @@ use super::proxy::Network;
 use super::{Link, Node, Output, eventually, tidemark};
 
 /// Both are below the ephemeral range, so that nothing takes them while a node is down.
-const PORT: u16 = 27400;
-const CACHE_ETCD_PORT: u16 = 27440;
+const PORT: u16 = 7600;
+const CACHE_ETCD_PORT: u16 = 7640;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Describes a cluster. The default is one store and one cache, in plain text.
