@@ -33,6 +33,9 @@ const CUT_OFF: Ticks = seconds(10);
 const HOMECOMING_INTERVAL: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(20);
 const MIN_SNAPSHOT_ALLOWANCE: usize = 64 << 20;
 
+/// Waking a read can cost a system call, so a longer run is split between tasks.
+const WOKEN_BY_ONE_TASK: usize = 16;
+
 type Release = oneshot::Sender<Result<(), Unproven>>;
 
 /// One cache, without its sockets.
@@ -229,7 +232,7 @@ impl Cache {
         let result = change(&mut barrier);
         let released = barrier.release();
         drop(barrier);
-        released.into_iter().for_each(|read| _ = read.send(Ok(())));
+        wake(released);
         result
     }
 
@@ -298,4 +301,13 @@ impl Cache {
             self.blocks.tick(now);
         }
     }
+}
+
+/// Lets proven reads go, without holding up the next probe or the ingest for long.
+fn wake(mut reads: Vec<Release>) {
+    while reads.len() > WOKEN_BY_ONE_TASK {
+        let later = reads.split_off(reads.len() / 2);
+        tokio::spawn(async move { wake(later) });
+    }
+    reads.into_iter().for_each(|read| _ = read.send(Ok(())));
 }
