@@ -73,7 +73,7 @@ func (r *run) item(kv *mvccpb.KeyValue) Item {
 	if len(kv.Value) > 0 {
 		_, rest, _ := bytes.Cut(kv.Value, []byte(`"value":`))
 		digits, _, _ := bytes.Cut(rest, []byte(","))
-		number, _ := strconv.ParseInt(string(digits), 10, 64)
+		number, _ := strconv.ParseInt(string(bytes.TrimSpace(digits)), 10, 64)
 		if item.Value = Value(number); !bytes.Equal(kv.Value, item.Value.Bytes(key)) {
 			item.Value = Garbled
 		}

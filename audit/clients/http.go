@@ -168,7 +168,9 @@ func (r *run) list(ctx context.Context, client *http.Client, server string, read
 	if read.Freshness != Consistent {
 		query.Set("resourceVersion", strconv.FormatInt(read.Asked, 10))
 	}
-	if match := map[Freshness]string{AtLeast: "NotOlderThan", Exact: "Exact"}[read.Freshness]; match != "" && !single {
+	// A bare revision is exact with a limit, and a lower bound without.
+	bare := single || read.Asked%2 == 0 && (read.Freshness == Exact) == (read.Limit > 0)
+	if match := map[Freshness]string{AtLeast: "NotOlderThan", Exact: "Exact"}[read.Freshness]; match != "" && !bare {
 		query.Set("resourceVersionMatch", match)
 	}
 	return r.fetch(ctx, client, server, path, query, read, single)

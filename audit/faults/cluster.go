@@ -146,6 +146,21 @@ func (n *node) running() bool {
 // signal ignores that the process may be gone, which end notes.
 func (n *node) signal(signal syscall.Signal) { _ = n.process.Signal(signal) }
 
+// freeze returns once every thread has left the kernel and stopped, so that the node's files hold still.
+func (n *node) freeze() {
+	n.signal(syscall.SIGSTOP)
+	moves := func(path string) bool {
+		stat, err := os.ReadFile(path)
+		return err == nil && !bytes.Contains(stat, []byte(") T "))
+	}
+	for ; n.running(); time.Sleep(time.Millisecond) {
+		threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", n.process.Pid))
+		if must(err); !slices.ContainsFunc(threads, moves) {
+			return
+		}
+	}
+}
+
 // end stops the nodes at one moment, and waits for them.
 func end(signal syscall.Signal, nodes ...*node) {
 	each(nodes, func(n *node) {

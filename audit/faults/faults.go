@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
 	"log"
 	"math/rand/v2"
@@ -81,6 +82,17 @@ func (l *lane) awaitRecovery(nodes []*node) {
 	}
 }
 
+// outwait is awaitRecovery with a minute more after the time for faults, for a member whose fate must be known.
+func (l *lane) outwait(n *node) (ready bool) {
+	l.awaitRecovery([]*node{n})
+	for deadline := time.Now().Add(time.Minute); n.running() && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if n.ready() {
+			return true
+		}
+	}
+	return false
+}
+
 func killMembers(l *lane)    { l.restart(syscall.SIGKILL, l.minority(), nil) }
 func stopMembers(l *lane)    { l.restart(syscall.SIGTERM, l.minority(), nil) }
 func killAllMembers(l *lane) { l.restart(syscall.SIGKILL, l.stores, nil) }
@@ -88,6 +100,24 @@ func pauseMembers(l *lane)   { l.pause(l.minority()) }
 func killCaches(l *lane)     { l.restart(syscall.SIGKILL, l.someCaches(), nil) }
 func stopCaches(l *lane)     { l.restart(syscall.SIGTERM, l.someCaches(), nil) }
 func pauseCaches(l *lane)    { l.pause(l.someCaches()) }
+
+// restartSecondMember has one of three members dead, and demands that a clean restart of another does not stop the store.
+func restartSecondMember(l *lane) {
+	l.awaitRecovery(l.stores)
+	members := l.shuffled(l.stores)
+	l.Println("kill", members[0])
+	end(syscall.SIGKILL, members[0])
+	defer members[0].start()
+	for _, n := range members[1:] {
+		if l.awaitRecovery(members[1:]); l.ctx.Err() != nil {
+			return
+		}
+		l.restart(syscall.SIGTERM, []*node{n}, nil)
+		if !l.outwait(n) {
+			l.breaches = append(l.breaches, fmt.Sprintf("with %s dead, a clean restart of %s stopped the store", members[0], n))
+		}
+	}
+}
 
 func moveLeader(l *lane) {
 	choice := l.IntN(len(l.stores))
@@ -107,8 +137,7 @@ func (l *lane) wipe(n *node) {
 
 func (l *lane) copyDisk(n *node) {
 	l.Println("copy the disk of", n)
-	n.signal(syscall.SIGSTOP)
-	time.Sleep(200 * time.Millisecond) // Calls that are in the kernel finish first.
+	n.freeze()
 	must(os.CopyFS(n.data+".old", os.DirFS(n.data)))
 	n.signal(syscall.SIGCONT)
 }
@@ -196,8 +225,7 @@ func damageDisk(l *lane) {
 
 // wipeIfRefused lets a member that has just started on a doubtful disk either serve or exit.
 func (l *lane) wipeIfRefused(n *node) {
-	time.Sleep(time.Second) // Even at the end of the run, it has this long to refuse.
-	l.awaitRecovery([]*node{n})
+	l.outwait(n)
 	if !n.running() {
 		l.wipe(n)
 		n.start()

@@ -47,6 +47,7 @@ var Sets = map[string][]Scenario{
 	"long": sized(3*time.Minute, 600, []Scenario{
 		{Name: "alone", Members: 1, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{{killAllMembers, stopMembers, pauseMembers}, cacheFaults}},
 		{Name: "processes", Members: 3, lanes: [][]fault{memberFaults, cacheFaults}},
+		{Name: "maintenance", Members: 3, StoreFlags: smallLog, lanes: [][]fault{{restartSecondMember, moveLeader}, {stopCaches}}},
 		{Name: "network", Members: 3, CompactEvery: 10 * time.Second, lanes: [][]fault{networkFaults, networkFaults}},
 		{Name: "disks", Members: 3, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{diskFaults}},
 		{Name: "disks-five", Members: 5, StoreFlags: smallLog, lanes: [][]fault{diskFaults, networkFaults}},

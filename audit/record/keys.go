@@ -1,7 +1,6 @@
 package record
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strconv"
@@ -83,7 +82,7 @@ const Garbled Value = -1
 func (v Value) mixed() uint64 { return uint64(v) * 0x9e3779b97f4a7c15 >> 32 }
 
 // App is the object's "app" label, or empty if it has none.
-func (v Value) App() string { return []string{"", "a", "b", "c"}[v.mixed()%4] }
+func (v Value) App() string { return []string{"", "a", "b", "7"}[v.mixed()%4] }
 
 // Node is the object's spec.nodeName.
 func (v Value) Node() string { return "n" + strconv.Itoa(int(v.mixed()>>8%3)) }
@@ -126,15 +125,6 @@ func (v Value) Object(key Key) Object {
 	return o
 }
 
-// Bytes is the stored form of Object.
-func (v Value) Bytes(key Key) []byte {
-	encoded, err := json.Marshal(v.Object(key))
-	if err != nil {
-		panic(err)
-	}
-	return encoded
-}
-
 // Filter is what a read or a watch selects.
 type Filter struct {
 	Span
@@ -144,8 +134,8 @@ type Filter struct {
 
 // LabelSelectors gives, for each selector, the values of "app" that it matches.
 var LabelSelectors = map[string][]string{
-	"": {"", "a", "b", "c"}, "app=a": {"a"}, "app!=a": {"", "b", "c"}, "app": {"a", "b", "c"},
-	"!app": {""}, "app in (a,b)": {"a", "b"}, "app notin (b,c)": {"", "a"},
+	"": {"", "a", "b", "7"}, "app=a": {"a"}, "app!=a": {"", "b", "7"}, "app": {"a", "b", "7"},
+	"!app": {""}, "app in (a,b)": {"a", "b"}, "app notin (b,7)": {"", "a"}, "app>6": {"7"},
 }
 
 // Matches tells whether the item exists and is selected.
