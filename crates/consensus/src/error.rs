@@ -61,8 +61,11 @@ pub enum Fatal {
     /// member must not go on.
     #[error("the disk failed: {0}")]
     Disk(#[from] io::Error),
-    /// Synced data fails its checksum, and there is no other member to repair it from.
-    #[error("the data directory is damaged: {0}; restore a backup")]
+    /// Synced data fails its checksum, and this member cannot repair it by itself.
+    #[error(
+        "the data directory is damaged: {0}; empty it and start again if the other members \
+         hold the data, or else restore a backup"
+    )]
     Damaged(String),
     /// The cluster no longer has this member.
     #[error(
