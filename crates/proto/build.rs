@@ -3,7 +3,7 @@
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo:rerun-if-changed=proto");
-    let files = protox::compile(["etcd.proto", "tidemark.proto"], ["proto"])?;
+    let files = protox::compile(["etcd.proto", "probe.proto", "tidemark.proto"], ["proto"])?;
     tonic_prost_build::configure()
         .bytes(".")
         .compile_fds(files)?;

@@ -39,6 +39,8 @@ pub struct Mark {
     pub era: u64,
     pub identity: HistoryId,
     pub revision: Revision,
+    /// The cached keys did not change between this and `revision`.
+    pub quiet_after: Revision,
 }
 
 /// A probe that has been sent.
@@ -48,6 +50,8 @@ pub struct Probe {
     sent: Ticks,
     /// The store had reached this before the probe was sent.
     known: Revision,
+    /// The cache had every change up to this one then.
+    pub applied: Revision,
 }
 
 impl Probe {
@@ -119,6 +123,7 @@ impl<W> Barrier<W> {
             number: self.probes_sent,
             sent: self.now,
             known,
+            applied: self.applied.unwrap_or_default(),
         }
     }
 
@@ -136,6 +141,7 @@ impl<W> Barrier<W> {
             era: self.latest.era,
             identity,
             revision,
+            quiet_after: revision,
         };
         if self.answers.len() == MAX_ANSWERS {
             self.answers.pop_front();

@@ -254,11 +254,13 @@ impl Cache {
         loop {
             let probe = self.barrier.lock().begin_probe();
             self.metrics.probes.inc();
-            let (identity, revision) = match self.members.probe(probe.is_first()).await {
+            let answer = match self.members.probe(probe.is_first(), probe.applied).await {
                 Ok(answer) => answer,
                 Err(untrusted) => return untrusted.into(),
             };
-            let mark = self.release_after(|barrier| barrier.answer(probe, identity, revision));
+            let mut mark = self
+                .release_after(|barrier| barrier.answer(probe, answer.identity, answer.revision));
+            mark.quiet_after = answer.quiet_after;
             self.upstream
                 .send_if_modified(|known| std::mem::replace(known, mark) != mark);
             self.probe_wanted.notified().await;

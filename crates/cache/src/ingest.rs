@@ -14,7 +14,7 @@ use crate::Cache;
 use crate::barrier::Mark;
 use crate::cache::Reach;
 use crate::index::Index;
-use crate::upstream::{Batch, Compacted, Past, backfill, feed, refill};
+use crate::upstream::{Batch, Compacted, Past, backfill, intake, refill};
 
 /// A cache that is catching up publishes at least this often, and lets other tasks run.
 const MAX_UNPUBLISHED_EVENTS: usize = 512;
@@ -97,7 +97,7 @@ struct Ingest<'a> {
 
 impl Ingest<'_> {
     async fn follow(&mut self) -> Compacted {
-        let mut feed = pin!(feed(self.cache, self.start));
+        let mut feed = pin!(intake(self.cache, self.start));
         if let Err(compacted) = self.fill(&mut feed).await {
             return compacted;
         }

@@ -27,6 +27,7 @@ pub struct Call<B> {
     pub method: Arc<Method>,
     pub peer: Peer,
     pub route: Route,
+    pub accepts_zstd: bool,
     /// Behind a lock only because a body is not `Sync`.
     inlet: Option<parking_lot::Mutex<Inlet>>,
 }
@@ -51,6 +52,7 @@ impl<B: Backend> Call<B> {
             method,
             peer,
             route,
+            accepts_zstd: grpc::accepts_zstd(&head.headers),
             inlet,
         })
     }

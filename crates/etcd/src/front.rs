@@ -83,6 +83,7 @@ pub fn routes<B: Backend>(
         front.method("/etcdserverpb.Maintenance/HashKV", admin::hash),
         front.method("/etcdserverpb.Maintenance/Snapshot", admin::snapshot),
         front.method("/etcdserverpb.Maintenance/MoveLeader", admin::move_leader),
+        front.method("/tidemark.v1.Barrier/Probe", kv::probe),
         front.method("/tidemark.v1.Refill/Split", refill::split),
         front.method("/tidemark.v1.Refill/Scan", refill::scan),
         ("/etcdserverpb.{*method}", post(unsupported)),

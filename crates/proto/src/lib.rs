@@ -1,5 +1,5 @@
 //! Messages, clients and servers for the part of etcd v3 that Tidemark serves, and for Tidemark's
-//! own refill protocol. Generated from the declarations in `proto/`.
+//! own extensions. Generated from the declarations in `proto/`.
 //!
 //! Every `bytes` field is a `Bytes`. A decoded one shares the connection's receive buffer, so copy
 //! whatever is kept for long.
@@ -18,7 +18,7 @@ pub mod etcdserverpb {
 
 /// Tidemark's extensions. Plain etcd answers them with `Unimplemented`.
 pub mod tidemark {
-    /// The fast refill.
+    /// The fast refill, and the revision probe.
     #[allow(missing_docs, clippy::all)]
     pub mod v1 {
         tonic::include_proto!("tidemark.v1");

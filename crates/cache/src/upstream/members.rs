@@ -4,7 +4,6 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -12,9 +11,12 @@ use tidemark_history::{HistoryId, KeyRange, Revision};
 use tidemark_net::Dialer;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
-use tidemark_proto::etcdserverpb::{RangeRequest, StatusRequest};
+use tidemark_proto::etcdserverpb::{RangeRequest, ResponseHeader, StatusRequest};
+use tidemark_proto::tidemark::v1::ProbeRequest;
+use tidemark_proto::tidemark::v1::barrier_client::BarrierClient;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
+use tonic::Code;
 use tonic::transport::Channel;
 
 use super::version::{self, UnsafeVersion};
@@ -35,8 +37,14 @@ pub struct Members {
     home_answered: Notify,
     /// The cached keys.
     pub range: KeyRange,
-    /// Any one key will do, and an absent one makes the answer small.
-    probe_key: Bytes,
+}
+
+/// What a member said to a probe.
+pub struct Answer {
+    pub identity: HistoryId,
+    pub revision: Revision,
+    /// The cached keys did not change between this and `revision`.
+    pub quiet_after: Revision,
 }
 
 pub struct Member {
@@ -47,6 +55,8 @@ pub struct Member {
     control: Mutex<Channel>,
     has_safe_version: AtomicBool,
     is_cache: AtomicBool,
+    /// It has refused Tidemark's own probe.
+    is_plain: AtomicBool,
     /// So that a member that stays down is logged once.
     is_failing: AtomicBool,
 }
@@ -61,6 +71,7 @@ impl Members {
                 control: Mutex::new(dialer.channel(url)?),
                 has_safe_version: false.into(),
                 is_cache: false.into(),
+                is_plain: false.into(),
                 is_failing: false.into(),
             })
         };
@@ -75,7 +86,6 @@ impl Members {
             home,
             home_answered: Notify::new(),
             range: KeyRange::prefix(settings.prefix.as_bytes()),
-            probe_key: format!("{}tidemark-probe", settings.prefix).into(),
         })
     }
 
@@ -113,7 +123,8 @@ impl Members {
     /// other would keep forming a cycle.
     pub async fn try_home(&self) {
         let home = &self.all[self.home];
-        if home.probe(self.probe_key.clone()).await.is_ok() && !home.is_cache.load(Relaxed) {
+        if home.probe(&self.range, Revision(i64::MAX)).await.is_ok() && !home.is_cache.load(Relaxed)
+        {
             self.preferred.store(self.home, Relaxed);
             self.home_answered.notify_one();
         }
@@ -132,7 +143,7 @@ impl Members {
 
     /// Asks until some member gives the store's current revision. An unsafe member is an error
     /// while `starting`, and later only skipped.
-    pub async fn probe(&self, starting: bool) -> Result<(HistoryId, Revision), UnsafeVersion> {
+    pub async fn probe(&self, starting: bool, applied: Revision) -> Result<Answer, UnsafeVersion> {
         let keep_asking = |(turn, member): (u32, &'_ Member)| {
             let member = &self.all[member.position];
             async move {
@@ -140,7 +151,7 @@ impl Members {
                     sleep(HEDGE_DELAY * turn).await;
                 }
                 loop {
-                    match member.probe(self.probe_key.clone()).await {
+                    match member.probe(&self.range, applied).await {
                         Ok(answer) => {
                             self.preferred.store(member.position, Relaxed);
                             return Ok(answer);
@@ -194,21 +205,50 @@ impl Member {
         Ok(())
     }
 
-    async fn probe(&self, key: Bytes) -> anyhow::Result<(HistoryId, Revision)> {
+    /// The header of a linearizable read, and since when `range` is unchanged if the member says.
+    async fn read_revision(
+        &self,
+        range: &KeyRange,
+        applied: Revision,
+    ) -> Result<(Option<ResponseHeader>, Option<i64>), tonic::Status> {
+        let (key, range_end) = range.to_etcd();
+        if !self.is_plain.load(Relaxed) {
+            let request = ProbeRequest {
+                key,
+                range_end,
+                known: applied.0,
+            };
+            match BarrierClient::new(self.control()).probe(request).await {
+                Ok(answer) => {
+                    return Ok((answer.get_ref().header, Some(answer.get_ref().quiet_after)));
+                }
+                Err(refusal) if refusal.code() == Code::Unimplemented => {
+                    self.is_plain.store(true, Relaxed)
+                }
+                Err(failure) => return Err(failure),
+            }
+        }
+        // Any one key will do, and an absent one makes the answer small.
+        let request = RangeRequest {
+            key: [&range.start[..], b"tidemark-probe"].concat().into(),
+            count_only: true,
+            ..RangeRequest::default()
+        };
+        let answer = KvClient::new(self.control()).range(request).await?;
+        Ok((answer.get_ref().header, None))
+    }
+
+    async fn probe(&self, range: &KeyRange, applied: Revision) -> anyhow::Result<Answer> {
         let linearizable_read = async {
             self.check_version(self.control()).await?;
-            let request = RangeRequest {
-                key,
-                count_only: true,
-                ..RangeRequest::default()
-            };
-            let response = KvClient::new(self.control())
-                .range(request)
-                .await?
-                .into_inner();
-            let header = response.header.context("a response has no header")?;
+            let (header, quiet_after) = self.read_revision(range, applied).await?;
+            let header = header.context("a response has no header")?;
             self.is_cache.store(header.member_id == 0, Relaxed);
-            Ok((HistoryId(header.cluster_id), Revision(header.revision)))
+            Ok(Answer {
+                identity: HistoryId(header.cluster_id),
+                revision: Revision(header.revision),
+                quiet_after: Revision(quiet_after.unwrap_or(header.revision)),
+            })
         };
         let answer = match timeout(PROBE_TIMEOUT, linearizable_read).await {
             Ok(answer) => answer,
@@ -222,6 +262,7 @@ impl Member {
         if let Err(error) = &answer {
             // It may come back as another program.
             self.has_safe_version.store(false, Relaxed);
+            self.is_plain.store(false, Relaxed);
             if !was_failing {
                 tracing::warn!(
                     member = self.url,

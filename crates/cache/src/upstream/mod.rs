@@ -2,13 +2,15 @@
 
 mod backfill;
 mod feed;
+mod intake;
 mod members;
 mod refill;
 mod version;
 mod watch;
 
 pub use backfill::{Past, backfill};
-pub use feed::{Batch, Compacted, feed};
+pub use feed::{Batch, Compacted};
+pub use intake::intake;
 pub use members::Members;
 pub use refill::{Copy, refill};
 

@@ -10,6 +10,7 @@ use tidemark_proto::etcdserverpb::{
 };
 use tidemark_proto::mvccpb::{Event, KeyValue};
 use tonic::Streaming;
+use tonic::codec::CompressionEncoding;
 
 use super::members::Member;
 use super::revision_in;
@@ -62,8 +63,9 @@ impl Watch {
         request
             .metadata_mut()
             .insert("hasleader", "true".try_into()?);
-        let mut client =
-            WatchClient::new(member.connect().await?).max_decoding_message_size(usize::MAX);
+        let mut client = WatchClient::new(member.connect().await?)
+            .max_decoding_message_size(usize::MAX)
+            .accept_compressed(CompressionEncoding::Zstd);
         let responses = client.watch(request).await?.into_inner();
         Ok(Self {
             requests,

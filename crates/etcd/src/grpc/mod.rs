@@ -46,6 +46,26 @@ pub fn put_prefix(out: &mut Vec<u8>, length: usize) -> Result<(), Status> {
     Ok(())
 }
 
+/// Appends a message that is one zstd frame. The response must have been through [`announce_zstd`].
+pub fn put_compressed(out: &mut Vec<u8>, frame: &[u8]) {
+    out.put_u8(1);
+    out.put_u32(frame.len() as u32);
+    out.extend_from_slice(frame);
+}
+
+/// Whether a request's headers allow compressed messages in its answer.
+pub fn accepts_zstd(headers: &HeaderMap) -> bool {
+    let lists = headers.get_all("grpc-accept-encoding").iter();
+    let mut offers = lists.flat_map(|list| list.as_bytes().split(|&byte| byte == b','));
+    offers.any(|offer| offer.trim_ascii() == b"zstd")
+}
+
+/// Says that the messages which are marked as compressed use zstd.
+pub fn announce_zstd(response: &mut http::Response<Body>) {
+    let zstd = HeaderValue::from_static("zstd");
+    response.headers_mut().insert("grpc-encoding", zstd);
+}
+
 /// Appends a whole message.
 pub fn put_message(out: &mut Vec<u8>, message: &impl Message) -> Result<(), Status> {
     let length = message.encoded_len();

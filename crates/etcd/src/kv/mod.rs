@@ -1,6 +1,7 @@
 //! The KV service.
 
 mod answer;
+mod probe;
 mod read;
 mod write;
 
@@ -11,6 +12,7 @@ use crate::call::Call;
 use crate::grpc::{self, Reply};
 use crate::{Backend, validate};
 
+pub use probe::probe;
 pub use read::{fresh_view, range, range_stream};
 pub use write::{compact, delete_range, put};
 

@@ -1,5 +1,6 @@
 //! Encodes a watch's events.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use prost::Message;
@@ -10,12 +11,15 @@ use tidemark_proto::mvccpb::Event;
 use tidemark_proto::mvccpb::event::EventType;
 use tonic::Status;
 
-use crate::block::Entry;
+use crate::block::{self, Entry};
 use crate::grpc::protobuf::{field_len, key_value_field_len, put_field, put_key_value};
 use crate::grpc::{self, Outlet};
 
 /// Where etcd cuts a response for a client that accepts fragments.
 const FRAGMENT_BYTES: usize = 2 << 20;
+/// A few events go out as they are, and at once. More means heavy writing or a backlog, when the
+/// link is what limits. A huge message is never held whole.
+const COMPRESSED_BYTES: Range<usize> = 32 << 10..1 << 20;
 
 /// `WatchResponse.events`, and the fields of `Event`.
 const EVENTS: u32 = 11;
@@ -78,6 +82,7 @@ pub async fn send<N>(
     mut response: WatchResponse,
     mut changes: &[Change<N>],
     fragment: bool,
+    may_compress: bool,
 ) -> Result<(), Status> {
     let max_bytes = if fragment { FRAGMENT_BYTES } else { usize::MAX };
     while !changes.is_empty() {
@@ -92,6 +97,14 @@ pub async fn send<N>(
         let (now, later) = changes.split_at(count);
         response.fragment = !later.is_empty();
         length += response.encoded_len();
+        changes = later;
+        if may_compress && COMPRESSED_BYTES.contains(&length) {
+            let frame = compress(&response, now, length);
+            grpc::put_compressed(&mut outlet.buffer, &frame);
+            drop(frame);
+            outlet.flush_if_full().await?;
+            continue;
+        }
         outlet
             .buffer
             .reserve(grpc::PREFIX_BYTES + length.min(2 * super::CHUNK_BYTES));
@@ -101,7 +114,15 @@ pub async fn send<N>(
             change.encode(&mut outlet.buffer);
             outlet.flush_if_full().await?;
         }
-        changes = later;
     }
     Ok(())
+}
+
+fn compress<N>(response: &WatchResponse, changes: &[Change<N>], length: usize) -> Vec<u8> {
+    let mut message = Vec::with_capacity(length);
+    response.encode_raw(&mut message);
+    changes
+        .iter()
+        .for_each(|change| change.encode(&mut message));
+    block::compress(&message)
 }

@@ -26,7 +26,7 @@ use tonic::transport::Channel;
 
 use crate::budget::Claim;
 use crate::call::Call;
-use crate::grpc::{Inlet, Outlet, Reply};
+use crate::grpc::{self, Inlet, Outlet, Reply};
 use crate::validate::MAX_KEY_BYTES;
 use crate::{Backend, Error};
 use progress::Progress;
@@ -49,7 +49,10 @@ pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
     let arrived = Instant::now();
     call.front.backend.ready().await?;
     let requests = call.requests();
-    let (outlet, response) = call.outlet(CHUNK_BYTES);
+    let (outlet, mut response) = call.outlet(CHUNK_BYTES);
+    if call.accepts_zstd {
+        grpc::announce_zstd(&mut response);
+    }
     let mut stream = WatchStream {
         call,
         outlet,
@@ -222,7 +225,8 @@ impl<B: Backend> WatchStream<B> {
             watch_id: id,
             ..WatchResponse::default()
         };
-        events::send(&mut self.outlet, response, &changes, watch.fragment).await
+        let (fragment, may_compress) = (watch.fragment, self.call.accepts_zstd);
+        events::send(&mut self.outlet, response, &changes, fragment, may_compress).await
     }
 
     /// `oldest` is the first revision that a watch could still start from.

@@ -95,13 +95,14 @@ async fn call(etcd: &Etcd, method: &str) -> Code {
     .map_or(Code::Ok, |status| status.code())
 }
 
-const READS: [&str; 8] = [
+const READS: [&str; 9] = [
     "/etcdserverpb.KV/Range",
     "/etcdserverpb.KV/RangeStream",
     "/etcdserverpb.KV/Txn",
     "/etcdserverpb.Watch/Watch",
     "/etcdserverpb.Cluster/MemberList",
     "/etcdserverpb.Maintenance/Status",
+    "/tidemark.v1.Barrier/Probe",
     "/tidemark.v1.Refill/Split",
     "/tidemark.v1.Refill/Scan",
 ];

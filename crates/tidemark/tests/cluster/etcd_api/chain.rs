@@ -50,7 +50,7 @@ async fn the_store_does_no_more_work_for_a_second_level() {
     })
     .await;
     // Only Status goes through, once for each start of the second cache, to check the version.
-    for method in ["Range", "Watch", "Split", "Scan"] {
+    for method in ["Range", "Probe", "Watch", "Split", "Scan"] {
         let passed_on = format!("tidemark_etcd_passed_on_total{{method=\"{method}\"}}");
         assert_eq!(cluster.caches[0].metric(&passed_on).await, 0.0, "{method}");
     }

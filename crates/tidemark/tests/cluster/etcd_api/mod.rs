@@ -2,6 +2,7 @@
 
 mod access;
 mod chain;
+mod probes;
 mod progress;
 mod reads;
 mod watches;

@@ -264,3 +264,22 @@ async fn ids_filters_and_refusals_are_per_watch() {
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_batch_is_compressed_for_a_cache_and_not_for_a_client_that_did_not_ask() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    let value = "tidemark ".repeat(1000);
+    let pairs = (0..50).map(|key| (format!("/registry/{key}"), value.clone()));
+    let revision = store.etcd().put_all(pairs).await;
+    let (held, _) = cache.etcd().list("/registry/").await;
+    assert_eq!(held, store.etcd().list("/registry/").await.0);
+    let sent = async || {
+        let name = "tidemark_etcd_sent_bytes_total{method=\"Watch\"}";
+        store.metric(name).await as usize
+    };
+    assert!(sent().await < 50 * value.len() / 10);
+    let mut plain = store.etcd().watch("/registry/", revision).await;
+    assert_eq!(plain.events(50).await.len(), 50);
+    assert!(sent().await > 50 * value.len());
+}

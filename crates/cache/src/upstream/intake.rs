@@ -1,0 +1,63 @@
+//! What the ingest applies: the feed, and the progress that probes prove without it.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::{Stream, StreamExt, TryFutureExt};
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::feed::{Batch, Compacted, feed};
+use crate::Cache;
+use crate::barrier::Mark;
+
+/// A batch is about 64 KiB, or one revision.
+const BATCHES_AHEAD: usize = 32;
+
+/// Every change after `start`, once and in order. It never ends, but nothing follows an error.
+pub fn intake(
+    cache: &Arc<Cache>,
+    start: Mark,
+) -> impl Stream<Item = Result<Batch, Compacted>> + Send + use<> {
+    let (sender, mut batches) = mpsc::channel(BATCHES_AHEAD);
+    let (mut probed, cache) = (cache.upstream.subscribe(), cache.clone());
+    // A task of its own, so that one batch is decoded while the one before is applied.
+    let decoder = AbortOnDropHandle::new(tokio::spawn(async move {
+        let mut feed = pin!(feed(&cache, start));
+        while let Some(batch) = feed.next().await {
+            let is_last = batch.is_err();
+            if sender.send(batch).await.is_err() || is_last {
+                return;
+            }
+        }
+    }));
+    async_stream::stream! {
+        let _decoder = decoder;
+        let mut through = start.revision;
+        loop {
+            let is_within_reach = |mark: &Mark| {
+                mark.era == start.era && (mark.quiet_after..mark.revision).contains(&through)
+            };
+            let batch = tokio::select! {
+                biased;
+                batch = batches.recv() => batch.expect("the feed has no end"),
+                Ok(mark) = probed.wait_for(is_within_reach).map_ok(|mark| *mark) => Ok(Batch {
+                    records: Vec::new(),
+                    through: mark.revision,
+                }),
+            };
+            match batch {
+                // Only servers that contradict each other could cause this, and a refill settles it.
+                Ok(Batch { records, .. }) if records.first().is_some_and(|first| first.mod_revision <= through) => {
+                    yield Err(Compacted);
+                }
+                Ok(batch) if batch.through <= through => {}
+                Ok(batch) => {
+                    through = batch.through;
+                    yield Ok(batch);
+                }
+                Err(compacted) => yield Err(compacted),
+            }
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! The probe that tells a cache, in one round trip, both the store's revision and how much of the
+//! way there it need not wait for.
+
+use tidemark_history::{Indexes, KeyRange, Revision, View};
+use tidemark_proto::tidemark::v1::{ProbeRequest, ProbeResponse};
+
+use super::fresh_view;
+use crate::call::Call;
+use crate::grpc::Reply;
+use crate::{Backend, access, validate};
+
+/// About 0.1 ms. A cache that is further behind asks its watch for progress.
+const MAX_SEARCHED_EVENTS: usize = 2048;
+
+pub async fn probe<B: Backend>(mut call: Call<B>) -> Reply {
+    let request: ProbeRequest = call.request().await?;
+    validate::key(&request.key)?;
+    let keys = KeyRange::from_etcd(&request.key, &request.range_end);
+    access::keys(&call.peer.identity, &keys)?;
+    let answer = match call.front.upstream_for(&keys) {
+        Some(upstream) => {
+            call.ask_upstream(&*upstream, call.method.path, request)
+                .await?
+        }
+        None => {
+            let view = fresh_view(&call.front, false, 0).await?;
+            ProbeResponse {
+                header: call.front.header(view.identity, view.revision()),
+                quiet_after: quiet_after(&view, &keys, Revision(request.known)).0,
+            }
+        }
+    };
+    call.reply(answer).await
+}
+
+/// A revision after which `keys` did not change. It reads events, since a deletion leaves no trace
+/// in the state, and vouches for nothing from before the window.
+fn quiet_after<I: Indexes>(view: &View<I>, keys: &KeyRange, known: Revision) -> Revision {
+    let from = known.clamp(view.floor, view.revision());
+    let newest_first = view.events(from, view.revision()).rev();
+    newest_first
+        .enumerate()
+        .find(|(searched, event)| {
+            *searched == MAX_SEARCHED_EVENTS || keys.contains(&event.record.key)
+        })
+        .map_or(from, |(_, event)| event.revision)
+}
