@@ -421,6 +421,19 @@ mod tests {
     }
 
     #[test]
+    fn every_queue_refuses_at_once_when_full_and_keeps_room_for_another_client() {
+        let (admission, greedy, other) = (Admission::default(), outflow("a"), outflow("b"));
+        for (lane, limits) in admission.0.iter().zip(LANES) {
+            let arrive =
+                |outflow: &Arc<Outflow>| lane.lock().arrive(outflow.clone(), oneshot::channel().0);
+            let taken = (0..10 * limits.waiting).filter(|_| arrive(&greedy).is_ok());
+            assert_eq!(taken.count(), limits.running / 4 * 3 + limits.waiting);
+            let taken = (0..10 * limits.running).filter(|_| arrive(&other).is_ok());
+            assert_eq!(taken.count(), limits.running / 4 + limits.running);
+        }
+    }
+
+    #[test]
     fn a_crowd_that_waited_together_is_refused_a_few_at_a_time() {
         let (admission, client) = (Admission::default(), outflow("greedy"));
         let _running = admit_all(&admission, &client);

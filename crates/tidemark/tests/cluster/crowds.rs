@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use futures::stream::{FuturesUnordered, StreamExt};
+use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 use http_body_util::{BodyExt, Full};
 use tidemark_net::Security;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::*;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::body::Body;
 use tonic::{Code, Status};
 use tonic_prost::prost::Message;
@@ -161,5 +162,50 @@ async fn unread_answers_to_writes_are_bounded_and_a_refused_write_changes_nothin
         assert!(node.etcd().kv().txn(txn).await.unwrap().get_ref().succeeded);
     };
     join_all(cluster.nodes().map(stall)).await;
+    assert_within_memory(&cluster);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bulk_lists_over_the_limit_of_their_lane_are_refused_and_small_ones_go_on() {
+    const QUEUE: usize = 20_000;
+    const PODS: usize = 33;
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    for name in (0..PODS).map(|number| format!("p{number}")) {
+        let mut pod = pod(&name, &name);
+        pod["padding"] = "x".repeat(MIB).into();
+        store.put_all([(pod_key(&name), pod.to_string())]).await;
+    }
+    cache.ready().await;
+    let channels = [(); 3].map(|()| Security::default().dialer().channel(&cache.url).unwrap());
+    let list = |nth: usize| {
+        let request = http::Request::get("/api/v1/pods").body(Body::empty());
+        let response = channels[nth % 3].clone().oneshot(request.unwrap());
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            // A starved cache may lose its proof of freshness, and then sends its clients away.
+            let (head, body) = response.await.ok()?.into_parts();
+            if head.status == 200 {
+                let lengths = body.into_data_stream().map_ok(|chunk| chunk.len());
+                let lengths: Vec<_> = lengths.try_collect().await.ok()?;
+                assert!(lengths.iter().sum::<usize>() > PODS * MIB);
+                return None;
+            }
+            assert!(head.status == 429 && head.headers.contains_key("retry-after"));
+            let body = body.collect().await.ok()?.to_bytes();
+            let why = String::from_utf8_lossy(&body);
+            why.contains("too many answers of this size").then_some(())
+        }))
+    };
+    let mut answers = futures::stream::iter(0..)
+        .map(list)
+        .buffer_unordered(QUEUE + 1000);
+    let mut refused = 0;
+    while refused < 9 * QUEUE {
+        let answer = patiently("an answer", answers.next()).await.unwrap();
+        refused += usize::from(answer.unwrap().is_some());
+    }
+    let own = "/api/v1/pods?fieldSelector=spec.nodeName=p1";
+    cache.ready().await;
+    assert_eq!(cache.http().names(own).await, ["p1"]);
     assert_within_memory(&cluster);
 }
