@@ -33,3 +33,23 @@ the largest single cost there was the kernel clearing fresh pages.
 
 **Also found.** Dropping a replaced history took 0.6 s (5 KB) and 9 s (300 B) on the thread that
 applies writes. It is now dropped on another.
+
+## A member killed during a storm came back slower
+
+**Problem.** In `leader-killed` the member was ready after 3.0 to 4.3 s, where d9b89de had taken 1.4 to 1.7.
+
+**Cause.** The storm had nothing to do with it. The killed member's directory held a snapshot of half the pods, a
+half-written second one, and a gigabyte of commands in its log. A snapshot rests as long as it works unless the log is
+outgrowing it, and that test counted bytes on disk. Compressing the log (118c676) made them a tenth, so snapshots
+rested through the whole load. The trigger for a snapshot had been corrected for compression; its pace had not. The
+replay then ran on one thread, with 71% of its samples in the kernel clearing pages.
+
+**Fix** (e641e65), both halves:
+
+- Trigger and pace share one measure of growth.
+- A backlog, on disk or from the leader, is unpacked and its values copied on all cores, 128 MiB at a time, into
+  memory cleared as for a [refill](hot-paths.md#each-huge-page-was-cleared-four-times). Only the tree is edited in
+  order. Restoring a snapshot clears memory in the same way.
+
+Loading that same directory, alternately, at a load of about 50: 5.2 and 3.2 s before, 1.1 and 1.2 s after. About
+half of what remains is searching the tree. Looking up 32 keys in step, as a list does, is the next thing to try.
