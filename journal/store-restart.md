@@ -46,7 +46,7 @@ replay then ran on one thread, with 71% of its samples in the kernel clearing pa
 
 **Fix** (e641e65), both halves:
 
-- Trigger and pace share one measure of growth.
+- Trigger and pace share one measure of growth, counted from the last snapshot that was finished.
 - A backlog, on disk or from the leader, is unpacked and its values copied on all cores, 128 MiB at a time, into
   memory cleared as for a [refill](hot-paths.md#each-huge-page-was-cleared-four-times). Only the tree is edited in
   order. Restoring a snapshot clears memory in the same way.

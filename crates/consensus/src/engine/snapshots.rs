@@ -71,11 +71,12 @@ impl<R: Send + 'static> Engine<R> {
         );
         // Writing the state costs no more than writing the log that it replaces.
         let threshold = self.shared.config.snapshot_log_bytes.max(snapshots.bytes);
-        let is_due = growth(&self.shared, &self.segments, snapshots.index) >= threshold
-            && self.now >= snapshots.save_after;
+        let grown = growth(&self.shared, &self.segments, snapshots.index);
+        let is_due = grown >= threshold && self.now >= snapshots.save_after;
         let has_news = self.raft.raft_log.applied > snapshots.index && self.charter.history != 0;
         if is_due && has_news && !snapshots.saving && !snapshots.fetching {
-            self.save_snapshot(threshold);
+            // One that begins late, behind another, has that much less time.
+            self.save_snapshot((threshold + threshold / 2).saturating_sub(grown));
         }
         if !self.snapshots.trimming {
             self.trim_log(threshold);
@@ -97,7 +98,7 @@ impl<R: Send + 'static> Engine<R> {
         }
     }
 
-    fn save_snapshot(&mut self, threshold: u64) {
+    fn save_snapshot(&mut self, hurry_bytes: u64) {
         self.snapshots.saving = true;
         self.shared.replay_cost.store(0, Ordering::Relaxed);
         let (header, chunks) = self.freeze();
@@ -105,7 +106,7 @@ impl<R: Send + 'static> Engine<R> {
             shared: self.shared.clone(),
             segments: self.segments.clone(),
             index: self.raft.raft_log.applied,
-            hurry_bytes: threshold / 2,
+            hurry_bytes,
         };
         let (disk, salt, seconds) = (
             self.disk.clone(),
