@@ -1,13 +1,17 @@
-//! A block's entries encode back to the bytes they came from, and a bad block is an error.
+//! A block's entries encode back to the bytes they came from, a packed value that is kept reads
+//! back, and a bad block is an error.
 #![no_main]
 
 use tidemark_etcd::block::{compress, decompress, entries};
+use tidemark_etcd::packed;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let mut again = Vec::new();
     let whole = entries(bytes).all(|entry| entry.map(|entry| entry.encode(&mut again)).is_ok());
     assert!(bytes.starts_with(&again));
     assert_eq!(whole, again.len() == bytes.len());
+
+    _ = packed::read(bytes, |entry, kept| assert_eq!(entry.value.read(), kept.read()));
 
     let mut raw = Vec::new();
     if let Some((length, frame)) = bytes.split_first()

@@ -7,6 +7,7 @@
 
 mod admission;
 mod barrier;
+mod bases;
 mod cache;
 mod etcd_side;
 mod evacuation;

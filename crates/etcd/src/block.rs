@@ -13,7 +13,7 @@
 use std::cell::RefCell;
 
 use bytes::{BufMut, Bytes};
-use tidemark_history::{Record, Revision};
+use tidemark_history::{Record, Revision, Value, ValueRef};
 use tidemark_proto::mvccpb::KeyValue;
 use tidemark_proto::tidemark::v1::Block;
 use zstd::bulk::{Compressor, Decompressor};
@@ -34,7 +34,7 @@ pub struct Entry<'a> {
     /// The key.
     pub key: &'a [u8],
     /// The value; empty in a tombstone.
-    pub value: &'a [u8],
+    pub value: ValueRef<'a>,
     /// The revision that created the key.
     pub create_revision: i64,
     /// The revision that wrote this version.
@@ -63,7 +63,7 @@ impl<'a, N> From<&'a Record<N>> for Entry<'a> {
     fn from(record: &'a Record<N>) -> Self {
         Self {
             key: &record.key,
-            value: &record.value,
+            value: ValueRef::Value(&record.value),
             create_revision: record.create_revision.0,
             mod_revision: record.mod_revision.0,
             version: record.version,
@@ -85,7 +85,7 @@ impl<'a> From<&'a KeyValue> for Entry<'a> {
         } = *kv;
         Self {
             key,
-            value,
+            value: ValueRef::Slice(value),
             create_revision,
             mod_revision,
             version,
@@ -97,9 +97,14 @@ impl<'a> From<&'a KeyValue> for Entry<'a> {
 impl Entry<'_> {
     /// Copies this entry out of its block.
     pub fn to_record<N>(&self, note: N) -> Record<N> {
+        self.to_record_with(Value::from(&*self.value.read()), note)
+    }
+
+    /// The same, given a copy of the value.
+    pub fn to_record_with<N>(&self, value: Value, note: N) -> Record<N> {
         Record {
             key: self.key.into(),
-            value: Bytes::copy_from_slice(self.value),
+            value,
             create_revision: Revision(self.create_revision),
             mod_revision: Revision(self.mod_revision),
             version: self.version,
@@ -116,8 +121,8 @@ impl Entry<'_> {
     /// Appends this entry to a block.
     pub fn encode(&self, block: &mut Vec<u8>) {
         block.reserve(self.encoded_len());
-        for bytes in [self.key, self.value] {
-            block.put_u32_le(u32::try_from(bytes.len()).expect("requests are far below 4 GiB"));
+        for length in [self.key.len(), self.value.len()] {
+            block.put_u32_le(u32::try_from(length).expect("requests are far below 4 GiB"));
         }
         for number in [
             self.create_revision,
@@ -128,7 +133,7 @@ impl Entry<'_> {
             block.put_i64_le(number);
         }
         block.extend_from_slice(self.key);
-        block.extend_from_slice(self.value);
+        self.value.append_to(block);
     }
 }
 
@@ -155,11 +160,11 @@ fn take_entry<'a>(block: &mut &'a [u8]) -> Option<Entry<'a>> {
         version: i64::from_le_bytes(take_array(block)?),
         lease: i64::from_le_bytes(take_array(block)?),
         key: block.split_off(..key_length)?,
-        value: block.split_off(..value_length)?,
+        value: ValueRef::Slice(block.split_off(..value_length)?),
     })
 }
 
-fn take_array<const N: usize>(block: &mut &[u8]) -> Option<[u8; N]> {
+pub(crate) fn take_array<const N: usize>(block: &mut &[u8]) -> Option<[u8; N]> {
     block.split_off(..N)?.try_into().ok()
 }
 
@@ -195,7 +200,7 @@ pub fn decompress(frame: &[u8], raw_length: usize, block: &mut Vec<u8>) -> Resul
     }
 }
 
-/// The uncompressed payload of a block received from `Scan`, ready for [`entries`].
+/// The uncompressed payload of a block received from `Scan`, ready for [`crate::packed::read`].
 pub fn unpack(block: &Block) -> Result<Bytes, Malformed> {
     let raw_length = block.raw_length as usize;
     if block.compressed {

@@ -26,3 +26,4 @@ mod watch;
 pub use backend::{Authority, Backend, Responder, Store, Upstream};
 pub use error::Error;
 pub use front::routes;
+pub use refill::packed;

@@ -4,7 +4,9 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidemark_history::{Indexes, KeyRange, Record, Revision, Snapshot, Unreachable, View};
+use tidemark_history::{
+    Indexes, KeyRange, Record, Revision, Snapshot, Unreachable, ValueRef, View,
+};
 use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_proto::etcdserverpb::range_request::{SortOrder, SortTarget};
 use tidemark_proto::etcdserverpb::{Compare, RangeRequest, RangeResponse, ResponseHeader};
@@ -13,14 +15,14 @@ use tidemark_proto::mvccpb::KeyValue;
 use crate::Error;
 use crate::block::Entry;
 
-/// A record as etcd shows it. Shares the value.
+/// A record as etcd shows it. Shares the value, unless it is packed.
 pub fn key_value<N>(record: &Record<N>) -> KeyValue {
     KeyValue {
         key: Bytes::copy_from_slice(&record.key),
         create_revision: record.create_revision.0,
         mod_revision: record.mod_revision.0,
         version: record.version,
-        value: record.value.clone(),
+        value: record.value.to_bytes(),
         lease: record.lease,
     }
 }
@@ -83,7 +85,7 @@ pub fn compare<N>(snapshot: &Snapshot<N>, compare: &Compare) -> bool {
             Target::Create => record.create_revision.0.cmp(&number),
             Target::Mod => record.mod_revision.0.cmp(&number),
             Target::Lease => record.lease.cmp(&number),
-            Target::Value => record.value[..].cmp(value),
+            Target::Value => (*record.value.read()).cmp(value),
         })
     })
 }
@@ -180,9 +182,9 @@ impl<N> Selection<N> {
     pub fn shown<'a>(&self, record: &'a Record<N>) -> Entry<'a> {
         Entry {
             value: if self.hides_values {
-                &[]
+                ValueRef::default()
             } else {
-                &record.value
+                ValueRef::Value(&record.value)
             },
             lease: if self.hides_leases { 0 } else { record.lease },
             ..Entry::from(record)
@@ -195,12 +197,10 @@ impl<N> Selection<N> {
         N: Send + Sync,
     {
         let shown = |record: &Record<N>| {
-            let entry = self.shown(record);
-            KeyValue {
-                value: record.value.slice_ref(entry.value),
-                lease: entry.lease,
-                ..key_value(record)
-            }
+            let (entry, mut shown) = (self.shown(record), key_value(record));
+            shown.value.truncate(entry.value.len());
+            shown.lease = entry.lease;
+            shown
         };
         RangeResponse {
             kvs: self.records().map(shown).collect(),
@@ -219,6 +219,31 @@ impl<N> Selection<N> {
     }
 }
 
+/// A record that is being sorted.
+struct Row<'a, N> {
+    position: usize,
+    record: &'a Record<N>,
+    /// In a sort by value, how that begins, so that most comparisons unpack nothing.
+    opening: Box<[u8]>,
+}
+
+impl<'a, N> Row<'a, N> {
+    fn new(position: usize, record: &'a Record<N>, target: SortTarget) -> Self {
+        const OPENING_BYTES: usize = 128;
+        let opening = match target {
+            SortTarget::Value => {
+                record.value.read()[..record.value.len().min(OPENING_BYTES)].into()
+            }
+            _ => Box::default(),
+        };
+        Self {
+            position,
+            record,
+            opening,
+        }
+    }
+}
+
 /// Filters and sorts. Returns the first `limit` rows and how many passed the filters.
 fn pick<N>(
     snapshot: &Snapshot<N>,
@@ -226,10 +251,14 @@ fn pick<N>(
     request: &RangeRequest,
     limit: usize,
 ) -> (Rows, usize) {
+    let (target, descending) = (
+        request.sort_target(),
+        request.sort_order() == SortOrder::Descend,
+    );
     let within = |revision: Revision, min: i64, max: i64| {
         revision.0 >= min && (max == 0 || revision.0 <= max)
     };
-    let mut rows: Vec<(usize, &Record<N>)> = (all.start..)
+    let mut rows: Vec<Row<N>> = (all.start..)
         .zip(snapshot.records().slice(all).map(|record| &**record))
         .filter(|(_, record)| {
             within(
@@ -242,26 +271,27 @@ fn pick<N>(
                 request.max_create_revision,
             )
         })
+        .map(|(position, record)| Row::new(position, record, target))
         .collect();
     let matched = rows.len();
-    let (target, descending) = (
-        request.sort_target(),
-        request.sort_order() == SortOrder::Descend,
-    );
-    let order = |(a_position, a): &(usize, &Record<N>), (b_position, b): &(usize, &Record<N>)| {
+    let order = |first: &Row<N>, second: &Row<N>| {
+        let (a, b) = (first.record, second.record);
         let ascending = match target {
-            SortTarget::Key => a_position.cmp(b_position),
+            SortTarget::Key => first.position.cmp(&second.position),
             SortTarget::Version => a.version.cmp(&b.version),
             SortTarget::Create => a.create_revision.cmp(&b.create_revision),
             SortTarget::Mod => a.mod_revision.cmp(&b.mod_revision),
-            SortTarget::Value => a.value.cmp(&b.value),
+            SortTarget::Value => first
+                .opening
+                .cmp(&second.opening)
+                .then_with(|| a.value.read().cmp(&b.value.read())),
         };
         if descending {
             ascending.reverse()
         } else {
             ascending
         }
-        .then(a_position.cmp(b_position))
+        .then(first.position.cmp(&second.position))
     };
     if limit < matched {
         rows.select_nth_unstable_by(limit, order);
@@ -269,7 +299,7 @@ fn pick<N>(
     }
     rows.sort_unstable_by(order);
     (
-        Rows::Picked(rows.iter().map(|&(position, _)| position).collect()),
+        Rows::Picked(rows.iter().map(|row| row.position).collect()),
         matched,
     )
 }

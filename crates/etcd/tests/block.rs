@@ -3,6 +3,8 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tidemark_etcd::block::{self, Entry};
+use tidemark_etcd::packed;
+use tidemark_history::ValueRef;
 use tidemark_proto::tidemark::v1::Block;
 
 type Fields = (Vec<u8>, Vec<u8>, [i64; 4]);
@@ -21,7 +23,7 @@ fn records() -> impl Strategy<Value = Vec<Fields>> {
 fn entry((key, value, [create_revision, mod_revision, version, lease]): &Fields) -> Entry<'_> {
     Entry {
         key,
-        value,
+        value: ValueRef::Slice(value),
         create_revision: *create_revision,
         mod_revision: *mod_revision,
         version: *version,
@@ -44,7 +46,44 @@ fn compressed(raw: &[u8]) -> Block {
     }
 }
 
+/// Values that resemble each other, long enough to pack, among short and incompressible ones.
+fn packable_records() -> impl Strategy<Value = Vec<Fields>> {
+    let similar = (vec(0..40_u8, 0..120), vec(any::<u8>(), 0..40)).prop_map(|(words, own)| {
+        let words = words
+            .iter()
+            .map(|word| format!("{{\"name\":\"word-{word}\",\"ready\":true}},"));
+        [words.collect::<String>().into_bytes(), own].concat()
+    });
+    let value = prop_oneof![3 => similar, 1 => vec(any::<u8>(), 0..2000)];
+    vec((vec(any::<u8>(), 0..20), value, any::<[i64; 4]>()), 0..8)
+}
+
+fn packed_payload(records: &[Fields]) -> Vec<u8> {
+    let mut payload = Vec::new();
+    packed::write(&records.iter().map(entry).collect::<Vec<_>>(), &mut payload);
+    payload
+}
+
 proptest! {
+    #[test]
+    fn packed_entries_come_back_as_written(records in packable_records()) {
+        let read = packed::read(&packed_payload(&records), |entry, kept| {
+            (entry.to_record(()), entry.to_record_with(kept, ()))
+        });
+        let written = records.iter().map(|fields| entry(fields).to_record(()));
+        let expected: Vec<_> = written.map(|record| (record.clone(), record)).collect();
+        prop_assert_eq!(read.unwrap(), expected);
+    }
+
+    #[test]
+    fn whatever_is_kept_from_a_damaged_payload_can_be_read_again(
+        records in packable_records(), at in any::<prop::sample::Index>(), flip in 1..=255_u8,
+    ) {
+        let mut payload = packed_payload(&records);
+        *at.get_mut(&mut payload) ^= flip;
+        _ = packed::read(&payload, |entry, kept| assert_eq!(entry.value, ValueRef::Value(&kept)));
+    }
+
     #[test]
     fn entries_come_back_as_written(records in records()) {
         let written: Vec<_> = records.iter().map(entry).collect();
@@ -81,6 +120,22 @@ proptest! {
             prop_assert_eq!(raw.len(), block.raw_length as usize);
         }
     }
+}
+
+#[test]
+fn text_that_values_share_is_held_once() {
+    let shared: String = (0..400_u32)
+        .map(|n| n.wrapping_mul(2_654_435_761).to_string())
+        .collect();
+    let value = |own: u8| format!("{own}{shared}").into_bytes();
+    let records: Vec<_> = (0..10).map(|own| (vec![own], value(own), [1; 4])).collect();
+    let payload = packed_payload(&records);
+    assert!(payload.len() < 2 * shared.len());
+    let held = packed::read(&payload, |_, kept| kept.held_len()).unwrap();
+    assert!(
+        held.iter().all(|&held| held < shared.len() / 10),
+        "{held:?}"
+    );
 }
 
 #[test]

@@ -92,7 +92,7 @@ fn empty_history(identity: u64, revision: i64) -> History {
 
 fn record(key: &str, value_bytes: usize, revision: i64) -> Arc<Record> {
     Arc::new(Record {
-        value: vec![0; value_bytes].into(),
+        value: vec![0; value_bytes][..].into(),
         create_revision: Revision(revision),
         version: 1,
         ..Record::tombstone(key.as_bytes().into(), Revision(revision))

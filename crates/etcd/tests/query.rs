@@ -71,7 +71,7 @@ proptest! {
         request in requests(),
     ) {
         let records = keys.into_iter().map(|(key, (value, [created, modified, version]))| Arc::new(Record::<()> {
-            value: vec![value].into(),
+            value: [value][..].into(),
             create_revision: Revision(created),
             version,
             ..Record::tombstone([key].into(), Revision(modified))

@@ -63,7 +63,7 @@ impl<I: Indexes> Reader<I> {
             let values = newest.map(|event| &event.record.value);
             values
                 .filter(|value| !value.is_empty())
-                .map(|value| value.as_ptr().addr())
+                .map(|value| value.read().as_ptr().addr())
                 .collect()
         }
     }

@@ -13,6 +13,7 @@ mod snapshot;
 mod subscriptions;
 mod topic;
 mod tree;
+mod value;
 mod view;
 
 pub use cursor::{Cursor, Flow, Reader};
@@ -23,4 +24,5 @@ pub use runway::Runway;
 pub use snapshot::Snapshot;
 pub use topic::Topic;
 pub use tree::{Iter, Tree};
+pub use value::{Base, Value, ValueRef};
 pub use view::{TooOld, Unreachable, View};

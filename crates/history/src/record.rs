@@ -4,8 +4,7 @@ use std::fmt;
 use std::ops::{Add, Sub};
 use std::sync::Arc;
 
-use bytes::Bytes;
-
+use crate::Value;
 use crate::topic::{Topic, TopicFilter};
 
 /// A point in the store's history. Every transaction that changes something adds one.
@@ -64,7 +63,7 @@ pub struct Record<N = ()> {
     /// The key.
     pub key: Key,
     /// The value; empty in a tombstone.
-    pub value: Bytes,
+    pub value: Value,
     /// When the key was last created; zero in a tombstone.
     pub create_revision: Revision,
     /// When this version was written.
@@ -85,7 +84,7 @@ impl<N> Record<N> {
     {
         Self {
             key,
-            value: Bytes::new(),
+            value: Value::default(),
             create_revision: Revision(0),
             mod_revision: revision,
             version: 0,
@@ -99,7 +98,7 @@ impl<N> Record<N> {
         self.version == 0
     }
 
-    /// Roughly the memory that this record holds.
+    /// Roughly the memory that this record holds, or would hold if its value were not packed.
     pub fn bytes(&self) -> usize {
         const ALLOCATION_OVERHEAD: usize = 64;
         self.key.len() + self.value.len() + size_of::<Self>() + ALLOCATION_OVERHEAD

@@ -12,7 +12,7 @@ const IDENTITY: HistoryId = HistoryId(7);
 fn put(key: &str, revision: i64) -> Arc<Record> {
     let tombstone = Record::tombstone(key.as_bytes().into(), Revision(revision));
     Arc::new(Record {
-        value: revision.to_string().into(),
+        value: revision.to_string().as_bytes().into(),
         version: 1,
         ..tombstone
     })

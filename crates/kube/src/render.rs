@@ -15,15 +15,26 @@ const PARTIAL: &str = "PartialObjectMetadata";
 
 /// One stored version of an object.
 #[derive(Clone, Copy, Debug)]
-pub struct Stored<'a> {
+pub struct Stored<'a, V = &'a [u8]> {
     /// Its key.
     pub key: &'a [u8],
     /// Its bytes in the store.
-    pub value: &'a [u8],
+    pub value: V,
     /// What [`decode`](crate::decode) made of exactly those bytes.
     pub decoded: &'a Decoded,
     /// The `resourceVersion` to show. In a DELETED event, that of the deletion.
     pub revision: i64,
+}
+
+impl<V: AsRef<[u8]>> Stored<'_, V> {
+    fn borrowed(&self) -> Stored<'_> {
+        Stored {
+            key: self.key,
+            value: self.value.as_ref(),
+            decoded: self.decoded,
+            revision: self.revision,
+        }
+    }
 }
 
 impl<'a> Stored<'a> {
@@ -86,7 +97,13 @@ impl Renderer {
     }
 
     /// The answer to a get.
-    pub fn object(&mut self, out: &mut Vec<u8>, stored: Stored, now: i64) -> Result<(), Status> {
+    pub fn object(
+        &mut self,
+        out: &mut Vec<u8>,
+        stored: Stored<impl AsRef<[u8]>>,
+        now: i64,
+    ) -> Result<(), Status> {
+        let stored = stored.borrowed();
         self.single(out, stored.layout()?, stored, now);
         out.push(b'\n');
         Ok(())
@@ -123,7 +140,13 @@ impl Renderer {
     }
 
     /// One item of a list, with no separator.
-    pub fn list_item(&self, out: &mut Vec<u8>, stored: Stored, now: i64) -> Result<(), Status> {
+    pub fn list_item(
+        &self,
+        out: &mut Vec<u8>,
+        stored: Stored<impl AsRef<[u8]>>,
+        now: i64,
+    ) -> Result<(), Status> {
+        let stored = stored.borrowed();
         self.item(out, self.format, stored.layout()?, stored, now);
         Ok(())
     }
@@ -133,9 +156,10 @@ impl Renderer {
         &mut self,
         out: &mut Vec<u8>,
         event: EventType,
-        stored: Stored,
+        stored: Stored<impl AsRef<[u8]>>,
         now: i64,
     ) -> Result<(), Status> {
+        let stored = stored.borrowed();
         let layout = stored.layout()?;
         let name = match event {
             EventType::Added => "ADDED",

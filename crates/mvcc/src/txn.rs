@@ -117,7 +117,7 @@ impl Machine {
     }
 
     fn put(&mut self, put: pb::PutRequest, revision: Revision) -> StepResult {
-        let value = put.value;
+        let value = put.value.into();
         let record = match self.history.draft().head.get(&put.key) {
             Some(old) => Record {
                 key: old.key.clone(),

@@ -1,5 +1,6 @@
 //! Streams the objects of a selection, as list items or as ADDED events.
 
+use std::borrow::Cow;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures::Stream;
@@ -140,11 +141,11 @@ impl Framing {
 }
 
 /// A live record of a collection, to be shown with this `resourceVersion`.
-pub fn stored(record: &Record, revision: Revision) -> Stored<'_> {
+pub fn stored(record: &Record, revision: Revision) -> Stored<'_, Cow<'_, [u8]>> {
     let decoded = record.note.as_ref().expect("it is in a collection");
     Stored {
         key: &record.key,
-        value: &record.value,
+        value: record.value.read(),
         decoded,
         revision: revision.0,
     }

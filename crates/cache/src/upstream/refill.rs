@@ -13,7 +13,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidemark_etcd::block::{self, Entry};
+use tidemark_etcd::{block, packed};
 use tidemark_history::{KeyRange, Revision, Runway};
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
@@ -27,7 +27,7 @@ use super::members::Member;
 use super::{Patience, RETRY_PAUSE, revision_in};
 use crate::Cache;
 use crate::barrier::Mark;
-use crate::index::{Index, IndexPart, Record, Snapshot, admit};
+use crate::index::{Index, IndexPart, Record, Snapshot, admit, admit_packed};
 
 /// One connection carries about 1 GB/s, and one task decodes about as much.
 const STREAMS: usize = 12;
@@ -116,7 +116,9 @@ pub async fn refill(cache: &Arc<Cache>, start: Mark) -> Copy {
         .zip(ends)
         .map(|(start, end)| KeyRange { start, end })
         .collect();
-    let streams = parts.len().min(STREAMS);
+    let streams = parts
+        .len()
+        .min(std::env::var("X_S").map_or(STREAMS, |s| s.parse().unwrap()));
     let queue = Arc::new(Mutex::new(Vec::from_iter(parts.into_iter().enumerate())));
     let copy_parts = |stream| {
         let (cache, queue, runway) = (cache.clone(), queue.clone(), runway.clone());
@@ -268,7 +270,8 @@ impl<'a> Source<'a> {
             Protocol::Etcd => loop {
                 let page = self.page(&part.rest, ETCD_PAGE_KEYS, false).await?;
                 let revision = revision_in(page.header.as_ref(), self.start.identity)?;
-                self.keep(part, revision, page.kvs.iter().map(Entry::from).collect())?;
+                let records = page.kvs.iter().map(|kv| admit(self.cache, kv.into()));
+                self.keep(part, revision, records.collect())?;
                 if !page.more {
                     return Ok(());
                 }
@@ -286,7 +289,7 @@ impl<'a> Source<'a> {
             range_end,
             min_revision,
             // Faster even on loopback, since a member compresses each block once for all caches.
-            compress: true,
+            compress: std::env::var_os("X_RAW").is_none(),
         };
         let mut blocks = self.patience.wait(client.scan(request)).await?.into_inner();
         let mut next = Some(
@@ -298,9 +301,10 @@ impl<'a> Source<'a> {
         while let Some(block) = next {
             revision_in(block.header.as_ref(), self.start.identity)?;
             let payload = block::unpack(&block)?;
-            let entries: Vec<Entry> = block::entries(&payload).collect::<Result<_, _>>()?;
-            self.keep(part, Revision(block.revision), entries)?;
-
+            let records = packed::read(&payload, |entry, value| {
+                admit_packed(&self.cache.catalog, entry, value)
+            })?;
+            self.keep(part, Revision(block.revision), records)?;
             next = self.patience.wait(blocks.message()).await?;
         }
         Ok(())
@@ -330,28 +334,34 @@ impl<'a> Source<'a> {
     }
 
     /// Adds the next keys of `part`, which were read at `revision`.
-    fn keep(&self, part: &mut Part, revision: Revision, entries: Vec<Entry>) -> anyhow::Result<()> {
+    fn keep(
+        &self,
+        part: &mut Part,
+        revision: Revision,
+        records: Vec<Arc<Record>>,
+    ) -> anyhow::Result<()> {
         ensure!(
             revision >= self.start.revision,
             "it is still at revision {revision}"
         );
         ensure!(
-            entries.is_sorted_by(|a, b| a.key < b.key),
+            records.is_sorted_by(|a, b| a.key < b.key),
             "it sent keys out of order"
         );
-        if let (Some(first), Some(last)) = (entries.first(), entries.last()) {
+        if let (Some(first), Some(last)) = (records.first(), records.last()) {
             ensure!(
-                part.rest.contains(first.key) && part.rest.contains(last.key),
+                part.rest.contains(&first.key) && part.rest.contains(&last.key),
                 "it sent other keys"
             );
-            part.rest.start = KeyRange::successor(last.key);
+            part.rest.start = KeyRange::successor(&last.key);
         }
         // Also with no entries: that there are none is a fact of this revision.
         part.newest = part.newest.max(revision);
-        self.runway
-            .take(entries.iter().map(Entry::encoded_len).sum());
-        for entry in entries {
-            let record = admit(&self.cache.catalog, entry);
+        if std::env::var_os("X_NR").is_none() {
+            self.runway
+                .take(records.iter().map(|r| r.value.held_len() + 400).sum());
+        }
+        for record in records {
             part.postings.push(&self.cache.catalog, &record);
             part.records.push(record);
         }

@@ -7,6 +7,7 @@ use prost::encoding::{
     DecodeContext, WireType, decode_key, decode_varint, encode_key, encode_varint,
     encoded_len_varint, skip_field,
 };
+use tidemark_history::ValueRef;
 
 use crate::block::Entry;
 
@@ -35,7 +36,7 @@ pub fn put_key_value(out: &mut Vec<u8>, tag: u32, entry: &Entry) {
     }
     for (tag, bytes) in strings(entry) {
         put_field(out, tag, bytes.len());
-        out.extend_from_slice(bytes);
+        bytes.append_to(out);
     }
 }
 
@@ -61,8 +62,8 @@ fn numbers(entry: &Entry) -> impl Iterator<Item = (u32, u64)> {
     .map(|(tag, number)| (tag, number as u64))
 }
 
-fn strings<'a>(entry: &Entry<'a>) -> impl Iterator<Item = (u32, &'a [u8])> {
-    [(1, entry.key), (5, entry.value)]
+fn strings<'a>(entry: &Entry<'a>) -> impl Iterator<Item = (u32, ValueRef<'a>)> {
+    [(1, ValueRef::Slice(entry.key)), (5, entry.value)]
         .into_iter()
         .filter(|(_, bytes)| !bytes.is_empty())
 }

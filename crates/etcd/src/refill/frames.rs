@@ -13,6 +13,7 @@ use tidemark_history::Revision;
 use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::packed;
 use crate::block::{self, Entry, TARGET_BYTES};
 
 /// At the usual fivefold compression, enough for 2.5 GB of objects.
@@ -36,6 +37,7 @@ pub type Lineage = (u64, Revision);
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Name {
     lineage: Lineage,
+    is_compressed: bool,
     newest: i64,
     count: usize,
     keys: Arc<[Box<[u8]>; 2]>,
@@ -56,12 +58,19 @@ impl SharedFrames {
     }
 }
 
+/// A block's payload as it is sent.
+#[derive(Clone)]
+pub struct Frame {
+    pub payload: Bytes,
+    pub raw_length: usize,
+}
+
 #[derive(Default)]
 pub struct Frames(Mutex<Kept>);
 
 #[derive(Default)]
 struct Kept {
-    by_name: BTreeMap<Name, Arc<OnceCell<Bytes>>>,
+    by_name: BTreeMap<Name, Arc<OnceCell<Frame>>>,
     /// Finished frames and their lengths, oldest first.
     order: VecDeque<(Name, usize)>,
     bytes: usize,
@@ -72,11 +81,13 @@ impl Frames {
     pub async fn compress(
         &self,
         lineage: Lineage,
+        is_compressed: bool,
         entries: &[Entry<'_>],
         scratch: &mut Vec<u8>,
-    ) -> Bytes {
+    ) -> Frame {
         let name = Name {
             lineage,
+            is_compressed,
             newest: entries
                 .iter()
                 .map(|entry| entry.mod_revision)
@@ -97,10 +108,17 @@ impl Frames {
             .clone();
         let compress = async {
             scratch.clear();
-            entries.iter().for_each(|entry| entry.encode(scratch));
-            let frame = block::compress(scratch);
-            self.0.lock().account_for(name, frame.len());
-            frame.into()
+            packed::write(entries, scratch);
+            let payload = if is_compressed {
+                block::compress(scratch)
+            } else {
+                scratch.clone()
+            };
+            self.0.lock().account_for(name, payload.len());
+            Frame {
+                payload: payload.into(),
+                raw_length: scratch.len(),
+            }
         };
         cell.get_or_init(|| compress).await.clone()
     }

@@ -1,6 +1,7 @@
 //! Split and Scan, with which a cache copies a key range over many streams at once.
 
 mod frames;
+pub mod packed;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use crate::grpc::protobuf::{field_len, put_field};
 use crate::grpc::{self, Outlet, Reply};
 use crate::{Backend, Error, access, bulk};
 pub use frames::SharedFrames;
-use frames::{Frames, Lineage};
+use frames::{Frame, Frames, Lineage};
 
 const MAX_PARTS: u32 = 4096;
 /// `Block.payload`.
@@ -79,18 +80,22 @@ pub async fn scan<B: Backend>(mut call: Call<B>) -> Reply {
     );
     let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
     let lineage = (view.identity.0, call.front.backend.replaced_head());
-    let frames = request
-        .compress
-        .then(|| (call.front.frames.join(), lineage));
+    let frames = call.front.frames.join();
     threads::pool().spawn(async move {
         let positions = snapshot.positions(&keys);
-        let sending = send_blocks(&mut outlet, header, snapshot, positions, frames.as_ref());
+        let sending = send_blocks(
+            &mut outlet,
+            header,
+            snapshot,
+            positions,
+            &frames,
+            lineage,
+            request.compress,
+        );
         let outcome = bulk::within_lifetime(sending).await;
         outlet.finish(outcome).await;
         drop(slot);
-        if let Some((frames, _)) = frames {
-            frames.linger().await;
-        }
+        frames.linger().await;
     });
     Ok(response)
 }
@@ -117,7 +122,9 @@ async fn send_blocks<N>(
     header: Option<ResponseHeader>,
     snapshot: Snapshot<N>,
     positions: Range<usize>,
-    frames: Option<&(Arc<Frames>, Lineage)>,
+    frames: &Frames,
+    lineage: Lineage,
+    is_compressed: bool,
 ) -> Result<(), Status> {
     let mut records = snapshot.records().slice(positions);
     let (mut entries, mut scratch) = (Vec::new(), Vec::new());
@@ -131,20 +138,18 @@ async fn send_blocks<N>(
                 break;
             }
         }
-        let payload = match frames {
-            Some((frames, lineage)) => frames.compress(*lineage, &entries, &mut scratch).await,
-            None => {
-                let mut raw = Vec::with_capacity(raw_length);
-                entries.iter().for_each(|entry| entry.encode(&mut raw));
-                raw.into()
-            }
-        };
+        let Frame {
+            payload,
+            raw_length,
+        } = frames
+            .compress(lineage, is_compressed, &entries, &mut scratch)
+            .await;
         let block = Block {
             header,
             revision: snapshot.revision.0,
             count: entries.len() as u32,
             raw_length: raw_length as u32,
-            compressed: frames.is_some(),
+            compressed: is_compressed,
             payload: Bytes::new(),
         };
         grpc::put_prefix(

@@ -10,7 +10,7 @@ use crate::{POD_KEY, pods};
 /// The lines that `write` makes of the pod `shop/web` at revision 7.
 fn lines(format: Format, write: impl FnOnce(&mut Renderer, &mut Vec<u8>, Stored)) -> Vec<Value> {
     let (value, mut out) = (br#"{"spec":{}}"#, Vec::new());
-    let stored = Stored {
+    let stored: Stored = Stored {
         key: POD_KEY,
         value,
         decoded: &decode(pods(), value),

@@ -106,7 +106,7 @@ impl Blocks {
 fn lease_entry(lease: &Lease) -> Entry<'_> {
     Entry {
         key: &[],
-        value: &[],
+        value: Default::default(),
         create_revision: lease.stamp as i64,
         mod_revision: 0,
         version: lease.ttl_seconds,

@@ -1,7 +1,7 @@
 //! Range, RangeStream, read-only transactions, the refill, and the limits on requests.
 
 use futures::{StreamExt, TryStreamExt};
-use tidemark_etcd::{Error, block, query};
+use tidemark_etcd::{Error, block, packed, query};
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::response_op::Response;
 use tidemark_proto::etcdserverpb::*;
@@ -151,11 +151,10 @@ async fn split_and_scan_copy_a_range_exactly() {
             while let Some(block) = blocks.message().await.unwrap() {
                 assert_eq!((block.revision, block.compressed), (min_revision, compress));
                 let raw = block::unpack(&block).unwrap();
-                assert_eq!(block::entries(&raw).count(), block.count as usize);
-                copied.extend(
-                    block::entries(&raw)
-                        .map(|entry| query::key_value(&entry.unwrap().to_record(()))),
-                );
+                let records =
+                    packed::read(&raw, |entry, value| entry.to_record_with(value, ())).unwrap();
+                assert_eq!(records.len(), block.count as usize);
+                copied.extend(records.iter().map(query::key_value));
             }
             assert!((745..=751).contains(&(copied.len() - before)));
         }
