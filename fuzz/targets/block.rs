@@ -11,7 +11,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     assert!(bytes.starts_with(&again));
     assert_eq!(whole, again.len() == bytes.len());
 
-    _ = packed::read(bytes, |entry, kept| assert_eq!(entry.value.read(), kept.read()));
+    _ = packed::Reader::default().read(bytes, |entry, kept| {
+        assert_eq!(*entry.value.read(), *kept.read())
+    });
 
     let mut raw = Vec::new();
     if let Some((length, frame)) = bytes.split_first()

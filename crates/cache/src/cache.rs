@@ -16,7 +16,6 @@ use tokio::time::{Instant, MissedTickBehavior};
 use crate::Settings;
 use crate::admission::Admission;
 use crate::barrier::{Barrier, Mark, Unproven};
-use crate::bases::Bases;
 use crate::evacuation::Evacuation;
 use crate::http::SharedBlocks;
 use crate::index::{Index, Snapshot, View};
@@ -43,7 +42,6 @@ type Release = oneshot::Sender<Result<(), Unproven>>;
 pub struct Cache {
     pub(crate) settings: Settings,
     pub(crate) catalog: Arc<Catalog>,
-    pub(crate) bases: Bases,
     /// Until the first fill it shows an empty state of no history, which is never served.
     pub(crate) history: Reader<Index>,
     pub(crate) members: Members,
@@ -117,7 +115,6 @@ impl Cache {
             outflows: Outflows::new(&settings),
             barrier: Mutex::new(Barrier::new(settings.max_waiting_reads)),
             history: history.reader(),
-            bases: Bases::new(&catalog),
             settings,
             catalog,
             upstream: watch::Sender::default(),

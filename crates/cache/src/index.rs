@@ -8,8 +8,6 @@ use tidemark_etcd::block::Entry;
 use tidemark_history::{Indexes, Key, Revision, Topic, Tree, Value};
 use tidemark_kube::{Catalog, Collection, Decoded, Term, TermKind, decode};
 
-use crate::Cache;
-
 /// What the cache learnt from a value; `None` outside the served collections.
 pub type Note = Option<Decoded>;
 pub type Record = tidemark_history::Record<Note>;
@@ -17,15 +15,13 @@ pub type Event = tidemark_history::Event<Note>;
 pub type Snapshot = tidemark_history::Snapshot<Note>;
 pub type View = tidemark_history::View<Index>;
 
-/// Packs an entry's value and decodes it, once.
-pub fn admit(cache: &Cache, entry: Entry<'_>) -> Arc<Record> {
-    let collection = cache.catalog.collection_of(entry.key).map(|it| &**it);
-    let value = cache.bases.pack(collection, &entry.value.read());
-    admit_packed(&cache.catalog, entry, value)
+/// Copies an entry out of its network buffer and decodes it, once.
+pub fn admit(catalog: &Catalog, entry: Entry<'_>) -> Arc<Record> {
+    admit_as(catalog, entry, Value::from(&*entry.value.read()))
 }
 
-/// Decodes an entry, given the copy of its value to keep.
-pub fn admit_packed(catalog: &Catalog, entry: Entry<'_>, value: Value) -> Arc<Record> {
+/// The same, given the copy of its value to keep.
+pub fn admit_as(catalog: &Catalog, entry: Entry<'_>, value: Value) -> Arc<Record> {
     let collection = catalog
         .collection_of(entry.key)
         .filter(|_| entry.version > 0);

@@ -7,7 +7,6 @@
 
 mod admission;
 mod barrier;
-mod bases;
 mod cache;
 mod etcd_side;
 mod evacuation;

@@ -27,6 +27,11 @@ pub fn keys(caller: &Identity, keys: &KeyRange) -> Result<(), Error> {
     require(caller.may_read_secrets() || !keys.overlaps(&SECRETS))
 }
 
+/// Whether reading `key` needs the grant for secrets.
+pub fn is_secret(key: &[u8]) -> bool {
+    SECRETS.contains(key)
+}
+
 /// What a transaction could do, whichever branches it takes.
 #[derive(Default)]
 pub struct Footprint {

@@ -54,6 +54,9 @@ pub enum Malformed {
     /// The block does not unpack to the length it claims, or claims too much.
     #[error("a block does not hold the {0} bytes it claims")]
     WrongLength(usize),
+    /// A packed value names no base, or does not unpack to its length.
+    #[error("a block holds a value that cannot be unpacked")]
+    Packing,
     /// The payload is not a zstd frame that fits the claimed length.
     #[error("a block cannot be decompressed: {0}")]
     Compression(#[from] std::io::Error),
@@ -200,7 +203,7 @@ pub fn decompress(frame: &[u8], raw_length: usize, block: &mut Vec<u8>) -> Resul
     }
 }
 
-/// The uncompressed payload of a block received from `Scan`, ready for [`crate::packed::read`].
+/// The uncompressed payload of a block received from `Scan`, ready for [`crate::packed::Reader`].
 pub fn unpack(block: &Block) -> Result<Bytes, Malformed> {
     let raw_length = block.raw_length as usize;
     if block.compressed {

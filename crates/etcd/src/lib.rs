@@ -17,6 +17,7 @@ mod grpc;
 mod kv;
 mod lease;
 mod metrics;
+mod packing;
 mod pass_on;
 pub mod query;
 mod refill;

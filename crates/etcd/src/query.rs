@@ -284,7 +284,7 @@ fn pick<N>(
             SortTarget::Value => first
                 .opening
                 .cmp(&second.opening)
-                .then_with(|| a.value.read().cmp(&b.value.read())),
+                .then_with(|| (*a.value.read()).cmp(&b.value.read())),
         };
         if descending {
             ascending.reverse()

@@ -4,7 +4,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use tidemark_etcd::block::{self, Entry};
 use tidemark_etcd::packed;
-use tidemark_history::ValueRef;
+use tidemark_history::{Base, ValueRef};
 use tidemark_proto::tidemark::v1::Block;
 
 type Fields = (Vec<u8>, Vec<u8>, [i64; 4]);
@@ -55,19 +55,30 @@ fn packable_records() -> impl Strategy<Value = Vec<Fields>> {
         [words.collect::<String>().into_bytes(), own].concat()
     });
     let value = prop_oneof![3 => similar, 1 => vec(any::<u8>(), 0..2000)];
-    vec((vec(any::<u8>(), 0..20), value, any::<[i64; 4]>()), 0..8)
+    vec((vec(any::<u8>(), 0..20), value, any::<[i64; 4]>()), 1..8)
 }
 
+/// With each value packed, if that pays, against one of the first two.
 fn packed_payload(records: &[Fields]) -> Vec<u8> {
+    let held: Vec<_> = records
+        .iter()
+        .map(|fields| entry(fields).to_record(()))
+        .collect();
+    for (position, record) in held.iter().enumerate() {
+        record.value.pack(|_| Base::new(&records[position % 2].1));
+    }
     let mut payload = Vec::new();
-    packed::write(&records.iter().map(entry).collect::<Vec<_>>(), &mut payload);
+    packed::write(
+        &held.iter().map(Entry::from).collect::<Vec<_>>(),
+        &mut payload,
+    );
     payload
 }
 
 proptest! {
     #[test]
     fn packed_entries_come_back_as_written(records in packable_records()) {
-        let read = packed::read(&packed_payload(&records), |entry, kept| {
+        let read = packed::Reader::default().read(&packed_payload(&records), |entry, kept| {
             (entry.to_record(()), entry.to_record_with(kept, ()))
         });
         let written = records.iter().map(|fields| entry(fields).to_record(()));
@@ -81,7 +92,7 @@ proptest! {
     ) {
         let mut payload = packed_payload(&records);
         *at.get_mut(&mut payload) ^= flip;
-        _ = packed::read(&payload, |entry, kept| assert_eq!(entry.value, ValueRef::Value(&kept)));
+        _ = packed::Reader::default().read(&payload, |entry, kept| assert_eq!(entry.value, ValueRef::Value(&kept)));
     }
 
     #[test]
@@ -130,8 +141,12 @@ fn text_that_values_share_is_held_once() {
     let value = |own: u8| format!("{own}{shared}").into_bytes();
     let records: Vec<_> = (0..10).map(|own| (vec![own], value(own), [1; 4])).collect();
     let payload = packed_payload(&records);
-    assert!(payload.len() < 2 * shared.len());
-    let held = packed::read(&payload, |_, kept| kept.held_len()).unwrap();
+    assert!(payload.len() < 3 * shared.len());
+    let held = packed::Reader::default()
+        .read(&payload, |_, kept| {
+            ValueRef::Value(&kept).as_held(|_, held| held.len())
+        })
+        .unwrap();
     assert!(
         held.iter().all(|&held| held < shared.len() / 10),
         "{held:?}"

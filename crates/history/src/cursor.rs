@@ -63,7 +63,7 @@ impl<I: Indexes> Reader<I> {
             let values = newest.map(|event| &event.record.value);
             values
                 .filter(|value| !value.is_empty())
-                .map(|value| value.read().as_ptr().addr())
+                .map(|value| crate::ValueRef::Value(value).as_held(|_, held| held.as_ptr().addr()))
                 .collect()
         }
     }

@@ -24,5 +24,5 @@ pub use runway::Runway;
 pub use snapshot::Snapshot;
 pub use topic::Topic;
 pub use tree::{Iter, Tree};
-pub use value::{Base, Value, ValueRef};
-pub use view::{TooOld, Unreachable, View};
+pub use value::{Base, Contents, Value, ValueRef};
+pub use view::{Origin, TooOld, Unreachable, View};

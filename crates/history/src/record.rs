@@ -84,7 +84,7 @@ impl<N> Record<N> {
     {
         Self {
             key,
-            value: Value::default(),
+            value: Value::from(&[][..]),
             create_revision: Revision(0),
             mod_revision: revision,
             version: 0,

@@ -1,47 +1,62 @@
-//! A value's bytes, as they are or packed against a base that many values share.
+//! A value's bytes, as they came or packed against a base that many values share.
 //!
 //! Objects of one kind repeat most of each other's text. Packed, they take under a third of the
-//! memory, and a process that fills up waits that much less for the kernel to supply it.
+//! memory, and a process that fills up waits that much less for the kernel to supply it. A value
+//! is packed in place, after it has been published, so that no write or event waits for that.
 
-use std::borrow::Cow;
+use std::borrow::Borrow;
 use std::fmt;
+use std::ops::Deref;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use lz4_flex::block::{compress_with_dict, decompress_into_with_dict};
+use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
 /// A shorter value saves too little beside the rest of its record.
 const MIN_PACKED_BYTES: usize = 1 << 10;
 /// Packing reads the whole base each time, and a few kilobytes hold all that objects have in common.
 const MAX_BASE_BYTES: usize = 16 << 10;
 
-/// The bytes of one version of a key.
-#[derive(Clone)]
-pub struct Value(Form);
+/// The bytes of one version of a key. Their form may change, but never what is read.
+pub struct Value {
+    length: usize,
+    /// Nobody ever waits to write, so a reader waits at most for one assignment.
+    form: RwLock<Form>,
+}
 
 #[derive(Clone)]
 enum Form {
+    /// Nobody has tried to pack it.
+    Fresh(Bytes),
+    /// Packing it did not pay.
     Plain(Bytes),
-    /// `code` is an LZ4 block that unpacks to exactly `length` bytes.
-    Packed {
-        base: Base,
-        code: Box<[u8]>,
-        length: u32,
-    },
+    /// `code` is an LZ4 block that unpacks to exactly the value's length.
+    Packed { base: Base, code: Box<[u8]> },
 }
+
+/// The text that packed values refer to. It lives as long as any of them.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub struct Base(Arc<[u8]>);
 
 /// A [`Value`] or a slice, borrowed.
 #[derive(Clone, Copy)]
 pub enum ValueRef<'a> {
     /// Bytes that can be read where they lie.
     Slice(&'a [u8]),
-    /// A value in either form.
+    /// A value in any form.
     Value(&'a Value),
 }
 
-/// The text that packed values refer to. It lives as long as any of them.
-#[derive(Clone, Default)]
-pub struct Base(Arc<[u8]>);
+/// A value's bytes, while they are being read.
+pub enum Contents<'a> {
+    /// Those of a slice.
+    Borrowed(&'a [u8]),
+    /// Those of a value that is not packed, and will not be meanwhile.
+    Held(MappedRwLockReadGuard<'a, [u8]>),
+    /// Those of a packed value.
+    Unpacked(Vec<u8>),
+}
 
 impl Base {
     /// A base for values that resemble `sample`.
@@ -49,43 +64,17 @@ impl Base {
         Self(sample[..sample.len().min(MAX_BASE_BYTES)].into())
     }
 
-    /// Its text.
-    pub fn bytes(&self) -> &[u8] {
-        &self.0
-    }
-
-    /// Whether a value this long may be worth packing.
-    pub fn suits(length: usize) -> bool {
-        length >= MIN_PACKED_BYTES
-    }
-
-    /// The code for `bytes`, if it saves a third or more.
-    pub fn code(&self, bytes: &[u8]) -> Option<Vec<u8>> {
-        Self::suits(bytes.len())
-            .then(|| compress_with_dict(bytes, &self.0))
-            .filter(|code| code.len() <= bytes.len() / 3 * 2)
-    }
-
-    /// A copy of `bytes`, packed if that pays.
-    pub fn pack(&self, bytes: &[u8]) -> Value {
-        match self.code(bytes) {
-            Some(code) => self.packed(&code, bytes.len()),
-            None => Value::from(bytes),
-        }
-    }
-
     /// Keeps a code that came from elsewhere, if it unpacks to exactly fill `bytes`.
     pub fn adopt(&self, code: &[u8], bytes: &mut [u8]) -> Option<Value> {
-        self.unpack(code, bytes)
-            .then(|| self.packed(code, bytes.len()))
+        self.unpack(code, bytes).then(|| Value {
+            length: bytes.len(),
+            form: RwLock::new(self.packed(code)),
+        })
     }
 
-    fn packed(&self, code: &[u8], length: usize) -> Value {
-        Value(Form::Packed {
-            base: self.clone(),
-            code: code.into(),
-            length: u32::try_from(length).expect("values are far below 4 GiB"),
-        })
+    fn packed(&self, code: &[u8]) -> Form {
+        let (base, code) = (self.clone(), code.into());
+        Form::Packed { base, code }
     }
 
     fn unpack(&self, code: &[u8], bytes: &mut [u8]) -> bool {
@@ -96,51 +85,70 @@ impl Base {
 impl Value {
     /// Its length when unpacked.
     pub fn len(&self) -> usize {
-        match &self.0 {
-            Form::Plain(bytes) => bytes.len(),
-            Form::Packed { length, .. } => *length as usize,
-        }
+        self.length
     }
 
     /// Whether it has no bytes.
     pub fn is_empty(&self) -> bool {
-        self.len() == 0
-    }
-
-    /// The bytes that it takes in memory, without its base.
-    pub fn held_len(&self) -> usize {
-        match &self.0 {
-            Form::Plain(bytes) => bytes.len(),
-            Form::Packed { code, .. } => code.len(),
-        }
+        self.length == 0
     }
 
     /// Its bytes. Unpacking a pod takes about a microsecond.
-    pub fn read(&self) -> Cow<'_, [u8]> {
-        match &self.0 {
-            Form::Plain(bytes) => Cow::Borrowed(bytes),
-            Form::Packed { .. } => {
+    pub fn read(&self) -> Contents<'_> {
+        match RwLockReadGuard::try_map(self.form.read(), |form| form.plain().map(|it| &it[..])) {
+            Ok(held) => Contents::Held(held),
+            Err(packed) => {
                 let mut bytes = Vec::new();
-                self.append_to(&mut bytes);
-                Cow::Owned(bytes)
+                packed.append_to(self.length, &mut bytes);
+                Contents::Unpacked(bytes)
             }
         }
     }
 
     /// Its bytes, shared unless they have to be unpacked.
     pub fn to_bytes(&self) -> Bytes {
-        match &self.0 {
-            Form::Plain(bytes) => bytes.clone(),
-            Form::Packed { .. } => self.read().into_owned().into(),
+        let plain = self.form.read().plain().cloned();
+        plain.unwrap_or_else(|| Bytes::copy_from_slice(&self.read()))
+    }
+
+    /// Packs it against the base that `choose` gives for its bytes, unless it is short, has been
+    /// tried before, or would not shrink by a third. One that is being read is left as it is.
+    pub fn pack(&self, choose: impl FnOnce(&[u8]) -> Base) {
+        if self.length < MIN_PACKED_BYTES {
+            return;
+        }
+        let settled = match &*self.form.read() {
+            Form::Fresh(bytes) => {
+                let base = choose(bytes);
+                let code = compress_with_dict(bytes, &base.0);
+                match code.len() <= self.length / 3 * 2 {
+                    true => base.packed(&code),
+                    false => Form::Plain(bytes.clone()),
+                }
+            }
+            Form::Plain(_) | Form::Packed { .. } => return,
+        };
+        if let Some(mut form) = self.form.try_write() {
+            let before = std::mem::replace(&mut *form, settled);
+            drop((form, before));
+        }
+    }
+}
+
+impl Form {
+    fn plain(&self) -> Option<&Bytes> {
+        match self {
+            Self::Fresh(bytes) | Self::Plain(bytes) => Some(bytes),
+            Self::Packed { .. } => None,
         }
     }
 
-    fn append_to(&self, out: &mut Vec<u8>) {
-        match &self.0 {
-            Form::Plain(bytes) => out.extend_from_slice(bytes),
-            Form::Packed { base, code, length } => {
+    fn append_to(&self, length: usize, out: &mut Vec<u8>) {
+        match self {
+            Self::Fresh(bytes) | Self::Plain(bytes) => out.extend_from_slice(bytes),
+            Self::Packed { base, code } => {
                 let start = out.len();
-                out.resize(start + *length as usize, 0);
+                out.resize(start + length, 0);
                 let is_whole = base.unpack(code, &mut out[start..]);
                 assert!(is_whole, "a packed value was damaged in memory");
             }
@@ -153,7 +161,7 @@ impl<'a> ValueRef<'a> {
     pub fn len(self) -> usize {
         match self {
             Self::Slice(bytes) => bytes.len(),
-            Self::Value(value) => value.len(),
+            Self::Value(value) => value.length,
         }
     }
 
@@ -163,9 +171,9 @@ impl<'a> ValueRef<'a> {
     }
 
     /// Its bytes.
-    pub fn read(self) -> Cow<'a, [u8]> {
+    pub fn read(self) -> Contents<'a> {
         match self {
-            Self::Slice(bytes) => Cow::Borrowed(bytes),
+            Self::Slice(bytes) => Contents::Borrowed(bytes),
             Self::Value(value) => value.read(),
         }
     }
@@ -174,20 +182,28 @@ impl<'a> ValueRef<'a> {
     pub fn append_to(self, out: &mut Vec<u8>) {
         match self {
             Self::Slice(bytes) => out.extend_from_slice(bytes),
-            Self::Value(value) => value.append_to(out),
+            Self::Value(value) => value.form.read().append_to(value.length, out),
         }
     }
-}
 
-impl Default for Value {
-    fn default() -> Self {
-        Bytes::new().into()
+    /// Shows it as it is held: its base and its code if it is packed, and otherwise its bytes.
+    pub fn as_held<T>(self, show: impl FnOnce(Option<&Base>, &[u8]) -> T) -> T {
+        match self {
+            Self::Slice(bytes) => show(None, bytes),
+            Self::Value(value) => match &*value.form.read() {
+                Form::Fresh(bytes) | Form::Plain(bytes) => show(None, bytes),
+                Form::Packed { base, code } => show(Some(base), code),
+            },
+        }
     }
 }
 
 impl From<Bytes> for Value {
     fn from(bytes: Bytes) -> Self {
-        Self(Form::Plain(bytes))
+        Self {
+            length: bytes.len(),
+            form: RwLock::new(Form::Fresh(bytes)),
+        }
     }
 }
 
@@ -197,21 +213,48 @@ impl From<&[u8]> for Value {
     }
 }
 
+impl Clone for Value {
+    fn clone(&self) -> Self {
+        Self {
+            length: self.length,
+            form: RwLock::new(self.form.read().clone()),
+        }
+    }
+}
+
 impl Default for ValueRef<'_> {
     fn default() -> Self {
         Self::Slice(&[])
     }
 }
 
+impl Borrow<[u8]> for Base {
+    fn borrow(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Deref for Contents<'_> {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Borrowed(bytes) => bytes,
+            Self::Held(bytes) => bytes,
+            Self::Unpacked(bytes) => bytes,
+        }
+    }
+}
+
 impl PartialEq for Value {
     fn eq(&self, other: &Self) -> bool {
-        self.read() == other.read()
+        *self.read() == *other.read()
     }
 }
 
 impl PartialEq for ValueRef<'_> {
     fn eq(&self, other: &Self) -> bool {
-        self.read() == other.read()
+        *self.read() == *other.read()
     }
 }
 

@@ -1,7 +1,7 @@
 //! An immutable picture of a history: its head, its window, and every state between them.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
@@ -52,6 +52,15 @@ pub struct View<I: Indexes = ()> {
     pub(crate) rewound: Arc<Mutex<VecDeque<Snapshot<I::Note>>>>,
 }
 
+/// See [`View::origin`].
+pub struct Origin<N>(Weak<Mutex<VecDeque<Snapshot<N>>>>);
+
+impl<N> PartialEq for Origin<N> {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.ptr_eq(&other.0)
+    }
+}
+
 impl<I: Indexes> Clone for View<I> {
     fn clone(&self) -> Self {
         Self {
@@ -69,6 +78,11 @@ impl<I: Indexes> View<I> {
     /// The revision of the head.
     pub fn revision(&self) -> Revision {
         self.head.revision
+    }
+
+    /// Equal for two views unless the history's contents were replaced between them.
+    pub fn origin(&self) -> Origin<I::Note> {
+        Origin(Arc::downgrade(&self.rewound))
     }
 
     /// The window's events with revisions above `after` and up to `through`.

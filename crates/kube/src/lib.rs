@@ -19,7 +19,7 @@
 //! assert!(read.selector.matches(key, &decoded));
 //!
 //! let mut body = Vec::new();
-//! let stored = Stored { key, value, decoded: &decoded, revision: 7 };
+//! let stored = Stored { key, value: &value[..], decoded: &decoded, revision: 7 };
 //! read.renderer().object(&mut body, stored, 0)?;
 //! assert!(String::from_utf8(body)?.contains(r#""resourceVersion":"7""#));
 //! # Ok::<(), Box<dyn std::error::Error>>(())

@@ -1,5 +1,6 @@
 //! Appends objects, lists and watch events to a buffer, in the format that a client asked for.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use crate::collection::Collection;
@@ -26,11 +27,11 @@ pub struct Stored<'a, V = &'a [u8]> {
     pub revision: i64,
 }
 
-impl<V: AsRef<[u8]>> Stored<'_, V> {
+impl<V: Deref<Target = [u8]>> Stored<'_, V> {
     fn borrowed(&self) -> Stored<'_> {
         Stored {
             key: self.key,
-            value: self.value.as_ref(),
+            value: &self.value,
             decoded: self.decoded,
             revision: self.revision,
         }
@@ -100,7 +101,7 @@ impl Renderer {
     pub fn object(
         &mut self,
         out: &mut Vec<u8>,
-        stored: Stored<impl AsRef<[u8]>>,
+        stored: Stored<impl Deref<Target = [u8]>>,
         now: i64,
     ) -> Result<(), Status> {
         let stored = stored.borrowed();
@@ -143,7 +144,7 @@ impl Renderer {
     pub fn list_item(
         &self,
         out: &mut Vec<u8>,
-        stored: Stored<impl AsRef<[u8]>>,
+        stored: Stored<impl Deref<Target = [u8]>>,
         now: i64,
     ) -> Result<(), Status> {
         let stored = stored.borrowed();
@@ -156,7 +157,7 @@ impl Renderer {
         &mut self,
         out: &mut Vec<u8>,
         event: EventType,
-        stored: Stored<impl AsRef<[u8]>>,
+        stored: Stored<impl Deref<Target = [u8]>>,
         now: i64,
     ) -> Result<(), Status> {
         let stored = stored.borrowed();

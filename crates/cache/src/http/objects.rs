@@ -1,10 +1,9 @@
 //! Streams the objects of a selection, as list items or as ADDED events.
 
-use std::borrow::Cow;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures::Stream;
-use tidemark_history::Revision;
+use tidemark_history::{Contents, Revision};
 use tidemark_kube::{EventType, Format, Renderer, Status, Stored};
 
 use super::Call;
@@ -141,7 +140,7 @@ impl Framing {
 }
 
 /// A live record of a collection, to be shown with this `resourceVersion`.
-pub fn stored(record: &Record, revision: Revision) -> Stored<'_, Cow<'_, [u8]>> {
+pub fn stored(record: &Record, revision: Revision) -> Stored<'_, Contents<'_>> {
     let decoded = record.note.as_ref().expect("it is in a collection");
     Stored {
         key: &record.key,

@@ -146,7 +146,7 @@ fn share_versions(
             .find(|known| known.mod_revision.0 == version.mod_revision);
         let record = same
             .cloned()
-            .unwrap_or_else(|| admit(cache, version.into()));
+            .unwrap_or_else(|| admit(&cache.catalog, version.into()));
         seen.insert(record.key.clone(), record.clone());
         record
     };

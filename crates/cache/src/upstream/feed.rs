@@ -150,7 +150,7 @@ impl Feed<'_> {
         }
         let records = changes
             .iter()
-            .map(|change| admit(self.cache, (&change.version).into()));
+            .map(|change| admit(&self.cache.catalog, (&change.version).into()));
         Batch {
             records: records.collect(),
             through,

@@ -27,7 +27,7 @@ use super::members::Member;
 use super::{Patience, RETRY_PAUSE, revision_in};
 use crate::Cache;
 use crate::barrier::Mark;
-use crate::index::{Index, IndexPart, Record, Snapshot, admit, admit_packed};
+use crate::index::{Index, IndexPart, Record, Snapshot, admit, admit_as};
 
 /// One connection carries about 1 GB/s, and one task decodes about as much.
 const STREAMS: usize = 12;
@@ -171,6 +171,7 @@ struct Source<'a> {
     member: &'a Member,
     channel: Option<Channel>,
     patience: Patience,
+    packed: packed::Reader,
 }
 
 impl<'a> Source<'a> {
@@ -182,6 +183,7 @@ impl<'a> Source<'a> {
             member,
             channel: None,
             patience: PATIENCE,
+            packed: packed::Reader::default(),
         }
     }
 
@@ -270,7 +272,10 @@ impl<'a> Source<'a> {
             Protocol::Etcd => loop {
                 let page = self.page(&part.rest, ETCD_PAGE_KEYS, false).await?;
                 let revision = revision_in(page.header.as_ref(), self.start.identity)?;
-                let records = page.kvs.iter().map(|kv| admit(self.cache, kv.into()));
+                let records = page
+                    .kvs
+                    .iter()
+                    .map(|kv| admit(&self.cache.catalog, kv.into()));
                 self.keep(part, revision, records.collect())?;
                 if !page.more {
                     return Ok(());
@@ -301,8 +306,8 @@ impl<'a> Source<'a> {
         while let Some(block) = next {
             revision_in(block.header.as_ref(), self.start.identity)?;
             let payload = block::unpack(&block)?;
-            let records = packed::read(&payload, |entry, value| {
-                admit_packed(&self.cache.catalog, entry, value)
+            let records = self.packed.read(&payload, |entry, value| {
+                admit_as(&self.cache.catalog, entry, value)
             })?;
             self.keep(part, Revision(block.revision), records)?;
             next = self.patience.wait(blocks.message()).await?;
@@ -358,8 +363,14 @@ impl<'a> Source<'a> {
         // Also with no entries: that there are none is a fact of this revision.
         part.newest = part.newest.max(revision);
         if std::env::var_os("X_NR").is_none() {
-            self.runway
-                .take(records.iter().map(|r| r.value.held_len() + 400).sum());
+            self.runway.take(
+                records
+                    .iter()
+                    .map(|r| {
+                        tidemark_history::ValueRef::Value(&r.value).as_held(|_, h| h.len()) + 400
+                    })
+                    .sum(),
+            );
         }
         for record in records {
             part.postings.push(&self.cache.catalog, &record);

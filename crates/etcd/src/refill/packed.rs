@@ -1,11 +1,18 @@
-//! The payload of a scan's block: entries whose values are already packed as a cache keeps them.
+//! The payload of a scan's block: entries whose values are packed as their sender holds them.
 //!
-//! The member packs each value once for all the caches, which then touch a third of the memory.
+//! Neither side packs anything, and the receiver touches a third of the memory. The entries are as
+//! in [`crate::block`], with each value in one of these forms:
 //!
 //! ```text
-//! payload: base length u32 | base | entries, as in `block`
-//! an entry's value: unpacked length u32 | LZ4 block against the base, or: 0 u32 | the value itself
+//! 0 u32 | the value itself
+//! base number u32 | unpacked length u32 | LZ4 block against that base
+//! base number u32 | base length u32 | base | unpacked length u32 | LZ4 block
 //! ```
+//!
+//! A payload numbers its bases from 1, and the third form is the first use of each.
+
+use std::borrow::Borrow;
+use std::collections::HashSet;
 
 use bytes::BufMut;
 use tidemark_history::{Base, Value, ValueRef};
@@ -14,64 +21,85 @@ use crate::block::{self, Entry, MAX_BYTES, Malformed};
 
 /// Appends the payload for `entries`.
 pub fn write(entries: &[Entry<'_>], out: &mut Vec<u8>) {
-    let base = choose_base(entries);
-    out.put_u32_le(base.bytes().len() as u32);
-    out.extend_from_slice(base.bytes());
-    let mut value = Vec::new();
+    let (mut bases, mut value) = (Vec::<Base>::new(), Vec::new());
     for entry in entries {
-        let bytes = entry.value.read();
-        let code = base.code(&bytes);
         value.clear();
-        value.put_u32_le(code.as_ref().map_or(0, |_| bytes.len() as u32));
-        value.extend_from_slice(code.as_deref().unwrap_or(&bytes));
+        entry.value.as_held(|base, held| {
+            if let Some(base) = base {
+                let known = bases.iter().position(|known| known == base);
+                value.put_u32_le(known.unwrap_or(bases.len()) as u32 + 1);
+                if known.is_none() {
+                    let text: &[u8] = base.borrow();
+                    value.put_u32_le(text.len() as u32);
+                    value.extend_from_slice(text);
+                    bases.push(base.clone());
+                }
+                value.put_u32_le(entry.value.len() as u32);
+            } else {
+                value.put_u32_le(0);
+            }
+            value.extend_from_slice(held);
+        });
         let value = ValueRef::Slice(&value);
         Entry { value, ..*entry }.encode(out);
     }
 }
 
-/// One of the block's own values, so that it shows the reader nothing more. That of median length
-/// is likely typical.
-fn choose_base(entries: &[Entry<'_>]) -> Base {
-    let values = entries.iter().map(|entry| entry.value);
-    let mut values: Vec<_> = values.filter(|value| Base::suits(value.len())).collect();
-    if values.len() < 2 {
-        return Base::default();
-    }
-    let middle = values.len() / 2;
-    let (_, median, _) = values.select_nth_unstable_by_key(middle, |value| value.len());
-    Base::new(&median.read())
+/// Reads payloads, and keeps one copy of each base that they bring.
+#[derive(Default)]
+pub struct Reader {
+    bases: HashSet<Base>,
+    unpacked: Vec<u8>,
 }
 
-/// Maps each entry of a payload, given unpacked and with its value in the form to keep.
-pub fn read<T>(
-    mut payload: &[u8],
-    mut each: impl FnMut(Entry<'_>, Value) -> T,
-) -> Result<Vec<T>, Malformed> {
-    let length = take_length(&mut payload)?;
-    let base = Base::new(payload.split_off(..length).ok_or(Malformed::Truncated)?);
-    let mut scratch = Vec::new();
-    let read_one = |entry: Result<Entry<'_>, Malformed>| {
-        let entry = entry?;
-        let mut rest = &*entry.value.read();
-        let (bytes, kept) = match take_length(&mut rest)? {
-            0 => (rest, Value::from(rest)),
-            length if length > MAX_BYTES => return Err(Malformed::WrongLength(length)),
-            length => {
-                scratch.resize(length.max(scratch.len()), 0);
-                let kept = base.adopt(rest, &mut scratch[..length]);
-                (
-                    &scratch[..length],
-                    kept.ok_or(Malformed::WrongLength(length))?,
-                )
-            }
+impl Reader {
+    /// Maps each entry of a payload, given unpacked and with its value in the form to keep.
+    pub fn read<T>(
+        &mut self,
+        payload: &[u8],
+        mut each: impl FnMut(Entry<'_>, Value) -> T,
+    ) -> Result<Vec<T>, Malformed> {
+        let mut numbered = Vec::new();
+        let read_one = |entry: Result<Entry<'_>, Malformed>| {
+            let entry = entry?;
+            let sent = entry.value.read();
+            let (bytes, kept) = self.value(&sent, &mut numbered)?;
+            let value = ValueRef::Slice(bytes);
+            Ok(each(Entry { value, ..entry }, kept))
         };
-        let value = ValueRef::Slice(bytes);
-        Ok(each(Entry { value, ..entry }, kept))
-    };
-    block::entries(payload).map(read_one).collect()
+        block::entries(payload).map(read_one).collect()
+    }
+
+    fn value<'a>(
+        &'a mut self,
+        mut sent: &'a [u8],
+        numbered: &mut Vec<Base>,
+    ) -> Result<(&'a [u8], Value), Malformed> {
+        let Some(position) = take_number(&mut sent)?.checked_sub(1) else {
+            return Ok((sent, sent.into()));
+        };
+        if position == numbered.len() {
+            let length = take_number(&mut sent)?;
+            let text = sent.split_off(..length).ok_or(Malformed::Truncated)?;
+            let base = self
+                .bases
+                .get(text)
+                .cloned()
+                .unwrap_or_else(|| Base::new(text));
+            self.bases.insert(base.clone());
+            numbered.push(base);
+        }
+        let length = take_number(&mut sent)?;
+        let base = numbered.get(position).filter(|_| length <= MAX_BYTES);
+        let base = base.ok_or(Malformed::Packing)?;
+        self.unpacked.resize(length.max(self.unpacked.len()), 0);
+        let bytes = &mut self.unpacked[..length];
+        let kept = base.adopt(sent, bytes).ok_or(Malformed::Packing)?;
+        Ok((bytes, kept))
+    }
 }
 
-fn take_length(bytes: &mut &[u8]) -> Result<usize, Malformed> {
-    let length = block::take_array(bytes).ok_or(Malformed::Truncated)?;
-    Ok(u32::from_le_bytes(length) as usize)
+fn take_number(bytes: &mut &[u8]) -> Result<usize, Malformed> {
+    let number = block::take_array(bytes).ok_or(Malformed::Truncated)?;
+    Ok(u32::from_le_bytes(number) as usize)
 }

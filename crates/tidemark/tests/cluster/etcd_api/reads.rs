@@ -151,8 +151,9 @@ async fn split_and_scan_copy_a_range_exactly() {
             while let Some(block) = blocks.message().await.unwrap() {
                 assert_eq!((block.revision, block.compressed), (min_revision, compress));
                 let raw = block::unpack(&block).unwrap();
-                let records =
-                    packed::read(&raw, |entry, value| entry.to_record_with(value, ())).unwrap();
+                let records = packed::Reader::default()
+                    .read(&raw, |entry, value| entry.to_record_with(value, ()))
+                    .unwrap();
                 assert_eq!(records.len(), block.count as usize);
                 copied.extend(records.iter().map(query::key_value));
             }
