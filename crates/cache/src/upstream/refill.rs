@@ -41,7 +41,7 @@ const ETCD_SURVEY_KEYS: i64 = 100_000;
 const PATIENCE: Patience = Patience(Duration::from_secs(1));
 
 /// Every key, each as it was at some revision from the start's up to [`Copy::newest`].
-pub struct Copy(Vec<Part>);
+pub struct Copy(pub(super) Vec<Part>);
 
 impl Copy {
     pub fn newest(&self) -> Revision {
@@ -155,12 +155,12 @@ pub async fn refill(cache: &Arc<Cache>, start: Mark) -> Copy {
 
 /// A part of the range that is being copied.
 #[derive(Default)]
-struct Part {
-    rest: KeyRange,
+pub(super) struct Part {
+    pub rest: KeyRange,
     /// In key order.
-    records: Vec<Arc<Record>>,
-    postings: IndexPart,
-    newest: Revision,
+    pub records: Vec<Arc<Record>>,
+    pub postings: IndexPart,
+    pub newest: Revision,
 }
 
 /// One stream's way to the store.
