@@ -10,11 +10,10 @@ use std::collections::{BTreeMap, HashMap};
 
 use serde::Serialize;
 
-use crate::clock::Micros;
 use crate::objects::{Revision, Selector};
 use crate::observation::{Answer, Demand, Interruption, Observation, ReaderId, Record};
 pub use ledger::{Effect, Ledger, Witnessed, Write};
-pub use model::{Model, Version};
+pub use model::{Model, Origin, Version};
 use stream::Stream;
 
 /// How many violations of each kind are described. The rest are only counted.
@@ -88,8 +87,8 @@ impl Checker {
         }
     }
 
-    /// Checks one observation. For a correct event, returns when its write was sent.
-    pub fn observe(&mut self, record: &Record) -> Option<Micros> {
+    /// Checks one observation. For a correct event, returns its origin.
+    pub fn observe(&mut self, record: &Record) -> Option<Origin> {
         let reader = record.reader;
         match &record.observation {
             Observation::Synced(answer) => {

@@ -26,13 +26,21 @@ pub struct Change {
     pub sent: Micros,
 }
 
+/// What is known of when a change was made.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    pub sent: Micros,
+    /// When the last of its write and those of all lower revisions was sent. It was committed later.
+    pub committable: Micros,
+}
+
 /// An event that a selector's watchers must get.
 #[derive(Clone, Copy)]
 pub struct Step {
     pub event: Event,
     /// The selection once this event is applied.
     pub contents: Contents,
-    pub sent: Micros,
+    pub origin: Origin,
 }
 
 impl Step {
@@ -65,6 +73,8 @@ pub struct Model {
     changes: Vec<Change>,
     /// For each change, the put that it replaced.
     replaced: Vec<Option<u32>>,
+    /// For each change, the latest `sent` so far.
+    committable: Vec<Micros>,
     by_key: Vec<Vec<u32>>,
     /// The changes into, out of or within each node and each shard.
     by_placement: HashMap<Filter, Vec<u32>>,
@@ -98,8 +108,13 @@ impl Model {
                 }
             }
         }
+        let latest = |so_far: &mut Micros, change: &Change| {
+            *so_far = change.sent.max(*so_far);
+            Some(*so_far)
+        };
         Self {
             catalog,
+            committable: changes.iter().scan(Micros::MIN, latest).collect(),
             changes,
             replaced,
             by_key,
@@ -156,7 +171,10 @@ impl Model {
             Some(Step {
                 event: Event::between(old, new, revision)?,
                 contents,
-                sent,
+                origin: Origin {
+                    sent,
+                    committable: self.committable[position as usize],
+                },
             })
         });
         Timeline(steps.collect())

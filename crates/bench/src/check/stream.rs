@@ -1,8 +1,7 @@
 //! One watch, followed along its selector's timeline.
 
 use super::model::Timeline;
-use super::{Verdict, Violation};
-use crate::clock::Micros;
+use super::{Origin, Verdict, Violation};
 use crate::objects::Revision;
 use crate::observation::{Event, ReaderId};
 
@@ -36,8 +35,8 @@ impl Stream {
         self.next == self.timeline.0.len()
     }
 
-    /// Returns when the event's write was sent, if the event is right.
-    pub fn event(&mut self, event: Event, verdict: &mut Verdict) -> Option<Micros> {
+    /// Returns the event's origin, if the event is right.
+    pub fn event(&mut self, event: Event, verdict: &mut Verdict) -> Option<Origin> {
         let (reader, revision) = (self.reader, event.object.revision);
         let Some(position) = self.find(event) else {
             verdict.report(Violation::WrongEvent, || {
@@ -62,7 +61,7 @@ impl Stream {
             self.early.swap_remove(found);
             self.next += 1;
         }
-        Some(self.timeline.0[position].sent)
+        Some(self.timeline.0[position].origin)
     }
 
     fn find(&self, event: Event) -> Option<usize> {

@@ -57,7 +57,8 @@ impl Reader {
         let mut position = None;
         loop {
             let began = clock::local();
-            let Err(cause) = self.attempt(selector, &mut position).await;
+            let mut heard = false;
+            let Err(cause) = self.attempt(selector, &mut position, &mut heard).await;
             let class = self.current_class();
             let ended = matches!(cause, Interruption::Closed | Interruption::Broken);
             let resumable =
@@ -69,8 +70,8 @@ impl Reader {
                 .filter(|_| resumes)
                 .map(|position| position.resume_point(&cause));
             self.interrupted(cause.clone());
-            // Like client-go, resume at once, unless the watch was so short that this might spin.
-            if !(ended && position.is_some() && clock::local() - began > SECOND) {
+            // Like client-go, resume at once, unless the watch was short and brought nothing.
+            if !(ended && position.is_some() && (heard || clock::local() - began > SECOND)) {
                 clock::sleep_seconds(self.backoff.seconds(class.retry, &cause, &mut self.random))
                     .await;
             }
@@ -81,6 +82,7 @@ impl Reader {
         &mut self,
         selector: Selector,
         position: &mut Option<Position>,
+        heard: &mut bool,
     ) -> Outcome<Infallible> {
         let mut items = Vec::new();
         let (mut watch, position) = match position {
@@ -99,6 +101,7 @@ impl Reader {
         };
         let mut outcome = Ok(());
         loop {
+            *heard |= !items.is_empty();
             items.iter().for_each(|item| position.pass(item));
             self.log.record_items(&mut items);
             outcome?;

@@ -1,7 +1,11 @@
 //! Turns one follower's observations into the spells during which it lacked a current copy.
 
-use crate::clock::Micros;
+use crate::clock::{Micros, SECOND};
+use crate::objects::Revision;
 use crate::observation::{Interruption, Observation};
+
+/// A resumed watch that ends sooner, with the follower no further on, served nothing.
+const SHORTEST_WATCH: Micros = SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Spell {
@@ -16,9 +20,9 @@ pub struct Spell {
 #[derive(Clone, Copy)]
 pub enum Follower {
     Waiting(Spell),
-    /// The server accepted a resume. A refusal or "too old" can still come as the first line, and
-    /// then the spell goes on.
-    Resumed(Spell),
+    /// The server accepted a resume from this revision. It can still refuse, say "too old" or send
+    /// the follower on to another server, and then the spell goes on.
+    Resumed(Spell, Revision),
     /// Has held a copy since this time.
     Current(Micros),
 }
@@ -49,20 +53,26 @@ impl Follower {
                     ..spell
                 }),
             ),
-            (Self::Waiting(spell), Watching { .. }) => (
-                Self::Resumed(Spell {
-                    ended: Some(at),
-                    ..spell
-                }),
+            (Self::Waiting(spell), Watching { after, .. }) => (
+                Self::Resumed(
+                    Spell {
+                        ended: Some(at),
+                        ..spell
+                    },
+                    *after,
+                ),
                 None,
             ),
-            (Self::Resumed(spell), Event(_) | Bookmark(_)) => {
+            (Self::Resumed(_, after), Bookmark(revision)) if *revision == after => (*self, None),
+            (Self::Resumed(spell, _), Event(_) | Bookmark(_)) => {
                 (Self::Current(spell.began), Some(spell))
             }
-            (Self::Resumed(spell), Interrupted(Interruption::Closed | Interruption::Broken)) => {
+            (Self::Resumed(spell, _), Interrupted(Interruption::Closed | Interruption::Broken))
+                if spell.ended < Some(at - SHORTEST_WATCH) =>
+            {
                 (Self::waiting(at, false), Some(spell))
             }
-            (Self::Resumed(spell), Interrupted(_)) => (
+            (Self::Resumed(spell, _), Interrupted(_)) => (
                 Self::Waiting(Spell {
                     ended: None,
                     ..spell
@@ -79,7 +89,7 @@ impl Follower {
     /// The spell that is still open.
     pub fn unfinished(self) -> Option<Spell> {
         match self {
-            Self::Waiting(spell) | Self::Resumed(spell) => Some(spell),
+            Self::Waiting(spell) | Self::Resumed(spell, _) => Some(spell),
             Self::Current(_) => None,
         }
     }

@@ -6,7 +6,7 @@ use super::figures::{Spans, Unit};
 use super::follower::{Follower, Spell};
 use super::tally::Tally;
 use super::{Consumption, Figures, Outcome, PhaseOutcome, Played, Process, Sort, summary};
-use crate::check::Verdict;
+use crate::check::{Origin, Verdict};
 use crate::clock::{self, Micros, SECOND};
 use crate::link::Report;
 use crate::observation::{Interruption, Observation, ReaderId, Record};
@@ -107,8 +107,8 @@ impl<'a> Measurer<'a> {
         }
     }
 
-    /// For an event, `sent` is when its write was sent.
-    pub fn observe(&mut self, worker: u32, record: &Record, sent: Option<Micros>) {
+    /// Only a correct event has an `origin`.
+    pub fn observe(&mut self, worker: u32, record: &Record, origin: Option<Origin>) {
         let Record {
             reader,
             at,
@@ -123,13 +123,13 @@ impl<'a> Measurer<'a> {
         }
         // A change from before the follower's copy was complete is late by nature, and is covered
         // by time to fresh. One that arrives late counts against the phase it was written in.
-        if let (Some(sent), Some(since)) = (sent, current_since)
+        if let (Some(Origin { sent, committable }), Some(since)) = (origin, current_since)
             && sent >= since
             && let Some(phase) = self.phase_at(sent)
         {
-            phase.classes[usize::from(reader.class)]
-                .delivery
-                .record(at - sent);
+            let tally = &mut phase.classes[usize::from(reader.class)];
+            tally.delivery.record(at - sent);
+            tally.event_lag.record(at - committable);
         }
         let due = match observation {
             Observation::Read { took, .. } | Observation::Abandoned(took) => at - took,
@@ -370,6 +370,27 @@ mod tests {
                 rounded("relisted_percent")
             ),
             (Some(3.0), Some(1.0), Some(100.0))
+        );
+    }
+
+    #[test]
+    fn a_resume_that_is_sent_on_with_only_a_bookmark_does_not_end_the_interruption() {
+        let watching = Observation::Watching {
+            selector: SELECTOR,
+            after: 1,
+        };
+        let figures = figures(&[&[
+            (12, watching.clone()),
+            (12, Observation::Bookmark(1)),
+            (12, Observation::Interrupted(Interruption::Closed)),
+            (15, watching),
+        ]]);
+        assert_eq!(figures.get("interruptions"), Some(1.0));
+        assert_eq!(
+            figures
+                .get("interruption_max_ms")
+                .map(|ms| (ms / 1e3).round()),
+            Some(5.0)
         );
     }
 

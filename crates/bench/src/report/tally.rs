@@ -11,6 +11,7 @@ pub struct Tally {
     pub interruption: Spans,
     pub relisted: u64,
     pub delivery: Spans,
+    pub event_lag: Spans,
     pub events: u64,
     pub reads: Spans,
     pub dropped: Spans,
@@ -44,6 +45,8 @@ impl Tally {
         figures.set_unless_zero("events_per_s", self.events as f64 / seconds);
         self.delivery
             .describe("delivery", Unit::Milliseconds, &mut figures);
+        self.event_lag
+            .describe("event_lag", Unit::Milliseconds, &mut figures);
         figures.set_unless_zero(
             "reads_per_s",
             (self.reads.count() - self.reads.endless) as f64 / seconds,
