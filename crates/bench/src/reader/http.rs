@@ -1,12 +1,10 @@
 //! One reader's HTTP connection, and the bodies that arrive on it.
 
-use std::cell::RefCell;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flate2::{Decompress, FlushDecompress};
 use http::{HeaderMap, HeaderValue, StatusCode, header};
 use http_body_util::{BodyExt, Empty};
 use hyper::body::Incoming;
@@ -15,8 +13,9 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use socket2::{SockRef, Socket};
 
 use super::Outcome;
+use super::inflate::Inflater;
 use super::log::Log;
-use super::parse::{failure, malformed};
+use super::parse::failure;
 use super::route::{Attempt, Route};
 use crate::dial::{CONNECTION_WINDOW, Dialer, SMALL_READ_BYTES, STREAM_WINDOW, Target};
 use crate::observation::Interruption;
@@ -28,11 +27,6 @@ const BULK_READ_BYTES: usize = 256 << 10;
 const FEW_READERS: u32 = 1000;
 /// Only guards against a server that never answers: holding a request is allowed.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
-
-thread_local! {
-    /// Shared by a thread's readers, so that it stays in the core's cache.
-    static INFLATED: RefCell<Vec<u8>> = RefCell::new(Vec::with_capacity(BULK_READ_BYTES));
-}
 
 /// An agent's HTTP/2 connection, which all its readers use.
 pub type SharedConnection =
@@ -116,17 +110,20 @@ impl Client {
         Err(Interruption::Unreachable)
     }
 
+    fn read_bytes(&self) -> usize {
+        if self.class.readers() <= FEW_READERS && self.class.action != Action::Get {
+            BULK_READ_BYTES
+        } else {
+            SMALL_READ_BYTES
+        }
+    }
+
     async fn open(&mut self, target: &Target) -> io::Result<Sender> {
         let stream = target.connect(Some(self.route.client)).await?;
         if self.class.stall_seconds > 0.0 {
             self.socket = Some(SockRef::from(&stream).try_clone()?);
         }
-        let read_bytes = if self.class.readers() <= FEW_READERS && self.class.action != Action::Get
-        {
-            BULK_READ_BYTES
-        } else {
-            SMALL_READ_BYTES
-        };
+        let read_bytes = self.read_bytes();
         let stream = TokioIo::new(
             self.dialer
                 .secure(target, stream, self.shared.is_some(), read_bytes)
@@ -177,7 +174,7 @@ impl Client {
             .is_some_and(|encoding| encoding == "gzip");
         let mut body = Body {
             incoming,
-            inflater: gzip.then(|| Decompress::new_gzip(15)),
+            inflater: gzip.then(|| Inflater::new(self.read_bytes())),
             bytes_per_second: self.class.bytes_per_second,
             log: self.log.clone(),
         };
@@ -198,7 +195,7 @@ pub fn number<T: std::str::FromStr>(headers: &HeaderMap, name: &str) -> Option<T
 
 pub struct Body {
     incoming: Incoming,
-    inflater: Option<Decompress>,
+    inflater: Option<Inflater>,
     bytes_per_second: u32,
     log: Arc<Log>,
 }
@@ -215,9 +212,7 @@ impl Body {
         self.log.count_received(chunk.len());
         match &mut self.inflater {
             None => consume(&chunk)?,
-            Some(inflater) => {
-                INFLATED.with_borrow_mut(|output| inflate(inflater, &chunk, output, consume))?
-            }
+            Some(inflater) => inflater.feed(&chunk, consume)?,
         }
         if self.bytes_per_second > 0 {
             crate::clock::sleep_seconds(chunk.len() as f64 / f64::from(self.bytes_per_second))
@@ -233,28 +228,5 @@ impl Body {
             .await?
         {}
         Ok(whole)
-    }
-}
-
-fn inflate(
-    inflater: &mut Decompress,
-    mut input: &[u8],
-    output: &mut Vec<u8>,
-    mut consume: impl FnMut(&[u8]) -> Outcome<()>,
-) -> Outcome<()> {
-    loop {
-        output.clear();
-        let before = inflater.total_in();
-        let status = inflater.decompress_vec(input, output, FlushDecompress::None);
-        let status = status.map_err(|error| malformed("bad gzip", error.to_string().as_bytes()))?;
-        input = &input[(inflater.total_in() - before) as usize..];
-        consume(output)?;
-        if status == flate2::Status::StreamEnd {
-            // kube-apiserver may send one member after another.
-            *inflater = Decompress::new_gzip(15);
-        }
-        if input.is_empty() && output.len() < output.capacity() {
-            return Ok(());
-        }
     }
 }

@@ -3,6 +3,7 @@
 pub mod etcd;
 mod follow;
 mod http;
+mod inflate;
 mod kube;
 mod log;
 mod parse;
