@@ -129,8 +129,10 @@ impl<R: Send + 'static> Engine<R> {
 
     pub(super) fn flush_proposals(&mut self) {
         let term = self.raft.term;
-        let leader_has_room =
-            self.is_leader() && self.raft.lead_transferee.is_none() && !self.is_backlogged();
+        let leader_has_room = self.is_leader()
+            && self.raft.lead_transferee.is_none()
+            && !self.is_backlogged()
+            && (self.is_group_due() || !*crate::GROUP);
         while !self.proposals.unsent.is_empty()
             && let Some(leader) = self
                 .leader()
