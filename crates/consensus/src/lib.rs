@@ -35,8 +35,3 @@ pub use node::Node;
 pub use runner::{Runner, found};
 pub use service::{PeerHandler, PeerService};
 pub use status::{Member, MemberId, Phase, Progress, Status};
-
-static GROUP: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("GROUP").is_ok());
-static VOUCH: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("VOUCH").is_ok());

@@ -232,7 +232,6 @@ impl<R: Send + 'static> Engine<R> {
             _ if !peer.is_compatible => {}
             frame::Body::Raft(message) => self.handle_raft(from, message),
             frame::Body::Forward(entry) => self.handle_forwarded(entry),
-            frame::Body::Synced(synced) => self.handle_leader_synced(synced),
             frame::Body::Probe(probe) => self.answer_probe(from, probe),
             frame::Body::ProbeAnswer(answer) => self.handle_probe_answer(from, answer),
             frame::Body::Farewell(promises) => {

@@ -129,10 +129,8 @@ impl<R: Send + 'static> Engine<R> {
 
     pub(super) fn flush_proposals(&mut self) {
         let term = self.raft.term;
-        let leader_has_room = self.is_leader()
-            && self.raft.lead_transferee.is_none()
-            && !self.is_backlogged()
-            && (self.is_group_due() || !*crate::GROUP);
+        let leader_has_room =
+            self.is_leader() && self.raft.lead_transferee.is_none() && !self.is_backlogged();
         while !self.proposals.unsent.is_empty()
             && let Some(leader) = self
                 .leader()

@@ -74,7 +74,6 @@ impl<R: Send + 'static> Engine<R> {
                 term,
                 round,
                 commit: self.leaders_commit(),
-                vouched: self.writes.vouched.index,
                 charter_index: self.charter.index,
             };
             self.send(from, frame::Body::ProbeAnswer(answer));
@@ -97,7 +96,7 @@ impl<R: Send + 'static> Engine<R> {
             self.raft.raft_log.maybe_commit(commit, answer.term);
             // A majority must be one by the leader's list of members.
             if answer.charter_index == answers.charter_index {
-                answers.leader = (answer.round, commit.max(answer.vouched));
+                answers.leader = (answer.round, commit);
             }
         }
     }
@@ -172,7 +171,7 @@ impl<R: Send + 'static> Engine<R> {
         };
         self.reads.answers.rounds.insert(self.id, probe.round);
         if let Some(commit) = self.leaders_commit() {
-            self.reads.answers.leader = (probe.round, commit.max(self.writes.vouched.index));
+            self.reads.answers.leader = (probe.round, commit);
         }
         let pair = self
             .charter

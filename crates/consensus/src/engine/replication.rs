@@ -32,10 +32,6 @@ pub struct Writes {
     writer: mpsc::UnboundedSender<Batch>,
     unsynced: VecDeque<Unsynced>,
     unsynced_bytes: u64,
-    /// Whether a sync ended in this turn.
-    has_just_synced: bool,
-    pub vouched: Position,
-    vouch_heard: Position,
     /// The term and vote last given to the writer, and last synced.
     written_vote: (u64, MemberId),
     synced_vote: (u64, MemberId),
@@ -99,9 +95,6 @@ impl Writes {
             writer,
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
-            has_just_synced: false,
-            vouched: Position::default(),
-            vouch_heard: Position::default(),
             written_vote: vote,
             synced_vote: vote,
             entries: Vec::new(),
@@ -142,15 +135,6 @@ impl<R: Send + 'static> Engine<R> {
     pub(super) fn is_backlogged(&self) -> bool {
         self.writes.is_disk_backlogged()
             || self.shared.unapplied_bytes.load(Ordering::Relaxed) > BACKLOG_BYTES
-    }
-
-    /// Whether the leader should append what it has been offered.
-    ///
-    /// An entry that arrives during a sync waits for the next on every member, so sending it sooner
-    /// only multiplies messages. Followers that outrun the leader's disk do not wait for it.
-    pub(super) fn is_group_due(&self) -> bool {
-        let log = &self.raft.raft_log;
-        self.writes.is_idle() || self.writes.has_just_synced || log.committed == log.last_index()
     }
 
     /// Takes the library's new entries into our log, to be written at the end of the turn.
@@ -232,7 +216,6 @@ impl<R: Send + 'static> Engine<R> {
             self.writes.announced_commit = committed;
         }
         self.write_batch();
-        self.writes.has_just_synced = false;
 
         let vote_is_synced = self.writes.synced_vote == self.writes.written_vote;
         for message in self.take_messages() {
@@ -320,34 +303,6 @@ impl<R: Send + 'static> Engine<R> {
             }
         }
         held.into_iter().for_each(|message| self.send_raft(message));
-        self.writes.has_just_synced = true;
-        let synced = self.position(self.raft.raft_log.persisted);
-        if *crate::VOUCH
-            && self.is_leader()
-            && synced.term == self.raft.term
-            && synced.index > self.raft.raft_log.committed
-            && self.charter.majority() == 2
-            && self.proposed_charters().is_empty()
-        {
-            self.writes.vouched = synced;
-            for voter in self.charter.voters() {
-                self.send(voter, frame::Body::Synced(synced));
-            }
-        }
-        self.commit_with_leader();
-    }
-
-    pub(super) fn handle_leader_synced(&mut self, synced: Position) {
-        self.writes.vouch_heard = synced;
-        self.commit_with_leader();
-    }
-
-    fn commit_with_leader(&mut self) {
-        let heard = self.writes.vouch_heard;
-        if heard.term == self.raft.term && self.trust.is_trusted() {
-            let log = &mut self.raft.raft_log;
-            log.maybe_commit(heard.index.min(log.persisted), heard.term);
-        }
     }
 
     pub(super) fn send_raft(&mut self, message: Message) {
