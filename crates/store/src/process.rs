@@ -1,6 +1,7 @@
 //! `tidemark store`: one member on a real socket and a real disk.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,6 +41,9 @@ pub struct Options {
     /// The least silence from a leader before an election [default: 840ms]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     election_timeout: Option<Duration>,
+    /// Threads for connections, small requests and Raft. More slow writes down, by waking each other
+    #[arg(long, value_name = "COUNT", default_value = "3")]
+    pub threads: NonZeroUsize,
     #[command(flatten)]
     security: SecurityArgs,
 }

@@ -49,7 +49,11 @@ fn start(cli: Cli) -> anyhow::Result<()> {
         tracing::warn!(variable, "no setting has this name");
     }
     tidemark_net::raise_open_file_limit().context("cannot raise the limit on open files")?;
-    let runtime = tokio::runtime::Runtime::new()?;
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    if let Command::Store(options) = &cli.command {
+        runtime.worker_threads(options.threads.get());
+    }
+    let runtime = runtime.enable_all().build()?;
     let outcome = runtime.block_on(run(cli));
     // Freeing gigabytes object by object would only delay the restart.
     std::mem::forget(runtime);
