@@ -1,12 +1,16 @@
 //! Gives each node its ports, files, certificate and command line.
 
+use std::any::TypeId;
 use std::net::{Ipv4Addr, TcpListener};
+use std::path::PathBuf;
 
 use anyhow::Context;
+use clap::CommandFactory;
 use tidemark_net::Role;
 use tidemark_net::pki::{Authority, Subject};
 
 use super::Options;
+use crate::cli::Cli;
 use crate::logging::Logging;
 use crate::manifest::{Cache, Credentials, Manifest, Process, Store};
 
@@ -33,7 +37,7 @@ pub fn plan(options: &Options, logging: &Logging) -> anyhow::Result<Manifest> {
         argv.extend(arguments.iter().map(ToString::to_string));
         argv.extend(issue(&subject)?.unwrap_or_default().flags());
         argv.extend(logging.flags());
-        argv.extend_from_slice(extra);
+        argv.extend(with_absolute_paths(arguments[0], extra)?);
         let log = options.data_dir.join(format!("logs/{}.log", subject.name));
         anyhow::Ok(Process {
             name: subject.name,
@@ -110,9 +114,51 @@ pub fn plan(options: &Options, logging: &Logging) -> anyhow::Result<Manifest> {
     Ok(manifest)
 }
 
+/// A node's command line must work from any directory.
+fn with_absolute_paths(subcommand: &str, arguments: &[String]) -> anyhow::Result<Vec<String>> {
+    let mut root = Cli::command();
+    root.build();
+    let node = root.find_subcommand(subcommand).expect("it is a server");
+    let takes_path = |flag: &str| {
+        let named = |known: &&clap::Arg| {
+            known
+                .get_long()
+                .is_some_and(|long| flag.strip_prefix("--") == Some(long))
+        };
+        let known = node.get_arguments().find(named);
+        known.is_some_and(|known| known.get_value_parser().type_id() == TypeId::of::<PathBuf>())
+    };
+    let absolute = |path| anyhow::Ok(std::path::absolute(path)?.display().to_string());
+    let before = [""].into_iter().chain(arguments.iter().map(String::as_str));
+    let rewrite = |(before, argument): (&str, &String)| match argument.split_once('=') {
+        _ if takes_path(before) => absolute(argument.clone()),
+        Some((flag, path)) if takes_path(flag) => Ok(format!("{flag}={}", absolute(path.into())?)),
+        _ => Ok(argument.clone()),
+    };
+    before.zip(arguments).map(rewrite).collect()
+}
+
 /// Checked first, or another cluster on the same port could pass for ours being ready.
 fn free_address(port: u16) -> anyhow::Result<String> {
     TcpListener::bind((Ipv4Addr::LOCALHOST, port))
         .with_context(|| format!("cannot use port {port} (choose another --base-port)"))?;
     Ok(format!("127.0.0.1:{port}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_paths_are_made_absolute() {
+        let given = "--collections=a.toml --prefix=b/ --config c=d.toml --ca=/e --insecure";
+        let given: Vec<_> = given.split(' ').map(String::from).collect();
+        let here = std::env::current_dir().unwrap().display().to_string();
+        assert_eq!(
+            with_absolute_paths("cache", &given).unwrap().join(" "),
+            format!(
+                "--collections={here}/a.toml --prefix=b/ --config {here}/c=d.toml --ca=/e --insecure"
+            )
+        );
+    }
 }
