@@ -80,6 +80,8 @@ pub struct Report {
     pub filled: bool,
     /// The member that answered the latest probe.
     pub upstream: String,
+    /// The member that it returns to, drawn at random so that caches spread over the members.
+    pub home: String,
     pub revision: i64,
     pub lag_revisions: i64,
     pub staleness_seconds: f64,
@@ -177,6 +179,7 @@ impl Cache {
         Report {
             filled: barrier.is_filled(),
             upstream: self.members.preferred().url.clone(),
+            home: self.members.home().url.clone(),
             revision: view.revision().0,
             lag_revisions: (probed.0 - view.revision().0).max(0),
             staleness_seconds: TICK.as_secs_f64() * barrier.staleness() as f64,

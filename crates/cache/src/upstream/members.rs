@@ -93,6 +93,10 @@ impl Members {
         &self.all[self.preferred.load(Relaxed)]
     }
 
+    pub fn home(&self) -> &Member {
+        &self.all[self.home]
+    }
+
     /// Every member in turn, without end, from `skip` after the preferred one.
     pub fn rotation(&self, skip: usize) -> impl Iterator<Item = &Member> {
         self.all
@@ -122,7 +126,7 @@ impl Members {
     /// Prefers the home member again, if it answers. Not if it is a cache: two that name each
     /// other would keep forming a cycle.
     pub async fn try_home(&self) {
-        let home = &self.all[self.home];
+        let home = self.home();
         if home.probe(&self.range, Revision(i64::MAX)).await.is_ok() && !home.is_cache.load(Relaxed)
         {
             self.preferred.store(self.home, Relaxed);

@@ -44,11 +44,16 @@ async fn fresh_names(cache: &Node, query: &str) -> Vec<String> {
 }
 
 async fn upstream_of<'a>(cluster: &'a Cluster, cache: &Node) -> &'a Node {
+    member_named(cluster, cache, "upstream").await
+}
+
+/// The member that a field of the cache's status names.
+async fn member_named<'a>(cluster: &'a Cluster, cache: &Node, field: &str) -> &'a Node {
     let status = cache.http().json("/tidemark/status").await;
     cluster
         .stores
         .iter()
-        .find(|store| status["upstream"] == store.proxied_etcd_url)
+        .find(|store| status[field] == store.proxied_etcd_url)
         .unwrap()
 }
 
@@ -134,22 +139,31 @@ async fn a_cache_leaves_a_member_that_dies_freezes_or_lags_and_nobody_relists() 
 async fn a_cache_returns_to_its_own_member_so_that_caches_stay_spread() {
     let cluster = Cluster::start(3, 1).await;
     let cache = &cluster.caches[0];
-    let moves = async || cache.metric("tidemark_cache_feed_moves_total").await;
-    // Longer than the time between two attempts to return.
-    tokio::time::sleep(std::time::Duration::from_secs(21)).await;
-    let home = upstream_of(&cluster, cache).await;
-    let (store, settled) = (cluster.stores[0].etcd(), moves().await);
+    let home = member_named(&cluster, cache, "home").await;
+    let watched = async || {
+        let mut names = Vec::new();
+        for store in &cluster.stores {
+            if store.metric("tidemark_etcd_watches").await > 0.0 {
+                names.push(&store.name);
+            }
+        }
+        names
+    };
+    // A slow answer sends the probes or the watch elsewhere for a while, each by itself.
+    let is_home = async || {
+        upstream_of(&cluster, cache).await.name == home.name && watched().await == [&home.name]
+    };
+    until("the probes and the watch to be at home", is_home).await;
     cluster.link(cache, home, Link::Cut);
-    store.put_pod("a", "n1").await;
+    cluster.stores[0].etcd().put_pod("a", "n1").await;
     assert_eq!(fresh_names(cache, "").await, ["a"]);
     assert_ne!(upstream_of(&cluster, cache).await.name, home.name);
-    let away = moves().await;
-    assert!(away > settled);
-    cluster.heal();
-    until("the probes and the watch to return", async || {
-        upstream_of(&cluster, cache).await.name == home.name && moves().await > away
+    until("the watch to be elsewhere", async || {
+        watched().await.iter().any(|&name| *name != home.name)
     })
     .await;
+    cluster.heal();
+    until("the probes and the watch to return", is_home).await;
 }
 
 /// client-go#374. Over HTTP/1.1 the kernel notices instead, which a proxy cannot show.
