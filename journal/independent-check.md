@@ -6,7 +6,7 @@ the five promises and the docs, in another language, on other people's clients.
 [PROMISES.md](../audit/PROMISES.md) lists what it covers and what it does not.
 
 **No run on unaltered code broke any of the five promises, lost a write or failed porcupine.** Two
-sentences of the docs were wrong. Every run is below; none was repeated to make it pass.
+sentences of the docs were wrong, and checks by hand found [smaller faults](#by-hand). Every run is below; none was repeated to make it pass.
 
 ## Design
 
@@ -31,8 +31,18 @@ outside. One of the four caches was fed by two others. Power loss drops unsynced
 |---|---|---|---|---|---|---|---|---|
 | `1314f40` | 5 | 615 s | 12 power losses (4 of all members), 7 pauses, 19 partitions (5 one-way), 4 spells of slow disks | 434,661 | 2,414 | 915,812 | 7,768,387 | pass |
 | `0e21c29` | 3 | 335 s | Disks held to 500 operations a second throughout; 8 power losses (2 of all members), 4 pauses, 8 partitions, 3 clock jumps of an hour and back, 8 spells of packet loss | 192,446 | 3,145 | 425,789 | 2,977,933 | pass |
+| `388f6df` | 3 | 630 s | 22 power losses (13 of all members), 4 pauses, 18 partitions (8 one-way); disks mostly at 500 operations a second, three times at 50 | 376,081 | 15,103 | 980,866 | 6,702,150 | pass |
+| `388f6df` | 3 | 100 s | 22 power losses of all members | 105,933 | 6,031 | 157,138 | 2,077,713 | pass |
 
 The second offered 3,000 writes a second, but 32 writers that each wait for an answer reached 570 on those disks.
+The last two had six caches, one fed by two others, and a snapshot after each 8 MiB of log. No member
+reported a torn tail, so that path rests on the simulation.
+
+Three controls ran beside them. With `fdatasync` made to do nothing, on all files and then on the log alone,
+a power loss of all members failed the run as `conduct`: the members found the loss and refused to serve.
+The patch that acknowledges before the sync lost no write in 12 such power losses, probably because a
+killed process finishes the sync that it is in. So these runs would catch a missing sync, but not a late one.
+That third run did fail, by the checker's own mistake: its script left two members stopped.
 
 ## Runs on one machine
 
@@ -53,6 +63,10 @@ of the 600 writes a second that it offers. The audit grew between runs, as the n
 | `c1a9653` | long | 6 | 331,396 | 71,530 | 509,406 | 5,927,446 | 10 of 10 pass |
 | `e2f2d83` | long | 7 | 556,037 | 56,659 | 954,667 | 11,128,248 | 10 of 10 pass |
 | `e2f2d83` | short, with compressed answers counted by size | 1 | 18,234 | 807 | 85,283 | 383,942 | 3 of 3 pass |
+| `7d48f82` | short, with odd JSON | 1 | 17,830 | 967 | 78,600 | 349,236 | 3 of 3 pass |
+| `7d48f82` | long, `maintenance` | 8 | 42,882 | 2,903 | 79,849 | 993,215 | pass |
+| `a9ff2db` | long | 9 | 596,303 | 59,924 | 1,013,034 | 11,703,110 | 11 of 11 pass |
+| `f764511` | long | 10 | 630,956 | 49,464 | 1,102,652 | 12,904,995 | 11 of 11 pass |
 
 **The one failure.** The docs said that a revision of several events is followed by a bookmark. A check
 of that, applied to the first short run's `processes` record, failed 2,467 times: the bookmark comes
@@ -65,9 +79,27 @@ short set read 113 whole lists and states under 4 MiB, and 54 above. By hand, wi
 47 KB list came plain and a 78 KB one compressed. So did a table, which the docs said is never
 compressed. Its contents decoded, and `1152d86` corrected the docs.
 
+## By hand
+
+A second checker used `tidemark up` clusters at `388f6df` and `a9ff2db` as a user would, with etcdctl, kubectl and
+plain HTTP: 40 odd or broken values, 130 odd requests, unreadable values under live and resumed watches, limits at
+their edges, four identities, gzip over objects of up to 1.5 MB, and reformatted configuration files. Under writes, nodes
+were restarted from `argv` with empty and old disks, and one backup was restored twice. No answer was wrong and no write lost.
+
+| Found | |
+|---|---|
+| `bench` and the tests chose ports from 20000, which some hosts give to outgoing connections | Nine tests failed on such a host. Fixed in `7d48f82` |
+| A member with a damaged `member` file advised a restore, where emptying it loses nothing | Fixed in `2dc0c05` |
+| A relative path in `--cache-arg` gave an `argv` that worked from one directory only | Seen at `388f6df` |
+| Each open list held a copy of the object that it was writing | At `f764511`, 500 stalled readers of 1 MiB objects took a cache from 77 to 700 MB |
+| A watch from before an unreadable value gets 500 even once the key has healed | Until the window passes it. A client must list again, as the docs say |
+
+The systemd units pass `systemd-analyze verify`, but were never started: no machine at hand runs systemd.
+
 ## Can it fail?
 
 Each of the 26 faults in `audit/plant`, put into a real record, is caught as the right kind. CI repeats that.
+They were also caught in each of 60 shuffles of one record, so this does not depend on where they land.
 
 That tests the checker, not the load. So the bugs in `crates/sim/sabotage` were also built into real
 binaries, at `83d3260`, and given the short set.
@@ -87,7 +119,7 @@ binaries, at `83d3260`, and given the short set.
 The two misses led to `refillSlowly`, `outlastHistory` and watchers that stay for 30 s. The short set
 still finds an early refill only by luck. The miss on the watch was taken for a hole in the load, but
 that patch leaves a second guard standing, so within one history watchers still get "too old".
-Acknowledging before fsync was not tried: on one machine, a killed process loses no unsynced write.
+Acknowledging before fsync was not tried here: on one machine, a killed process loses no unsynced write.
 
 Another wrong guess: 16 writers choosing servers at random all got stuck on a frozen one within
 moments, so that little was written during exactly the faults that matter. After the first long run
@@ -108,3 +140,6 @@ and the first on ten machines, there are 32, and they avoid a server that holds 
 | `738f205`: the simulation no longer takes an empty member for the leader | Stricter: faults aimed at the leader reach it. No check changed |
 | `6394ba2`: the planted "watch outlives a refill" removes the second guard | Right: the old patch was the harmless one above |
 | `a2a3ad8`: the simulation flips no byte in a file's trailing zeroes | Stricter for data, as `damageDisk` already was. Neither now damages the zeroes. This and `738f205` change what a seed does |
+| `8ddf08c`: the test client dials again when connecting times out | As strict. Only a timeout is retried, before any request is sent, and a server that never accepts still fails the test |
+| `1b8f19a`: fewer tests at once; two get more threads; one closed watch of 50 must make room | The same loads and checks. The last undoes the weakening in `374b3ca` |
+| `a9ff2db`: the audit waits until a frozen member has stopped, and until a damaged one serves or exits | It used to allow 200 ms and 1 s. No check changed. Made by the checker, so not independently reviewed |
