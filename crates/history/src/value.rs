@@ -15,6 +15,8 @@ use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
 /// A shorter value saves too little beside the rest of its record.
 const MIN_PACKED_BYTES: usize = 1 << 10;
+/// A longer one is left for its readers to share, since each would hold an unpacked copy.
+const MAX_PACKED_BYTES: usize = 256 << 10;
 /// Packing reads the whole base each time, and a few kilobytes hold all that objects have in common.
 const MAX_BASE_BYTES: usize = 16 << 10;
 
@@ -114,7 +116,7 @@ impl Value {
     /// Packs it against the base that `choose` gives for its bytes, unless it is short, has been
     /// tried before, or would not shrink by a third. One that is being read is left as it is.
     pub fn pack(&self, choose: impl FnOnce(&[u8]) -> Base) {
-        if self.length < MIN_PACKED_BYTES {
+        if !(MIN_PACKED_BYTES..=MAX_PACKED_BYTES).contains(&self.length) {
             return;
         }
         let settled = match &*self.form.read() {
