@@ -164,6 +164,16 @@ impl Machine {
 }
 
 impl TxnOutcome {
+    /// Whether its response may hold any number of keys, and so take long to build.
+    pub fn is_bulky(&self) -> bool {
+        self.results.iter().any(|result| match result {
+            StepResult::Range(read) => !read.1.range_end.is_empty(),
+            StepResult::Put { .. } => false,
+            StepResult::Delete { previous, .. } => previous.len() > 1,
+            StepResult::Txn(nested) => nested.is_bulky(),
+        })
+    }
+
     /// Carries out the reads, and builds etcd's response.
     pub fn into_response(self) -> Result<pb::TxnResponse, Error> {
         let responses = self.results.into_iter().map(StepResult::into_response);

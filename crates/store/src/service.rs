@@ -14,7 +14,7 @@ use tidemark_etcd::query::header;
 use tidemark_etcd::{Authority, Backend, Error, Responder, Store};
 use tidemark_history::{Reader, Revision};
 use tidemark_mvcc::{Command, Outcome};
-use tidemark_net::parse_url;
+use tidemark_net::{parse_url, threads};
 use tidemark_proto::etcdserverpb as pb;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -96,6 +96,10 @@ impl Store for Requests {
         let took = started.elapsed();
         self.admission.note_success(took);
         self.write_seconds.observe(took.as_secs_f64());
+        // Raft shares the few threads that serve requests.
+        if outcome.is_bulky() {
+            return Ok(threads::run_pooled(async { outcome.into_response() }).await?);
+        }
         Ok(outcome.into_response()?)
     }
 
