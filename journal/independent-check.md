@@ -90,7 +90,7 @@ were restarted from `argv` with empty and old disks, and one backup was restored
 |---|---|
 | `bench` and the tests chose ports from 20000, which some hosts give to outgoing connections | Nine tests failed on such a host. Fixed in `7d48f82` |
 | A member with a damaged `member` file advised a restore, where emptying it loses nothing | Fixed in `2dc0c05` |
-| A relative path in `--cache-arg` gave an `argv` that worked from one directory only | Seen at `388f6df` |
+| A relative path in `--cache-arg` gave an `argv` that worked from one directory only | Fixed in `3f043b0` |
 | Each open list held a copy of the object that it was writing | At `f764511`, 500 stalled readers of 1 MiB objects took a cache from 77 to 700 MB |
 | A watch from before an unreadable value gets 500 even once the key has healed | Until the window passes it. A client must list again, as the docs say |
 
