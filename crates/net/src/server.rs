@@ -33,6 +33,9 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds a request's head, and what is queued for a reader beyond the body's current chunk.
 const BUFFER_BYTES: usize = 128 << 10;
+/// The most that is encrypted for one write. With rustls's 64 KiB, a bulk reader is woken four
+/// times as often. Only a connection that is behind holds any of it.
+const ENCRYPTED_BYTES: usize = 256 << 10;
 const STREAMS_PER_CONNECTION: u32 = 10_000;
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
@@ -207,7 +210,8 @@ impl<S: Service> Port<S> {
 }
 
 async fn handshake(tls: &Tls, socket: Socket) -> anyhow::Result<(Box<dyn Io>, Identity)> {
-    let stream = tls.acceptor().accept(ReadAhead::new(socket)).await?;
+    let mut stream = tls.acceptor().accept(ReadAhead::new(socket)).await?;
+    stream.get_mut().1.set_buffer_limit(Some(ENCRYPTED_BYTES));
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
     let identity = Identity::from_certificate(chain.first().context("no client certificate")?)?;
     Ok((Box::new(stream), identity))
