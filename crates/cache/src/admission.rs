@@ -20,7 +20,7 @@ struct Limits {
     max_bytes: usize,
     /// Answers that are using the processor.
     running: usize,
-    /// Those, plus the ones that wait for their readers. Each holds up to 0.5 MB of buffers.
+    /// Those, plus the ones that wait for their readers. Fewer, if they hold much memory.
     open: usize,
     waiting: usize,
     /// How much of [`FLOODED_BYTES_PER_SECOND`] a quiet lane saves up.
@@ -53,6 +53,8 @@ const LANES: [Limits; 3] = [
 /// A lane is flooded when twice as many answers wait as it runs. No speed would satisfy such a
 /// crowd, so the lane slows to about one core's worth and leaves the machine to everything else.
 const FLOODED_BYTES_PER_SECOND: f64 = 500e6;
+/// What open answers may hold on average. A piece is never less than a whole object.
+const HELD_BYTES_PER_ANSWER: usize = 512 << 10;
 /// A flood that has just been refused is about to come back.
 const FLOOD_MEMORY: Ticks = seconds(5);
 /// This many smaller answers at once are a crowd.
@@ -94,6 +96,7 @@ struct Lane {
     turns: VecDeque<Client>,
     running: usize,
     open: usize,
+    held_bytes: usize,
     next_serial: u64,
     now: Ticks,
     /// When the bytes sent so far are paid for, at the flooded rate.
@@ -111,6 +114,8 @@ struct Share {
 struct Answer {
     outflow: Arc<Outflow>,
     state: State,
+    /// The sizes of its last two pieces, which is what a connection keeps for a stalled reader.
+    held: [usize; 2],
 }
 
 enum State {
@@ -132,6 +137,7 @@ impl Default for Admission {
                 turns: VecDeque::new(),
                 running: 0,
                 open: 0,
+                held_bytes: 0,
                 next_serial: 0,
                 now: 0,
                 paid_until: None,
@@ -169,7 +175,11 @@ impl Permit {
     /// Accounts for bytes to be sent. Waits if the lane is flooded, or smaller answers go first.
     pub async fn pay(&mut self, bytes: usize) {
         let now = Instant::now();
-        let paid_until = self.lanes[self.lane].lock().charge(bytes, now);
+        let paid_until = {
+            let mut lane = self.lanes[self.lane].lock();
+            lane.hold(self.serial, bytes);
+            lane.charge(bytes, now)
+        };
         if paid_until > now {
             tokio::time::sleep_until(paid_until).await;
         }
@@ -221,10 +231,27 @@ impl Lane {
             until: self.now + PATIENCE + self.next_serial % PATIENCE_SPREAD,
             start,
         };
-        self.answers
-            .insert(self.next_serial, Answer { outflow, state });
+        self.answers.insert(
+            self.next_serial,
+            Answer {
+                outflow,
+                state,
+                held: [0; 2],
+            },
+        );
         self.start_waiting();
         Ok(self.next_serial)
+    }
+
+    fn hold(&mut self, serial: u64, bytes: usize) {
+        let answer = self.answers.get_mut(&serial).expect("it is open");
+        let [sent, previous] = answer.held;
+        answer.held = [previous, bytes];
+        self.held_bytes = self.held_bytes + bytes - sent;
+    }
+
+    fn is_full(&self) -> bool {
+        self.open >= self.limits.open || self.held_bytes >= self.limits.open * HELD_BYTES_PER_ANSWER
     }
 
     fn charge(&mut self, bytes: usize, now: Instant) -> Instant {
@@ -244,7 +271,7 @@ impl Lane {
     fn start_waiting(&mut self) {
         let mut passed_over = 0;
         while self.running < self.limits.running
-            && self.open < self.limits.open
+            && !self.is_full()
             && passed_over < self.turns.len()
         {
             let client = self.turns.pop_front().expect("the queue is not empty");
@@ -275,9 +302,15 @@ impl Lane {
     }
 
     fn remove(&mut self, serial: u64) {
-        let Some(Answer { outflow, state }) = self.answers.remove(&serial) else {
+        let Some(Answer {
+            outflow,
+            state,
+            held,
+        }) = self.answers.remove(&serial)
+        else {
             return;
         };
+        self.held_bytes -= held.iter().sum::<usize>();
         if let State::Running = state {
             self.running -= 1;
             self.clients
@@ -290,8 +323,8 @@ impl Lane {
 
     fn tick(&mut self, now: Ticks) {
         self.now = now;
-        let is_full = self.open >= self.limits.open;
-        self.answers.retain(|_, Answer { outflow, state }| {
+        let is_full = self.is_full();
+        self.answers.retain(|_, Answer { outflow, state, .. }| {
             let blocked = outflow.blocked_for(now);
             match state {
                 State::Waiting { until, .. } => return now <= *until,
@@ -418,6 +451,20 @@ mod tests {
         bulk.pay(1).await;
         bulk.pay(1).await;
         assert_eq!(began.elapsed(), Duration::from_secs(1));
+    }
+
+    #[tokio::test]
+    async fn answers_that_hold_large_pieces_fill_a_lane_sooner() {
+        let (admission, client) = (Admission::default(), outflow("client"));
+        let admit = || admission.admit(&client, BULK).now_or_never();
+        let mut first = admit().unwrap().unwrap();
+        let half = LANES[2].open * HELD_BYTES_PER_ANSWER / 2;
+        for (piece, has_room) in [(half, true), (half, false), (1, true), (2 * half, false)] {
+            first.pay(piece).await;
+            assert_eq!(admit().is_some(), has_room);
+        }
+        drop(first);
+        assert!(admit().is_some());
     }
 
     #[test]

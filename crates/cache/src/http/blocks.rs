@@ -36,6 +36,8 @@ const DEFLATED_PER_LIVE_BYTE: f64 = 1.25;
 /// Plain blocks serve only readers that are close together. Those behind gain on the one in front,
 /// which does the rendering.
 const PLAIN_PER_LIVE_BYTE: f64 = 0.05;
+/// With little data, a share of it would not hold even the blocks that one reader has in hand.
+const MIN_KEPT_BYTES: usize = 48 << 20;
 
 /// A run of rendered objects.
 pub struct Block {
@@ -170,7 +172,8 @@ fn ends_block(record: &Record) -> bool {
     xxh3_64(&record.key) as usize % AVERAGE_BLOCK_BYTES < record.value.len()
 }
 
-fn find_or_make(
+/// The block of exactly these records.
+pub fn find_or_make(
     cache: &Cache,
     records: &[&Arc<Record>],
     renderer: &Renderer,
@@ -204,7 +207,7 @@ fn find_or_make(
     kept.blocks.insert(made.name.clone(), block.clone());
     kept.oldest_first.push_back(made);
     let room = (cache.history.view().head.bytes() as f64 * share) as usize;
-    kept.forget_while(|_, value_bytes| value_bytes > room);
+    kept.forget_while(|_, value_bytes| value_bytes > room.max(MIN_KEPT_BYTES));
     block
 }
 

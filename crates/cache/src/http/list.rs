@@ -7,7 +7,7 @@ use http::Response;
 use tidemark_kube::{Continue, Freshness, ListMeta, Renderer, Status};
 use tidemark_net::Identity;
 
-use super::objects::{Framing, Objects, stored, unix_time};
+use super::objects::{self, CHUNK_BYTES, Framing, Objects, stored, unix_time};
 use super::{Call, describe, encoding, json};
 use crate::index::Record;
 use crate::outflow::Registered;
@@ -35,7 +35,14 @@ pub async fn get(
     }
     Unreadable::rule_out_foreign(&view, &snapshot, &call.read)
         .map_err(|bad| call.unreadable(&bad))?;
-    let mut response = match found {
+    let (found, revision) = (found.cloned(), snapshot.revision);
+    drop((view, snapshot));
+    let mut response = match &found {
+        Some(record) if record.value.len() > CHUNK_BYTES => {
+            let pieces = objects::large_object(call, record).await?;
+            let outflow = Registered::new(&call.cache, call.outflow.clone());
+            encoding::streamed(outflow, false, pieces)
+        }
         Some(record) => {
             let mut body = Vec::with_capacity(record.value.len() + 128);
             call.read.renderer().object(
@@ -47,7 +54,7 @@ pub async fn get(
         }
         None => call.cache.refuse(&Status::not_found(collection, key)),
     };
-    describe(&mut response, snapshot.revision, None);
+    describe(&mut response, revision, None);
     Ok(response)
 }
 
@@ -99,10 +106,6 @@ pub async fn list(
     let mut renderer = call.read.renderer();
     let mut head = Vec::new();
     renderer.list_head(&mut head, &meta);
-    // Every later item brings its own separator, so that blocks of them fit anywhere.
-    if let Some(first) = objects.selection.take_one().await {
-        renderer.list_item(&mut head, stored(&first, first.mod_revision), unix_time())?;
-    }
     let is_gzipped = objects.is_gzipped;
     let pieces = objects.pieces(
         &call,

@@ -2,7 +2,7 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use futures::Stream;
+use futures::{Stream, StreamExt};
 use tidemark_history::{Contents, Revision};
 use tidemark_kube::{EventType, Format, Renderer, Status, Stored};
 
@@ -29,7 +29,9 @@ const CHUNKS_PER_TURN: usize = 8;
 /// What surrounds each object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Framing {
-    /// A list item with a separator before it.
+    /// The first item of a list.
+    FirstItem,
+    /// A later one. It brings its separator, so that blocks of them fit anywhere.
     Item,
     /// An ADDED event.
     Event,
@@ -44,16 +46,37 @@ pub struct Objects {
     permit: Permit,
 }
 
+async fn wait_for_turn(call: &Call, bytes: usize) -> Result<Permit, Status> {
+    let admitted = call.cache.admission.admit(&call.outflow, bytes);
+    let why = "the cache is sending too many answers of this size";
+    call.hold(async { admitted.await.map_err(|Overloaded| why) })
+        .await
+}
+
+/// The answer to a get of an object so large that unread copies of it have to be counted.
+pub async fn large_object(
+    call: &Call,
+    record: &Record,
+) -> Result<impl Stream<Item = Piece> + Send + use<>, Status> {
+    let mut permit = wait_for_turn(call, record.value.len()).await?;
+    let mut out = Vec::with_capacity(record.value.len() + 128);
+    let object = stored(record, record.mod_revision);
+    call.read.renderer().object(&mut out, object, unix_time())?;
+    Ok(async_stream::stream! {
+        // The connection takes the last byte, and so ends the permit, only once the rest is sent.
+        let end = out.split_off(out.len() - 1);
+        permit.pay(out.len()).await;
+        yield Piece::Own(out);
+        yield Piece::Own(end);
+    })
+}
+
 impl Objects {
     /// Waits until the answer may be sent.
     pub async fn admit(call: &Call, selection: Selection, limit: usize) -> Result<Self, Status> {
         let bytes = selection.cost_bytes(limit);
         call.cache.outflows.hold_snapshot(&call.outflow);
-        let admitted = call.cache.admission.admit(&call.outflow, bytes);
-        let why = "the cache is sending too many answers of this size";
-        let permit = call
-            .hold(async { admitted.await.map_err(|Overloaded| why) })
-            .await?;
+        let permit = wait_for_turn(call, bytes).await?;
         // A table's ages depend on the time, so its blocks cannot be shared.
         let is_table = matches!(call.read.format, Format::Table(_));
         let is_shared = bytes >= MIN_SHARED_BYTES && !is_table;
@@ -86,10 +109,16 @@ impl Objects {
         let (cache, outflow, format) = (call.cache.clone(), call.outflow.clone(), call.read.format);
         async_stream::stream! {
             let mut out = head;
+            let first = selection.take_one().await;
             if is_shared {
                 yield Piece::Own(std::mem::take(&mut out));
                 let style = Style { framing, format, is_deflated: is_gzipped };
-                for await block in blocks::of(&cache, selection, renderer, style) {
+                let first = first.map(|first| {
+                    let style = Style { framing: framing.first(), ..style };
+                    blocks::find_or_make(&cache, &[&first], &renderer, style)
+                });
+                let first = futures::stream::iter(first).buffered(1);
+                for await block in first.chain(blocks::of(&cache, selection, renderer, style)) {
                     permit.pay(block.bytes.len()).await;
                     yield Piece::Shared(block);
                     tokio::task::coop::consume_budget().await;
@@ -97,19 +126,24 @@ impl Objects {
             } else {
                 // Compressing a chunk, or computing its cells, is a turn's work already.
                 let is_dear = is_gzipped || matches!(format, Format::Table(_));
+                if let Some(first) = first {
+                    framing.first().write(&mut out, &mut renderer, &first);
+                }
                 for step in 1_usize.. {
                     out.reserve(capacity.saturating_sub(out.len()));
-                    selection.advance(SCAN_STEP, |record| {
-                        framing.write(&mut out, &mut renderer, record);
-                        out.len() < CHUNK_BYTES
-                    });
-                    if selection.is_exhausted() {
-                        break;
+                    if out.len() < CHUNK_BYTES {
+                        selection.advance(SCAN_STEP, |record| {
+                            framing.write(&mut out, &mut renderer, record);
+                            out.len() < CHUNK_BYTES
+                        });
                     }
                     let is_full = out.len() >= CHUNK_BYTES;
                     if is_full {
                         permit.pay(out.len()).await;
                         yield Piece::Own(std::mem::take(&mut out));
+                    }
+                    if selection.is_exhausted() {
+                        break;
                     }
                     if is_dear || !is_full || step.is_multiple_of(CHUNKS_PER_TURN) {
                         tokio::task::yield_now().await;
@@ -126,9 +160,17 @@ impl Objects {
 }
 
 impl Framing {
+    fn first(self) -> Self {
+        match self {
+            Self::Item => Self::FirstItem,
+            other => other,
+        }
+    }
+
     pub fn write(self, out: &mut Vec<u8>, renderer: &mut Renderer, record: &Record) {
         let (object, now) = (stored(record, record.mod_revision), unix_time());
         let written = match self {
+            Self::FirstItem => renderer.list_item(out, object, now),
             Self::Item => {
                 out.push(Renderer::LIST_SEPARATOR);
                 renderer.list_item(out, object, now)

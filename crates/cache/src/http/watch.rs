@@ -9,7 +9,7 @@ use axum::body::Body;
 use futures::{FutureExt, Stream, StreamExt};
 use http::Response;
 use tidemark_history::{Cursor, Flow, Revision};
-use tidemark_kube::{Decoded, EventType, Renderer, Status, WatchStart};
+use tidemark_kube::{Decoded, EventType, Format, Renderer, Status, WatchStart};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::encoding::{self, Piece};
@@ -118,7 +118,9 @@ async fn begin(call: Call, start: WatchStart, bookmarks: bool) -> Result<Respons
         // The first event of a table names the columns, so the live renderer must be the one to
         // write it.
         let (mut head, mut tail) = (Vec::new(), Vec::new());
-        if let Some(first) = objects.selection.take_one().await {
+        if let Format::Table(_) = call.read.format
+            && let Some(first) = objects.selection.take_one().await
+        {
             renderer.event(
                 &mut head,
                 EventType::Added,

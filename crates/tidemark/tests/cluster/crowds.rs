@@ -209,3 +209,31 @@ async fn bulk_lists_over_the_limit_of_their_lane_are_refused_and_small_ones_go_o
     assert_eq!(cache.http().names(own).await, ["p1"]);
     assert_within_memory(&cluster);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_copies_of_a_large_object_are_bounded() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let mut large = pod("large", "n1");
+    large["padding"] = "x".repeat(MIB).into();
+    store.put_all([(pod_key("large"), large.to_string())]).await;
+    cache.ready().await;
+    let one = "/api/v1/namespaces/default/pods/large";
+    assert_eq!(cache.http().json(one).await["padding"], large["padding"]);
+    let channel = Security::default().dialer().channel(&cache.url).unwrap();
+    let ask = |path| {
+        let request = http::Request::get(path).body(Body::empty());
+        channel.clone().oneshot(request.unwrap())
+    };
+    let paths = [one, "/api/v1/pods"].into_iter().cycle().take(2 * CALLS);
+    // The rest are refused, or end with the connection when the lane drops its stalled readers.
+    let answers = patiently("the answers", join_all(paths.map(ask))).await;
+    assert!(
+        answers
+            .iter()
+            .flatten()
+            .any(|answer| answer.status() == 200)
+    );
+    let peak = cache.peak_memory_bytes();
+    assert!(peak < 2048 * MIB as u64, "it took {peak} bytes of 5 GB");
+}
