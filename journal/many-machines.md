@@ -28,7 +28,7 @@ The code was nearly the same, so we suspect the machines or their tunnels.
 
 **Clients spread very unevenly.** Of 100,000 agents, one of twelve caches was offered 20,900 and another
 2,500, although all began to listen within 30 ms. The first ran out of descriptors and refused 1,296. The
-simulator's clients take any cache that accepts them; a balancer that counts connections would not do this.
+simulator's clients took any cache that accepted them; they now [go by connection count](simulator-cost.md#spreading-clients).
 We think that this is why the p99 was 7.4 s when the median was 3.9 s, but did not test it.
 
 **Faults compound.** The rolling restart and the partition left nearly every agent on one cache, since

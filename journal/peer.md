@@ -4,7 +4,7 @@ The peer is three kube-apiservers 1.34.3 on three etcds 3.7.4. `compat/internal/
 flags, and `scripts/compare` runs a workload against it. A ratio against a badly run rival says nothing, so
 every choice below was made in the peer's favour.
 
-**The times on this page are not results.** They were taken on 32 cores shared with builds and fault tests, at
+**The times under "Measured" are not results.** They were taken on 32 cores shared with builds and fault tests, at
 a load average of 50 to 270, and the same setting varied fourfold. Only large effects show through. The
 figures to quote are in docs/performance.md.
 
@@ -42,8 +42,49 @@ otherwise: tuned flags, `GOGC=200`, protobuf in etcd, controllers that list and 
 - **`GOGC=400` used the least CPU**, so it is the default, with a `GOMEMLIMIT` from the machine's size to keep it
   from running out. The limit was never reached in these runs. Compare memory at `GOGC=100`.
 - The tuned flags save no CPU that shows here, and protobuf against JSON storage is within the noise.
-  `scripts/compare peer` and `peer-json` run either; the first pipes the simulator's writes through
+  On a quiet machine it is not (below). `scripts/compare peer` and `peer-json` run either; the first pipes the simulator's writes through
   `compat/cmd/protobuf-encoder`.
+
+## On a quiet machine
+
+Commit `e904ca2`, 32 cores, three alternating runs on new seeds, no promise broken: median and range. `goals --scale 0.1`
+with its steady phase cut to 1 s, and the peer's controllers listing.
+
+| | Tidemark | Peer |
+|---|---|---|
+| All caches killed: agents' p99, s | 0.24 (0.24–0.26) | 6.4 (6.0–7.3) |
+| The same, last controller, s | 0.52 (0.47–0.56) | 9.5 (9.4–11.1) |
+| The same with JSON in etcd (`tidewater`): agents, s | | 13.5 (12.8–16.2) |
+| With JSON in etcd: last controller, s | | 16.6 (15.4–28.7) |
+| Leader killed in the refill: agents, s | 0.30 (0.27–0.33) | 8.8 (7.1–11.7) |
+| Leader killed in the refill: last controller, s | 0.54 (0.53–0.61) | 13.8 (11.1–27.8) |
+| Rolling restart: p99 interruption, ms | 1.4 (1.1–1.5) | 822 (727–1,020) |
+| Rolling restart: interruptions that ended in a relist, % | 0 | 25 (20–26) |
+| Agents' delivery p99 while 20 controllers sync, ms | 14 (9–17) | 90 (81–146) |
+| Gets on one cache, 512 clients, thousand/s | 76 (70–82) | 17.7 (14.3–20.2) |
+| Gets, 4,096 clients | 205 (188–219) | 15.0 (11.6–16.3) |
+| Quiet lists, 512 clients, thousand/s | 89 (44–102) | 5.1 (4.6–5.5) |
+| Quiet lists, 4,096 clients | 100 (84–113) | 21 (15–23) |
+
+- **Protobuf in etcd halves the peer's time to fresh**, so it is the setting to compare with.
+- **Compare each side at its better number of clients.** The peer's gets are saturated by 512, on 13 cores; Tidemark needs
+  more clients to reach 12 cores. That gives 11.6× for gets (8.9× against the 23,000 that the peer made in an earlier sitting).
+  Its quiet lists each wait about 100 ms, so more clients help it, and the ratio falls from 17× to 4.7×.
+  The 3 s with 4,096 clients include their connecting, which for the peer means TLS handshakes.
+- An interruption ends when a resume is accepted, not at the next event, so Tidemark's 1.4 ms is one reconnection.
+
+With no cache, `direct --scale 0.02`: 160 agents and 20 controllers each read all 40 MB, as etcd has no selectors. Pages of
+500 suit etcd: with 10,000, in one run on a busy machine, it took four times as long and five times the memory.
+
+| | Tidemark's store | etcd |
+|---|---|---|
+| Agents' p99 time to fresh, s | 1.00 (0.97–1.19) | 1.70 (1.59–1.82) |
+| Write p99 meanwhile, ms | 61 (49–71) | **38** (37–43) |
+| Largest member, MB | 389 (388–389) | 885 (866–936) |
+| Write to event, p99, ms | 4.6 (4.2–5.8) | 6.4 (6.1–6.5) |
+| Get, p99, ms | 2.3 (2.1–3.4) | 4.4 (4.1–11.2) |
+| Gets on three members, 512 clients, thousand/s | 91 (60–91) | 57 (39–57) |
+| The same, 4,096 clients | 143 (123–151) | 46 (42–47) |
 
 ## How large it goes
 

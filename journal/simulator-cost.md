@@ -1,0 +1,80 @@
+# Is the simulator what we measure?
+
+On one machine the simulator's readers take 42 GB in a storm, on the cores that the servers use. The last controller was
+fresh at 3.76 s where the bytes alone would end at 2.3 s, timers were 16 to 19 ms late, and gets stopped at 84,000 a second
+with the cache on 4 to 5 cores. Any of that could have been the simulator's doing.
+
+## Reading
+
+I expected hashing and line splitting to dominate. In a profile of the readers (`--scale 0.25`) they did not:
+
+| Readers' CPU | Plain | TLS | gzip |
+| --- | --- | --- | --- |
+| The kernel's copy | 21% | 13% | 1% |
+| Going to sleep and waking | 13% | 8% | 1% |
+| Hashing | 11% | 7% | 3% |
+| Finding line ends and members | 4% | 3% | 1% |
+| Decrypting, and rustls's copies | | 16% | |
+| Inflating | | | 61% |
+| CRC-32 | | | 17% |
+
+A plain reader took 2.6 GB a CPU-second, so a controller's thread was idle for most of its sync. What there was to remove:
+
+| Found | Change |
+| --- | --- |
+| zlib-rs used no vector instructions, as flate2's default features were off. The caches' deflate had the same fault | Turn them on. Inflating pods: 1.1 to 1.5 GB/s. Deflating at level 2: no change |
+| Inflating still dominated | sirocco: 2.8 GB/s before its CRC. zlib-ng made 1.6; libdeflate cannot stream |
+| rustls reads its socket 4 KB at a time | A buffer under it |
+| xxhash-rust picks its instructions at build time, so it used SSE2 | twox-hash, with the same digests: 20 to 31 GB/s |
+| With `RUST_BACKTRACE` set, each refused connection captured a backtrace, 160,000 times a second in an outage | A plain `io::Error` |
+
+With gzip the readers' CPU in a storm at `--scale 0.1` fell from 6.1, 6.1, 6.1 s to 3.0, 3.1, 3.1 s. **That gain is the
+simulator's own**, and shows in full where a controller has one core. A real controller must also decode its objects.
+
+Not built: hashing in one call (45 GB/s), which needs a cut at a fixed place and would save under half a CPU-second of a
+storm; and an HTTP client of our own, since hyper's framing is part of the check.
+
+## Closed loops
+
+**The limit on gets was the number of clients.** 512 of them, each waiting about 6 ms, made 76,000 a second. 4,096 made 205,000,
+with the cache on 12 cores and the readers on 10. `goals` now has both phases, on a worker with a thread for every core.
+
+I suspected the question to the coordinator before each read. A build that never waited for it, and so checked less, was no
+faster that four alternating runs on a busy machine could show:
+
+| Thousand gets a second | Asking first | Not waiting | Median wait, ms |
+| --- | --- | --- | --- |
+| 512 clients | 77, 113, 151, 112 | 83, 113, 181, 76 | 0.6 |
+| 4,096 clients | 169, 268, 282, 92 | 200, 222, 265, 166 | 1.4 to 4.9 |
+
+The wait is 11 to 22% of a loop, which bounds the gain. The question stays.
+
+Writers are alike. In one run at 300 B, 256, 1,024 and 4,096 of them made 54,000, 79,000 and 140,000 writes a second from
+the same coordinator, so it does not cap the rate. It does use more CPU than a member (4 cores at 54,000), with a flat profile
+of allocation, wake-ups and HTTP/2, and its time is part of each write's latency, for etcd too. The `writes` workloads now
+have phases of 64, 256 and 1,024 writers.
+
+## Spreading clients
+
+Of 100,000 agents, one of twelve caches was offered 20,900. Clients retry every 150 ms on average and tried every cache at
+once, so a cache that listens 30 ms before the others takes a fifth of the fleet. Nothing made later clients avoid it.
+Controllers, too, landed at random after an outage.
+
+Each worker now counts its connections to each cache, takes the emptiest, and gives up after three retries, as
+`deploy/haproxy.cfg` does. Both halves matter: counting alone cannot take back the early fifth, but an attempt that tries
+only four caches, emptiest first, mostly passes over the one that is ahead. A test holds twelve caches within 10% in that case.
+
+To check the model, HAProxy 2.6 was put in front of three caches: `tidewater --scale 0.1`, three runs each, on a busy machine.
+
+| Balancer | Connections after the storm | Agents' p99, s | Last controller, s |
+| --- | --- | --- | --- |
+| The simulator's | 273, 274, 273 | 0.23, 0.23, 0.23 | 0.31, 0.35, 0.32 |
+| HAProxy with no health checks | 274, 273, 273 | 0.25, 0.24, 0.24 | 0.63, 0.80, 0.47 |
+| HAProxy as in `deploy/haproxy.cfg` | 409, **1**, 410 | 0.62, 0.63, 0.78 | 0.94, 0.93, 1.16 |
+| The same, checking a dead cache every 20 ms | 410, **1**, 409 | 0.82, 0.76, 0.59 | 1.05, 1.16, 0.72 |
+
+So the simulator matches HAProxy without checks. **Checks on `/readyz` cost about half a second, and left one cache empty in
+every run.** Probably a cache that is marked down gets nobody until it is full, and by then the others hold the fleet; we did not
+trace it. They are not simulated: they would take a faulty cache out of the clients' sight, and a thousand workers would each
+make their own. Without them, a client that leaves a cache avoids it on its next attempt, or the emptiest cache, which may
+be the broken one, would get it straight back.
