@@ -21,6 +21,8 @@ use crate::index::{Record, admit};
 const SILENCE: Patience = Patience(Duration::from_millis(300));
 /// A member that does deliver gets this many times as long to reach that revision.
 const TRICKLE_FACTOR: u32 = 5;
+/// One that was also beaten to the latest probe gets this fraction of it: it is probably frozen.
+const SUSPECT_DIVISOR: u32 = 6;
 const PROGRESS_RETRY: Duration = Duration::from_millis(20);
 
 /// All changes since the batch before, up to a revision.
@@ -103,6 +105,10 @@ impl Feed<'_> {
     /// Waits for an update. Meanwhile it asks for progress whenever a probe is ahead of the watch,
     /// and fails if the member takes too long to get there.
     async fn next(&mut self, watch: &mut Watch, member: &Member) -> anyhow::Result<Update> {
+        // The time since the last update was spent here, and not by the member.
+        if let Some(debt) = &mut self.debt {
+            debt.last_heard = Instant::now();
+        }
         loop {
             let now = Instant::now();
             let probed = *self.probed.borrow_and_update();
@@ -117,7 +123,10 @@ impl Feed<'_> {
                 });
             }
             if let Some(debt) = self.debt.as_mut().filter(|debt| debt.ask_again <= now) {
-                let silent = now - debt.last_heard > self.patience.0;
+                let is_suspect =
+                    !self.is_struggling && !std::ptr::eq(member, self.cache.members.preferred());
+                let divisor = if is_suspect { SUSPECT_DIVISOR } else { 1 };
+                let silent = now - debt.last_heard > self.patience.0 / divisor;
                 if silent || now - debt.since > self.patience.0 * TRICKLE_FACTOR {
                     self.patience = self.patience.doubled();
                     tracing::info!(
@@ -144,9 +153,8 @@ impl Feed<'_> {
         self.position.revision = through;
         self.is_struggling = false;
         self.debt = self.debt.filter(|debt| debt.revision > through);
-        match &mut self.debt {
-            Some(debt) => debt.last_heard = Instant::now(),
-            None => self.patience = SILENCE,
+        if self.debt.is_none() {
+            self.patience = SILENCE;
         }
         let records = changes
             .iter()
