@@ -63,6 +63,14 @@ impl Evacuation {
 mod tests {
     use super::*;
 
+    #[test]
+    fn a_starting_cache_passes_on_a_trickle_and_holds_a_flood() {
+        let evacuation = Evacuation::default();
+        let referred =
+            (0..10 * REFERRALS_WHILE_STARTING).flat_map(|_| evacuation.pause_while_starting());
+        assert_eq!(referred.count(), REFERRALS_WHILE_STARTING);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_client_that_keeps_coming_back_is_sent_off_a_few_times_and_no_more() {
         let (evacuation, began) = (Evacuation::default(), Instant::now());

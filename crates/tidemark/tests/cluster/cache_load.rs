@@ -235,3 +235,21 @@ async fn watchers_that_all_began_on_one_cache_spread_out_and_miss_nothing() {
         () = writer => {}
     }
 }
+
+/// Their usual life is five minutes or more, far beyond the test's patience.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_surge_of_resumes_makes_every_watcher_choose_a_cache_again() {
+    let cluster = Cluster::start(1, 1).await;
+    let http = cluster.caches[0].http();
+    let mut resident = http.stream(PODS).await;
+    let (_, start) = resident.initial_state().await;
+    let path = format!("{PODS}?watch=true&allowWatchBookmarks=true&resourceVersion={start}");
+    let mut watches = join_all((0..300).map(|_| http.watch(&path))).await;
+    watches.push(resident);
+    let endings = watches.iter_mut().map(async |watch| {
+        while let Some(event) = watch.try_next().await.unwrap() {
+            assert_eq!(event["type"], "BOOKMARK");
+        }
+    });
+    patiently("every watch to end", join_all(endings)).await;
+}
