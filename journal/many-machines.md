@@ -35,8 +35,7 @@ We think that this is why the p99 was 7.4 s when the median was 3.9 s, but did n
 watchers move only every 5 to 10 minutes. That cache was then given a 2 s round trip, which ended 1 s before
 the store began to keep only 5 s of history. Its feed had not caught up, so it had to fill again, and 99.7%
 of the agents were told "too old". No promise broke and all were fresh again, with a p99 of 8.9 s, but the two
-other caches could have resumed them. A cache that must refill within one history could send its watchers
-away first, and say "too old" only to those that come back. That is not built.
+other caches could have resumed them. Both causes are [fixed since](moving-watchers.md).
 
 One machine could not reach the caches for three minutes. Its nine agents are the 129 s maximum.
 
@@ -56,7 +55,7 @@ From the costs measured at 2 GB and 10 GB, with writes growing in step to 150,00
 Agents are not the limit: twelve caches held 100,000 of them on 0.4 cores each. The limit is that every
 cache holds and receives everything. What would have to change, in order:
 
-1. Compress the feed in shared blocks, as the refill is. That buys about five times.
+1. Compress the feed. That is [done since](feed.md), and buys over four times under heavy writing.
 2. Partition the caches by owner, so that each holds only its own agents' objects, behind a tier that decodes
    once and filters. Progress notifications already make the barrier work on a filtered feed.
 3. Shard the controllers by namespace or hash.

@@ -46,6 +46,10 @@ from `ecf7174`, the last two from `7336d5e`.
 | No recovery from an old disk | 8 | 8 | lost write (6), not fresh, store down |
 | Watchers outlive a refill | 9 | 9 | wrong event |
 
+Since `71fd4c2`, of 300 seeds: a probe that overlooks deletions is caught by 164 (gap), and an overtaken cache that keeps
+its watchers by 3 (needless relist). Watchers now leave before a refill, so only one seed still caught the last row; that
+patch now keeps them too, and 14 do.
+
 Two earlier patches were not caught, because they planted no bug. One let a backfill keep events
 without previous values, which only real etcd sends. The other removed one of the two things that
 each make a watcher too old after a refill.

@@ -1,0 +1,58 @@
+# Moving watchers between caches
+
+A cache knows neither the other caches nor the balancer. All it can do is end a watch and close the connection. A 429
+would cost client-go a second or more, but after a bookmark and a clean end it asks again at once.
+
+## A cache that compaction overtook
+
+On [1,000 machines](many-machines.md) such a cache told 99.7% of the fleet "too old", although two others could have
+resumed them.
+
+| Option | Result, by reasoning |
+| --- | --- |
+| Send watchers away once | With three caches a third come straight back, and relist |
+| Answer 429 for a while | Few tries, each after seconds of backoff |
+| Count each client's returns | Without TLS a whole fleet can look like one client |
+| **Send away whoever comes back, for 3 s** | Eight tries with doubling pauses, and no state for any client |
+
+A lone cache's watchers hear "too old" up to 3 s later than before. A balancer that counts connections prefers the emptied
+cache, so `/readyz` fails for those 3 s. One that also makes no health check defeats all this.
+
+The simulation now fails a run in which a watch under way gets "too old" from a window that was never trimmed. Three of
+300 seeds catch the old behaviour. We also found that a cache which had ever seen its history replaced never extended
+its window again. Now it does, back to the first state that it held of the new history.
+
+## Rolling restart
+
+The p99 interruption was 89, 193 and 654 ms on one machine and 1.0 s on many. We had blamed starting caches for holding
+clients. A trace of every resume in three runs found none that met a starting cache. It found:
+
+- **A herd.** All watchers left within 20 ms, and queued for up to 100 ms at the next cache. Between machines the p99 was
+  twice 1.03 s, which suggests lost SYNs. A drain now lets 4,000 go a second, and takes 2 s at most.
+- **A race.** Some clients sent their resume into the connection that was about to close, and backed off. A watch's
+  response now says `Connection: close` from the start.
+
+8,000 agents, before (`7b407d5`) and after (`467ae12` and later); p99 of each run, in ms:
+
+| Where | Before | After |
+| --- | --- | --- |
+| One busy 32-core machine, full `rolling` | 80, 78, 85 | 6.8 (one run) |
+| 13 machines, six of them hosting agents; 40,000 pods; alternating | 206, 212, 218 | 6.6, 53, 48 |
+| 7 machines, one hosting all agents and writers; the same | 1,028, 1,768, 1,030 | 22, 193, 906 |
+
+In the last run that one machine's worker fell behind (its timers were 37 ms late, against 2 ms). We suspect that it was
+short of ports, and did not check. The 654 ms run did not recur, so its cause is not proven.
+
+A routine reconnect can still meet a starting cache, so that passes its first 500 resumes on. It holds the rest, since a
+flood means that all caches are starting. The benefit was not measured.
+
+## Evening out
+
+Watchers moved only every 5 to 10 minutes, so a restarted cache stayed empty for that long. Caches could compare their
+loads through the store, but not behind etcd, and not if they serve different balancers. Instead each watches its own
+count. When resumes have raised it by a quarter, some cache has lost those clients. Every watcher then reconnects within
+20 s, and from then on within half the time since the surge. That is about nine extra reconnects for each client.
+
+In one `rolling` run at a quarter of the size, the three caches held 1002, 1000 and 0 watchers after the last restart, and
+535, 897 and 574 twelve seconds later. They then wandered between 390 and 810, because the simulator never sends a client
+straight back to the cache that it left. With twelve caches the loss of one is no surge, and evens out at the usual pace.
