@@ -53,3 +53,6 @@ replay then ran on one thread, with 71% of its samples in the kernel clearing pa
 
 Loading that same directory, alternately, at a load of about 50: 5.2 and 3.2 s before, 1.1 and 1.2 s after. About
 half of what remains is searching the tree. Looking up 32 keys in step, as a list does, is the next thing to try.
+
+**The regression is only partly gone.** On the idle machine, with values packed as well, `leader-killed` gave 3.6 (the
+machine's first run), 2.2 and 2.1 s, and 3.4, 2.6 and 2.4 s with 32 worker threads. d9b89de was not run again.

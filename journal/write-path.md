@@ -56,13 +56,82 @@ I did not find out why; the advice holds the address space's lock, which is my s
 | Four worker threads | No change. One worker saves 0.3 core a member, but all bulk sending would share it |
 | Snapshots that sync every 512 KiB, or rest three times as long | p99 at 15,000 of 7.8, and 8.1 to 8.3 ms: within the others' range |
 
+## Small writes against etcd: too many threads
+
+**Problem.** At 300 B the store made 1.5 and 1.7 times etcd's writes (goal 2). With 64 writers a write took 1.4 ms
+inside a follower: 0.74 for the leader's commit, 0.31 for the two extra hops, and 0.36 from commit to answer. A sync
+took 0.3. Nearly every write had an entry of its own, and switching and waking threads led the profile, at 22%.
+
+I expected the gain to lie in the protocol, and built two changes (c260dd1, removed in d2a3b04):
+
+- **Grouped appends.** The leader holds entries until its sync ends, since they would wait for the followers' syncs
+  anyway. That takes far fewer messages.
+- **Followers commit.** The leader says how far it has synced. Of three voters, a follower that has synced as far
+  knows that a majority has, two hops sooner. A read must then wait for all that the leader has synced, and so for a
+  follower's disk.
+
+Thousands of writes a second, idle, three alternating runs of 1.5 s each:
+
+| | 64 writers | 256 writers |
+|---|---|---|
+| etcd | 11.9, 12.8, 13.3 | 26.2, 28.0, 29.1 |
+| As it was, on 32 worker threads | 21.0, 22.2, 25.2 | 40.1, 54.6, 59.0 |
+| Grouped appends | 21.8, 20.1, 23.0 | 51.7, 48.7, 53.7 |
+| Followers commit | 24.7, 24.8, 25.4 | 59.2, 59.0, 58.6 |
+| Both | 21.2, 22.4, 22.8 | 52.7, 52.1, 54.1 |
+| Six threads | 23.8, 26.6, 26.7 | 57.1, 72.4, 75.1 |
+| Three threads, and both | 27.5, 27.4, 27.6 | 63.9, 69.2, 68.7 |
+| **Three threads** (f764511) | 30.2, 31.1, 32.6 | 76.6, 79.7, 80.0 |
+
+With few threads, a task that is woken usually finds one awake. The earlier "no change" for four was one run on the
+shared machine. Large answers are made on other threads, and the storm did not suffer: agents' p99 in `leader-killed`
+was 1.27, 1.16 and 1.17 s with three, and 1.29, 1.17 and 1.14 with 32. A store that serves many readers itself may
+want more (`--threads`); that was not measured.
+
+Followers that commit gained a tenth at best, and would cost reads their independence of disks. Between distant
+machines they would save a whole round trip, so measure there before trying it again.
+
+A second sitting, with values packed, and p99 in ms:
+
+| | Tidemark | p99 | etcd | p99 | Ratio of medians |
+|---|---|---|---|---|---|
+| 300 B, 64 writers | 28.2, 30.6, 29.2 | 4 to 5 | 11.9, 12.2, 12.2 | 10 | 2.4 |
+| 300 B, 256 writers | 58.5, 72.3, 69.0 | 7 to 13 | 26.3, 27.0, 25.9 | 20 to 21 | 2.6 |
+| 5 KB, 64 writers | 19.8, 21.1, 20.4 | 6 | 5.2, 8.0, 8.4 | 20 to 58 | 2.5 |
+| 5 KB, 256 writers | 42.3, 45.1, 51.3 | 10 to 17 | 10.6, 15.4, 13.9 | 48 to 86 | 3.2 |
+
+## The tail of a consistent read
+
+`tidemark_raft_barrier_seconds` times the probe inside the store. At Tidewater's size it and the other histograms were
+read every 3 s, beside 200 lists of one node a second.
+
+**Page faults, where the host has to supply the memory.** Shared, the three appliers stalled for over 4 ms about
+twelve times a second, and the caches' barriers more often than the probes. So I went back to mapping ahead
+(af0cdee): three huge pages and not 64, only while the history is at its largest, and in caches too.
+
+| Shared, one run each | Applies over 4 ms, in 3 s | List p50, ms | List p99, ms |
+|---|---|---|---|
+| As it was | 23 to 43 | 1.3 to 1.7 | 8.9 to 13.8 |
+| No huge pages | 0 to 14 | 2.0 to 2.3 | 4.6 to 6.2 |
+| **Mapping ahead** | 0 or 1 | 1.4 to 1.7 | 2.9 to 6.9 |
+
+In the last row one further phase, hit by other work, had 8 and a p99 of 23 ms. The idle machine keeps its memory, has
+no such stalls, and gained nothing: p99 was 4.4 to 6.9 ms with it and 4.2 to 5.4 without in the same phases, three runs,
+always in that order. So it may cost a little there. It stays because the loss it prevents is several times larger.
+
+**Snapshots still show.** Idle, with compaction running, over six runs:
+
+| p99, ms | List of one node | Write | Write to event |
+|---|---|---|---|
+| Phases that began with no snapshot under way | 4.6 to 5.7 | 4.4 to 5.4 | 4.9 to 6.8 |
+| With two or three, all on one disk | 5.0 to 6.9 | 4.8 to 6.4 | 5.6 to 7.8 |
+
+At most 3 of 660 probes took over 4 ms in any phase, so the rest of a list's tail is in the cache and the simulator,
+whose timers are 2 ms late at p99. Three of those runs synced snapshots every 256 KiB and freed trimmed events on
+another thread. Neither changed anything, and neither was kept.
+
 ## What is left
 
-- **The tail at 2 GB.** Page faults still land on the applier. Copying values on another thread while
-  the entry is being synced would hide some, and would take decompression (a quarter of the applier)
-  with it. Members also snapshot at the same moment; staggering them would let the quorum hide one.
-- **CPU.** At 3,000 a second nearly every write has its own entry, sync and messages. Five times the
-  writes cost twice the CPU. Waiting to batch would trade latency for it.
-- **A slow restart.** The 20 s seen once, at a load of 80 to 250, did not recur. The worst here was
-  5.8 s: the member was killed before its second snapshot ended, and replayed on one thread, mostly
-  waiting for the kernel to clear fresh pages. Catching up then took 0.4 s.
+- **Snapshots** add about 1 ms to p99. Members still take them at the same moment. On separate disks, taking turns
+  would let the quorum hide one; on the one disk measured here it could not.
+- **CPU.** At 3,000 a second nearly every write has its own entry, sync and messages. Grouping them saved almost none.
