@@ -53,6 +53,17 @@ every 4 s, and gives up once four retransmissions or probes in a row, and 6 s, h
 another network namespace whose address was removed was dropped after 8 s when idle, and after 6 s with bookmarks in flight. One
 that paused for 17 s is kept (a test), and so were all of 19,000 idle ones over 25 s.
 
+A frozen process still acknowledges, so only an HTTP/2 ping finds it: after 5 s, with 20 s to answer. We looked at
+shortening that. A ping waits behind the answer that is being sent, and live readers of a large list answered this late:
+
+| Reads, KB/s | 1,000 | 250 | 100 | 50 | 25 |
+|---|---|---|---|---|---|
+| Longest delay, s | 0.3 | 1.2 | 2.9 | 5.7 | 11.0 |
+
+A limit of 5 s would drop readers below 55 KB/s, and 8,000 agents on a link of 1 GB/s average only twice that. They would
+then start their state again, on a link that is already full. Pinging more often would cost 50,000 pings a second at
+100,000 connections to save 3 s. A frozen client holds up nobody, so it stays a stalled reader, and the 25 s stay too.
+
 ## Memory
 
 An idle HTTP/1.1 watcher costs this layer about 26 KB (8,000 took 208 MB; 19,000 took 454 MB). mimalloc asks for transparent huge
