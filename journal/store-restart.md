@@ -38,13 +38,16 @@ applies writes. It is now dropped on another.
 
 **Problem.** In `leader-killed` the member was ready after 3.0 to 4.3 s, where d9b89de had taken 1.4 to 1.7.
 
-**Cause.** The storm had nothing to do with it. The killed member's directory held a snapshot of half the pods, a
-half-written second one, and a gigabyte of commands in its log. A snapshot rests as long as it works unless the log is
-outgrowing it, and that test counted bytes on disk. Compressing the log (118c676) made them a tenth, so snapshots
-rested through the whole load. The trigger for a snapshot had been corrected for compression; its pace had not. The
-replay then ran on one thread, with 71% of its samples in the kernel clearing pages.
+**Cause.** The storm had nothing to do with it. The killed member held a snapshot of half the pods, and a gigabyte of
+commands in its log, which it replayed on one thread with 71% of the samples in the kernel clearing pages. In d9b89de
+a snapshot was due after 256 MiB of commands, or the last snapshot's size. Since the log is compressed (118c676), a
+command counts for a quarter of its length, so a bulk load may leave four times as much to replay.
 
-**Fix** (e641e65), both halves:
+I first blamed the snapshot's pace, which judged the log's growth by compressed bytes and so rested through any burst.
+That was a fault too, but with it corrected the member still had the same gigabyte to replay.
+
+**Fix** (e641e65, 6820066). Counting whole lengths again would bring snapshots nearly three times as often, and they
+[show in p99](write-path.md#the-tail-of-a-consistent-read), so replay was made cheaper instead.
 
 - Trigger and pace share one measure of growth, counted from the last snapshot that was finished.
 - A backlog, on disk or from the leader, is unpacked and its values copied on all cores, 128 MiB at a time, into
@@ -56,3 +59,5 @@ half of what remains is searching the tree. Looking up 32 keys in step, as a lis
 
 **The regression is only partly gone.** On the idle machine, with values packed as well, `leader-killed` gave 3.6 (the
 machine's first run), 2.2 and 2.1 s, and 3.4, 2.6 and 2.4 s with 32 worker threads. d9b89de was not run again.
+Shared, one directory loaded in 2.8 s and then in 1.4, the difference being the kernel's time to supply memory, and
+catching up took 0.6 s more. Packing values as they are loaded would touch a third as much.
