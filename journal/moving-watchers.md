@@ -36,12 +36,13 @@ clients. A trace of every resume in three runs found none that met a starting ca
 
 | Where | Before | After |
 | --- | --- | --- |
-| One busy 32-core machine, full `rolling` | 80, 78, 85 | 6.8 (one run) |
+| One busy 32-core machine, full `rolling`; not alternating | 80, 78, 85 | 6.8, 29, 5.0, 7.5, 3.1, 1.9, 69, 7.5 |
 | 13 machines, six of them hosting agents; 40,000 pods; alternating | 206, 212, 218 | 6.6, 53, 48 |
 | 7 machines, one hosting all agents and writers; the same | 1,028, 1,768, 1,030 | 22, 193, 906 |
 
 In the last run that one machine's worker fell behind (its timers were 37 ms late, against 2 ms). We suspect that it was
-short of ports, and did not check. The 654 ms run did not recur, so its cause is not proven.
+short of ports, and did not check. The 654 ms run did not recur, so its cause is not proven. In the 29 ms run one
+controller took 1.4 s, which we did not trace and did not see again.
 
 A routine reconnect can still meet a starting cache, so that passes its first 500 resumes on. It holds the rest, since a
 flood means that all caches are starting. The benefit was not measured.
