@@ -35,7 +35,7 @@ async fn reads_over_the_limit_of_a_filling_cache_are_refused_at_once_and_the_oth
         cache.http().try_get("/livez").await.is_ok()
     })
     .await;
-    let channel = Security::default().dialer().channel(&cache.url).unwrap();
+    let channel = Etcd::new(&Security::default(), &cache.url).channel;
     let list = async |_| {
         let request = http::Request::get("/api/v1/pods").body(Body::empty());
         let response = channel.clone().oneshot(request.unwrap()).await.unwrap();
@@ -177,7 +177,7 @@ async fn bulk_lists_over_the_limit_of_their_lane_are_refused_and_small_ones_go_o
         store.put_all([(pod_key(&name), pod.to_string())]).await;
     }
     cache.ready().await;
-    let channels = [(); 3].map(|()| Security::default().dialer().channel(&cache.url).unwrap());
+    let channels = [(); 3].map(|()| Etcd::new(&Security::default(), &cache.url).channel);
     let list = |nth: usize| {
         let request = http::Request::get("/api/v1/pods").body(Body::empty());
         let response = channels[nth % 3].clone().oneshot(request.unwrap());
@@ -220,7 +220,7 @@ async fn unread_copies_of_a_large_object_are_bounded() {
     cache.ready().await;
     let one = "/api/v1/namespaces/default/pods/large";
     assert_eq!(cache.http().json(one).await["padding"], large["padding"]);
-    let channel = Security::default().dialer().channel(&cache.url).unwrap();
+    let channel = Etcd::new(&Security::default(), &cache.url).channel;
     let ask = |path| {
         let request = http::Request::get(path).body(Body::empty());
         channel.clone().oneshot(request.unwrap())

@@ -262,7 +262,7 @@ async fn watches_over_the_limit_of_one_stream_are_cancelled_with_the_reason() {
 async fn streams_over_the_limit_of_one_connection_wait_in_the_client() {
     let cluster = Cluster::start(1, 1).await;
     let cache = &cluster.caches[0];
-    let channel = Security::default().dialer().channel(&cache.url).unwrap();
+    let channel = Etcd::new(&Security::default(), &cache.url).channel;
     let watch = |_| {
         let request =
             http::Request::get("/api/v1/services?watch=true").body(tonic::body::Body::empty());
@@ -301,7 +301,7 @@ async fn lists_that_wait_their_turn_hold_no_copy_of_their_keys() {
     load_tiny_pods(&cluster.stores[0].etcd(), 180_000).await;
     cache.ready().await;
     let before = cache.peak_memory_bytes();
-    let channel = Security::default().dialer().channel(&cache.url).unwrap();
+    let channel = Etcd::new(&Security::default(), &cache.url).channel;
     // Nobody reads the answers. A copy of each one's 20,000 keys would come to 3.2 GB.
     let list = |_| {
         let request = http::Request::get("/api/v1/pods?fieldSelector=spec.nodeName=n1")
