@@ -31,6 +31,20 @@ A plain reader took 2.6 GB a CPU-second, so a controller's thread was idle for m
 With gzip the readers' CPU in a storm at `--scale 0.1` fell from 6.1, 6.1, 6.1 s to 3.0, 3.1, 3.1 s. **That gain is the
 simulator's own**, and shows in full where a controller has one core. A real controller must also decode its objects.
 
+**Without gzip, none of this made a storm shorter.** The old simulator and the new, both on the servers of `388f6df`, at
+`--scale 0.25`, alternating on a shared machine:
+
+| | Readers' CPU, s | Agents' p99, s | Last controller, s |
+| --- | --- | --- | --- |
+| Plain, old | 5.1, 5.2, 5.4 | 0.25, 0.24, 0.27 | 0.58, 0.65, 0.68 |
+| Plain, new | 4.6, 4.4, 4.5 | 0.26, 0.36, 0.25 | 0.61, 0.68, 0.63 |
+| TLS, old | 7.3, 7.9, 6.6 | 0.48, 0.37, 0.50 | 0.82, 0.82, 0.83 |
+| TLS, new | 7.1, 6.5, 7.2 | 0.47, 0.48, 0.52 | 0.93, 0.91, 0.92 |
+
+So a shorter storm on loopback is the servers' gain, as far as this size shows; the pair was not run at full size. The slower TLS
+controllers are unexplained. The buffer is not the cause: on the servers of `589f385` they took 0.77, 0.66, 0.63 and 0.61 s with it, and
+0.77, 0.74, 0.66 and 0.69 s without. The readers still use about half as much CPU as the caches.
+
 Not built: hashing in one call (45 GB/s), which needs a cut at a fixed place and would save under half a CPU-second of a
 storm; and an HTTP client of our own, since hyper's framing is part of the check.
 
@@ -39,8 +53,8 @@ storm; and an HTTP client of our own, since hyper's framing is part of the check
 **The limit on gets was the number of clients.** 512 of them, each waiting about 6 ms, made 76,000 a second. 4,096 made 205,000,
 with the cache on 12 cores and the readers on 10. `goals` now has both phases, on a worker with a thread for every core.
 
-I suspected the question to the coordinator before each read. A build that never waited for it, and so checked less, was no
-faster that four alternating runs on a busy machine could show:
+I suspected the question to the coordinator before each read. A build that never waited for it, and so checked less, was not
+clearly faster in four alternating runs on a busy machine:
 
 | Thousand gets a second | Asking first | Not waiting | Median wait, ms |
 | --- | --- | --- | --- |

@@ -29,7 +29,7 @@ const BUILT_IN: &[(&str, &str)] = workloads![
     "ten-watches",
     "collections",
     "selectors",
-    "comparison",
+    "many-objects",
     "goals",
     "direct",
     "stretch",
