@@ -14,9 +14,7 @@ use crate::Cache;
 use crate::barrier::Mark;
 use crate::cache::Reach;
 use crate::index::Index;
-use crate::upstream::{
-    Batch, Checkpoint, Compacted, Past, backfill, intake, keep_checkpoint, refill,
-};
+use crate::upstream::{Batch, Compacted, Past, backfill, intake, refill};
 
 /// A cache that is catching up publishes at least this often, and lets other tasks run.
 const MAX_UNPUBLISHED_EVENTS: usize = 512;
@@ -37,17 +35,8 @@ pub async fn run(cache: Arc<Cache>, mut history: History<Index>) -> anyhow::Erro
     let mut probed = cache.upstream.subscribe();
     let mut spent = Mark::default();
     let mut lineage = Lineage::default();
-    let path = cache.settings.checkpoint.clone();
-    let mut found = path.as_ref().and_then(|path| Checkpoint::open(path).ok());
-    let mut writer = JoinSet::new();
-    writer.extend(path.map(|path| keep_checkpoint(cache.clone(), path)));
     loop {
-        let mut start = *probed.wait_for(|mark| *mark != spent).await.expect(SENDER);
-        let checkpoint = found
-            .take()
-            .filter(|it| it.identity == start.identity && it.revision <= start.revision);
-        let checkpoint =
-            checkpoint.map(|it| (std::mem::replace(&mut start.revision, it.revision), it));
+        let start = *probed.wait_for(|mark| *mark != spent).await.expect(SENDER);
         if start.era != spent.era {
             cache.evacuation.cancel();
             lineage = Lineage::replacing(history.draft().revision());
@@ -57,7 +46,6 @@ pub async fn run(cache: Arc<Cache>, mut history: History<Index>) -> anyhow::Erro
             cache: &cache,
             history: &mut history,
             start,
-            checkpoint,
             lineage: &mut lineage,
             ages: VecDeque::new(),
         };
@@ -102,8 +90,6 @@ struct Ingest<'a> {
     cache: &'a Arc<Cache>,
     history: &'a mut History<Index>,
     start: Mark,
-    /// With the revision that the store had at the start.
-    checkpoint: Option<(Revision, Checkpoint)>,
     lineage: &'a mut Lineage,
     /// When the head stood at which revision, oldest first.
     ages: VecDeque<(Instant, Revision)>,
@@ -148,23 +134,8 @@ impl Ingest<'_> {
         self.history.trim(self.history.draft().revision());
         self.history.publish();
         let mut changes = Vec::new();
-        let checkpoint = self.checkpoint.take();
         let mut through = self.start.revision;
-        let mut copying = pin!(
-            async {
-                if let Some((newest, checkpoint)) = checkpoint {
-                    let cache = self.cache.clone();
-                    let loading =
-                        tokio::task::spawn_blocking(move || checkpoint.load(&cache, newest));
-                    match loading.await.expect("loading does not panic") {
-                        Ok(copy) => return copy,
-                        Err(error) => tracing::warn!("cannot use the checkpoint: {error}"),
-                    }
-                }
-                refill(self.cache, self.start).await
-            }
-            .fuse()
-        );
+        let mut copying = pin!(refill(self.cache, self.start).fuse());
         let mut copy = None;
         let copy = loop {
             if let Some(copy) =

@@ -54,12 +54,6 @@ pub struct Settings {
     /// evens out the load behind a balancer
     #[arg(long, default_value = "10m", value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub rebalance_period: Duration,
-    /// A file in which to keep a copy of the state for the next start
-    #[arg(long, value_name = "FILE", hide = true)]
-    pub checkpoint: Option<PathBuf>,
-    /// How often that is written
-    #[arg(long, default_value = "10s", hide = true, value_parser = humantime::parse_duration)]
-    pub checkpoint_interval: Duration,
     /// Which clients that accept gzip get it, on large answers
     #[arg(long, default_value = "remote")]
     pub gzip: Gzip,

@@ -15,6 +15,8 @@ const MAX_DIRECTORIES: usize = 1024;
 /// A base stays in memory while one value refers to it, so a directory takes a new one only when
 /// it has seen this many times more values.
 const REBASE_FACTOR: u64 = 16;
+/// The one of median length among this many becomes the base, since an outlier would serve badly.
+const CANDIDATES: u64 = 15;
 
 /// Runs until it is dropped.
 pub async fn keep_packed<I: Indexes>(history: Reader<I>) {
@@ -70,6 +72,25 @@ struct Directory {
     base: Base,
     seen: u64,
     rebased_at: u64,
+    /// The last few values before the next base is due.
+    candidates: Vec<Base>,
+}
+
+impl Directory {
+    fn base_for(&mut self, value: &[u8]) -> Base {
+        self.seen += 1;
+        let due = self.rebased_at * REBASE_FACTOR;
+        if self.seen + CANDIDATES > due {
+            self.candidates.push(Base::new(value));
+        }
+        if self.seen >= due {
+            let mut candidates = std::mem::take(&mut self.candidates);
+            candidates.sort_by_key(|base| base.text().len());
+            self.base = candidates.swap_remove(candidates.len() / 2);
+            self.rebased_at = self.seen;
+        }
+        self.base.clone()
+    }
 }
 
 impl Bases {
@@ -84,12 +105,7 @@ impl Bases {
         {
             return Base::default();
         }
-        let directory = self.0.entry(name.into()).or_default();
-        directory.seen += 1;
-        if directory.seen >= directory.rebased_at * REBASE_FACTOR {
-            (directory.base, directory.rebased_at) = (Base::new(value), directory.seen);
-        }
-        directory.base.clone()
+        self.0.entry(name.into()).or_default().base_for(value)
     }
 }
 
@@ -106,7 +122,6 @@ fn directory_of(key: &[u8]) -> &[u8] {
 
 #[cfg(test)]
 mod tests {
-    use std::borrow::Borrow;
 
     use tidemark_history::{History, HistoryId, Snapshot, ValueRef};
 
@@ -134,7 +149,7 @@ mod tests {
         let key = str::from_utf8(&record.key).unwrap();
         assert_eq!(*record.value.read(), *text(key).as_bytes());
         ValueRef::Value(&record.value)
-            .as_held(|base, _| Some(str::from_utf8(base?.borrow()).unwrap().into()))
+            .as_held(|base, _| Some(str::from_utf8(base?.text()).unwrap().into()))
     }
 
     #[tokio::test(start_paused = true)]

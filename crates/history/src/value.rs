@@ -66,6 +66,11 @@ impl Base {
         Self(sample[..sample.len().min(MAX_BASE_BYTES)].into())
     }
 
+    /// What values refer to.
+    pub fn text(&self) -> &[u8] {
+        &self.0
+    }
+
     /// Keeps a code that came from elsewhere, if it unpacks to exactly fill `bytes`.
     pub fn adopt(&self, code: &[u8], bytes: &mut [u8]) -> Option<Value> {
         self.unpack(code, bytes).then(|| Value {

@@ -1,7 +1,6 @@
 //! Everything that the cache asks of the servers behind it, over etcd v3.
 
 mod backfill;
-mod checkpoint;
 mod feed;
 mod intake;
 mod members;
@@ -10,7 +9,6 @@ mod version;
 mod watch;
 
 pub use backfill::{Past, backfill};
-pub use checkpoint::{Checkpoint, keep_checkpoint};
 pub use feed::{Batch, Compacted};
 pub use intake::intake;
 pub use members::Members;

@@ -14,8 +14,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidemark_etcd::{block, packed};
-use tidemark_history::{KeyRange, Revision, Runway};
-use tidemark_net::threads;
+use tidemark_history::{KeyRange, Revision};
+use tidemark_net::{is_loopback_url, threads};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
 use tidemark_proto::tidemark::v1::refill_client::RefillClient;
@@ -29,8 +29,8 @@ use crate::Cache;
 use crate::barrier::Mark;
 use crate::index::{Index, IndexPart, Record, Snapshot, admit, admit_as};
 
-/// One connection carries about 1 GB/s, and one task decodes about as much.
-const STREAMS: usize = 12;
+/// One task decodes about 1 GB/s, and a member prepares one block at a time for each.
+const STREAMS: usize = 24;
 /// Several for each stream, so that a slow member ends up with fewer.
 const PARTS: u32 = 96;
 const MIN_KEYS_PER_PART: u64 = 64;
@@ -41,7 +41,7 @@ const ETCD_SURVEY_KEYS: i64 = 100_000;
 const PATIENCE: Patience = Patience(Duration::from_secs(1));
 
 /// Every key, each as it was at some revision from the start's up to [`Copy::newest`].
-pub struct Copy(pub(super) Vec<Part>);
+pub struct Copy(Vec<Part>);
 
 impl Copy {
     pub fn newest(&self) -> Revision {
@@ -101,8 +101,7 @@ enum Protocol {
 
 /// Copies the range at `start` or later. It keeps trying until it has all of it.
 pub async fn refill(cache: &Arc<Cache>, start: Mark) -> Copy {
-    let runway = Arc::<Runway>::default();
-    let mut source = Source::new(cache, &runway, start, cache.members.preferred());
+    let mut source = Source::new(cache, start, cache.members.preferred());
     let (protocol, cuts) = loop {
         match source.survey().await {
             Ok(survey) => break survey,
@@ -116,12 +115,10 @@ pub async fn refill(cache: &Arc<Cache>, start: Mark) -> Copy {
         .zip(ends)
         .map(|(start, end)| KeyRange { start, end })
         .collect();
-    let streams = parts
-        .len()
-        .min(std::env::var("X_S").map_or(STREAMS, |s| s.parse().unwrap()));
+    let streams = parts.len().min(STREAMS);
     let queue = Arc::new(Mutex::new(Vec::from_iter(parts.into_iter().enumerate())));
     let copy_parts = |stream| {
-        let (cache, queue, runway) = (cache.clone(), queue.clone(), runway.clone());
+        let (cache, queue) = (cache.clone(), queue.clone());
         // A block is then still in one core's cache from the socket to the index.
         threads::run_alone(async move {
             let member = cache
@@ -129,7 +126,7 @@ pub async fn refill(cache: &Arc<Cache>, start: Mark) -> Copy {
                 .rotation(stream)
                 .next()
                 .expect("it has no end");
-            let mut source = Source::new(&cache, &runway, start, member);
+            let mut source = Source::new(&cache, start, member);
             let mut copied = Vec::new();
             while let Some((position, rest)) = source.take_part(&queue) {
                 let mut part = Part {
@@ -155,18 +152,17 @@ pub async fn refill(cache: &Arc<Cache>, start: Mark) -> Copy {
 
 /// A part of the range that is being copied.
 #[derive(Default)]
-pub(super) struct Part {
-    pub rest: KeyRange,
+struct Part {
+    rest: KeyRange,
     /// In key order.
-    pub records: Vec<Arc<Record>>,
-    pub postings: IndexPart,
-    pub newest: Revision,
+    records: Vec<Arc<Record>>,
+    postings: IndexPart,
+    newest: Revision,
 }
 
 /// One stream's way to the store.
 struct Source<'a> {
     cache: &'a Cache,
-    runway: &'a Runway,
     start: Mark,
     member: &'a Member,
     channel: Option<Channel>,
@@ -175,10 +171,9 @@ struct Source<'a> {
 }
 
 impl<'a> Source<'a> {
-    fn new(cache: &'a Cache, runway: &'a Runway, start: Mark, member: &'a Member) -> Self {
+    fn new(cache: &'a Cache, start: Mark, member: &'a Member) -> Self {
         Self {
             cache,
-            runway,
             start,
             member,
             channel: None,
@@ -293,8 +288,8 @@ impl<'a> Source<'a> {
             key,
             range_end,
             min_revision,
-            // Faster even on loopback, since a member compresses each block once for all caches.
-            compress: std::env::var_os("X_RAW").is_none(),
+            // On loopback, copying packed values costs less than squeezing them further.
+            compress: !is_loopback_url(&self.member.url),
         };
         let mut blocks = self.patience.wait(client.scan(request)).await?.into_inner();
         let mut next = Some(
@@ -362,16 +357,6 @@ impl<'a> Source<'a> {
         }
         // Also with no entries: that there are none is a fact of this revision.
         part.newest = part.newest.max(revision);
-        if std::env::var_os("X_NR").is_none() {
-            self.runway.take(
-                records
-                    .iter()
-                    .map(|r| {
-                        tidemark_history::ValueRef::Value(&r.value).as_held(|_, h| h.len()) + 400
-                    })
-                    .sum(),
-            );
-        }
         for record in records {
             part.postings.push(&self.cache.catalog, &record);
             part.records.push(record);

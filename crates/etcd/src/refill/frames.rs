@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::packed;
 use crate::block::{self, Entry, TARGET_BYTES};
 
-/// At the usual fivefold compression, enough for 2.5 GB of objects.
+/// At the usual sevenfold compression, enough for 3.5 GB of objects.
 const MAX_FRAME_BYTES: usize = 512 << 20;
 /// Caches that restart together begin their refills within this time of each other.
 const LINGER: Duration = Duration::from_secs(3);
@@ -37,7 +37,6 @@ pub type Lineage = (u64, Revision);
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Name {
     lineage: Lineage,
-    is_compressed: bool,
     newest: i64,
     count: usize,
     keys: Arc<[Box<[u8]>; 2]>,
@@ -65,6 +64,18 @@ pub struct Frame {
     pub raw_length: usize,
 }
 
+impl Frame {
+    /// Not worth sharing, as making it is only a copy.
+    pub fn uncompressed(entries: &[Entry<'_>], scratch: &mut Vec<u8>) -> Self {
+        scratch.clear();
+        packed::write(entries, scratch);
+        Self {
+            payload: Bytes::copy_from_slice(scratch),
+            raw_length: scratch.len(),
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Frames(Mutex<Kept>);
 
@@ -81,13 +92,11 @@ impl Frames {
     pub async fn compress(
         &self,
         lineage: Lineage,
-        is_compressed: bool,
         entries: &[Entry<'_>],
         scratch: &mut Vec<u8>,
     ) -> Frame {
         let name = Name {
             lineage,
-            is_compressed,
             newest: entries
                 .iter()
                 .map(|entry| entry.mod_revision)
@@ -109,11 +118,7 @@ impl Frames {
         let compress = async {
             scratch.clear();
             packed::write(entries, scratch);
-            let payload = if is_compressed {
-                block::compress(scratch)
-            } else {
-                scratch.clone()
-            };
+            let payload = block::compress(scratch);
             self.0.lock().account_for(name, payload.len());
             Frame {
                 payload: payload.into(),

@@ -80,22 +80,18 @@ pub async fn scan<B: Backend>(mut call: Call<B>) -> Reply {
     );
     let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
     let lineage = (view.identity.0, call.front.backend.replaced_head());
-    let frames = call.front.frames.join();
+    let frames = request
+        .compress
+        .then(|| (call.front.frames.join(), lineage));
     threads::pool().spawn(async move {
         let positions = snapshot.positions(&keys);
-        let sending = send_blocks(
-            &mut outlet,
-            header,
-            snapshot,
-            positions,
-            &frames,
-            lineage,
-            request.compress,
-        );
+        let sending = send_blocks(&mut outlet, header, snapshot, positions, frames.as_ref());
         let outcome = bulk::within_lifetime(sending).await;
         outlet.finish(outcome).await;
         drop(slot);
-        frames.linger().await;
+        if let Some((frames, _)) = frames {
+            frames.linger().await;
+        }
     });
     Ok(response)
 }
@@ -122,43 +118,39 @@ async fn send_blocks<N>(
     header: Option<ResponseHeader>,
     snapshot: Snapshot<N>,
     positions: Range<usize>,
-    frames: &Frames,
-    lineage: Lineage,
-    is_compressed: bool,
+    frames: Option<&(Arc<Frames>, Lineage)>,
 ) -> Result<(), Status> {
     let mut records = snapshot.records().slice(positions);
     let (mut entries, mut scratch) = (Vec::new(), Vec::new());
     loop {
-        let mut raw_length = 0;
+        let mut length = 0;
         entries.clear();
         for entry in records.by_ref().map(|record| Entry::from(&**record)) {
-            raw_length += entry.encoded_len();
+            length += entry.encoded_len();
             entries.push(entry);
-            if frames::ends_block(&entry, raw_length) {
+            if frames::ends_block(&entry, length) {
                 break;
             }
         }
-        let Frame {
-            payload,
-            raw_length,
-        } = frames
-            .compress(lineage, is_compressed, &entries, &mut scratch)
-            .await;
+        let frame = match frames {
+            Some((frames, lineage)) => frames.compress(*lineage, &entries, &mut scratch).await,
+            None => Frame::uncompressed(&entries, &mut scratch),
+        };
         let block = Block {
             header,
             revision: snapshot.revision.0,
             count: entries.len() as u32,
-            raw_length: raw_length as u32,
-            compressed: is_compressed,
+            raw_length: frame.raw_length as u32,
+            compressed: frames.is_some(),
             payload: Bytes::new(),
         };
         grpc::put_prefix(
             &mut outlet.buffer,
-            block.encoded_len() + field_len(payload.len()),
+            block.encoded_len() + field_len(frame.payload.len()),
         )?;
         block.encode_raw(&mut outlet.buffer);
-        put_field(&mut outlet.buffer, PAYLOAD, payload.len());
-        outlet.send(payload).await?;
+        put_field(&mut outlet.buffer, PAYLOAD, frame.payload.len());
+        outlet.send(frame.payload).await?;
         if records.len() == 0 {
             return Ok(());
         }

@@ -11,7 +11,6 @@
 //!
 //! A payload numbers its bases from 1, and the third form is the first use of each.
 
-use std::borrow::Borrow;
 use std::collections::HashSet;
 
 use bytes::BufMut;
@@ -29,7 +28,7 @@ pub fn write(entries: &[Entry<'_>], out: &mut Vec<u8>) {
                 let known = bases.iter().position(|known| known == base);
                 value.put_u32_le(known.unwrap_or(bases.len()) as u32 + 1);
                 if known.is_none() {
-                    let text: &[u8] = base.borrow();
+                    let text = base.text();
                     value.put_u32_le(text.len() as u32);
                     value.extend_from_slice(text);
                     bases.push(base.clone());
@@ -81,13 +80,11 @@ impl Reader {
         if position == numbered.len() {
             let length = take_number(&mut sent)?;
             let text = sent.split_off(..length).ok_or(Malformed::Truncated)?;
-            let base = self
-                .bases
-                .get(text)
-                .cloned()
-                .unwrap_or_else(|| Base::new(text));
-            self.bases.insert(base.clone());
-            numbered.push(base);
+            numbered.push(self.bases.get(text).cloned().unwrap_or_else(|| {
+                let base = Base::new(text);
+                self.bases.insert(base.clone());
+                base
+            }));
         }
         let length = take_number(&mut sent)?;
         let base = numbered.get(position).filter(|_| length <= MAX_BYTES);
