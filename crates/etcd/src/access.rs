@@ -32,6 +32,14 @@ pub fn is_secret(key: &[u8]) -> bool {
     SECRETS.contains(key)
 }
 
+/// The most values that an operation returns, if it `asks` for those of its keys.
+pub fn values_returned(asks: bool, range_end: &[u8]) -> usize {
+    match asks && !range_end.is_empty() {
+        true => usize::MAX,
+        false => asks.into(),
+    }
+}
+
 /// What a transaction could do, whichever branches it takes.
 #[derive(Default)]
 pub struct Footprint {
@@ -40,7 +48,8 @@ pub struct Footprint {
     /// The past revisions that it reads.
     pub revisions: Vec<i64>,
     pub writes: bool,
-    pub returns_values: bool,
+    /// The most values that its answer can hold.
+    pub values_returned: usize,
 }
 
 impl Footprint {
@@ -55,6 +64,10 @@ impl Footprint {
         self.keys.iter().try_for_each(|range| keys(caller, range))
     }
 
+    fn returns(&mut self, values: usize) {
+        self.values_returned = self.values_returned.saturating_add(values);
+    }
+
     fn add(&mut self, request: &TxnRequest) {
         let compared = request.compare.iter();
         self.keys
@@ -67,17 +80,17 @@ impl Footprint {
                         .push(KeyRange::from_etcd(&range.key, &range.range_end));
                     self.revisions
                         .extend((range.revision > 0).then_some(range.revision));
-                    self.returns_values = true;
+                    self.returns(values_returned(!range.count_only, &range.range_end).max(1));
                 }
                 Request::RequestPut(put) => {
                     self.keys.push(KeyRange::key(&put.key));
-                    self.returns_values |= put.prev_kv;
+                    self.returns(put.prev_kv.into());
                     self.writes = true;
                 }
                 Request::RequestDeleteRange(delete) => {
                     self.keys
                         .push(KeyRange::from_etcd(&delete.key, &delete.range_end));
-                    self.returns_values |= delete.prev_kv;
+                    self.returns(values_returned(delete.prev_kv, &delete.range_end));
                     self.writes = true;
                 }
                 Request::RequestTxn(nested) => self.add(nested),

@@ -12,6 +12,8 @@ use tokio::time::Instant;
 use tonic::Status;
 use tonic::transport::Channel;
 
+use crate::TxnOutcome;
+
 /// A copy of the history that the front end can answer reads and watches from.
 #[async_trait]
 pub trait Backend: Send + Sync + 'static {
@@ -100,7 +102,7 @@ pub trait Upstream: Send + Sync + 'static {
 #[async_trait]
 pub trait Store: Send + Sync + 'static {
     /// Runs a transaction that may write. A Put or DeleteRange arrives as a transaction of one.
-    async fn txn(&self, request: pb::TxnRequest) -> Result<pb::TxnResponse, Status>;
+    async fn txn(&self, request: pb::TxnRequest) -> Result<TxnOutcome, Status>;
     async fn compact(
         &self,
         request: pb::CompactionRequest,

@@ -11,9 +11,9 @@ pub const CHUNK_BYTES: usize = crate::block::TARGET_BYTES;
 const SNAPSHOT_LIFETIME: Duration = Duration::from_secs(300);
 
 /// Bounds how long `sending` may hold on to its snapshot.
-pub async fn within_lifetime(
-    sending: impl Future<Output = Result<(), Status>>,
-) -> Result<(), Status> {
+pub async fn within_lifetime<T>(
+    sending: impl Future<Output = Result<T, Status>>,
+) -> Result<T, Status> {
     let late = |_| Status::aborted("tidemark: the response was not read within five minutes");
     tokio::time::timeout(SNAPSHOT_LIFETIME, sending)
         .await

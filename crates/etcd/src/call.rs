@@ -19,7 +19,7 @@ use crate::validate::MAX_REQUEST_BYTES;
 use crate::{Authority, Backend, Error, Store, access, bulk};
 
 /// A response up to this size takes nothing from the shared budget.
-const UNMETERED_BYTES: usize = 32 << 10;
+pub const UNMETERED_BYTES: usize = 32 << 10;
 
 /// An admitted call.
 pub struct Call<B> {
@@ -145,7 +145,7 @@ impl<B: Backend> Call<B> {
     }
 
     /// Answers with messages that are already framed.
-    fn reply_framed(&self, messages: bytes::Bytes) -> Reply {
+    pub fn reply_framed(&self, messages: bytes::Bytes) -> Reply {
         self.method.sent_bytes.inc_by(messages.len() as u64);
         Ok(grpc::complete(messages))
     }
@@ -194,7 +194,7 @@ macro_rules! headed {
 }
 
 headed! {
-    PutResponse DeleteRangeResponse TxnResponse CompactionResponse
+    CompactionResponse
     LeaseGrantResponse LeaseRevokeResponse LeaseTimeToLiveResponse LeaseLeasesResponse
     MemberListResponse MemberAddResponse MemberRemoveResponse MemberPromoteResponse
     AlarmResponse StatusResponse HashKvResponse MoveLeaderResponse

@@ -27,4 +27,5 @@ mod watch;
 pub use backend::{Authority, Backend, Responder, Store, Upstream};
 pub use error::Error;
 pub use front::routes;
+pub use kv::{StepResult, TxnOutcome};
 pub use refill::packed;

@@ -50,12 +50,6 @@ pub fn snapshot_at<I: Indexes>(view: &View<I>, revision: i64) -> Result<Snapshot
         })
 }
 
-/// Answers a Range in memory. The header states the view's revision, even for a read of the past.
-pub fn range<I: Indexes>(view: &View<I>, request: &RangeRequest) -> Result<RangeResponse, Error> {
-    let selection = Selection::new(snapshot_at(view, request.revision)?, request);
-    Ok(selection.to_response(view.revision()))
-}
-
 /// Whether a compare holds for every key in its range. A missing key has zeros and no value.
 pub fn compare<N>(snapshot: &Snapshot<N>, compare: &Compare) -> bool {
     use {CompareTarget as Target, TargetUnion as Operand};

@@ -14,4 +14,3 @@ mod txn;
 pub use command::{Command, Expiry, LeaseStamp};
 pub use leases::{Lease, LeaseId, Leases};
 pub use machine::{Machine, Outcome, Published, State};
-pub use txn::TxnOutcome;

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use tidemark_etcd::Error;
+use tidemark_etcd::{Error, TxnOutcome};
 use tidemark_history::{History, HistoryId, Key, Reader, Record, Revision, Snapshot, View};
 
-use crate::{Command, Expiry, Lease, LeaseId, Leases, TxnOutcome, snapshot};
+use crate::{Command, Expiry, Lease, LeaseId, Leases, snapshot};
 
 /// The revision of an empty store.
 const FIRST_REVISION: Revision = Revision(1);

@@ -1,12 +1,9 @@
 //! Transactions: choose the branches, check them, then run them in one revision.
 
-use std::sync::Arc;
-
-use tidemark_etcd::{Error, query};
-use tidemark_history::{KeyRange, Record, Revision, View};
+use tidemark_etcd::{Error, StepResult, TxnOutcome, query};
+use tidemark_history::{KeyRange, Record, Revision};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::request_op::Request;
-use tidemark_proto::etcdserverpb::response_op::Response;
 
 use crate::Machine;
 
@@ -21,29 +18,6 @@ enum Step {
     Put(pb::PutRequest),
     Delete(pb::DeleteRangeRequest),
     Txn(Plan),
-}
-
-/// What a transaction did. Its reads are not carried out yet: only the member that proposed it
-/// needs them, and it runs them off the thread that applies writes.
-pub struct TxnOutcome {
-    succeeded: bool,
-    /// Zero in a nested transaction, as in etcd.
-    pub(crate) revision: Revision,
-    results: Vec<StepResult>,
-}
-
-enum StepResult {
-    Range(Box<(View, pb::RangeRequest)>),
-    Put {
-        revision: Revision,
-        previous: Option<Arc<Record>>,
-    },
-    Delete {
-        revision: Revision,
-        deleted: usize,
-        previous: Vec<Arc<Record>>,
-    },
-    Txn(TxnOutcome),
 }
 
 impl Machine {
@@ -160,55 +134,5 @@ impl Machine {
             deleted: doomed.len(),
             previous: if delete.prev_kv { doomed } else { Vec::new() },
         }
-    }
-}
-
-impl TxnOutcome {
-    /// Whether its response may hold any number of keys, and so take long to build.
-    pub fn is_bulky(&self) -> bool {
-        self.results.iter().any(|result| match result {
-            StepResult::Range(read) => !read.1.range_end.is_empty(),
-            StepResult::Put { .. } => false,
-            StepResult::Delete { previous, .. } => previous.len() > 1,
-            StepResult::Txn(nested) => nested.is_bulky(),
-        })
-    }
-
-    /// Carries out the reads, and builds etcd's response.
-    pub fn into_response(self) -> Result<pb::TxnResponse, Error> {
-        let responses = self.results.into_iter().map(StepResult::into_response);
-        Ok(pb::TxnResponse {
-            header: query::header(self.revision),
-            succeeded: self.succeeded,
-            responses: responses.collect::<Result<_, _>>()?,
-        })
-    }
-}
-
-impl StepResult {
-    fn into_response(self) -> Result<pb::ResponseOp, Error> {
-        let response = match self {
-            Self::Range(read) => Response::ResponseRange(query::range(&read.0, &read.1)?),
-            Self::Put { revision, previous } => Response::ResponsePut(pb::PutResponse {
-                header: query::header(revision),
-                prev_kv: previous.as_deref().map(query::key_value),
-            }),
-            Self::Delete {
-                revision,
-                deleted,
-                previous,
-            } => Response::ResponseDeleteRange(pb::DeleteRangeResponse {
-                header: query::header(revision),
-                deleted: deleted as i64,
-                prev_kvs: previous
-                    .iter()
-                    .map(|record| query::key_value(record))
-                    .collect(),
-            }),
-            Self::Txn(nested) => Response::ResponseTxn(nested.into_response()?),
-        };
-        Ok(pb::ResponseOp {
-            response: Some(response),
-        })
     }
 }

@@ -20,7 +20,8 @@ const CONGESTED_AFTER: Duration = Duration::from_millis(500);
 const WAITING_BYTES_IF_CONGESTED: usize = 32 << 20;
 /// What a waiting request holds besides its keys and values: its task, stream and buffers.
 const BYTES_PER_WAITING_REQUEST: usize = 8 << 10;
-/// The reads of a transaction that also writes are assembled in memory, at about 200 bytes a row.
+/// The reads of a transaction that also writes take no turn among the large reads, and a sorted one
+/// holds its order in memory.
 const MAX_ROWS_READ: usize = 2 << 20;
 /// What a key or a lease counts for besides its contents; close to what `Record::bytes` adds.
 pub(crate) const BYTES_PER_ITEM: usize = 144;

@@ -11,10 +11,10 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_consensus::{self as consensus, Phase};
 use tidemark_etcd::query::header;
-use tidemark_etcd::{Authority, Backend, Error, Responder, Store};
+use tidemark_etcd::{Authority, Backend, Error, Responder, Store, TxnOutcome};
 use tidemark_history::{Reader, Revision};
 use tidemark_mvcc::{Command, Outcome};
-use tidemark_net::{parse_url, threads};
+use tidemark_net::parse_url;
 use tidemark_proto::etcdserverpb as pb;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -87,7 +87,7 @@ impl Backend for Service {
 
 #[async_trait]
 impl Store for Requests {
-    async fn txn(&self, request: pb::TxnRequest) -> Result<pb::TxnResponse, Status> {
+    async fn txn(&self, request: pb::TxnRequest) -> Result<TxnOutcome, Status> {
         let started = Instant::now();
         let _waiting = self.admission.admit_txn(&request)?;
         let Outcome::Txn(outcome) = self.member.propose(Command::Txn(request)).await?? else {
@@ -96,11 +96,7 @@ impl Store for Requests {
         let took = started.elapsed();
         self.admission.note_success(took);
         self.write_seconds.observe(took.as_secs_f64());
-        // Raft shares the few threads that serve requests.
-        if outcome.is_bulky() {
-            return Ok(threads::run_pooled(async { outcome.into_response() }).await?);
-        }
-        Ok(outcome.into_response()?)
+        Ok(outcome)
     }
 
     async fn compact(

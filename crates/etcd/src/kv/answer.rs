@@ -1,16 +1,26 @@
-//! A read's response, laid out and measured but with its records still in the snapshot.
+//! A response, laid out and measured but with its records neither copied nor unpacked.
 
+use std::sync::Arc;
+
+use axum::body::Body;
 use prost::Message;
+use tidemark_history::Record;
+use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::{RangeResponse, RangeStreamResponse};
 use tonic::Status;
 
 use crate::block::Entry;
+use crate::budget::Claim;
+use crate::call::Call;
 use crate::grpc::protobuf::{field_len, key_value_field_len, put_field, put_key_value};
 use crate::grpc::{self, Outlet};
 use crate::query::Selection;
+use crate::{Backend, bulk};
 
 /// `RangeResponse.kvs`.
 const KVS: u32 = 2;
+/// `TxnResponse.responses`.
+const RESPONSES: u32 = 3;
 /// `RangeStreamResponse.range_response`.
 const RANGE_RESPONSE: u32 = 1;
 /// Ends a message of a RangeStream, well below the 4 MiB that gRPC's clients accept by default.
@@ -25,9 +35,19 @@ pub struct Answer<N> {
 enum Piece<N> {
     Encoded(Vec<u8>),
     Records(Selection<N>),
+    /// The records of a field, by its tag.
+    Listed(u32, Vec<Arc<Record<N>>>),
 }
 
-impl<N: Send + Sync> Answer<N> {
+/// The cases of `ResponseOp`, by their tags.
+pub enum Operation {
+    Range = 1,
+    Put = 2,
+    DeleteRange = 3,
+    Txn = 4,
+}
+
+impl<N: Send + Sync + 'static> Answer<N> {
     /// The fields of `message`.
     pub fn of(message: &impl Message) -> Self {
         Self::encoded(message.encode_to_vec())
@@ -48,14 +68,28 @@ impl<N: Send + Sync> Answer<N> {
         answer
     }
 
+    /// This message with `records` in its field `tag`.
+    pub fn with_records(mut self, tag: u32, records: Vec<Arc<Record<N>>>) -> Self {
+        self.length += entries(&records)
+            .map(|entry| key_value_field_len(&entry))
+            .sum::<usize>();
+        self.pieces.push(Piece::Listed(tag, records));
+        self
+    }
+
+    /// This `TxnResponse` with the response to one more operation.
+    pub fn with_response(self, operation: Operation, response: Self) -> Self {
+        self.followed_by(response.in_field(operation as u32).in_field(RESPONSES))
+    }
+
     /// This message as the field `tag` of another.
-    pub fn in_field(self, tag: u32) -> Self {
+    fn in_field(self, tag: u32) -> Self {
         let mut head = Vec::new();
         put_field(&mut head, tag, self.length);
         Self::encoded(head).followed_by(self)
     }
 
-    pub fn followed_by(mut self, next: Self) -> Self {
+    fn followed_by(mut self, next: Self) -> Self {
         self.length += next.length;
         self.pieces.extend(next.pieces);
         self
@@ -80,22 +114,38 @@ impl<N: Send + Sync> Answer<N> {
                 Piece::Records(selection) => selection
                     .records()
                     .for_each(|record| put_key_value(&mut out, KVS, &selection.shown(record))),
+                Piece::Listed(tag, records) => {
+                    entries(records).for_each(|entry| put_key_value(&mut out, *tag, &entry))
+                }
             }
         }
         out
     }
 
-    pub async fn send(self, outlet: &mut Outlet) -> Result<(), Status> {
+    /// Answers `call` piece by piece, and holds `claim` until the last has left.
+    pub fn begin<B: Backend>(self, call: &Call<B>, claim: Claim) -> http::Response<Body> {
+        let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
+        threads::pool().spawn(async move {
+            let outcome = bulk::within_lifetime(self.send(&mut outlet)).await;
+            outlet.finish(outcome).await;
+            drop(claim);
+        });
+        response
+    }
+
+    async fn send(self, outlet: &mut Outlet) -> Result<(), Status> {
         for piece in self.pieces {
             match piece {
                 Piece::Encoded(bytes) => outlet.buffer.extend_from_slice(&bytes),
                 Piece::Records(selection) => {
                     send_entries(
                         outlet,
+                        KVS,
                         selection.records().map(|record| selection.shown(record)),
                     )
                     .await?
                 }
+                Piece::Listed(tag, records) => send_entries(outlet, tag, entries(&records)).await?,
             }
         }
         Ok(())
@@ -109,12 +159,17 @@ fn records_len<N: Send + Sync>(selection: &Selection<N>) -> usize {
         .sum()
 }
 
+fn entries<N>(records: &[Arc<Record<N>>]) -> impl Iterator<Item = Entry<'_>> {
+    records.iter().map(|record| Entry::from(&**record))
+}
+
 async fn send_entries(
     outlet: &mut Outlet,
+    tag: u32,
     entries: impl Iterator<Item = Entry<'_>>,
 ) -> Result<(), Status> {
     for entry in entries {
-        put_key_value(&mut outlet.buffer, KVS, &entry);
+        put_key_value(&mut outlet.buffer, tag, &entry);
         outlet.flush_if_full().await?;
     }
     Ok(())
@@ -139,7 +194,7 @@ pub async fn stream<N: Send + Sync>(
         }
         grpc::put_prefix(&mut outlet.buffer, field_len(length))?;
         put_field(&mut outlet.buffer, RANGE_RESPONSE, length);
-        send_entries(outlet, entries.drain(..)).await?;
+        send_entries(outlet, KVS, entries.drain(..)).await?;
     }
     outlet
         .put(&RangeStreamResponse {

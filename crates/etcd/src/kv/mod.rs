@@ -1,6 +1,7 @@
 //! The KV service.
 
 mod answer;
+mod outcome;
 mod probe;
 mod read;
 mod write;
@@ -12,6 +13,7 @@ use crate::call::Call;
 use crate::grpc::{self, Reply};
 use crate::{Backend, validate};
 
+pub use outcome::{StepResult, TxnOutcome};
 pub use probe::probe;
 pub use read::{fresh_view, range, range_stream};
 pub use write::{compact, delete_range, put};
@@ -24,9 +26,7 @@ pub async fn txn<B: Backend>(mut call: Call<B>) -> Reply {
     let footprint = Footprint::of(&request);
     footprint.authorize(&call.peer.identity)?;
     if footprint.writes {
-        let _turn = call.admit_write(footprint.returns_values).await?;
-        call.delegate(request, async |store, request| store.txn(request).await)
-            .await
+        write::txn(call, request, footprint).await
     } else {
         read::txn(call, request, footprint).await
     }

@@ -11,7 +11,7 @@ use tidemark_proto::etcdserverpb::{
 };
 use tonic::Status;
 
-use super::answer::{self, Answer};
+use super::answer::{self, Answer, Operation};
 use crate::access::Footprint;
 use crate::call::Call;
 use crate::front::Front;
@@ -24,11 +24,6 @@ const SMALL_KEYS: usize = 2048;
 const SMALL_BYTES: usize = 2 << 20;
 /// Rewinding to a past revision searches and copies part of the tree for each event since.
 const VISITS_PER_UNDO: usize = 8;
-
-/// `TxnResponse.responses`, and two cases of `ResponseOp`.
-const RESPONSES: u32 = 3;
-const RESPONSE_RANGE: u32 = 1;
-const RESPONSE_TXN: u32 = 4;
 
 type Note<B> = <<B as Backend>::Indexes as Indexes>::Note;
 
@@ -209,13 +204,7 @@ async fn respond<B: Backend>(
         plan(&front, &view)?.framed()
     })
     .await?;
-    let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
-    threads::pool().spawn(async move {
-        let outcome = bulk::within_lifetime(answer.send(&mut outlet)).await;
-        outlet.finish(outcome).await;
-        drop(slot);
-    });
-    Ok(response)
+    Ok(answer.begin(&call, slot))
 }
 
 fn select<B: Backend>(
@@ -262,7 +251,7 @@ fn txn_answer<B: Backend>(
     } else {
         &request.failure
     } {
-        let response = match &operation.request {
+        let (operation, response) = match &operation.request {
             Some(Request::RequestRange(range)) => {
                 // Unlike a Range on its own, etcd holds a negative revision here to be too old.
                 if range.revision < -1
@@ -270,15 +259,16 @@ fn txn_answer<B: Backend>(
                 {
                     return Err(Error::Compacted);
                 }
-                range_answer(front, view, range, query::header(view.revision()))?
-                    .in_field(RESPONSE_RANGE)
+                let header = query::header(view.revision());
+                (Operation::Range, range_answer(front, view, range, header)?)
             }
             Some(Request::RequestTxn(nested)) => {
-                txn_answer(front, view, nested, query::header(Revision(0)))?.in_field(RESPONSE_TXN)
+                let header = query::header(Revision(0));
+                (Operation::Txn, txn_answer(front, view, nested, header)?)
             }
             _ => unreachable!("the transaction is valid and does not write"),
         };
-        answer = answer.followed_by(response.in_field(RESPONSES));
+        answer = answer.with_response(operation, response);
     }
     Ok(answer)
 }

@@ -1,31 +1,36 @@
-//! Put, DeleteRange and Compact, which the store decides.
+//! Put, DeleteRange, transactions that write and Compact, which the store decides.
 
+use prost::Message;
 use tidemark_history::{HistoryId, KeyRange, Revision};
+use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::request_op::Request;
-use tidemark_proto::etcdserverpb::response_op::Response;
 use tidemark_proto::etcdserverpb::{
     CompactionRequest, DeleteRangeRequest, DeleteRangeResponse, PutRequest, PutResponse, RequestOp,
-    ResponseHeader, TxnRequest,
+    ResponseHeader, TxnRequest, TxnResponse,
 };
-use tonic::Status;
 
-use crate::call::Call;
+use super::TxnOutcome;
+use super::answer::Answer;
+use crate::access::Footprint;
+use crate::call::{Call, UNMETERED_BYTES};
 use crate::grpc::Reply;
-use crate::{Backend, Store, access, validate};
+use crate::{Authority, Backend, Error, access, bulk, validate};
+
+/// A cache holds an answer of up to this many values whole, which spares it a connection.
+const FEW_VALUES: usize = 4;
+/// About the most that an answer holds while it leaves: its chunks, and the value that ends one.
+const SENDING_BYTES: usize = 4 << 20;
+
+type Layout = fn(TxnOutcome, Option<ResponseHeader>) -> Result<Answer<()>, Error>;
 
 pub async fn put<B: Backend>(mut call: Call<B>) -> Reply {
     let request: PutRequest = call.request().await?;
     validate::put(&request)?;
     access::require(call.peer.identity.may_write())?;
     access::keys(&call.peer.identity, &KeyRange::key(&request.key))?;
-    let _turn = call.admit_write(request.prev_kv).await?;
-    call.delegate(request, async |store, request| {
-        match alone(&*store, Request::RequestPut(request)).await? {
-            (header, Some(Response::ResponsePut(put))) => Ok(PutResponse { header, ..put }),
-            _ => unreachable!("a put is answered by a put"),
-        }
-    })
-    .await
+    let values = usize::from(request.prev_kv);
+    let as_txn = |put| alone(Request::RequestPut(put));
+    write::<_, _, PutResponse>(call, request, values, as_txn, TxnOutcome::into_only_answer).await
 }
 
 pub async fn delete_range<B: Backend>(mut call: Call<B>) -> Reply {
@@ -36,39 +41,76 @@ pub async fn delete_range<B: Backend>(mut call: Call<B>) -> Reply {
         &call.peer.identity,
         &KeyRange::from_etcd(&request.key, &request.range_end),
     )?;
-    let _turn = call.admit_write(request.prev_kv).await?;
-    call.delegate(request, async |store, request| {
-        match alone(&*store, Request::RequestDeleteRange(request)).await? {
-            (header, Some(Response::ResponseDeleteRange(delete))) => {
-                Ok(DeleteRangeResponse { header, ..delete })
-            }
-            _ => unreachable!("a delete is answered by a delete"),
-        }
-    })
-    .await
+    let values = access::values_returned(request.prev_kv, &request.range_end);
+    let as_txn = |delete| alone(Request::RequestDeleteRange(delete));
+    write::<_, _, DeleteRangeResponse>(call, request, values, as_txn, TxnOutcome::into_only_answer)
+        .await
 }
 
-/// Runs one operation as a transaction.
-async fn alone(
-    store: &dyn Store,
-    request: Request,
-) -> Result<(Option<ResponseHeader>, Option<Response>), Status> {
-    let success = vec![RequestOp {
-        request: Some(request),
-    }];
-    let mut answer = store
-        .txn(TxnRequest {
-            success,
-            ..TxnRequest::default()
-        })
-        .await?;
-    Ok((
-        answer.header,
-        answer
-            .responses
-            .pop()
-            .and_then(|operation| operation.response),
-    ))
+pub async fn txn<B: Backend>(call: Call<B>, request: TxnRequest, footprint: Footprint) -> Reply {
+    let values = footprint.values_returned;
+    write::<_, _, TxnResponse>(call, request, values, |txn| txn, TxnOutcome::into_answer).await
+}
+
+/// One operation as a transaction.
+fn alone(request: Request) -> TxnRequest {
+    let request = Some(request);
+    TxnRequest {
+        success: vec![RequestOp { request }],
+        ..TxnRequest::default()
+    }
+}
+
+/// Has the store run `request`, whose answer is an `A` with at most so many `values`.
+async fn write<B: Backend, Q: Message + 'static, A: Message + Default + 'static>(
+    call: Call<B>,
+    request: Q,
+    values: usize,
+    as_txn: fn(Q) -> TxnRequest,
+    layout: Layout,
+) -> Reply {
+    match &call.front.authority {
+        Authority::Local(store) => {
+            let _turn = call.admit_write(values > 0).await?;
+            let outcome = store.txn(as_txn(request)).await?;
+            respond(call, outcome, layout).await
+        }
+        Authority::Upstream(upstream) if values > FEW_VALUES => {
+            let upstream = upstream.clone();
+            call.pipe(&*upstream, request).await
+        }
+        Authority::Upstream(upstream) => {
+            let _turn = call.admit_write(values > 0).await?;
+            let answer: A = call
+                .ask_upstream(&**upstream, call.method.path, request)
+                .await?;
+            call.reply(answer).await
+        }
+    }
+}
+
+/// A large answer waits for memory, as its write cannot be refused now. It unpacks nothing until
+/// then, and afterwards only what it is sending.
+async fn respond<B: Backend>(call: Call<B>, outcome: TxnOutcome, layout: Layout) -> Reply {
+    let header = call
+        .front
+        .header(call.front.view().identity, outcome.revision);
+    // Raft shares the few threads that serve requests.
+    let answer = match outcome.is_bulky() {
+        true => threads::run_pooled(async move { layout(outcome, header) }).await,
+        false => layout(outcome, header),
+    };
+    let answer = answer?.framed()?;
+    if answer.length() <= UNMETERED_BYTES {
+        return call.reply_framed(answer.to_vec().into());
+    }
+    let (budget, bytes) = (
+        &call.front.response_budget,
+        answer.length().min(SENDING_BYTES),
+    );
+    let memory =
+        bulk::within_lifetime(async { Ok(budget.wait_for(&call.peer, bytes).await) }).await?;
+    Ok(answer.begin(&call, memory))
 }
 
 pub async fn compact<B: Backend>(mut call: Call<B>) -> Reply {

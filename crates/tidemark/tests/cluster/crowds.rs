@@ -7,7 +7,9 @@ use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 use http_body_util::{BodyExt, Full};
 use tidemark_net::Security;
 use tidemark_proto::etcdserverpb::request_op::Request;
+use tidemark_proto::etcdserverpb::response_op::Response;
 use tidemark_proto::etcdserverpb::*;
+use tidemark_proto::mvccpb::KeyValue;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::body::Body;
 use tonic::{Code, Status};
@@ -118,6 +120,20 @@ fn get(key: &str) -> RangeRequest {
     }
 }
 
+fn put_and_read(key: &str, read: RangeRequest) -> TxnRequest {
+    let put = Request::RequestPut(PutRequest {
+        key: key.to_owned().into(),
+        ..Default::default()
+    });
+    let success = [put, Request::RequestRange(read)].map(|request| RequestOp {
+        request: Some(request),
+    });
+    TxnRequest {
+        success: success.into(),
+        ..Default::default()
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn unread_answers_to_reads_are_bounded_and_other_clients_go_on() {
     let cluster = Cluster::start(1, 1).await;
@@ -145,17 +161,7 @@ async fn unread_answers_to_writes_are_bounded_and_a_refused_write_changes_nothin
     let store = cluster.stores[0].etcd();
     store.put("/big", "x".repeat(MIB)).await;
     let stall = async |node: &Node| {
-        let put = Request::RequestPut(PutRequest {
-            key: node.name.clone().into(),
-            ..Default::default()
-        });
-        let success = [put, Request::RequestRange(get("/big"))].map(|request| RequestOp {
-            request: Some(request),
-        });
-        let txn = TxnRequest {
-            success: success.into(),
-            ..Default::default()
-        };
+        let txn = put_and_read(&node.name, get("/big"));
         let _unread = call_and_stall(node, "/etcdserverpb.KV/Txn", txn.clone()).await;
         let version = store.try_range(get(&node.name)).await.unwrap().kvs[0].version;
         assert!(version as usize <= CALLS / 2, "{version} were applied");
@@ -163,6 +169,51 @@ async fn unread_answers_to_writes_are_bounded_and_a_refused_write_changes_nothin
     };
     join_all(cluster.nodes().map(stall)).await;
     assert_within_memory(&cluster);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_answers_to_writes_hold_no_copy_of_many_packed_values() {
+    const VALUES: usize = 512;
+    let cluster = Cluster::start(1, 1).await;
+    let store = cluster.stores[0].etcd();
+    let value = |nth: usize| format!("{nth:08}").repeat(4 << 10);
+    for first in (0..VALUES).step_by(64) {
+        let pairs = (first..first + 64).map(|nth| (format!("/packed/{nth:03}"), value(nth)));
+        store.put_all(pairs).await;
+    }
+    // Packing takes half a second. If it is late, this test is only the easier to pass.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    let all = RangeRequest {
+        range_end: "/packed0".into(),
+        ..get("/packed/")
+    };
+    let assert_whole = |kvs: &[KeyValue]| {
+        let values = kvs.iter().map(|kv| &kv.value);
+        assert!(values.eq(&(0..VALUES).map(value).collect::<Vec<_>>()));
+    };
+    let client = |node: &Node| node.etcd().kv().max_decoding_message_size(usize::MAX);
+    let stall = async |node: &Node| {
+        let txn = put_and_read(&node.name, all.clone());
+        let _unread = call_and_stall(node, "/etcdserverpb.KV/Txn", txn.clone()).await;
+        let answer = client(node).txn(txn).await.unwrap().into_inner();
+        let Some(Response::ResponseRange(range)) = &answer.responses[1].response else {
+            panic!("a range is answered by a range");
+        };
+        assert_whole(&range.kvs);
+    };
+    join_all(cluster.nodes().map(stall)).await;
+    let delete = DeleteRangeRequest {
+        key: all.key.clone(),
+        range_end: all.range_end.clone(),
+        prev_kv: true,
+    };
+    let deleted = client(&cluster.caches[0]).delete_range(delete).await;
+    assert_whole(&deleted.unwrap().get_ref().prev_kvs);
+    let peaks: Vec<_> = cluster.nodes().map(Node::peak_memory_bytes).collect();
+    assert!(
+        peaks.iter().all(|&peak| peak < 1024 * MIB as u64),
+        "they took {peaks:?} bytes, where one client's waiting answers are 2 GiB"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
