@@ -227,7 +227,12 @@ impl Cache {
 
     /// A random time in `range`, to keep a fleet from acting in step.
     pub(crate) fn jitter(&self, range: Range<Duration>) -> Duration {
-        range.start + (range.end - range.start).mul_f64(self.random.lock().random())
+        range.start + (range.end - range.start).mul_f64(self.random_share())
+    }
+
+    /// At least zero, and less than one.
+    pub(crate) fn random_share(&self) -> f64 {
+        self.random.lock().random()
     }
 
     fn release_after<T>(&self, change: impl FnOnce(&mut Barrier<Release>) -> T) -> T {

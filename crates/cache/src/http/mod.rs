@@ -1,51 +1,36 @@
-//! The Kubernetes read API: from a request to a proven snapshot or position, and its answer.
+//! The Kubernetes read API: parses and authorizes a request, and hands it to its verb.
 
 mod blocks;
+mod call;
 mod encoding;
 mod list;
 mod objects;
 mod watch;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::Body;
-use futures::{FutureExt, TryFutureExt};
+use futures::FutureExt;
 use http::header::{ACCEPT, CONNECTION, CONTENT_TYPE, RETRY_AFTER, USER_AGENT, WARNING};
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Response, StatusCode, Version};
 use tidemark_history::Revision;
-use tidemark_kube::{Decoded, Freshness, Read, Renderer, Request, Status, Verb, WatchStart};
+use tidemark_kube::{Read, Renderer, Request, Status, Verb, WatchStart};
 use tidemark_net::{Identity, Peer};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 pub use self::blocks::SharedBlocks;
-use crate::index::{Record, Snapshot, View};
+use self::call::Call;
+use crate::index::Record;
 use crate::outflow::{Client, Outflow};
 use crate::selection::unreadable;
-use crate::{Cache, Gzip, Unproven};
+use crate::{Cache, Gzip};
 
 /// States the revision of the snapshot behind a get, a 404 or a list.
 const REVISION_HEADER: HeaderName = HeaderName::from_static("tidemark-revision");
-/// How long a read waits for a revision that the store has not reached, as in kube-apiserver.
-const FUTURE_PATIENCE: Duration = Duration::from_secs(3);
-/// How long a resuming client is held while the window is extended back to it.
-const BACKFILL_PATIENCE: Duration = Duration::from_secs(10);
-
 /// Marks the response of a watch, whose connection may be told to close long after its head left.
 #[derive(Clone)]
-struct Open;
-
-/// One read that is being answered.
-struct Call {
-    cache: Arc<Cache>,
-    read: Read,
-    outflow: Arc<Outflow>,
-    arrived: Instant,
-    may_gzip: bool,
-    /// A node is not told the names of objects that it may not read.
-    may_name_others: bool,
-}
+struct LongLived;
 
 impl Cache {
     /// Answers one request of the Kubernetes API.
@@ -55,7 +40,7 @@ impl Cache {
         let is_closing = peer.connection.closing().now_or_never().is_some();
         // Or the client would send its next request into a connection that is about to close.
         if request.version < Version::HTTP_2
-            && (is_closing || response.extensions().get::<Open>().is_some())
+            && (is_closing || response.extensions().get::<LongLived>().is_some())
         {
             response
                 .headers_mut()
@@ -144,117 +129,6 @@ impl Cache {
             .refusals
             .get_or_create(&[("reason", status.reason)])
             .inc();
-    }
-}
-
-impl Call {
-    /// A refusal that makes clients ask again, each at its own time, and not list again.
-    fn retry_later(&self, why: impl ToString) -> Status {
-        let wait = self
-            .cache
-            .jitter(Duration::from_secs(1)..Duration::from_secs(4));
-        Status::too_many_requests(why.to_string(), wait.as_secs() as u32)
-    }
-
-    /// The error of an answer that would have to hold `record`. A malformed value fails only those
-    /// who select it or held it, but a foreign one may be anybody's.
-    fn unreadable(&self, record: &Record) -> Status {
-        match record.note {
-            Some(Decoded::Foreign(encoding)) if !self.may_name_others => {
-                Status::unreadable_collection(self.read.collection(), encoding)
-            }
-            _ => unreadable(record),
-        }
-    }
-
-    /// Waits for `step`, unless the connection is told to close first.
-    async fn hold<T, E: ToString>(
-        &self,
-        step: impl Future<Output = Result<T, E>>,
-    ) -> Result<T, Status> {
-        tokio::select! {
-            biased;
-            outcome = step => outcome.map_err(|why| self.retry_later(why)),
-            () = self.drained() => Err(self.retry_later("the cache is closing this connection")),
-        }
-    }
-
-    /// A connection that is only being rebalanced should still get its prompt answers.
-    async fn drained(&self) {
-        self.outflow.connection.closing().await;
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
-
-    async fn fresh_view(&self) -> Result<Arc<View>, Status> {
-        let proof = self.cache.barrier().inspect_err(|why| {
-            // The client's next attempt should get the chance of another cache.
-            if *why == Unproven::Stale {
-                self.outflow.connection.close_gracefully();
-            }
-        });
-        self.hold(proof).await
-    }
-
-    async fn any_view(&self) -> Result<Arc<View>, Status> {
-        self.hold(self.cache.any_view()).await
-    }
-
-    /// `view`, or a later one if that has not reached `revision`.
-    async fn view_from(&self, view: Arc<View>, revision: Revision) -> Result<Arc<View>, Status> {
-        if view.revision() >= revision {
-            return Ok(view);
-        }
-        drop(view);
-        // The barrier tells a cache that lags from a revision that does not exist yet.
-        let current = self.fresh_view().await?.revision();
-        let reached = self
-            .cache
-            .history
-            .wait_until(|view| view.revision() >= revision);
-        timeout(FUTURE_PATIENCE, reached)
-            .await
-            .map_err(|_| Status::too_large_revision(revision.0, current.0))
-    }
-
-    /// `view`, or a later one if its window can be extended back to `revision`.
-    async fn view_back_to(&self, view: Arc<View>, revision: Revision) -> Result<Arc<View>, Status> {
-        if view.floor <= revision {
-            return Ok(view);
-        }
-        drop(view);
-        let extended = timeout(BACKFILL_PATIENCE, self.cache.reach_back(revision));
-        let view = self
-            .hold(async {
-                extended
-                    .await
-                    .or(Err("the cache is still fetching older events"))
-            })
-            .await?;
-        if view.floor <= revision {
-            Ok(view)
-        } else {
-            Err(Status::too_old(revision.0, view.floor.0))
-        }
-    }
-
-    /// The state that a get or a list is answered from, and the view that it belongs to.
-    async fn snapshot(&self, freshness: Freshness) -> Result<(Arc<View>, Snapshot), Status> {
-        let view = match freshness {
-            Freshness::Consistent => self.fresh_view().await?,
-            Freshness::Any => self.any_view().await?,
-            Freshness::NotOlderThan(revision) | Freshness::Exact(revision) => {
-                self.view_from(self.any_view().await?, Revision(revision))
-                    .await?
-            }
-        };
-        let Freshness::Exact(revision) = freshness else {
-            return Ok((view.clone(), view.head.clone()));
-        };
-        let view = self.view_back_to(view, Revision(revision)).await?;
-        let snapshot = view
-            .snapshot_at(Revision(revision))
-            .map_err(|_| Status::too_old(revision, view.floor.0))?;
-        Ok((view, snapshot))
     }
 }
 

@@ -1,0 +1,43 @@
+//! Sends a resuming client to another cache, while this one is evacuating or starting.
+
+use std::time::Duration;
+
+use axum::body::Body;
+use http::Response;
+use tidemark_history::Revision;
+use tokio::time::sleep;
+
+use super::live::MIN_SILENT_LIFETIME;
+use crate::Cache;
+use crate::http::{Call, describe, json};
+
+/// If a watch from `after` should be sent off: how long to hold it first.
+pub fn pause(cache: &Cache, after: Revision, bookmarks: bool) -> Option<Duration> {
+    cache.referral(after).or_else(|| {
+        let is_starting = cache.metrics.refills.get() == 0;
+        // A client that takes no bookmarks cannot be sent off in less time than a refill takes.
+        (is_starting && bookmarks && after <= cache.upstream.borrow().revision)
+            .then(|| cache.evacuation.pause_while_starting())?
+    })
+}
+
+/// Ends a watch before it began, and closes its connection. After a 429 client-go would back off
+/// for seconds; after this it asks again at once.
+pub async fn send_off(
+    call: Call,
+    after: Revision,
+    bookmarks: bool,
+    pause: Duration,
+) -> Response<Body> {
+    let mut body = Vec::new();
+    if bookmarks {
+        call.read.renderer().bookmark(&mut body, after.0);
+        sleep(pause).await;
+    } else {
+        sleep(MIN_SILENT_LIFETIME).await;
+    }
+    call.outflow.connection.close_gracefully();
+    let mut response = json(body);
+    describe(&mut response, after, None);
+    response
+}
