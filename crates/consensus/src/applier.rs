@@ -7,7 +7,8 @@ use std::sync::atomic::Ordering;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-use crate::machine::{Machine, apply_entry, replay_entries};
+use crate::apply::{apply_entry, replay_entries};
+use crate::machine::Machine;
 use crate::node::Shared;
 use crate::storage::snapshot::Snapshot;
 use crate::wire::Entry;

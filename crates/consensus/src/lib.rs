@@ -9,6 +9,7 @@
 //! paused single-threaded runtime, a whole cluster replays from its seeds.
 
 mod applier;
+mod apply;
 mod charter;
 mod commands;
 mod config;

@@ -8,9 +8,10 @@ use rand::{RngExt, SeedableRng};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
+use crate::apply::apply_entry;
 use crate::charter::{founder_id, random_id};
 use crate::engine::{Engine, Exit, Overrule, Restart};
-use crate::machine::{Machine, apply_entry};
+use crate::machine::Machine;
 use crate::node::{Request, Shared};
 use crate::storage::{self, Loaded, fatal, snapshot};
 use crate::wire::{Charter, Identity, Position, SnapshotHeader};

@@ -17,7 +17,8 @@ use self::outline::Outline;
 use self::record::{FILE_HEADER_BYTES, RecordFile, TEMPORARY_PREFIX, damaged, decode};
 use self::segments::SEGMENTS;
 use self::snapshot::{SNAPSHOTS, Snapshot};
-use crate::machine::{Machine, replay_entries};
+use crate::apply::replay_entries;
+use crate::machine::Machine;
 use crate::wire::{Charter, Entry, Identity, Position};
 use crate::{Disk, Fatal};
 
