@@ -82,7 +82,7 @@ impl Run<'_> {
             }));
         }
         let read = |(turn, selector): (usize, Selector)| {
-            let route = Route::new(targets.clone(), usize::MAX, turn as u32);
+            let route = Route::new(targets.clone(), turn as u32);
             let mut client = etcd::Client::new(self.dialer.clone(), route, Arc::default());
             let collection = self.writers.catalog.collection(selector).clone();
             let demand = Demand::AtLeast(self.writers.acknowledged());

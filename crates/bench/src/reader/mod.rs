@@ -91,11 +91,11 @@ impl Reader {
             // A cluster without caches is read at its stores.
             _ => (&context.stores, false),
         };
-        let route = Route::new(
-            targets.clone(),
-            if class.one_cache { 1 } else { usize::MAX },
-            u32::from(id.class) * ADDRESSES_PER_CLASS + agent,
-        );
+        let client = u32::from(id.class) * ADDRESSES_PER_CLASS + agent;
+        let mut route = Route::new(targets.clone(), client);
+        if class.one_cache {
+            route.keep_to_first();
+        }
         let dialer = context.dialer.clone();
         let source = if kube {
             let shared = (class.protocol == Protocol::Http2)

@@ -25,14 +25,18 @@ pub struct Route {
 pub struct Attempt(Vec<usize>);
 
 impl Route {
-    /// The client uses only the first `most` servers.
-    pub fn new(servers: Servers, most: usize, client: u32) -> Self {
+    pub fn new(servers: Servers, client: u32) -> Self {
         Self {
             client,
-            visited: vec![false; servers.len().min(most)],
+            visited: vec![false; servers.len()],
             servers,
             place: None,
         }
+    }
+
+    /// Confines the client to the first server.
+    pub fn keep_to_first(&mut self) {
+        self.visited.truncate(1);
     }
 
     /// Moves to the server with the fewest clients, or to none if the attempt is used up.
@@ -77,7 +81,7 @@ mod tests {
         let targets = Target::resolve_all(&urls).await.unwrap();
         let servers: Servers = targets.into_iter().map(Arc::new).collect();
         (0..clients)
-            .map(|client| Route::new(servers.clone(), usize::MAX, client))
+            .map(|client| Route::new(servers.clone(), client))
             .collect()
     }
 
