@@ -12,7 +12,7 @@
 
 use std::cell::RefCell;
 
-use bytes::{BufMut, Bytes};
+use bytes::BufMut;
 use tidemark_history::{Record, Revision, Value, ValueRef};
 use tidemark_proto::mvccpb::KeyValue;
 use tidemark_proto::tidemark::v1::Block;
@@ -204,15 +204,8 @@ pub fn decompress(frame: &[u8], raw_length: usize, block: &mut Vec<u8>) -> Resul
 }
 
 /// The uncompressed payload of a block received from `Scan`, ready for [`crate::packed::Reader`].
-pub fn unpack(block: &Block) -> Result<Bytes, Malformed> {
-    let raw_length = block.raw_length as usize;
-    if block.compressed {
-        let mut raw = Vec::new();
-        decompress(&block.payload, raw_length, &mut raw)?;
-        Ok(raw.into())
-    } else if block.payload.len() == raw_length {
-        Ok(block.payload.clone())
-    } else {
-        Err(Malformed::WrongLength(raw_length))
-    }
+pub fn unpack(block: &Block) -> Result<Vec<u8>, Malformed> {
+    let mut raw = Vec::new();
+    decompress(&block.payload, block.raw_length as usize, &mut raw)?;
+    Ok(raw)
 }

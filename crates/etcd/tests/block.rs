@@ -40,7 +40,6 @@ fn pack(entries: &[Entry]) -> Vec<u8> {
 fn compressed(raw: &[u8]) -> Block {
     Block {
         raw_length: raw.len() as u32,
-        compressed: true,
         payload: block::compress(raw).into(),
         ..Block::default()
     }

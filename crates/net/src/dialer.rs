@@ -145,11 +145,6 @@ impl Security {
     }
 }
 
-/// Whether `url` names this machine by a loopback address.
-pub fn is_loopback_url(url: &str) -> bool {
-    Target::parse(url).is_ok_and(|target| target.is_loopback())
-}
-
 /// Checks a server's URL and returns it as `scheme://host:port`. Suits clap's `value_parser`.
 pub fn parse_url(url: &str) -> anyhow::Result<String> {
     Target::parse(url).map(|target| target.url(target.scheme()))

@@ -24,7 +24,7 @@ mod tls;
 pub use accept::Listener;
 pub use capacity::raise_open_file_limit;
 pub use connection::{Connection, Peer};
-pub use dialer::{Dialer, endpoint, is_loopback_url, parse_url};
+pub use dialer::{Dialer, endpoint, parse_url};
 pub use headroom::keep_headroom;
 pub use identity::{Identity, Role};
 pub use security::{Security, SecurityArgs};

@@ -15,7 +15,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tidemark_etcd::{block, packed};
 use tidemark_history::{KeyRange, Revision};
-use tidemark_net::{is_loopback_url, threads};
+use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
 use tidemark_proto::tidemark::v1::refill_client::RefillClient;
@@ -288,8 +288,6 @@ impl<'a> Source<'a> {
             key,
             range_end,
             min_revision,
-            // On loopback, copying packed values costs less than squeezing them further.
-            compress: !is_loopback_url(&self.member.url),
         };
         let mut blocks = self.patience.wait(client.scan(request)).await?.into_inner();
         let mut next = Some(

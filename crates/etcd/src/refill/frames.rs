@@ -64,18 +64,6 @@ pub struct Frame {
     pub raw_length: usize,
 }
 
-impl Frame {
-    /// Not worth sharing, as making it is only a copy.
-    pub fn uncompressed(entries: &[Entry<'_>], scratch: &mut Vec<u8>) -> Self {
-        scratch.clear();
-        packed::write(entries, scratch);
-        Self {
-            payload: Bytes::copy_from_slice(scratch),
-            raw_length: scratch.len(),
-        }
-    }
-}
-
 #[derive(Default)]
 pub struct Frames(Mutex<Kept>);
 

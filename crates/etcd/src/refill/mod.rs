@@ -21,11 +21,11 @@ use crate::grpc::protobuf::{field_len, put_field};
 use crate::grpc::{self, Outlet, Reply};
 use crate::{Backend, Error, access, bulk};
 pub use frames::SharedFrames;
-use frames::{Frame, Frames, Lineage};
+use frames::{Frames, Lineage};
 
 const MAX_PARTS: u32 = 4096;
 /// `Block.payload`.
-const PAYLOAD: u32 = 6;
+const PAYLOAD: u32 = 5;
 
 fn authorized_keys<B>(call: &Call<B>, key: &[u8], range_end: &[u8]) -> Result<KeyRange, Error> {
     crate::validate::key(key)?;
@@ -80,18 +80,14 @@ pub async fn scan<B: Backend>(mut call: Call<B>) -> Reply {
     );
     let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
     let lineage = (view.identity.0, call.front.backend.replaced_head());
-    let frames = request
-        .compress
-        .then(|| (call.front.frames.join(), lineage));
+    let frames = call.front.frames.join();
     threads::pool().spawn(async move {
         let positions = snapshot.positions(&keys);
-        let sending = send_blocks(&mut outlet, header, snapshot, positions, frames.as_ref());
+        let sending = send_blocks(&mut outlet, header, snapshot, positions, &frames, lineage);
         let outcome = bulk::within_lifetime(sending).await;
         outlet.finish(outcome).await;
         drop(slot);
-        if let Some((frames, _)) = frames {
-            frames.linger().await;
-        }
+        frames.linger().await;
     });
     Ok(response)
 }
@@ -112,13 +108,14 @@ async fn view_from<B: Backend>(
     }
 }
 
-/// Sends the records at `positions`, compressed if there are `frames` to share.
+/// Sends the records at `positions`.
 async fn send_blocks<N>(
     outlet: &mut Outlet,
     header: Option<ResponseHeader>,
     snapshot: Snapshot<N>,
     positions: Range<usize>,
-    frames: Option<&(Arc<Frames>, Lineage)>,
+    frames: &Frames,
+    lineage: Lineage,
 ) -> Result<(), Status> {
     let mut records = snapshot.records().slice(positions);
     let (mut entries, mut scratch) = (Vec::new(), Vec::new());
@@ -132,16 +129,12 @@ async fn send_blocks<N>(
                 break;
             }
         }
-        let frame = match frames {
-            Some((frames, lineage)) => frames.compress(*lineage, &entries, &mut scratch).await,
-            None => Frame::uncompressed(&entries, &mut scratch),
-        };
+        let frame = frames.compress(lineage, &entries, &mut scratch).await;
         let block = Block {
             header,
             revision: snapshot.revision.0,
             count: entries.len() as u32,
             raw_length: frame.raw_length as u32,
-            compressed: frames.is_some(),
             payload: Bytes::new(),
         };
         grpc::put_prefix(

@@ -120,7 +120,7 @@ async fn a_restart_storm_costs_the_store_one_copy_for_each_cache() {
         .expect("restart.controllers.synced", |synced| synced == 20.0)
         .expect("restart.controllers.received_mb", |mb| mb > 19.0 * DATA_MB)
         .expect("restart.stores.total_sent_mb", |mb| {
-            // A refill travels packed, to a third or less.
+            // A refill travels compressed, to a fifth or less.
             mb > 0.0 && mb < 3.0 * 1.5 * DATA_MB / 5.0 + stream_mb
         });
 }

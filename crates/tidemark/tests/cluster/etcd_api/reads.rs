@@ -109,10 +109,8 @@ async fn split_and_scan_copy_a_range_exactly() {
     let cluster = chain(Cluster::builder()).await;
     let store = cluster.stores[0].etcd();
     load(&store, PREFIX, 3000, 2000).await;
-    let cases = cluster
-        .nodes()
-        .flat_map(|node| [(node, false), (node, true), (node, true), (node, true)]);
-    for (round, (node, compress)) in cases.enumerate() {
+    let cases = cluster.nodes().flat_map(|node| [node; 4]);
+    for (round, node) in cases.enumerate() {
         // Each scan follows one that saw nearly the same records.
         match round % 2 {
             0 => {
@@ -145,11 +143,10 @@ async fn split_and_scan_copy_a_range_exactly() {
                 key: part[0].clone(),
                 range_end: part[1].clone(),
                 min_revision,
-                compress,
             };
             let mut blocks = refill.scan(request).await.unwrap().into_inner();
             while let Some(block) = blocks.message().await.unwrap() {
-                assert_eq!((block.revision, block.compressed), (min_revision, compress));
+                assert_eq!(block.revision, min_revision);
                 let raw = block::unpack(&block).unwrap();
                 let records = packed::Reader::default()
                     .read(&raw, |entry, value| entry.to_record_with(value, ()))
