@@ -54,6 +54,22 @@ impl Selection {
         self.filter.is_none().then(|| self.rest.len())
     }
 
+    /// All the matches, if finding and writing them is no more work than a get.
+    pub fn if_tiny(&self) -> Option<Vec<Arc<Record>>> {
+        const MAX_CANDIDATES: usize = 32;
+        const MAX_BYTES: usize = 32 << 10;
+        if self.rest.len() > MAX_CANDIDATES {
+            return None;
+        }
+        let (mut matches, mut bytes) = (Vec::with_capacity(self.rest.len()), 0);
+        self.look_at(0..MAX_CANDIDATES, |record| {
+            bytes += record.key.len() + record.value.len();
+            matches.push(record.clone());
+            bytes <= MAX_BYTES
+        });
+        (bytes <= MAX_BYTES).then_some(matches)
+    }
+
     /// Estimates what taking up to `limit` matches costs, as bytes to send.
     pub fn cost_bytes(&self, limit: usize) -> usize {
         let most = match self.filter {

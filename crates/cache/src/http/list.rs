@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use http::Response;
+use tidemark_history::HistoryId;
 use tidemark_kube::{Continue, Freshness, ListMeta, Renderer, Status};
 use tidemark_net::Identity;
 
@@ -85,20 +86,55 @@ pub async fn list(
     drop(view);
 
     let limit = limit.map_or(usize::MAX, |limit| limit as usize);
-    let mut objects = Objects::admit(&call, selection, limit).await?;
-    let mut meta = ListMeta {
+    let meta = ListMeta {
         revision: revision.0,
-        next: None,
-        remaining: None,
+        ..ListMeta::default()
     };
+    let tiny = selection.if_tiny();
+    let mut response = match tiny.filter(|all| all.len() <= limit && bad.selected.is_none()) {
+        Some(records) => at_once(&call, &meta, &records),
+        None => in_turn(&call, identity, meta, selection, limit, bad.selected).await?,
+    };
+    describe(
+        &mut response,
+        revision,
+        bad.passed_over.as_deref().filter(|_| call.may_name_others),
+    );
+    Ok(response)
+}
+
+/// Like a get, a tiny list costs less to answer than to admit and keep track of.
+fn at_once(call: &Call, meta: &ListMeta, records: &[Arc<Record>]) -> Response<Body> {
+    let lengths = records.iter().map(|record| record.value.len() + 64);
+    let mut body = Vec::with_capacity(256 + lengths.sum::<usize>());
+    let mut renderer = call.read.renderer();
+    renderer.list_head(&mut body, meta);
+    let mut framing = Framing::FirstItem;
+    for record in records {
+        std::mem::replace(&mut framing, Framing::Item).write(&mut body, &mut renderer, record);
+    }
+    body.extend_from_slice(Renderer::LIST_TAIL);
+    call.cache.metrics.sent_bytes.inc_by(body.len() as u64);
+    json(body)
+}
+
+/// Waits for admission, then streams one page, unless that would hold the `unreadable` record.
+async fn in_turn(
+    call: &Call,
+    identity: HistoryId,
+    mut meta: ListMeta,
+    selection: Selection,
+    limit: usize,
+    unreadable: Option<Arc<Record>>,
+) -> Result<Response<Body>, Status> {
+    let mut objects = Objects::admit(call, selection, limit).await?;
     let page_end = end_page(&mut objects.selection, limit).await;
     if let Some((last, remaining)) = &page_end {
-        meta.next = Some(Continue::after(identity.0, revision.0, &last.key));
+        meta.next = Some(Continue::after(identity.0, meta.revision, &last.key));
         meta.remaining = remaining.map(|remaining| remaining as u64);
     }
-    if let Some(record) = bad
-        .selected
-        .filter(|bad| page_end.is_none_or(|(last, _)| bad.key <= last.key))
+    if let Some(record) =
+        unreadable.filter(|bad| page_end.is_none_or(|(last, _)| bad.key <= last.key))
     {
         return Err(call.unreadable(&record));
     }
@@ -107,24 +143,10 @@ pub async fn list(
     let mut head = Vec::new();
     renderer.list_head(&mut head, &meta);
     let is_gzipped = objects.is_gzipped;
-    let pieces = objects.pieces(
-        &call,
-        renderer,
-        Framing::Item,
-        head,
-        Renderer::LIST_TAIL.to_vec(),
-    );
-    let mut response = encoding::streamed(
-        Registered::new(&call.cache, call.outflow.clone()),
-        is_gzipped,
-        pieces,
-    );
-    describe(
-        &mut response,
-        revision,
-        bad.passed_over.as_deref().filter(|_| call.may_name_others),
-    );
-    Ok(response)
+    let tail = Renderer::LIST_TAIL.to_vec();
+    let pieces = objects.pieces(call, renderer, Framing::Item, head, tail);
+    let outflow = Registered::new(&call.cache, call.outflow.clone());
+    Ok(encoding::streamed(outflow, is_gzipped, pieces))
 }
 
 /// Cuts `selection` down to `limit` matches. If that leaves any out, returns the page's last
