@@ -311,7 +311,9 @@ async fn neither_compaction_nor_the_windows_end_makes_an_idle_watcher_relist() {
         ))
         .await;
     until("the window to move past the watcher", async || {
-        store.compact(store.put_pod("busy", "n2").await).await;
+        let written = store.put_pod("busy", "n2").await;
+        cache.reached(written).await;
+        store.compact(written).await;
         cache.metric("tidemark_cache_window_floor").await > (start + 5) as f64
     })
     .await;

@@ -29,7 +29,9 @@ async fn watches_on_a_congested_stream_get_everything_or_an_unbroken_run_and_too
         streams.push(stream);
     }
     let written = rewrite(&store, "/registry/p/a", "x", 20_000).await;
-    store.compact(*written.last().unwrap()).await;
+    let last = *written.last().unwrap();
+    cluster.caches[0].reached(last).await;
+    store.compact(last).await;
 
     let read_all = async |mut stream: Watch| {
         let mut received = BTreeMap::<i64, usize>::new();
@@ -135,6 +137,7 @@ async fn a_deletion_at_the_compaction_revision_survives() {
     etcd.put("/registry/a", "1").await;
     let deleted = etcd.delete("/registry/a").await;
     etcd.put("/registry/b", "1").await;
+    cluster.caches[1].reached(deleted - 1).await;
     etcd.compact(deleted).await;
 
     let check = async |etcd: Etcd| {

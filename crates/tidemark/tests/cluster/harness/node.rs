@@ -151,6 +151,14 @@ impl Node {
         .await;
     }
 
+    /// Waits until a cache has applied `revision`, so that compacting there cannot overtake it.
+    pub async fn reached(&self, revision: i64) {
+        until(&format!("{} to catch up", self.name), async || {
+            self.metric("tidemark_cache_revision").await >= revision as f64
+        })
+        .await;
+    }
+
     /// An administrator's etcd client, with a connection of its own.
     pub fn etcd(&self) -> Etcd {
         Etcd::new(&self.security, &self.etcd_url)
