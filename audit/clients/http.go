@@ -136,6 +136,8 @@ func (r *run) readHTTP(ctx context.Context, rng *rand.Rand, server string) {
 	span := pick(rng, keyIn(rng, Hot).Span(), keyIn(rng, Hot).Span(), hotNamespace(rng), hotNamespace(rng), Leased, Quiet)
 	if rng.IntN(150) == 0 {
 		span = Pods
+	} else if rng.IntN(20) == 0 {
+		span = keyIn(rng, Bulk).Span()
 	}
 	read := Read{Filter: randomFilter(rng, span), Freshness: pick(rng, Consistent, Consistent, Consistent, Any, AtLeast, Exact)}
 	if read.Freshness == Exact && span.Len() == 1 {

@@ -79,6 +79,9 @@ func (r *run) follow(w *Watch, response *http.Response, at *position, pause func
 				if len(line) > 0 {
 					r.breach("%s ended a watch cleanly inside a line", w.Server)
 				}
+				if response.ProtoMajor == 1 && !response.Close {
+					r.breach("%s did not say that it closes an HTTP/1.1 connection after a watch", w.Server)
+				}
 			}
 			r.count(fmt.Sprintf("HTTP watch ended, cleanly %t", w.Clean))
 			return

@@ -107,7 +107,7 @@ type Object struct {
 	} `json:"spec"`
 }
 
-var padding = strings.Repeat("0123456789abcdefghijklmnopqrstuvwxyz-", 1000)
+var padding = strings.Repeat("0123456789abcdefghijklmnopqrstuvwxyz-", 8000)
 
 // Object builds what this value stores under key.
 func (v Value) Object(key Key) Object {
@@ -117,12 +117,25 @@ func (v Value) Object(key Key) Object {
 	}
 	o.Metadata.Namespace, o.Metadata.Name = key.Place()
 	o.Metadata.Labels.App = v.App()
-	length := v.mixed() >> 16 % 200
-	if Bulk.Has(key) {
-		length += 30_000
-	}
-	o.Spec.Value, o.Spec.NodeName, o.Spec.Padding = v, v.Node(), padding[v.mixed()%37:][:length]
+	o.Spec.Value, o.Spec.NodeName, o.Spec.Padding = v, v.Node(), padding[v.mixed()%37:][:v.paddingLength(key)]
 	return o
+}
+
+// paddingLength puts values on both sides of the sizes at which a server treats them differently:
+// it packs those of 1 to 256 KiB, and admits a get of over 60 KiB like a list.
+func (v Value) paddingLength(key Key) uint64 {
+	length, draw := v.mixed()>>16%200, v.mixed()>>10%64
+	switch {
+	case Bulk.Has(key) && draw == 0:
+		return length + 270_000
+	case Bulk.Has(key) && draw <= 4:
+		return length + 70_000
+	case Bulk.Has(key):
+		return length + 23_000
+	case draw < 16:
+		return length + 1_000
+	}
+	return length
 }
 
 // Filter is what a read or a watch selects.
