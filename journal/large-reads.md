@@ -46,3 +46,19 @@ count and its highest revision, which within one history decide its contents exa
 | 2 | 1.04, 1.47 | 46 MB |
 
 We had guessed that a negative level would win. It saves little CPU and sends 60% more.
+
+## A write's answer
+
+**Problem.** A write's answer was built whole, and then waited for memory. That was cheap while it shared its values.
+Once they were packed, each of 512 waiting answers held an unpacked copy. Unread transactions that each read 16 MiB,
+sent to a member and through a cache, took the member to 5.2 GB and the cache to 0.8.
+
+| Option | Drawback |
+|---|---|
+| Count bytes at admission | They are not known until the write is applied, and then it cannot be refused |
+| Measure, claim memory, then unpack (not built) | A claim is capped at 64 MiB, and an answer may be 2 GiB |
+| Write the answer from its records, as a read's | It holds its snapshot while it waits and while it leaves, five minutes at most for each |
+
+**Choice: the last** (`etcd/src/kv/outcome.rs`, 1b20946). A cache decoded such answers whole, so it now pipes a write that
+may return more than four values, on a connection of its own. The same test peaks at 0.16 GB in the member and 0.25 in
+the cache (one run each way).

@@ -60,4 +60,21 @@ half of what remains is searching the tree. Looking up 32 keys in step, as a lis
 **The regression is only partly gone.** On the idle machine, with values packed as well, `leader-killed` gave 3.6 (the
 machine's first run), 2.2 and 2.1 s, and 3.4, 2.6 and 2.4 s with 32 worker threads. d9b89de was not run again.
 Shared, one directory loaded in 2.8 s and then in 1.4, the difference being the kernel's time to supply memory, and
-catching up took 0.6 s more. Packing values as they are loaded would touch a third as much.
+catching up took 0.6 s more.
+
+## Packing values while a snapshot loads
+
+A member loads its snapshot unpacked and packs it afterwards. A prototype chose bases in order on the loading thread, so
+that a seed still replays, and packed each block on all cores as it arrived. The `timings` example with 200,000 values
+of 5 KB, alternately, on a machine at a load of about 40:
+
+| | Packed afterwards | Packed while loading |
+|---|---|---|
+| Growth of resident memory | 949 to 963 MiB | 338 to 347 MiB |
+| Seconds on 8 cores | 0.84, 0.70, 1.16, 1.11, 0.56, 0.98 | 0.93, 0.83, 0.85, 0.88, 0.98, 0.90 |
+| on 4 | 0.90, 0.27, 0.28 | 0.65, 0.77, 0.49 |
+| on 2 | 0.30, 0.67, 1.64 | 0.79, 1.11, 1.39 |
+
+**Not kept.** It takes a third of the memory, but is no faster: it lost 7 of 12 pairs, and its best time is nearly twice
+the best without it. The wide spread without it is probably the kernel's time to supply memory. A whole member, which
+also replays its log unpacked, was not measured, nor were real pods or more cores. The prototype was not committed.
