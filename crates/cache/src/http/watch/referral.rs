@@ -14,7 +14,7 @@ use crate::http::{Call, describe, json};
 /// If a watch from `after` should be sent off: how long to hold it first.
 pub fn pause(cache: &Cache, after: Revision, bookmarks: bool) -> Option<Duration> {
     cache.referral(after).or_else(|| {
-        let is_starting = cache.metrics.refills.get() == 0;
+        let is_starting = cache.metrics.refills.get() == 0 && !cache.is_filled();
         // A client that takes no bookmarks cannot be sent off in less time than a refill takes.
         (is_starting && bookmarks && after <= cache.upstream.borrow().revision)
             .then(|| cache.evacuation.pause_while_starting())?
