@@ -31,7 +31,6 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
         .map(|address| security.bind(address))
         .transpose()?;
     let (cache, upkeep) = Cache::new(options.settings, catalog, security.dialer(), rand::random())?;
-    tidemark_net::keep_headroom(cache.history.growing_edge())?;
 
     let mut registry = Registry::default();
     registry.register_collector(Box::new(Exporter(cache.clone())));

@@ -5,7 +5,6 @@
 //! touches a socket, a disk or a clock.
 
 mod cursor;
-mod edge;
 mod history;
 mod key_range;
 mod record;

@@ -39,17 +39,7 @@ pub fn assemble(
     dialer: Dialer,
     shutdown: CancellationToken,
 ) -> (Router, impl Future<Output = Result<(), Fatal>> + Send) {
-    assemble_around(Replica::default(), config, limits, disk, dialer, shutdown)
-}
-
-pub(crate) fn assemble_around(
-    replica: Replica,
-    config: Config,
-    limits: Limits,
-    disk: Arc<dyn Disk>,
-    dialer: Dialer,
-    shutdown: CancellationToken,
-) -> (Router, impl Future<Output = Result<(), Fatal>> + Send) {
+    let replica = Replica::default();
     let published = replica.0.published();
     let (seed, election_timeout) = (config.seed, config.election_timeout);
     let (node, runner) = Node::new(config, replica, disk, dialer);

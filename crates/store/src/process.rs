@@ -14,9 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Limits;
-use crate::assembly::assemble_around;
-use crate::replica::Replica;
+use crate::{Limits, assemble};
 
 /// The flags of `tidemark store`.
 #[derive(Clone, Debug, clap::Args)]
@@ -119,10 +117,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     let disk = Arc::new(options.seat.open_disk()?);
     tracing::info!(name = config.name, address = %listener.local_addr(), "store listening");
 
-    let replica = Replica::default();
-    tidemark_net::keep_headroom(replica.0.published().history().growing_edge())?;
-    let (routes, member) =
-        assemble_around(replica, config, limits, disk, security.dialer(), shutdown);
+    let (routes, member) = assemble(config, limits, disk, security.dialer(), shutdown);
     // The port outlives the member, which needs it to hand over its leadership.
     let stopped = CancellationToken::new();
     let member = async {
