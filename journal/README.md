@@ -14,11 +14,17 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | **Store and cache** | |
 | [mvcc-watch-and-progress](mvcc-watch-and-progress.md) | What a watch and a progress notification prove, and what they do not |
 | [history-structure](history-structure.md) | One structure for the keys, past states and watchers of both servers |
+| [packed-values](packed-values.md) | Holding values in a third of their size, so that a restart touches less memory |
 | [large-reads](large-reads.md) | Sending gigabytes over gRPC in little memory |
 | [accepting-a-storm](accepting-a-storm.md) | Accepting a whole fleet's connections at once |
+| [tls-cost](tls-cost.md) | What TLS costs a storm |
+| [waiting](waiting.md) | Bounding the requests that wait |
 | **Cache** | |
 | [barrier](barrier.md) | How a read is proven fresh, and in how many round trips |
-| [refill](refill.md) | Getting a restarted cache its data, with no revision pinned |
+| [refill](refill.md) | Getting a restarted cache its data, with no revision pinned; from the members, a cache or a checkpoint |
+| [feed](feed.md) | Keeping up with many writes, and leaving a silent member |
+| [admission](admission.md) | Who goes first: agents, controllers and greedy clients |
+| [moving-watchers](moving-watchers.md) | Draining, rebalancing, and a cache that compaction overtook |
 | [bulk-transfer](bulk-transfer.md) | Rendering and compressing a large answer once for all its readers |
 | [fan-out](fan-out.md) | Waking a watcher for each event, or in batches |
 | [object-decoding](object-decoding.md) | Reading each object's JSON once, and splicing in its revision |
@@ -35,6 +41,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [new-history](new-history.md) | The first revision after a restore |
 | **Checking and measuring** | |
 | [checker](checker.md) | Checking every byte of a fleet's answers with no clock |
+| [simulator-cost](simulator-cost.md) | How much of a figure is the fleet simulator's |
 | [simulation](simulation.md) | The seeded simulation, and the bugs planted to test it |
 | [independent-check](independent-check.md) | The audit's runs, and what it missed |
 | [peer](peer.md) | How kube-apiserver and etcd were tuned for the comparison |

@@ -67,6 +67,10 @@ Zen 5 machine, thousand gets a second in three runs of 2 s:
 | 16 | 95, 281, 288 | 319, 460, 471 |
 | 8 | 187, 217, 223 | 176, 206, 256 |
 
+Lists of ten small objects reached only 119,000 to 132,000 a second beside those gets, and their profile showed
+the locks of the lane and of the open answers. A list of up to 32 objects and 32 KiB is now answered like a get (`86fa08f`):
+296,000 to 349,000, in three alternating runs with 4,096 clients on the shared machine.
+
 ## Counting answers was not enough
 
 Ten times the bulk lane's queue is refused in about 250 MB. But that test failed on a starved machine, at 1.4 GB:
@@ -75,4 +79,4 @@ were not counted at all. A lane now counts the last two pieces of each answer, w
 large gets pass through it. With the client stopped again and again, the same test peaks at 229 to 247 MB.
 
 Not counted: a live event of that size in a stalled watcher, which only the stall timeout bounds, and unread
-gets of up to 60 KiB.
+gets of up to 60 KiB and lists of up to 32 KiB.

@@ -70,9 +70,9 @@ The hope was half; the gain is a fifth, and small or spaced objects lose a littl
 decides whatever the bitmaps do not vouch for. A test compares the two on every text of up to six tokens,
 and the `object` fuzz target ran 25 million inputs with no fault.
 
-## Memory: the goal is missed
+## Memory, before values were packed
 
-The peak is still 3.2 GB for 2.1 GB of live data, against a goal of about 2.9.
+The peak was 3.2 GB for 2.1 GB of live data, against a goal of about 2.9.
 
 - With no reader, a cache holds 1.22 times its live data plus 110 MiB. Most of that ratio is mimalloc's
   size classes, which are up to 25% apart.
@@ -94,7 +94,7 @@ that had been sniffed for HTTP/2. The first read now takes the whole request.
 Memory levels off. At 6,000 writes a second with a window of 5 s (150 MiB), it went from 1,173 to 1,181 MiB
 over the last 50 s. It does not fall after a storm: the window grows into what was freed.
 
-Next: fewer worker threads on a large machine, and then slabs for values that fit more closely.
+None of that was enough. [Packing the values](packed-values.md) was, and it also made clearing pages ahead of a refill needless.
 
 ## Catching up
 

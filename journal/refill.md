@@ -14,7 +14,7 @@ any member at whatever revision it has from R on. Replaying the watch over that 
 revision of any part, makes it exact. So a part can be resumed at any key on any member, and the same
 logic pages through plain etcd.
 
-## Options
+## Raw or compressed
 
 Seconds from process start to a published state, three caches at once, Tidewater's size, loopback on
 32 idle cores.
@@ -36,22 +36,40 @@ caches: clearing fresh pages 5.2, JSON 5.6, copies in the caches 4.8, copies and
 5.0. It is bound by memory traffic, and a tenth of the bytes through the kernel costs less than
 inflating them.
 
-## A copy from a running cache
+## A checkpoint, a running cache, or the members
 
-A cache's etcd side serves the same Split and Scan, so `--upstream` may name a cache, and chains are
-tested. It is the same code on both ends, so it spares the store but cannot be faster, and it does
-nothing when all caches restart together. We did not time it apart.
+Values are now [held packed](packed-values.md), and travel so. `3ac327f` has the other side of the comparison: a
+cache writes its state to a file every few seconds, and at a restart loads that and catches up by its feed. The
+file is used only if it has the store's identity and no higher a revision. It left in `74fce8a`.
 
-## Not built
+Three restarts of all caches for each row, alternating, at Tidewater's size and peak writes.
 
-**A local checkpoint plus catch-up.** It would save the transfer but not the page clearing or the
-decoding, which are half the cost, unless the file were mapped with its decoded form. It has to be
-rewritten often to stay within the store's history, at 2 GB a time on every cache, it needs a proof
-that it belongs to this history, and the goal is for caches that start with nothing. So this side of
-the comparison is an argument, not a measurement.
+| | Loopback: agents' p99, s | Write p99 before the restart, ms | 47 machines: slowest fill, s | Agents' p99, s |
+| --- | --- | --- | --- | --- |
+| **From the members, under zstd** | 1.16 to 1.36 | 6 to 10 | 0.94 to 1.15 | 1.43 to 1.82 |
+| The same on 12 streams, not 24 | | | 0.88 to 0.98 | 1.35 to 1.52 |
+| From the members, without zstd | 1.06 to 1.26 | 6 to 10 | 1.65 to 1.74 | 2.18 to 2.24 |
+| A checkpoint every 2 s | 1.05 to 1.17 | 140 to 222 | | |
+| A checkpoint every 10 s | 1.07 to 1.19 | 122 to 145 | 0.54 to 0.69 | 1.12 to 1.27 |
 
-**An index first, so that agents need not wait for all 2 GB.** Only a decoded value says which node
-it belongs to, so either the store learns JSON or a running cache sends the index. Agents reach every
-cache at random and between them want a third of the data from each, so at best it would cut their
-wait to a third, on cores that the controllers' copy needs in the same second. It is what we would try
-next for the 10 GB case, where the refill takes 2.9 s.
+The loopback runs had no huge pages, and one disk for all. The links carried about 500 MB/s into each cache. One cache
+alone filled from the members in 0.64 to 0.83 s, and from the two other caches' etcd ports in 0.75 to 1.02 s.
+
+**The checkpoint is faster,** by 0.1 s on loopback and 0.3 s across machines, at its best: a few seconds old and still
+in the page cache. We had expected more, but decoding is most of a refill and it saves none of that. For this each
+cache writes 640 MB every few seconds, which ruins write latency if a member shares the disk. It does nothing for a
+new machine or after a long outage, and etcd's identity is too weak a proof for it. So caches keep no disk.
+
+Leaving out zstd gains 0.1 s on loopback, and `74fce8a` did so for loopback only. The test of a relist storm then
+failed, as the store sent twice the bytes. `cb47301` went back to one way for all.
+
+## Not built: an index first
+
+Agents could be served before the rest has arrived if the cache knew which objects are whose. But only a decoded
+value says so, so either the store learns JSON or a running cache sends the index. And agents reach every cache at
+random, so between them they want something from every block. Packing gives most of what we wanted from it: agents
+wait for 0.3 GB on the wire and 0.6 GB of values in memory, not 2 GB.
+
+What is left, in core-seconds for three caches without zstd: JSON 3, clearing pages 2.6, unpacking 1.7, everything else
+in the caches 3, and the members 3. Next would be to send each value's labels and layout with it, decoded once by a
+running cache or a member, which would save the JSON and the unpacking.

@@ -117,7 +117,9 @@ twelve times a second, and the caches' barriers more often than the probes. So I
 
 In the last row one further phase, hit by other work, had 8 and a p99 of 23 ms. The idle machine keeps its memory, has
 no such stalls, and gained nothing: p99 was 4.4 to 6.9 ms with it and 4.2 to 5.4 without in the same phases, three runs,
-always in that order. So it may cost a little there. It stays because the loss it prevents is several times larger.
+always in that order. So it may cost a little there. Once values were [packed](packed-values.md), new ones reused the memory
+of those just before them. List p99 was then 2.4 to 4.3 ms with it and 3.6 to 3.7 without (shared; a third run without it met
+a load of 80), so it left in `c503a6a`.
 
 **Snapshots still show.** Idle, with compaction running, over six runs:
 
