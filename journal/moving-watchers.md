@@ -16,7 +16,7 @@ resumed them.
 | **Send away whoever comes back, for 3 s** | Eight tries with doubling pauses, and no state for any client |
 
 A lone cache's watchers hear "too old" up to 3 s later than before. A balancer that counts connections prefers the emptied
-cache, so `/readyz` fails for those 3 s. One that also makes no health check defeats all this.
+cache, so `/readyz` fails for those 3 s. Behind one that makes no health check, [half of its watchers still relist](balancer.md).
 
 The simulation now fails a run in which a watch under way gets "too old" from a window that was never trimmed. Three of
 300 seeds catch the old behaviour. We also found that a cache which had ever seen its history replaced never extended

@@ -84,11 +84,10 @@ To check the model, HAProxy 2.6 was put in front of three caches: `tidewater --s
 | --- | --- | --- | --- |
 | The simulator's | 273, 274, 273 | 0.23, 0.23, 0.23 | 0.31, 0.35, 0.32 |
 | HAProxy with no health checks | 274, 273, 273 | 0.25, 0.24, 0.24 | 0.63, 0.80, 0.47 |
-| HAProxy as in `deploy/haproxy.cfg` | 409, **1**, 410 | 0.62, 0.63, 0.78 | 0.94, 0.93, 1.16 |
+| HAProxy checking `/readyz`, as `deploy/haproxy.cfg` then did | 409, **1**, 410 | 0.62, 0.63, 0.78 | 0.94, 0.93, 1.16 |
 | The same, checking a dead cache every 20 ms | 410, **1**, 409 | 0.82, 0.76, 0.59 | 1.05, 1.16, 0.72 |
 
 So the simulator matches HAProxy without checks. **Checks on `/readyz` cost about half a second, and left one cache empty in
-every run.** Probably a cache that is marked down gets nobody until it is full, and by then the others hold the fleet; we did not
-trace it. They are not simulated: they would take a faulty cache out of the clients' sight, and a thousand workers would each
-make their own. Without them, a client that leaves a cache avoids it on its next attempt, or the emptiest cache, which may
-be the broken one, would get it straight back.
+every run**, until [the configuration was changed](balancer.md). Checks are not simulated: they would take a faulty cache out of
+the clients' sight, and a thousand workers would each make their own. Without them, a client that leaves a cache avoids it on
+its next attempt, or the emptiest cache, which may be the broken one, would get it straight back.
