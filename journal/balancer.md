@@ -7,7 +7,7 @@ checks, a balancer that counts connections returns watchers to the cache that ha
 Both were tried with HAProxy 2.6 on loopback, in front of three caches, with TLS:
 
 - **Restart:** `tidemark bench tidewater --scale 0.1 --cluster FILE`, with the balancer as every cache's address in the file.
-  Five rounds, alternating, every answer checked. The machine was busy (load 48 to 159 on 32 cores), which the worse runs show.
+  Five rounds, alternating, with 1 s before the kill and every answer checked. The machine was busy (load 48 to 159 on 32 cores), which the worse runs show.
 - **Overtaken:** 150 watchers that resume at once, 50 on each cache. One cache loses its link to the store for three writes
   and a compaction. Three runs where three figures are given.
 
@@ -22,7 +22,7 @@ Both were tried with HAProxy 2.6 on loopback, in front of three caches, with TLS
 Backup servers were the obvious answer, and they spread the fleet but saved little time. Probably HAProxy waits a second before
 it retries a refused connection when a backend has no active server; we did not trace it. A second backend has three.
 
-Waiting for four checks is by reasoning: the last two rows do not differ beyond the noise. At this size all three caches fill
+Waiting for four checks is by reasoning: the last two rows do not differ beyond the noise. At this size the caches probably fill
 within one check of each other. At full size they may not, and the first one up would get every client that is still returning.
 
 The last controller was too noisy to rank: 0.7 to 2.2 s with the chosen file, 0.6 to 1.5 s with no checks, 1.0 to 1.7 s as it was.
