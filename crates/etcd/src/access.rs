@@ -80,7 +80,9 @@ impl Footprint {
                         .push(KeyRange::from_etcd(&range.key, &range.range_end));
                     self.revisions
                         .extend((range.revision > 0).then_some(range.revision));
-                    self.returns(values_returned(!range.count_only, &range.range_end).max(1));
+                    let limit = usize::try_from(range.limit).ok().filter(|&limit| limit > 0);
+                    let values = values_returned(!range.count_only, &range.range_end);
+                    self.returns(values.clamp(1, limit.unwrap_or(usize::MAX)));
                 }
                 Request::RequestPut(put) => {
                     self.keys.push(KeyRange::key(&put.key));
