@@ -185,23 +185,6 @@ impl<N> Selection<N> {
         }
     }
 
-    /// The whole answer, with `revision` in its header.
-    pub fn to_response(&self, revision: Revision) -> RangeResponse
-    where
-        N: Send + Sync,
-    {
-        let shown = |record: &Record<N>| {
-            let (entry, mut shown) = (self.shown(record), key_value(record));
-            shown.value.truncate(entry.value.len());
-            shown.lease = entry.lease;
-            shown
-        };
-        RangeResponse {
-            kvs: self.records().map(shown).collect(),
-            ..self.summary(header(revision))
-        }
-    }
-
     /// The answer without its records.
     pub(crate) fn summary(&self, header: Option<ResponseHeader>) -> RangeResponse {
         RangeResponse {

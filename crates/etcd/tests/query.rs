@@ -78,7 +78,8 @@ proptest! {
         }));
         let snapshot = Snapshot::from_sorted(Revision(9), records);
         let all: Vec<_> = snapshot.records().iter().map(|record| query::key_value(record)).collect();
-        let response = Selection::new(snapshot, &request).to_response(Revision(9));
-        prop_assert_eq!((response.kvs, response.count, response.more), model(&all, &request));
+        let chosen = Selection::new(snapshot, &request);
+        let shown = chosen.records().map(|record| query::key_value(&chosen.shown(record).to_record(())));
+        prop_assert_eq!((shown.collect(), chosen.count as i64, chosen.more), model(&all, &request));
     }
 }
