@@ -44,8 +44,10 @@ In the last run that one machine's worker fell behind (its timers were 37 ms lat
 short of ports, and did not check. The 654 ms run did not recur, so its cause is not proven. In the 29 ms run one
 controller took 1.4 s, which we did not trace and did not see again.
 
-A routine reconnect can still meet a starting cache, so that passes its first 500 resumes on. It holds the rest, since a
-flood means that all caches are starting. The benefit was not measured.
+A routine reconnect can still meet a starting cache, which holds it for the refill. We tried passing the first 500 such
+resumes on (`467ae12`). In three alternating runs on a busy machine, p99 was 5 to 19 ms with that and 3 to 124 without, the
+two high ones at the highest loads. Only one run without it had anyone wait for a refill (754 ms), and under 1% did. A balancer
+with health checks sends a starting cache nobody, and a lone cache's clients gain nothing by it, so it left again.
 
 ## Evening out
 

@@ -53,8 +53,9 @@ Where memory is slow to come, the gain is larger. On the shared machine, three c
   now holds records weakly.
 - Answers to writes had shared their values, and now each held a copy: 5 GB in one test. They are
   [written from the records](large-reads.md) instead. Values over 256 KiB stay unpacked, for their readers to share.
-- A directory's base was whichever value came at the right moment. In about one run in ten the stores sent half
-  as much again, we think because that was a long pod, cut short. It is now the median of fifteen.
+- A directory's base was whichever value came at the right moment. In 3 of 18 runs a cache took 1.85 GB and not 1.6,
+  and in one of them the stores sent half as much again. We think that the base was a long pod, cut short.
+  It is now the median of fifteen.
 
 ## What it costs
 

@@ -4,7 +4,6 @@
 //! know whether there is another, and a balancer may bring a client straight back. So for a while it
 //! ends such a client's watch again, and only then says "too old".
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -13,15 +12,11 @@ use tokio::time::Instant;
 /// All that a client loses if there is no other cache.
 const PERIOD: Duration = Duration::from_secs(3);
 const MIN_PAUSE: Duration = Duration::from_millis(25);
-/// A cache that starts beside ready ones meets a trickle of resumes. A flood means that all caches
-/// are starting, and passing it round would only slow them down.
-const REFERRALS_WHILE_STARTING: usize = 500;
 
 #[derive(Default)]
 pub struct Evacuation {
     /// When the latest one from the present history began.
     began: watch::Sender<Option<Instant>>,
-    resumes_while_starting: AtomicUsize,
 }
 
 impl Evacuation {
@@ -51,25 +46,11 @@ impl Evacuation {
         let elapsed = self.began.borrow().as_ref()?.elapsed();
         (elapsed < PERIOD).then(|| elapsed.max(MIN_PAUSE).min(PERIOD - elapsed))
     }
-
-    /// The same for a client that resumes before the first fill.
-    pub fn pause_while_starting(&self) -> Option<Duration> {
-        let earlier = self.resumes_while_starting.fetch_add(1, Relaxed);
-        (earlier < REFERRALS_WHILE_STARTING).then_some(MIN_PAUSE)
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_starting_cache_passes_on_a_trickle_and_holds_a_flood() {
-        let evacuation = Evacuation::default();
-        let referred =
-            (0..10 * REFERRALS_WHILE_STARTING).flat_map(|_| evacuation.pause_while_starting());
-        assert_eq!(referred.count(), REFERRALS_WHILE_STARTING);
-    }
 
     #[tokio::test(start_paused = true)]
     async fn a_client_that_keeps_coming_back_is_sent_off_a_few_times_and_no_more() {

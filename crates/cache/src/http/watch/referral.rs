@@ -1,4 +1,4 @@
-//! Sends a resuming client to another cache, while this one is evacuating or starting.
+//! Sends a resuming client to another cache, while this one is evacuating.
 
 use std::time::Duration;
 
@@ -8,18 +8,7 @@ use tidemark_history::Revision;
 use tokio::time::sleep;
 
 use super::live::MIN_SILENT_LIFETIME;
-use crate::Cache;
 use crate::http::{Call, describe, json};
-
-/// If a watch from `after` should be sent off: how long to hold it first.
-pub fn pause(cache: &Cache, after: Revision, bookmarks: bool) -> Option<Duration> {
-    cache.referral(after).or_else(|| {
-        let is_starting = cache.metrics.refills.get() == 0 && !cache.is_filled();
-        // A client that takes no bookmarks cannot be sent off in less time than a refill takes.
-        (is_starting && bookmarks && after <= cache.upstream.borrow().revision)
-            .then(|| cache.evacuation.pause_while_starting())?
-    })
-}
 
 /// Ends a watch before it began, and closes its connection. After a 429 client-go would back off
 /// for seconds; after this it asks again at once.
