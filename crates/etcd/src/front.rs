@@ -9,17 +9,15 @@ use http::Request;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tidemark_history::{HistoryId, KeyRange, Revision, View};
-use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::ResponseHeader;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 use crate::budget::Budget;
 use crate::call::Call;
 use crate::grpc::{Reply, Stalls};
 use crate::metrics::Metrics;
-use crate::{Authority, Backend, Upstream, admin, kv, lease, packing, refill, watch};
+use crate::{Authority, Backend, Upstream, admin, kv, lease, refill, watch};
 
 /// The memory for large requests that are being received or served.
 const REQUEST_BUDGET_BYTES: usize = 256 << 20;
@@ -36,15 +34,13 @@ const LARGE_READS: usize = 64;
 const SCANS: usize = 512;
 
 /// The etcd v3 API and the refill protocol, for `tidemark_net::serve`. Open streams end at
-/// `shutdown`, with an error that makes clients resume elsewhere. While the router lives,
-/// the backend's values are kept packed, which is how a refill sends them.
+/// `shutdown`, with an error that makes clients resume elsewhere.
 pub fn routes<B: Backend>(
     backend: Arc<B>,
     registry: &mut Registry,
     shutdown: CancellationToken,
 ) -> Router {
     let (authority, metrics) = (backend.authority(), Metrics::register(registry));
-    let packing = packing::keep_packed(backend.history().clone());
     let front = Arc::new(Front {
         held: match &authority {
             Authority::Local(_) => KeyRange::default(),
@@ -63,7 +59,6 @@ pub fn routes<B: Backend>(
         scans: Budget::new(SCANS),
         frames: refill::SharedFrames::default(),
         last_compaction: Mutex::default(),
-        _packing: AbortOnDropHandle::new(threads::pool().spawn(packing)),
     });
     let methods = [
         front.method("/etcdserverpb.KV/Range", kv::range),
@@ -126,7 +121,6 @@ pub struct Front<B> {
     pub last_compaction: Mutex<(HistoryId, Revision)>,
     /// The keys that the backend's history holds.
     held: KeyRange,
-    _packing: AbortOnDropHandle<()>,
 }
 
 impl<B: Backend> Front<B> {

@@ -28,4 +28,5 @@ pub use backend::{Authority, Backend, Responder, Store, Upstream};
 pub use error::Error;
 pub use front::routes;
 pub use kv::{StepResult, TxnOutcome};
+pub use packing::keep_packed;
 pub use refill::packed;

@@ -1,10 +1,12 @@
 //! Packs a history's values in the background, once their watchers have had them.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tidemark_history::{Base, Indexes, Origin, Reader, Record, Revision, View};
+use tidemark_net::threads;
 
 use crate::access;
 
@@ -18,8 +20,12 @@ const REBASE_FACTOR: u64 = 16;
 /// The one of median length among this many becomes the base, since an outlier would serve badly.
 const CANDIDATES: u64 = 15;
 
-/// Runs until it is dropped.
-pub async fn keep_packed<I: Indexes>(history: Reader<I>) {
+/// Runs until it is dropped, on the threads for heavy work.
+pub async fn keep_packed<I: Indexes>(history: Reader<I>) -> Infallible {
+    threads::run_pooled(pack_for_ever(history)).await
+}
+
+async fn pack_for_ever<I: Indexes>(history: Reader<I>) -> Infallible {
     let mut bases = Bases::default();
     let mut packed = None;
     loop {

@@ -41,6 +41,7 @@ pub fn assemble(
 ) -> (Router, impl Future<Output = Result<(), Fatal>> + Send) {
     let replica = Replica::default();
     let published = replica.0.published();
+    let packing = tidemark_etcd::keep_packed(published.history().clone());
     let (seed, election_timeout) = (config.seed, config.election_timeout);
     let (node, runner) = Node::new(config, replica, disk, dialer);
     let member = Arc::new(Member::new(node, published));
@@ -70,6 +71,7 @@ pub fn assemble(
             outcome = runner.run(shutdown) => outcome,
             never = member.watch_quorum(election_timeout) => match never {},
             never = expiry::run(&member, service.countdowns()) => match never {},
+            never = packing => match never {},
             never = retention::run(&member, limits) => match never {},
         }
     };
