@@ -39,9 +39,39 @@ other caches could have resumed them. Both causes are [fixed since](moving-watch
 
 One machine could not reach the caches for three minutes. Its nine agents are the 129 s maximum.
 
+## Back on 47 machines, after the fixes
+
+**The relist is gone.** We killed two caches briefly to crowd the third, and froze that one until compaction overtook it.
+It held 7,276 of 8,020 clients and none relisted; a rehearsal on `7d68a1e` gave the same with 7,185. A freeze is not the 2 s round trip
+of the first sitting, but it is sure to end in the same refill.
+
+**A storm gained little over the baseline.** Agents' p99 fell from 1.8–2.1 s to 1.7 s, and controllers did not change. The
+refill became slower, 1.1–1.2 s against 0.9–1.0, so the gain is in the tail after it, where agents' answers are now a quarter of the bytes.
+The baseline already compressed its refill between machines. Its stores sent 1.05 GB in that phase and today's 1.35 GB, which
+may be the cause. `7d68a1e` filled in 0.9 to 1.15 s [earlier in the sitting](refill.md). Loading the 2 GB took the baseline 29 to 31 s, and today's servers 7 to 10.
+
+**A rolling restart's p99 was 7.9 ms in one run and 483 ms in another.** In both the slowest took about 0.6 s, which is one refill.
+So we think that a starting cache held some resumes, fewer than 1% once and more the other time. We did not trace them.
+
+**100,000 agents spread better, but not well enough for so little room.** The fullest cache had at most 1.16 times its share in five restarts
+of six, where it had been 2.5 times. In the sixth, caches reached their 19,616 connections while two held 10,000, and 1,354
+agents were still without a place after 13 s. Each worker balances only its own clients, so we think that they went back and forth
+between the two full caches on which that worker had the fewest. Our first script did not kill the caches together, and hit the same wall.
+Give caches far more descriptors than their share.
+
+With no cache full, the p99 was still 4.8 to 5.0 s against a median of 2.2, and the slowest took 13.7 s. Over the sitting each agents' machine resent
+about 60,000 SYNs while no listen queue overflowed, so we suspect loss in the tunnels.
+
+The last of those runs has no verdict. The checker was waiting for the 1,354, and our script stopped the servers on schedule.
+
+**A cache with no etcd port did not pack its values.** The second process on each machine had none, and took 3.9 GB beside its
+neighbour's 2.05. The packer lived in the etcd routes, which were dropped. `tidemark up` always opens that port, so no other benchmark
+had seen it. Fixed in `d080c6d`.
+
 ## A million agents and 100 GB
 
-From the costs measured at 2 GB and 10 GB, with writes growing in step to 150,000 a second:
+From the costs measured at 2 GB and 10 GB, with writes growing in step to 150,000 a second. They are from before
+[values were packed](packed-values.md), which about halves the memory.
 
 | Cost | Measured | At that size | Verdict |
 | --- | --- | --- | --- |
