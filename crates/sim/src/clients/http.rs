@@ -10,7 +10,7 @@ use rand::RngExt;
 use serde_json::Value;
 
 use super::{Actor, SLOW_WINDOW_BYTES, Setback};
-use crate::network::url;
+use crate::network::{Pace, url};
 use crate::servers::HTTP_PORT;
 
 /// A response's body, read line by line.
@@ -40,10 +40,14 @@ impl Actor {
         is_slow: bool,
     ) -> Result<Response<Lines>, Setback> {
         let server = url(self.log.server, HTTP_PORT);
-        let window = if is_slow { SLOW_WINDOW_BYTES } else { 1 << 20 };
+        let (window, pace) = if is_slow {
+            (SLOW_WINDOW_BYTES, Pace::Slow)
+        } else {
+            (1 << 20, Pace::Normal)
+        };
         let stream = self
             .network
-            .connect(self.scenario.client_host(), &server, window as usize)
+            .connect(self.scenario.client_host(), &server, window as usize, pace)
             .await?;
         let request = Request::get(format!("{server}{target}")).body(Empty::<Bytes>::new());
         let request = request.expect("the target is well formed");

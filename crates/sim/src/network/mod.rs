@@ -68,6 +68,15 @@ pub enum Harm {
     Slow(Duration),
 }
 
+/// How a client takes what it is sent.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Pace {
+    Normal,
+    /// Through small buffers, which carry only so much in a round trip. They cannot be enlarged, so
+    /// the fault is ended by taking away the connection's latency.
+    Slow,
+}
+
 /// A handle to the one network of a world.
 #[derive(Clone)]
 pub struct Network(Arc<Mutex<State>>);
@@ -80,6 +89,7 @@ struct State {
     listeners: BTreeMap<Address, mpsc::UnboundedSender<Stream>>,
     impairments: Vec<Impairment>,
     unpowered: Vec<Host>,
+    is_healed: bool,
     /// Every byte that has arrived anywhere, with its time.
     trace: Xxh3,
 }
@@ -94,6 +104,7 @@ impl Network {
             listeners: BTreeMap::new(),
             impairments: Vec::new(),
             unpowered: Vec::new(),
+            is_healed: false,
             trace: Xxh3::new(),
         })))
     }
@@ -106,10 +117,16 @@ impl Network {
     }
 
     /// `capacity` bounds the bytes that each direction holds before its writer must wait.
-    pub async fn connect(&self, from: Host, url: &str, capacity: usize) -> io::Result<Stream> {
+    pub async fn connect(
+        &self,
+        from: Host,
+        url: &str,
+        capacity: usize,
+        pace: Pace,
+    ) -> io::Result<Stream> {
         let stream = Stream::new(
             self.clone(),
-            self.0.lock().open(from, address(url), capacity),
+            self.0.lock().open(from, address(url), capacity, pace),
             0,
         );
         tokio::time::timeout(CONNECT_TIMEOUT, stream.established()).await??;
@@ -117,7 +134,13 @@ impl Network {
     }
 
     /// A gRPC channel with the product's keepalives, and its windows unless one is given.
-    pub fn channel(&self, from: Host, url: &str, stream_window: Option<u32>) -> Channel {
+    pub fn channel(
+        &self,
+        from: Host,
+        url: &str,
+        stream_window: Option<u32>,
+        pace: Pace,
+    ) -> Channel {
         let mut endpoint = tidemark_net::endpoint(url).expect("the URL is well formed");
         if let Some(bytes) = stream_window {
             endpoint = endpoint.initial_stream_window_size(bytes);
@@ -125,14 +148,19 @@ impl Network {
         let (network, url) = (self.clone(), url.to_owned());
         endpoint.connect_with_connector_lazy(tower::service_fn(move |_| {
             let (network, url) = (network.clone(), url.clone());
-            async move { network.connect(from, &url, 1 << 20).await.map(TokioIo::new) }
+            async move {
+                network
+                    .connect(from, &url, 1 << 20, pace)
+                    .await
+                    .map(TokioIo::new)
+            }
         }))
     }
 
     /// What a server on `host` makes its connections with.
     pub fn dialer(&self, host: Host) -> tidemark_net::Dialer {
         let (network, window) = (self.clone(), self.0.lock().weather.stream_window);
-        tidemark_net::Dialer::from_fn(move |url| network.channel(host, url, window))
+        tidemark_net::Dialer::from_fn(move |url| network.channel(host, url, window, Pace::Normal))
     }
 
     /// Hands over whatever is due.
@@ -174,10 +202,11 @@ impl Network {
         self.0.lock().unpowered.retain(|other| *other != host);
     }
 
-    /// Ends every impairment and stall.
+    /// Ends every impairment and stall, and all slowness of readers, for good.
     pub fn heal(&self) {
         let state = &mut *self.0.lock();
         state.impairments.clear();
+        state.is_healed = true;
         let pipes = state
             .connections
             .values_mut()
@@ -191,7 +220,7 @@ impl Network {
 }
 
 impl State {
-    fn open(&mut self, from: Host, to: Address, capacity: usize) -> u64 {
+    fn open(&mut self, from: Host, to: Address, capacity: usize, pace: Pace) -> u64 {
         let latencies = [(); 2].map(|()| {
             self.weather
                 .latency
@@ -199,8 +228,10 @@ impl State {
         });
         self.next_connection += 1;
         let id = self.next_connection;
-        self.connections
-            .insert(id, Connection::new([from, to.0], to.1, latencies, capacity));
+        self.connections.insert(
+            id,
+            Connection::new([from, to.0], to.1, latencies, capacity, pace),
+        );
         self.send(id, 0, Segment::Open);
         id
     }
@@ -224,7 +255,12 @@ impl State {
         if matches!(segment, Segment::Data(_)) && self.random.random_bool(self.weather.hiccups) {
             delay += Duration::from_millis(self.random.random_range(5..80));
         }
-        self.connection(id).pipes[side].send(segment, delay);
+        let is_healed = self.is_healed;
+        let connection = self.connection(id);
+        if is_healed && connection.pace == Pace::Slow {
+            connection.pipes[side].latency = Duration::ZERO;
+        }
+        connection.pipes[side].send(segment, delay);
     }
 
     fn for_some(&mut self, host: Host, act: impl Fn(&mut Connection, usize)) {

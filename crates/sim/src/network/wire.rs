@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use super::Host;
+use super::{Host, Pace};
 use crate::process::now;
 
 /// The product's sockets give up on a peer that has acknowledged nothing for 6 to 10 s.
@@ -33,6 +33,7 @@ pub struct Connection {
     /// By the side that sends.
     pub pipes: [Pipe; 2],
     pub capacity: usize,
+    pub pace: Pace,
 }
 
 #[derive(Default)]
@@ -51,7 +52,7 @@ pub struct End {
 
 #[derive(Default)]
 pub struct Pipe {
-    latency: Duration,
+    pub latency: Duration,
     /// Each with the earliest time at which it may arrive.
     in_flight: VecDeque<(Duration, Segment)>,
     pub stalled_until: Duration,
@@ -77,7 +78,13 @@ impl End {
 }
 
 impl Connection {
-    pub fn new(hosts: [Host; 2], port: u16, latencies: [Duration; 2], capacity: usize) -> Self {
+    pub fn new(
+        hosts: [Host; 2],
+        port: u16,
+        latencies: [Duration; 2],
+        capacity: usize,
+        pace: Pace,
+    ) -> Self {
         Self {
             hosts,
             port,
@@ -93,6 +100,7 @@ impl Connection {
                 ..Pipe::default()
             }),
             capacity,
+            pace,
         }
     }
 
