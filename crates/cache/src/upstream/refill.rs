@@ -20,6 +20,7 @@ use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
 use tidemark_proto::tidemark::v1::refill_client::RefillClient;
 use tidemark_proto::tidemark::v1::{ScanRequest, SplitRequest};
+use tokio::runtime::Handle;
 use tonic::Code;
 use tonic::transport::Channel;
 
@@ -29,8 +30,10 @@ use crate::Cache;
 use crate::barrier::Mark;
 use crate::index::{Index, IndexPart, Record, Snapshot, admit, admit_as};
 
-/// One task decodes about 1 GB/s, and a member prepares one block at a time for each.
-const STREAMS: usize = 24;
+/// One for each core, within these. One decodes about 1 GB/s, and a member prepares one block at a
+/// time for each. A small machine needs more than it has cores, to fill its link.
+const MIN_STREAMS: usize = 12;
+const MAX_STREAMS: usize = 24;
 /// Several for each stream, so that a slow member ends up with fewer.
 const PARTS: u32 = 96;
 const MIN_KEYS_PER_PART: u64 = 64;
@@ -115,7 +118,8 @@ pub async fn refill(cache: &Arc<Cache>, start: Mark) -> Copy {
         .zip(ends)
         .map(|(start, end)| KeyRange { start, end })
         .collect();
-    let streams = parts.len().min(STREAMS);
+    let cores = Handle::current().metrics().num_workers();
+    let streams = parts.len().min(cores.clamp(MIN_STREAMS, MAX_STREAMS));
     let queue = Arc::new(Mutex::new(Vec::from_iter(parts.into_iter().enumerate())));
     let copy_parts = |stream| {
         let (cache, queue) = (cache.clone(), queue.clone());
