@@ -16,12 +16,13 @@ use tokio::time::{Instant, MissedTickBehavior};
 use crate::Settings;
 use crate::admission::Admission;
 use crate::barrier::{Barrier, Mark, Unproven};
-use crate::evacuation::Evacuation;
+use crate::evacuation::{Evacuation, MIN_PAUSE};
 use crate::http::SharedBlocks;
 use crate::index::{Index, Snapshot, View};
 use crate::metrics::Metrics;
 use crate::outflow::Outflows;
 use crate::rebalance::Rebalancer;
+use crate::sightings::Sightings;
 use crate::ticks::{TICK, Ticks, seconds};
 use crate::upstream::Members;
 
@@ -51,6 +52,8 @@ pub struct Cache {
     /// The opposite of [`Cache::is_cut_off`] as of the last tick, for streams that wait on it.
     pub(crate) in_touch: watch::Sender<bool>,
     pub(crate) evacuation: Evacuation,
+    /// Those of the latest fill.
+    pub(crate) sightings: Mutex<Option<Sightings>>,
     pub(crate) rebalancer: Mutex<Rebalancer>,
     pub(crate) admission: Admission,
     pub(crate) outflows: Outflows,
@@ -123,6 +126,7 @@ impl Cache {
             reach: watch::Sender::default(),
             in_touch: watch::Sender::new(true),
             evacuation: Evacuation::default(),
+            sightings: Mutex::default(),
             rebalancer: Mutex::default(),
             admission: Admission::default(),
             blocks: SharedBlocks::default(),
@@ -214,6 +218,12 @@ impl Cache {
         let pause = self.evacuation.pause()?;
         let is_lost = !self.is_filled() || revision < self.history.view().floor;
         (is_lost && revision <= self.upstream.borrow().revision).then_some(pause)
+    }
+
+    /// The same for a watch that would have to wait for a fill, while another cache need not.
+    pub(crate) fn referral_while_filling(&self, revision: Revision) -> Option<Duration> {
+        (!self.is_filled() && self.sightings.lock().as_mut()?.is_news(revision))
+            .then_some(MIN_PAUSE)
     }
 
     pub(crate) fn request_probe(&self) {

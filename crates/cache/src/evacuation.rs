@@ -11,7 +11,8 @@ use tokio::time::Instant;
 
 /// All that a client loses if there is no other cache.
 const PERIOD: Duration = Duration::from_secs(3);
-const MIN_PAUSE: Duration = Duration::from_millis(25);
+/// Keeps a client that is sent off, and brought straight back, from spinning.
+pub const MIN_PAUSE: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub struct Evacuation {

@@ -14,6 +14,7 @@ use crate::Cache;
 use crate::barrier::Mark;
 use crate::cache::Reach;
 use crate::index::Index;
+use crate::sightings::Sightings;
 use crate::upstream::{Batch, Compacted, Past, backfill, intake, refill};
 
 /// A cache that is catching up publishes at least this often, and lets other tasks run.
@@ -130,6 +131,7 @@ impl Ingest<'_> {
     /// Replaces the history with an exact state. Readers keep the old one until then.
     async fn fill(&mut self, feed: &mut impl Feed) -> Result<(), Compacted> {
         let began = Instant::now();
+        *self.cache.sightings.lock() = Some(Sightings::new(self.start.revision));
         // The old window is of no more use, and the new copy needs the room.
         self.history.trim(self.history.draft().revision());
         self.history.publish();

@@ -19,6 +19,7 @@ mod outflow;
 mod rebalance;
 mod selection;
 mod server;
+mod sightings;
 mod ticks;
 mod upstream;
 

@@ -26,7 +26,7 @@ pub async fn watch(
 ) -> Result<Response<Body>, Status> {
     let cache = call.cache.clone();
     if let WatchStart::After(revision) = start
-        && let Some(pause) = cache.referral(Revision(revision))
+        && let Some(pause) = referral::pause(&cache, Revision(revision), bookmarks)
     {
         return Ok(referral::send_off(call, Revision(revision), bookmarks, pause).await);
     }
