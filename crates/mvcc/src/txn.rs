@@ -1,7 +1,7 @@
 //! Transactions: choose the branches, check them, then run them in one revision.
 
 use tidemark_etcd::{Error, StepResult, TxnOutcome, query};
-use tidemark_history::{KeyRange, Record, Revision};
+use tidemark_history::{KeyRange, Record, Revision, View};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::request_op::Request;
 
@@ -15,6 +15,9 @@ struct Plan {
 
 enum Step {
     Range(pb::RangeRequest),
+    /// A range that names a revision, with the view from before the transaction. One from inside
+    /// it lacks some events of its own revision, so it cannot be rewound.
+    PastRange(Box<(View, pb::RangeRequest)>),
     Put(pb::PutRequest),
     Delete(pb::DeleteRangeRequest),
     Txn(Plan),
@@ -57,7 +60,11 @@ impl Machine {
                 Revision(0) => Ok(Step::Range(range)),
                 revision if revision > self.revision() => Err(Error::FutureRevision),
                 revision if revision < self.compacted => Err(Error::Compacted),
-                _ => Ok(Step::Range(range)),
+                Revision(..0) => Ok(Step::Range(range)),
+                _ => {
+                    let before = self.history.draft().clone();
+                    Ok(Step::PastRange(Box::new((before, range))))
+                }
             },
             Request::RequestPut(put) => {
                 if put.lease != 0 && self.leases.get(put.lease).is_none() {
@@ -76,9 +83,8 @@ impl Machine {
 
     fn run(&mut self, plan: Plan, revision: Revision) -> TxnOutcome {
         let results = plan.steps.into_iter().map(|step| match step {
-            Step::Range(range) => {
-                StepResult::Range(Box::new((self.history.draft().clone(), range)))
-            }
+            Step::Range(range) => self.range(Box::new((self.history.draft().clone(), range))),
+            Step::PastRange(read) => self.range(read),
             Step::Put(put) => self.put(put, revision),
             Step::Delete(delete) => self.delete_range(&delete, revision),
             Step::Txn(nested) => StepResult::Txn(self.run(nested, revision)),
@@ -88,6 +94,11 @@ impl Machine {
             revision: Revision(0),
             results: results.collect(),
         }
+    }
+
+    fn range(&self, read: Box<(View, pb::RangeRequest)>) -> StepResult {
+        let revision = self.revision();
+        StepResult::Range { revision, read }
     }
 
     fn put(&mut self, put: pb::PutRequest, revision: Revision) -> StepResult {

@@ -31,7 +31,10 @@ pub struct TxnOutcome {
 /// What one operation did. `previous` is empty unless it asked for `prev_kv`.
 #[allow(missing_docs)] // Each is the etcd operation of that name.
 pub enum StepResult {
-    Range(Box<(View, RangeRequest)>),
+    Range {
+        revision: Revision,
+        read: Box<(View, RangeRequest)>,
+    },
     Put {
         revision: Revision,
         previous: Option<Arc<Record>>,
@@ -55,7 +58,7 @@ impl TxnOutcome {
     /// Whether its response may hold any number of keys, and so take long to lay out.
     pub(super) fn is_bulky(&self) -> bool {
         self.results.iter().any(|result| match result {
-            StepResult::Range(read) => !read.1.range_end.is_empty(),
+            StepResult::Range { read, .. } => !read.1.range_end.is_empty(),
             StepResult::Put { .. } => false,
             StepResult::Delete { previous, .. } => previous.len() > 1,
             StepResult::Txn(nested) => nested.is_bulky(),
@@ -71,7 +74,7 @@ impl TxnOutcome {
         });
         for result in self.results {
             let (operation, revision) = match &result {
-                StepResult::Range(read) => (Operation::Range, read.0.revision()),
+                StepResult::Range { revision, .. } => (Operation::Range, *revision),
                 StepResult::Put { revision, .. } => (Operation::Put, *revision),
                 StepResult::Delete { revision, .. } => (Operation::DeleteRange, *revision),
                 StepResult::Txn(nested) => (Operation::Txn, nested.revision),
@@ -94,7 +97,7 @@ impl TxnOutcome {
 impl StepResult {
     fn into_answer(self, header: Option<ResponseHeader>) -> Result<Answer<()>, Error> {
         Ok(match self {
-            Self::Range(read) => {
+            Self::Range { read, .. } => {
                 let (view, request) = &*read;
                 let selection =
                     Selection::new(query::snapshot_at(view, request.revision)?, request);

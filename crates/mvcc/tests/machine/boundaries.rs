@@ -5,9 +5,10 @@ use std::io;
 use bytes::Bytes;
 use tidemark_etcd::{Error, block};
 use tidemark_history::{HistoryId, Revision};
-use tidemark_mvcc::{Command, Expiry, LeaseStamp, Machine};
+use tidemark_mvcc::{Command, Expiry, LeaseStamp, Machine, Outcome};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::request_op::Request;
+use tidemark_proto::etcdserverpb::response_op::Response;
 
 const LEASE: i64 = 5;
 const TERM: u64 = 3;
@@ -243,4 +244,45 @@ fn a_snapshot_whose_contents_contradict_each_other_is_damaged() {
         assert_eq!(error.kind(), io::ErrorKind::InvalidData);
         assert!(error.to_string().contains(complaint), "{error}");
     }
+}
+
+/// A transaction's reads are carried out later, on another thread, while other readers go on.
+#[test]
+fn a_read_of_the_past_between_two_writes_is_exact_and_misleads_no_other_reader() {
+    let mut machine = Machine::default();
+    apply(&mut machine, [put("a", "old", 0), put("b", "old", 0)]);
+    let before = machine.state().view.revision();
+    let write = |key: &'static str| {
+        Request::RequestPut(pb::PutRequest {
+            key: key.into(),
+            value: "new".into(),
+            ..Default::default()
+        })
+    };
+    let read = Request::RequestRange(pb::RangeRequest {
+        key: "b".into(),
+        revision: before.0,
+        ..Default::default()
+    });
+    let request = pb::TxnRequest {
+        success: [write("a"), read, write("b")]
+            .map(|request| txn(request).success)
+            .concat(),
+        ..Default::default()
+    };
+    let Ok(Outcome::Txn(outcome)) = machine.apply(Command::Txn(request), TERM) else {
+        panic!("the transaction failed");
+    };
+    apply(&mut machine, [put("c", "", 0)]);
+    let view = machine.state().view;
+    view.snapshot_at(before + 1).unwrap();
+
+    let response = outcome.into_response().unwrap();
+    let Some(Response::ResponseRange(range)) = &response.responses[1].response else {
+        panic!("a range is answered by a range");
+    };
+    let past = view.snapshot_at(before).unwrap();
+    let for_others = past.get(b"b").unwrap().value.to_bytes();
+    assert_eq!([&range.kvs[0].value, &for_others], ["old", "old"]);
+    assert_eq!(range.header.unwrap().revision, before.0 + 1);
 }
