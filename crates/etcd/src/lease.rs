@@ -10,10 +10,11 @@ use tidemark_proto::etcdserverpb::{
 };
 use tonic::Status;
 
+use crate::budget::Claim;
 use crate::call::Call;
 use crate::grpc::{Inlet, Outlet, Reply};
 use crate::pass_on::{ended, from_upstream};
-use crate::{Authority, Backend, access};
+use crate::{Authority, Backend, Error, access};
 
 pub const TIME_TO_LIVE: &str = "/etcdserverpb.Lease/LeaseTimeToLive";
 
@@ -52,9 +53,18 @@ pub async fn revoke<B: Backend>(mut call: Call<B>) -> Reply {
 }
 
 pub async fn time_to_live<B: Backend>(mut call: Call<B>) -> Reply {
-    let request = call.request().await?;
+    let request: LeaseTimeToLiveRequest = call.request().await?;
+    let _turn = match request.keys {
+        true => Some(turn_to_list(&call).await?),
+        false => None,
+    };
     let answer = inspect(&call, request).await?;
     call.reply(answer).await
+}
+
+/// A list of keys or leases is held whole while it waits for memory, so only a few may wait.
+async fn turn_to_list<B: Backend>(call: &Call<B>) -> Result<Claim, Error> {
+    call.front.large_reads.take(&call.peer, 1).await
 }
 
 /// Looks a lease up, and refuses if that shows a key which the caller may not touch.
@@ -76,6 +86,7 @@ async fn inspect<B: Backend>(
 
 pub async fn list<B: Backend>(mut call: Call<B>) -> Reply {
     let request: LeaseLeasesRequest = call.request().await?;
+    let _turn = turn_to_list(&call).await?;
     call.delegate(request, async |store, request| {
         store.lease_leases(request).await
     })

@@ -232,6 +232,30 @@ async fn unread_answers_to_writes_hold_no_copy_of_many_packed_values() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn unread_lists_of_a_leases_keys_are_bounded() {
+    const KEYS: usize = 32;
+    let cluster = Cluster::start(1, 1).await;
+    let store = cluster.stores[0].etcd();
+    let id = store.grant(3600).await;
+    for nth in 0..KEYS {
+        let put = PutRequest {
+            key: format!("{nth:08}").repeat(MIB / KEYS / 8).into(),
+            lease: id,
+            ..Default::default()
+        };
+        store.kv().put(put).await.unwrap();
+    }
+    let request = LeaseTimeToLiveRequest { id, keys: true };
+    let stall = async |node: &Node| {
+        let _unread = call_and_stall(node, "/etcdserverpb.Lease/LeaseTimeToLive", request).await;
+        let answer = node.etcd().lease().lease_time_to_live(request).await;
+        assert_eq!(answer.unwrap().get_ref().keys.len(), KEYS);
+    };
+    join_all(cluster.nodes().map(stall)).await;
+    assert_within_memory(&cluster);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn bulk_lists_over_the_limit_of_their_lane_are_refused_and_small_ones_go_on() {
     const QUEUE: usize = 20_000;
     const PODS: usize = 33;
