@@ -145,8 +145,10 @@ async fn renew<B: Backend>(
         }
         // A stream for each renewal follows the cache from one upstream server to the next.
         Authority::Upstream(upstream) => {
+            // Kept until the answer, as in `Call::pipe`: the cache replaces a silent server's channel.
+            let channel = upstream.channel();
             let mut answers = call
-                .stream_upstream(upstream.channel(), futures::stream::iter([request?]))
+                .stream_upstream(channel.clone(), futures::stream::iter([request?]))
                 .await?;
             answers
                 .message()

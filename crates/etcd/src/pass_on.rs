@@ -119,11 +119,10 @@ impl<B: Backend> Call<B> {
         onward
             .headers_mut()
             .extend(self.route.onward(()).into_parts().0.into_headers());
-        let answer = upstream
-            .dedicated_channel()
-            .oneshot(onward)
-            .await
-            .map_err(unreachable)?;
+        // Kept to the end: hyper takes a connection with one stream and no handle for idle, and
+        // stops the pings that would notice a frozen server.
+        let channel = upstream.dedicated_channel();
+        let answer = channel.clone().oneshot(onward).await.map_err(unreachable)?;
         outcome_in(answer.headers()).transpose()?;
         let (mut outlet, response) = self.outlet(bulk::CHUNK_BYTES);
         let connection = self.peer.connection.clone();
@@ -148,7 +147,7 @@ impl<B: Backend> Call<B> {
             };
             let outcome = copy.await;
             outlet.finish(outcome).await;
-            drop(slot);
+            drop((channel, slot));
         });
         Ok(response)
     }

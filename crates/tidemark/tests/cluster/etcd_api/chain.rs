@@ -268,3 +268,49 @@ async fn a_store_that_dies_inside_a_passed_on_answer_breaks_the_connection() {
         "not the transport's error: {error}"
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_passed_to_a_frozen_store_end() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    let etcd = cache.etcd();
+    let mut watch = etcd.watch("/outside/", 0).await;
+    store.pause();
+    let delete = DeleteRangeRequest {
+        key: "/registry/".into(),
+        range_end: "/registry0".into(),
+        prev_kv: true,
+    };
+    let mut kv = etcd.kv();
+    let (put, watched, read, deleted) = tokio::join!(
+        etcd.try_put("/registry/a", ""),
+        watch.try_next(),
+        etcd.try_range(range_of("/outside/")),
+        patiently("a deletion", kv.delete_range(delete)),
+    );
+    for error in [put.err(), watched.err(), read.err(), deleted.err()] {
+        assert_eq!(error.unwrap().code(), Code::Unavailable);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_passed_on_renewal_ends_if_its_member_freezes_before_it_answers() {
+    let mut cluster = Cluster::start(2, 0).await;
+    let upstream = cluster.stores[0].proxied_etcd_url.clone();
+    cluster.add_cache(&upstream, &[]).start();
+    cluster.ready().await;
+    let (member, etcd) = (&cluster.stores[0], cluster.caches[0].etcd());
+    let id = etcd.grant(600).await;
+    // Without a majority, the member begins its answer and cannot finish it.
+    cluster.stores[1].pause();
+    let renewal = futures::stream::iter([LeaseKeepAliveRequest { id }]);
+    let answers = etcd.lease().lease_keep_alive(renewal).await;
+    until("the member to take the renewal", async || {
+        let calls = "tidemark_etcd_requests_total{method=\"LeaseKeepAlive\"}";
+        member.metric(calls).await == 1.0
+    })
+    .await;
+    member.pause();
+    let answer = patiently("the renewal", answers.unwrap().into_inner().message()).await;
+    assert_eq!(answer.unwrap_err().code(), Code::Unavailable);
+}
