@@ -15,6 +15,8 @@ use crate::ticks::{TICK, Ticks, seconds};
 use crate::{Cache, Settings};
 
 const NOT_BLOCKED: Ticks = Ticks::MAX;
+/// A slow reader shows that it is alive by finishing a chunk, so none may be huge.
+const MAX_CHUNK_BYTES: usize = 256 << 10;
 
 /// Whom fairness is between: a certificate's name or, without TLS, an address and a user agent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -164,7 +166,7 @@ impl Registered {
     /// A response body. The connection asks for a chunk only when it has room, so the time from one
     /// chunk to the next request is the reader's.
     pub fn body(self, chunks: impl Stream<Item = Bytes> + Send + 'static) -> axum::body::Body {
-        let mut chunks = Box::pin(chunks);
+        let mut chunks = Box::pin(chunks.flat_map(|chunk| futures::stream::iter(cut(chunk))));
         axum::body::Body::from_stream(futures::stream::poll_fn(move |cx| {
             let Self { cache, outflow, .. } = &self;
             outflow.blocked_since.store(NOT_BLOCKED, Relaxed);
@@ -180,6 +182,14 @@ impl Registered {
     }
 }
 
+fn cut(mut bytes: Bytes) -> impl Iterator<Item = Bytes> {
+    std::iter::from_fn(move || match bytes.len() {
+        0 => None,
+        1..=MAX_CHUNK_BYTES => Some(std::mem::take(&mut bytes)),
+        _ => Some(bytes.split_to(MAX_CHUNK_BYTES)),
+    })
+}
+
 impl Drop for Registered {
     fn drop(&mut self) {
         let mut open = self.cache.outflows.open.lock();
@@ -192,5 +202,36 @@ impl Drop for Registered {
         if *held == 0 {
             open.per_client.remove(&self.outflow.client);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+    use tidemark_kube::Catalog;
+    use tidemark_net::{Identity, Security};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_slow_reader_of_the_largest_object_is_not_taken_for_a_stalled_one() {
+        const BYTES_PER_TICK: usize = 14_000 / seconds(1) as usize;
+        let settings = Settings::parse_from(["cache", "--upstream", "http://127.0.0.1:1"]);
+        let catalog = Catalog::new("/registry/", "").unwrap();
+        let (cache, _) = Cache::new(settings, catalog, Security::default().dialer(), 0).unwrap();
+        let peer = Peer::detached(Identity::new("slow", []));
+        let outflow = Outflow::new(Client::of(&peer, ""), peer.connection);
+        let object = Bytes::from_iter((0..3 << 19).map(|at| (at % 251) as u8));
+        let chunks = futures::stream::iter([object.clone(), "end".into()]);
+        let body = Registered::new(&cache, outflow).body(chunks);
+        let (mut body, mut read, mut now) = (body.into_data_stream(), Vec::new(), 0);
+        while let Some(chunk) = body.next().await {
+            for part in chunk.unwrap().chunks(BYTES_PER_TICK) {
+                read.extend_from_slice(part);
+                now += 1;
+                assert_eq!(cache.outflows.tick(now, 0), 0, "at byte {}", read.len());
+            }
+        }
+        assert!(read == [&object[..], b"end"].concat());
     }
 }
