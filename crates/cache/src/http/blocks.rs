@@ -64,7 +64,7 @@ struct BlockName {
     records: Vec<usize>,
 }
 
-type FutureBlock = Shared<BoxFuture<'static, Arc<Block>>>;
+pub type FutureBlock = Shared<BoxFuture<'static, Arc<Block>>>;
 
 /// The blocks that were made lately.
 #[derive(Default)]

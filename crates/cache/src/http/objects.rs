@@ -35,6 +35,8 @@ pub enum Framing {
     Item,
     /// An ADDED event.
     Event,
+    /// The event of a change at this revision.
+    Change(EventType, Revision),
 }
 
 /// A selection that has been admitted. It holds no unreadable value.
@@ -168,7 +170,11 @@ impl Framing {
     }
 
     pub fn write(self, out: &mut Vec<u8>, renderer: &mut Renderer, record: &Record) {
-        let (object, now) = (stored(record, record.mod_revision), unix_time());
+        let revision = match self {
+            Self::Change(_, revision) => revision,
+            _ => record.mod_revision,
+        };
+        let (object, now) = (stored(record, revision), unix_time());
         let written = match self {
             Self::FirstItem => renderer.list_item(out, object, now),
             Self::Item => {
@@ -176,6 +182,7 @@ impl Framing {
                 renderer.list_item(out, object, now)
             }
             Self::Event => renderer.event(out, EventType::Added, object, now),
+            Self::Change(kind, _) => renderer.event(out, kind, object, now),
         };
         written.expect("unreadable values are ruled out before an answer begins");
     }

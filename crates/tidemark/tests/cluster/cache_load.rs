@@ -124,6 +124,24 @@ async fn stalled_readers_are_dropped_and_hold_up_nobody() {
     assert!(expected < start + 1_000);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn stalled_watchers_share_the_large_events_that_they_hold() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let (start, http) = (store.revision().await, cache.http());
+    let path = format!("{PODS}?watch=true&resourceVersion={start}");
+    let _stalled = join_all((0..600).map(|_| http.watch(&path))).await;
+    let mut healthy = http.watch(&path).await;
+    // A copy of one of these for each would be 840 MB.
+    for _ in 0..8 {
+        let (key, value) = padded("big", "n1", 1_400_000);
+        let revision = store.put(&key, value).await;
+        assert_eq!(revision_of(&healthy.next().await["object"]), revision);
+    }
+    let peak = cache.peak_memory_bytes();
+    assert!(peak < 500 << 20, "{peak} bytes");
+}
+
 /// typha#614.
 #[tokio::test]
 async fn a_slow_reader_that_keeps_up_is_kept() {

@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use futures::{FutureExt, Stream};
 use tidemark_history::{Cursor, Flow, Revision};
-use tidemark_kube::{Renderer, Status};
+use tidemark_kube::Status;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::output::Output;
-use crate::http::Call;
 use crate::http::encoding::Piece;
 use crate::index::{Event, Index};
 use crate::selection::SCAN_STEP;
@@ -36,10 +35,10 @@ pub struct Watcher {
 }
 
 impl Watcher {
-    pub fn new(call: Call, cursor: Cursor<Index>, renderer: Renderer, bookmarks: bool) -> Self {
+    pub fn new(cursor: Cursor<Index>, output: Output, bookmarks: bool) -> Self {
         Self {
             cursor,
-            output: Output::new(call, renderer),
+            output,
             bookmarks,
             unsent: VecDeque::new(),
         }
@@ -97,9 +96,16 @@ impl Watcher {
                     cache.count_refusal(status);
                     status.event(&mut self.output.bytes);
                 }
-                let is_writing = !self.output.bytes.is_empty();
-                if is_writing {
-                    has_sent = true;
+                let large = self.output.take_large();
+                let is_writing = large.is_some() || !self.output.bytes.is_empty();
+                has_sent |= is_writing;
+                if let Some((before, event)) = large {
+                    if !before.is_empty() {
+                        yield Piece::Live(before);
+                    }
+                    yield Piece::Shared(event.await);
+                }
+                if !self.output.bytes.is_empty() {
                     yield Piece::Live(std::mem::take(&mut self.output.bytes));
                 }
                 let Ok(is_caught_up) = rendered else { return };
@@ -180,7 +186,7 @@ impl Watcher {
             head = read.map_err(|too_old| Status::too_old(cursor.position().0, too_old.floor.0))?;
             if let Some(status) = failure {
                 // A client resumes after its last event, so a revision goes whole or not at all.
-                output.bytes.truncate(revision_start);
+                output.take_back(revision_start);
                 return Err(status);
             }
             is_caught_up = cursor.position() >= head;

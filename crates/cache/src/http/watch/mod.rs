@@ -13,6 +13,7 @@ use tidemark_history::Revision;
 use tidemark_kube::{EventType, Format, Status, WatchStart};
 
 use self::live::Watcher;
+use self::output::Output;
 use super::objects::{Framing, Objects, stored, unix_time};
 use super::{Call, LongLived, describe, encoding, json};
 use crate::index::View;
@@ -99,14 +100,13 @@ async fn begin(call: Call, start: WatchStart, bookmarks: bool) -> Result<Respons
         let state = objects
             .pieces(&call, renderer.clone(), Framing::Event, head, tail)
             .boxed();
-        let changes = Watcher::new(call, cursor, renderer, bookmarks).after(Some(state));
+        let output = Output::new(call, renderer, is_gzipped);
+        let changes = Watcher::new(cursor, output, bookmarks).after(Some(state));
         encoding::streamed(outflow, is_gzipped, changes)
     } else {
-        encoding::streamed(
-            outflow,
-            false,
-            Watcher::new(call, cursor, renderer, bookmarks).after(None),
-        )
+        let output = Output::new(call, renderer, false);
+        let changes = Watcher::new(cursor, output, bookmarks).after(None);
+        encoding::streamed(outflow, false, changes)
     };
     describe(
         &mut response,

@@ -1,43 +1,64 @@
 //! Turns a history's events into what one watcher is sent.
 
+use std::sync::Arc;
+
 use tidemark_history::Revision;
-use tidemark_kube::{Decoded, EventType, Renderer, Status};
+use tidemark_kube::{Decoded, EventType, Format, Renderer, Status};
 
 use crate::http::Call;
-use crate::http::objects::{CHUNK_BYTES, stored, unix_time};
+use crate::http::blocks::{self, FutureBlock, Style};
+use crate::http::objects::{CHUNK_BYTES, Framing};
 use crate::index::{Event, Record};
 use crate::selection::matches;
 
 /// What an event means to one watcher.
 pub struct Change<'a> {
     kind: EventType,
-    record: &'a Record,
+    record: &'a Arc<Record>,
     revision: Revision,
 }
 
 pub struct Output {
     pub call: Call,
     renderer: Renderer,
+    is_gzipped: bool,
     /// Rendered, and not sent yet.
     pub bytes: Vec<u8>,
+    /// A large event and its place in `bytes`. Watchers share it, or each stalled one would hold a copy.
+    large: Option<(usize, FutureBlock)>,
     last_revision: Revision,
     /// The client was sent several events of the last revision, and no bookmark since.
     pub ends_with_several: bool,
 }
 
 impl Output {
-    pub fn new(call: Call, renderer: Renderer) -> Self {
+    pub fn new(call: Call, renderer: Renderer, is_gzipped: bool) -> Self {
         Self {
             call,
             renderer,
+            is_gzipped,
             bytes: Vec::new(),
+            large: None,
             last_revision: Revision(0),
             ends_with_several: false,
         }
     }
 
     pub fn is_full(&self) -> bool {
-        self.bytes.len() >= CHUNK_BYTES
+        self.bytes.len() >= CHUNK_BYTES || self.large.is_some()
+    }
+
+    /// Takes out the large event, if there is one, and the bytes that go before it.
+    pub fn take_large(&mut self) -> Option<(Vec<u8>, FutureBlock)> {
+        let (place, event) = self.large.take()?;
+        let after = self.bytes.split_off(place);
+        Some((std::mem::replace(&mut self.bytes, after), event))
+    }
+
+    /// Forgets what was written since `bytes` had this length and there was room for more.
+    pub fn take_back(&mut self, length: usize) {
+        self.bytes.truncate(length);
+        self.large = None;
     }
 
     fn selects(&self, record: &Record) -> bool {
@@ -76,12 +97,23 @@ impl Output {
         }))
     }
 
+    /// There must be room: see [`Output::is_full`].
     pub fn write(&mut self, change: &Change) {
-        self.bytes.reserve(change.record.value.len() + 256);
-        let object = stored(change.record, change.revision);
-        self.renderer
-            .event(&mut self.bytes, change.kind, object, unix_time())
-            .expect("a change is readable");
+        let (record, format) = (change.record, self.call.read.format);
+        let framing = Framing::Change(change.kind, change.revision);
+        // A table's ages depend on the time, so its events cannot be shared.
+        if record.value.len() > CHUNK_BYTES && !matches!(format, Format::Table(_)) {
+            let style = Style {
+                framing,
+                format,
+                is_deflated: self.is_gzipped,
+            };
+            let event = blocks::find_or_make(&self.call.cache, &[record], &self.renderer, style);
+            self.large = Some((self.bytes.len(), event));
+        } else {
+            self.bytes.reserve(record.value.len() + 256);
+            framing.write(&mut self.bytes, &mut self.renderer, record);
+        }
         self.ends_with_several = self.last_revision == change.revision;
         self.last_revision = change.revision;
     }

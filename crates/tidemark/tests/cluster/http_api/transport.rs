@@ -142,6 +142,68 @@ async fn a_compressed_stream_is_one_member_that_holds_nothing_back() {
 }
 
 #[tokio::test]
+async fn large_events_keep_their_places_among_small_ones_and_bookmarks() {
+    let cluster = loaded_cluster().await;
+    let (store, http) = (cluster.stores[0].etcd(), cluster.caches[0].http());
+    let path = &watch_path(0, "allowWatchBookmarks=true");
+    let mut bodies = Vec::new();
+    for encoding in ["identity", "gzip"] {
+        let http = http.clone().header("accept-encoding", encoding);
+        bodies.push(http.try_send("GET", path).await.unwrap().into_body());
+    }
+    let objects = [
+        ("a", 0),
+        ("b", 300_000),
+        ("c", 0),
+        ("d", 70_000),
+        ("e", 70_000),
+    ];
+    let entries = objects.map(|(name, padding)| {
+        let mut pod = pod(name, "n1");
+        pod["padding"] = "x".repeat(padding).into();
+        (pod_key(name), pod.to_string())
+    });
+    store.put_all(entries).await;
+    let added = store.revision().await;
+    store.delete(&pod_key("b")).await;
+    let last = store.put_pod("last", "n1").await;
+    let mut expected = Vec::from(objects.map(|(name, _)| format!("ADDED {name}@{added}")));
+    expected.push(format!("DELETED b@{}", added + 1));
+    expected.push(format!("ADDED last@{last}"));
+
+    for (mut body, is_gzipped) in bodies.into_iter().zip([false, true]) {
+        let mut decoder = flate2::write::GzDecoder::new(Vec::new());
+        let mut text = Vec::new();
+        let is_whole = |text: &[u8]| {
+            let end = String::from_utf8_lossy(&text[text.len().saturating_sub(4096)..]);
+            end.ends_with('\n') && end.contains("\"last\"")
+        };
+        while !is_whole(&text) {
+            let frame = patiently(path, body.frame()).await.unwrap().unwrap();
+            let data = frame.into_data().unwrap();
+            if is_gzipped {
+                decoder.write_all(&data).unwrap();
+                decoder.flush().unwrap();
+                text.append(decoder.get_mut());
+            } else {
+                text.extend(data);
+            }
+        }
+        let (mut changes, mut bookmarked) = (Vec::new(), 0);
+        for line in String::from_utf8(text).unwrap().lines().skip(COUNT) {
+            let event: Value = serde_json::from_str(line).unwrap();
+            let (kind, object) = (event["type"].as_str().unwrap(), &event["object"]);
+            assert!(kind == "BOOKMARK" || revision_of(object) > bookmarked);
+            match kind {
+                "BOOKMARK" => bookmarked = revision_of(object),
+                _ => changes.push(format!("{kind} {}", version(object))),
+            }
+        }
+        assert_eq!(changes, expected);
+    }
+}
+
+#[tokio::test]
 async fn tables_and_metadata_are_served_beside_whole_objects() {
     let cluster = loaded_cluster().await;
     let http = cluster.caches[0].http().http2();
