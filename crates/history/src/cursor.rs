@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 
 use crate::subscriptions::{Hub, Subscription};
+use crate::tree::Excerpt;
 use crate::{Event, HistoryId, Indexes, Revision, TooOld, Topic, View};
 
 /// A handle on what a [`crate::History`] publishes.
@@ -43,6 +44,7 @@ impl<I: Indexes> Reader<I> {
             serial,
             subscription,
             position: after,
+            deferred: Excerpt::default(),
         }
     }
 
@@ -59,15 +61,20 @@ pub enum Flow {
     More,
     /// Stop once this revision is complete.
     Enough,
+    /// The same, and keep this event and the rest of its revision for [`Cursor::take_deferred`].
+    /// They must all be taken before the next read.
+    Defer,
 }
 
-/// A watcher's position in the shared window. It holds no events, so a slow one costs nothing.
+/// A watcher's position in the shared window. It copies no events, so a slow one costs nothing.
 pub struct Cursor<I: Indexes = ()> {
     hub: Arc<Hub<I>>,
     topic: Topic,
     serial: u64,
     subscription: Arc<Subscription>,
     position: Revision,
+    /// Outlasts the window, so that a reader can always finish a revision.
+    deferred: Excerpt<Event<I::Note>>,
 }
 
 impl<I: Indexes> Cursor<I> {
@@ -80,6 +87,17 @@ impl<I: Indexes> Cursor<I> {
     /// How many cursors shared this topic at its latest event.
     pub fn audience(&self) -> usize {
         self.subscription.audience.load(Ordering::Relaxed)
+    }
+
+    /// Whether [`Cursor::take_deferred`] may have more to give.
+    pub fn has_deferred(&self) -> bool {
+        !self.deferred.is_empty()
+    }
+
+    /// The next of the events that were visited from the first [`Flow::Defer`] on.
+    pub fn take_deferred(&mut self) -> Option<Event<I::Note>> {
+        self.deferred
+            .take_first(|event| event.may_concern(self.topic))
     }
 
     /// Ready when [`Cursor::read`] may have events or an error to give.
@@ -102,7 +120,7 @@ impl<I: Indexes> Cursor<I> {
     /// every event on the topic and a few others, so the visitor tests each one itself.
     ///
     /// With nothing unread it moves straight to the head, however old its position was. Returns
-    /// the head's revision, which the position is below only after [`Flow::Enough`].
+    /// the head's revision, which the position is below only if the visitor stopped it.
     pub fn read(&mut self, visit: impl FnMut(&Event<I::Note>) -> Flow) -> Result<Revision, TooOld> {
         self.read_through(Revision(i64::MAX), visit)
     }
@@ -132,12 +150,20 @@ impl<I: Indexes> Cursor<I> {
         if after < view.floor && after < last {
             return Err(too_old);
         }
-        for event in view.events(after, last) {
+        let start = view.end_of(after);
+        for (place, event) in (start..).zip(view.window.slice(start..view.end_of(last))) {
             if event.revision > through {
                 break;
             }
-            if event.may_concern(self.topic) && visit(event) == Flow::Enough {
+            if !event.may_concern(self.topic) {
+                continue;
+            }
+            let flow = visit(event);
+            if flow != Flow::More {
                 through = event.revision;
+            }
+            if flow == Flow::Defer && self.deferred.is_empty() {
+                self.deferred = Excerpt::new(&view.window, place..view.end_of(through));
             }
         }
         self.position = self.position.max(through);

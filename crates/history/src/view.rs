@@ -87,13 +87,17 @@ impl<I: Indexes> View<I> {
 
     /// The window's events with revisions above `after` and up to `through`.
     pub fn events(&self, after: Revision, through: Revision) -> Iter<'_, Event<I::Note>> {
-        let end_of = |revision| match revision >= self.revision() {
+        self.window.slice(self.end_of(after)..self.end_of(through))
+    }
+
+    /// The position in the window that follows the events up to `revision`.
+    pub(crate) fn end_of(&self, revision: Revision) -> usize {
+        match revision >= self.revision() {
             true => self.window.len(),
             false => self
                 .window
                 .partition_point(|event| event.revision <= revision),
-        };
-        self.window.slice(end_of(after)..end_of(through))
+        }
     }
 
     /// The lowest floor at which the window would hold at most `max_bytes`.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use tidemark_proto::etcdserverpb::DeleteRangeRequest;
 
 use crate::harness::*;
 
@@ -140,6 +141,55 @@ async fn stalled_watchers_share_the_large_events_that_they_hold() {
     }
     let peak = cache.peak_memory_bytes();
     assert!(peak < 500 << 20, "{peak} bytes");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stalled_watchers_share_a_huge_revision_and_can_finish_it_after_it_left_the_window() {
+    const COUNT: usize = 50_000;
+    let cluster = Cluster::builder()
+        .cache_args(&["--window-age", "10s", "--stall-timeout", "1h"])
+        .start()
+        .await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    load(&store, COUNT, 100).await;
+    let (start, http) = (store.revision().await, cache.http());
+    // From now, since a surge of resumes would have the cache end these watches early.
+    let from_now = "sendInitialEvents=false&resourceVersionMatch=NotOlderThan";
+    let path = format!("{PODS}?watch=true&allowWatchBookmarks=true&{from_now}");
+    let mut stalled = join_all((0..300).map(|_| http.watch(&path))).await;
+    // No index serves this selector, so that watcher passes events that are not its own.
+    let mut selective = http
+        .watch(&format!("{path}&fieldSelector=spec.nodeName!=n1"))
+        .await;
+    let everything = DeleteRangeRequest {
+        key: "/registry/pods/".into(),
+        range_end: "/registry/pods0".into(),
+        ..Default::default()
+    };
+    store.kv().delete_range(everything).await.unwrap();
+    for watch in &mut stalled {
+        watch.next_change().await;
+    }
+    until("the revision to leave the window", async || {
+        cache.metric("tidemark_cache_window_events").await == 0.0
+    })
+    .await;
+    // A list of the events for each would be 840 MB.
+    let peak = cache.peak_memory_bytes();
+    assert!(peak < 500 << 20, "{peak} bytes");
+    for (watch, rest) in [
+        (&mut stalled[0], COUNT - 1),
+        (&mut selective, COUNT / 100 * 99),
+    ] {
+        let mut last = name_of(&watch.next_change().await["object"]);
+        for _ in 1..rest {
+            let name = name_of(&watch.next().await["object"]);
+            assert!(std::mem::replace(&mut last, name) < last);
+        }
+        let bookmark = watch.next().await;
+        assert_eq!(bookmark["type"], "BOOKMARK");
+        assert_eq!(revision_of(&bookmark["object"]), start + 1);
+    }
 }
 
 /// typha#614.

@@ -1,6 +1,5 @@
 //! A watch under way: when it writes, when it bookmarks, and when it ends.
 
-use std::collections::VecDeque;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::output::Output;
 use crate::http::encoding::Piece;
-use crate::index::{Event, Index};
+use crate::index::Index;
 use crate::selection::SCAN_STEP;
 
 /// A resume costs a restarted cache the events since the client's last bookmark, so they are frequent.
@@ -30,8 +29,6 @@ pub struct Watcher {
     cursor: Cursor<Index>,
     output: Output,
     bookmarks: bool,
-    /// The rest of a revision that is too large to render at once. The cursor is past it already.
-    unsent: VecDeque<Event>,
 }
 
 impl Watcher {
@@ -40,7 +37,6 @@ impl Watcher {
             cursor,
             output,
             bookmarks,
-            unsent: VecDeque::new(),
         }
     }
 
@@ -110,7 +106,7 @@ impl Watcher {
                 }
                 let Ok(is_caught_up) = rendered else { return };
                 // No bookmark and no close falls inside a revision.
-                if !self.unsent.is_empty() {
+                if self.cursor.has_deferred() {
                     tokio::task::yield_now().await;
                     continue;
                 }
@@ -155,15 +151,10 @@ impl Watcher {
 
     /// Renders about a chunk of changes. Returns whether that was all of them.
     fn render(&mut self, owes_bookmark: bool) -> Result<bool, Status> {
-        let Self {
-            cursor,
-            output,
-            unsent,
-            ..
-        } = self;
+        let Self { cursor, output, .. } = self;
         let mut is_caught_up = false;
         let mut head = cursor.position();
-        if unsent.is_empty() {
+        if !cursor.has_deferred() {
             let (mut failure, mut visited) = (None, 0);
             let (mut revision, mut revision_start) = (Revision(0), 0);
             let read = cursor.read(|event| {
@@ -173,7 +164,8 @@ impl Watcher {
                 }
                 match output.change(event) {
                     Ok(None) => {}
-                    Ok(Some(_)) if output.is_full() => unsent.push_back(event.clone()),
+                    // The revision is too large to render at once.
+                    Ok(Some(_)) if output.is_full() => return Flow::Defer,
                     Ok(Some(change)) => output.write(&change),
                     Err(status) => _ = failure.get_or_insert(status),
                 }
@@ -191,11 +183,19 @@ impl Watcher {
             }
             is_caught_up = cursor.position() >= head;
         }
-        while let Some(event) = unsent.pop_front_if(|_| !output.is_full()) {
-            output.write(&output.change(&event)?.expect("it was kept for its change"));
+        for _ in 0..SCAN_STEP {
+            if output.is_full() {
+                break;
+            }
+            let Some(event) = cursor.take_deferred() else {
+                break;
+            };
+            if let Some(change) = output.change(&event)? {
+                output.write(&change);
+            }
         }
         // After a revision of several events, a bookmark tells the client that it has them all.
-        if unsent.is_empty()
+        if !cursor.has_deferred()
             && (owes_bookmark || output.ends_with_several)
             && cursor.position() <= head
         {
