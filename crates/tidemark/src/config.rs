@@ -53,12 +53,16 @@ pub fn complete(
     let file = file.transpose()?.unwrap_or_default();
 
     // The subcommand's own table comes last, and wins over those around it.
-    let (mut command, mut matches, mut tables) = (&root, &matches, vec![Some(&file)]);
+    let (mut command, mut matches, mut tables) = (&root, &matches, vec![file]);
     while let Some((name, inner)) = matches.subcommand() {
         let Some(subcommand) = command.find_subcommand(name) else {
             break;
         };
-        tables.push(tables[tables.len() - 1].and_then(|table| table.get(name)?.as_table()));
+        let outer = tables.last_mut().expect("the top is always there");
+        let own = outer.get(name).and_then(Value::as_table).cloned();
+        // `[store]` is for that subcommand, and is not the --store of another.
+        outer.retain(|key, value| !value.is_table() || command.find_subcommand(key).is_none());
+        tables.push(own.unwrap_or_default());
         (command, matches) = (subcommand, inner);
     }
 
@@ -67,7 +71,7 @@ pub fn complete(
         if matches.value_source(argument.get_id().as_str()) == Some(ValueSource::CommandLine) {
             continue;
         }
-        let mut entries = tables.iter().rev().flatten().flat_map(|table| table.iter());
+        let mut entries = tables.iter().rev().flatten();
         let values = match (
             environment.get(flag),
             entries.find(|(key, _)| flag_name(key) == flag),
@@ -216,6 +220,14 @@ mod tests {
             added("tidemark certs", file, &[]).unwrap(),
             "--store=s=h1,h2 --node=a --node=b"
         );
+    }
+
+    #[test]
+    fn the_table_of_a_subcommand_is_no_flag_of_that_name() {
+        let file = "[store]\nname = 'a'\n[cache]\nlisten = 'b'";
+        for line in ["tidemark certs", "tidemark bench"] {
+            assert_eq!(added(line, file, &[]).unwrap(), "");
+        }
     }
 
     #[test]
