@@ -34,6 +34,11 @@ pub struct Subject {
 }
 
 impl Subject {
+    /// What its two files are called, before `.crt` and `.key`.
+    pub fn file_stem(&self) -> String {
+        self.name.replace(NODE_PREFIX, "node-")
+    }
+
     /// A client with the given roles, valid for a year.
     pub fn client(name: &str, roles: &[Role]) -> Self {
         Self {
@@ -76,7 +81,8 @@ impl Authority {
     /// Opens the directory's authority, creating one if it has none.
     pub fn open_or_create(directory: &Path) -> anyhow::Result<Self> {
         let (cert, key) = (directory.join("ca.crt"), directory.join("ca.key"));
-        if !cert.exists() {
+        // A key alone may be the only copy, with a whole cluster depending on it.
+        if !cert.exists() && !key.exists() {
             fs::create_dir_all(directory)
                 .with_context(|| format!("cannot create {}", directory.display()))?;
             let mut params = parameters("Tidemark CA", Vec::new(), AUTHORITY_DAYS)?;
@@ -89,7 +95,17 @@ impl Authority {
         let read = |path: &Path| {
             fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
         };
-        let issuer = Issuer::from_ca_cert_pem(&read(&cert)?, KeyPair::from_pem(&read(&key)?)?)?;
+        let (pem, pair) = (read(&cert)?, KeyPair::from_pem(&read(&key)?)?);
+        // While an authority is being replaced the file is a bundle, of which rcgen takes the first.
+        let (_, first) = x509_parser::pem::parse_x509_pem(pem.as_bytes())
+            .with_context(|| format!("bad PEM in {}", cert.display()))?;
+        ensure!(
+            first.parse_x509()?.public_key().subject_public_key.data == pair.public_key_raw(),
+            "{} is not the key of the first certificate in {}",
+            key.display(),
+            cert.display()
+        );
+        let issuer = Issuer::from_ca_cert_pem(&pem, pair)?;
         Ok(Self {
             directory: directory.to_owned(),
             issuer,
@@ -99,7 +115,7 @@ impl Authority {
     /// Writes `NAME.crt` and `NAME.key`, replacing any before them, and returns the flags that use
     /// them. A node's files are called `node-NAME`.
     pub fn issue(&self, subject: &Subject) -> anyhow::Result<SecurityArgs> {
-        let stem = subject.name.replace(NODE_PREFIX, "node-");
+        let stem = subject.file_stem();
         ensure!(
             !stem.is_empty() && stem != "ca" && !stem.contains('/'),
             "{:?} cannot name a certificate",

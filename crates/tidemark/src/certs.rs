@@ -100,22 +100,18 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let mut names = std::collections::BTreeSet::new();
     for subject in &subjects {
         ensure!(
-            names.insert(&subject.name),
+            names.insert(subject.file_stem()),
             "{} is named twice, and one certificate would replace the other",
-            subject.name
+            subject.file_stem()
         );
     }
 
     let authority = Authority::open_or_create(&options.dir)?;
-    let mut out = std::io::stdout();
-    writeln!(out, "authority: {}", options.dir.join("ca.crt").display())?;
+    // Printed last, since a closed pipe ends the command as a success.
+    let mut report = format!("authority: {}\n", options.dir.join("ca.crt").display());
     for subject in &subjects {
-        writeln!(
-            out,
-            "{}: {}",
-            subject.name,
-            authority.issue(subject)?.flags().join(" ")
-        )?;
+        let flags = authority.issue(subject)?.flags();
+        report += &format!("{}: {}\n", subject.name, flags.join(" "));
     }
-    Ok(())
+    Ok(std::io::stdout().write_all(report.as_bytes())?)
 }

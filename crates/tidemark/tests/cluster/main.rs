@@ -5,6 +5,7 @@ pub mod harness;
 mod bench;
 mod cache_faults;
 mod cache_load;
+mod certs;
 mod cli;
 mod crowds;
 mod deploy;

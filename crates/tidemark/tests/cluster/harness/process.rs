@@ -53,6 +53,21 @@ impl Process {
         )
     }
 
+    /// Starts `command` with its standard output in a pipe whose reader has gone.
+    pub fn unread(mut command: Command) -> Self {
+        // Shut down, not closed: another test's fork would hold a closed end open until its exec.
+        let (output, _) = std::os::unix::net::UnixStream::pair().unwrap();
+        output.shutdown(std::net::Shutdown::Write).unwrap();
+        let output = std::os::fd::OwnedFd::from(output);
+        Self(
+            command
+                .stdout(output)
+                .stderr(Stdio::null())
+                .spawn()
+                .unwrap(),
+        )
+    }
+
     /// Its process id.
     pub fn pid(&self) -> u32 {
         self.0.id()
