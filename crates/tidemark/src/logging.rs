@@ -1,9 +1,11 @@
 //! Structured logs on standard error.
 
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
+use std::time::SystemTime;
 
+use anyhow::ensure;
 use clap::ValueEnum;
-use tracing_subscriber::filter::Targets;
+use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -12,7 +14,7 @@ enum Format {
     Json,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "General")]
 pub struct Logging {
     /// What to log: a level, or TARGET=LEVEL pairs
@@ -20,12 +22,24 @@ pub struct Logging {
         long,
         global = true,
         value_name = "FILTER",
-        default_value = "warn,tidemark=info"
+        default_value = "warn,tidemark=info",
+        value_parser = filter
     )]
     log_level: Targets,
     /// How to write each log line
     #[arg(long, global = true, value_name = "FORMAT", default_value = "text")]
     log_format: Format,
+}
+
+/// `Targets` would take a misspelt level for a target, and then log nothing at all.
+fn filter(text: &str) -> anyhow::Result<Targets> {
+    for part in text.split(',') {
+        ensure!(
+            part.contains('=') || part.parse::<LevelFilter>().is_ok(),
+            "{part:?} is no level: use off, error, warn, info, debug or trace"
+        );
+    }
+    Ok(text.parse()?)
 }
 
 impl Logging {
@@ -42,6 +56,21 @@ impl Logging {
             .with(lines)
             .with(self.log_level.clone())
             .init();
+    }
+
+    /// Says why the command failed, at any log level.
+    pub fn report(&self, error: &anyhow::Error) {
+        let line = match self.log_format {
+            Format::Text => format!("error: {error:#}"),
+            Format::Json => serde_json::json!({
+                "timestamp": humantime::format_rfc3339_micros(SystemTime::now()).to_string(),
+                "level": "ERROR",
+                "message": format!("{error:#}"),
+                "target": "tidemark",
+            })
+            .to_string(),
+        };
+        let _ = writeln!(std::io::stderr(), "{line}");
     }
 
     /// The flags that make another process log the same way.

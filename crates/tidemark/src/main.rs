@@ -26,7 +26,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     tidemark_net::monitoring::mark_process_start();
-    match start(Cli::from_process()) {
+    let cli = Cli::from_process();
+    let logging = cli.logging.clone();
+    match start(cli) {
         Ok(()) => ExitCode::SUCCESS,
         // The reader of the output, such as `head`, has seen enough.
         Err(error)
@@ -37,7 +39,7 @@ fn main() -> ExitCode {
             ExitCode::SUCCESS
         }
         Err(error) => {
-            eprintln!("error: {error:#}");
+            logging.report(&error);
             ExitCode::FAILURE
         }
     }

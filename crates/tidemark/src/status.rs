@@ -5,6 +5,7 @@ use std::io::{Write, stdout};
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use futures::future::join_all;
+use http::StatusCode;
 use tidemark_cache::Report;
 use tidemark_net::{Security, parse_url};
 use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
@@ -15,6 +16,8 @@ use tokio::time::timeout;
 use crate::endpoints::{ANSWER_TIMEOUT, Endpoints, explain, fetch};
 
 const READY: &str = "ready";
+/// The state of a port without `/readyz`, which is a cache's etcd port.
+const NO_READINESS: &str = "has no /readyz";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -38,19 +41,8 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         join_all(caches.iter().map(|url| cache_row(&cluster.security, url))),
     );
     stores.sort();
-    print(
-        ["STORE", "URL", "ROLE", "TERM", "REVISION", "DATA", "STATE"],
-        &stores,
-    )?;
-    if !caches.is_empty() {
-        writeln!(stdout())?;
-        print(
-            [
-                "CACHE", "REVISION", "LAG", "OBJECTS", "WINDOW", "WATCHERS", "STATE",
-            ],
-            &caches,
-        )?;
-    }
+    // A closed pipe ends the command as a success, so it must not hide the verdict.
+    let printed = print_tables(&stores, &caches);
     let unready = stores
         .iter()
         .chain(&caches)
@@ -61,6 +53,23 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         "{unready} of {} nodes are not ready",
         stores.len() + caches.len()
     );
+    Ok(printed?)
+}
+
+fn print_tables(stores: &[Row], caches: &[Row]) -> std::io::Result<()> {
+    print(
+        ["STORE", "URL", "ROLE", "TERM", "REVISION", "DATA", "STATE"],
+        stores,
+    )?;
+    if !caches.is_empty() {
+        writeln!(stdout())?;
+        print(
+            [
+                "CACHE", "REVISION", "LAG", "OBJECTS", "WINDOW", "WATCHERS", "STATE",
+            ],
+            caches,
+        )?;
+    }
     Ok(())
 }
 
@@ -89,27 +98,31 @@ async fn store_rows(security: &Security, endpoints: &[String]) -> Vec<Row> {
         .await
     };
     let mut answers = ask_all(endpoints.to_vec()).await;
-    let answered = || {
-        answers
-            .iter()
-            .filter_map(|(answer, _)| answer.as_ref().ok())
-    };
-    let newest = answered().max_by_key(|answer| answer.status.raft_index);
+    let newest = answered(&answers).max_by_key(|answer| answer.status.raft_index);
     let members = newest
         .map(|answer| answer.members.clone())
         .unwrap_or_default();
+    // A cache only passes on what some member says, so that member is asked too.
+    let is_cache = |answer: &Answer| answer.state == NO_READINESS && !members.is_empty();
+    answers.retain(|(answer, _)| !answer.as_ref().is_ok_and(is_cache));
     let unseen = members
         .iter()
-        .filter(|member| answered().all(|answer| answer.member_id() != member.id));
+        .filter(|member| answered(&answers).all(|answer| answer.member_id() != member.id));
     let others = unseen
         .filter_map(|member| member.peer_ur_ls.first())
-        .filter(|url| !endpoints.contains(url));
+        .filter(|url| answers.iter().all(|(_, asked)| asked != *url));
     let others = others.cloned().collect();
     answers.extend(ask_all(others).await);
     answers
         .into_iter()
         .map(|(answer, url)| store_row(url, answer, &members))
         .collect()
+}
+
+fn answered(answers: &[(anyhow::Result<Answer>, String)]) -> impl Iterator<Item = &Answer> {
+    answers
+        .iter()
+        .filter_map(|(answer, _)| answer.as_ref().ok())
 }
 
 async fn ask(security: &Security, url: &str) -> anyhow::Result<Answer> {
@@ -196,6 +209,7 @@ async fn cache_row(security: &Security, url: &str) -> Row {
 async fn state(security: &Security, url: &str) -> String {
     match fetch(security, url, "/readyz").await {
         Ok((status, _)) if status.is_success() => READY.to_owned(),
+        Ok((StatusCode::NOT_FOUND, _)) => NO_READINESS.to_owned(),
         Ok((_, reason)) => reason,
         Err(error) => format!("unreachable: {}", error.root_cause()),
     }

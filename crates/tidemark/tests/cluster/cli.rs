@@ -182,3 +182,40 @@ async fn status_shows_the_leader_the_watchers_and_what_is_down() {
     );
     assert!(output.failure().contains("not ready"));
 }
+
+#[tokio::test]
+async fn status_fails_though_nobody_reads_its_output() {
+    let cluster = Cluster::builder().build();
+    let command = Process::command(["status", "--endpoints", &cluster.stores[0].url]);
+    assert_eq!(Process::unread(command).exited().await.code(), Some(1));
+}
+
+#[tokio::test]
+async fn status_finds_the_members_through_a_cache() {
+    let cluster = Cluster::start(1, 1).await;
+    let door = &cluster.caches[0].etcd_url;
+    let table = tidemark(["status", "--endpoints", door]).await.success();
+    assert!(table.contains(&cluster.stores[0].name), "{table}");
+    assert!(!table.contains(door), "{table}");
+}
+
+#[tokio::test]
+async fn a_misspelt_log_level_is_refused() {
+    let pki = tempfile::tempdir().unwrap();
+    let run = |level| tidemark(["certs", "--dir", pki.path().to_str().unwrap(), level]);
+    run("--log-level=INFO,h2=off").await.success();
+    let error = run("--log-level=warning").await.failure();
+    assert!(error.contains("\"warning\" is no level"), "{error}");
+}
+
+#[tokio::test]
+async fn the_last_words_of_a_server_are_json_too() {
+    let arguments = "store --log-format=json --log-level=off --data-dir=/no/such --ca=/no/such";
+    let log = tidemark(arguments.split(' ')).await.failure();
+    let line: serde_json::Value = serde_json::from_str(&log).expect(&log);
+    assert_eq!(line["level"], "ERROR");
+    assert!(
+        line["message"].as_str().unwrap().contains("--cert"),
+        "{log}"
+    );
+}
