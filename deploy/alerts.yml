@@ -56,7 +56,10 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Clients of {{ $labels.instance }} keep falling out of its window"}
       - alert: TidemarkRefillLoop
-        expr: increase(tidemark_cache_refills_total[15m]) > 3
+        # A cache that keeps restarting shows one refill at every scrape, which is no increase.
+        expr: >-
+          increase(tidemark_cache_refills_total[15m]) > 3
+          or (changes(process_start_time_seconds[15m]) > 3 and last_over_time(tidemark_cache_refills_total[15m]))
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} keeps copying the whole store"}
       - alert: TidemarkNearConnectionLimit
