@@ -21,7 +21,7 @@ const WAITING_BYTES_IF_CONGESTED: usize = 32 << 20;
 /// What a waiting request holds besides its keys and values: its task, stream and buffers.
 const BYTES_PER_WAITING_REQUEST: usize = 8 << 10;
 /// The reads of a transaction that also writes take no turn among the large reads, and a sorted one
-/// holds its order in memory.
+/// holds its order in memory. Its compares hold up every later write, on every member.
 const MAX_ROWS_READ: usize = 2 << 20;
 /// What a key or a lease counts for besides its contents; close to what `Record::bytes` adds.
 pub(crate) const BYTES_PER_ITEM: usize = 144;
@@ -136,6 +136,10 @@ impl Demand {
     fn add(&mut self, head: &Snapshot, request: &TxnRequest) {
         for compare in &request.compare {
             self.carried_bytes += prost::Message::encoded_len(compare);
+            if !compare.range_end.is_empty() {
+                let keys = KeyRange::from_etcd(&compare.key, &compare.range_end);
+                self.rows_read += head.positions(&keys).len();
+            }
         }
         for operation in request.success.iter().chain(&request.failure) {
             match &operation.request {

@@ -9,8 +9,10 @@ use futures::future::join_all;
 use tidemark_consensus::{Config, MemoryDisk};
 use tidemark_etcd::Error;
 use tidemark_net::{Dialer, Identity, Peer};
+use tidemark_proto::etcdserverpb::compare::CompareResult;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
-use tidemark_proto::etcdserverpb::{PutRequest, RangeRequest};
+use tidemark_proto::etcdserverpb::request_op::Request;
+use tidemark_proto::etcdserverpb::{Compare, PutRequest, RangeRequest, RequestOp, TxnRequest};
 use tidemark_store::{Limits, assemble};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -168,4 +170,36 @@ async fn a_standing_queue_is_kept_short_and_a_single_stall_sheds_nothing() {
     assert_eq!(refused, 0);
     assert!(burst().await > 50);
     assert_eq!(burst().await, 0);
+}
+
+/// Every member decides the compares on the one thread that applies writes, and again at a restart.
+#[tokio::test(start_paused = true)]
+async fn a_write_whose_compares_would_visit_millions_of_keys_is_refused() {
+    let mut member = Member::start(&MemoryDisk::default(), 1).await;
+    let putting = |keys: std::ops::Range<usize>, compares| {
+        let every_key_exists = Compare {
+            key: vec![0].into(),
+            range_end: vec![0].into(),
+            result: CompareResult::Greater.into(),
+            ..Default::default()
+        };
+        let puts = keys.map(|key| RequestOp {
+            request: Some(Request::RequestPut(PutRequest {
+                key: key.to_string().into(),
+                ..Default::default()
+            })),
+        });
+        TxnRequest {
+            compare: vec![every_key_exists; compares],
+            success: puts.collect(),
+            failure: Vec::new(),
+        }
+    };
+    for first in (0..17_000).step_by(100) {
+        member.kv.txn(putting(first..first + 100, 0)).await.unwrap();
+    }
+    let answer = member.kv.txn(putting(0..1, 4)).await.unwrap();
+    assert!(answer.get_ref().succeeded);
+    let refusal = member.kv.txn(putting(0..1, 128)).await.unwrap_err();
+    assert!(Error::RequestTooLarge.is(&refusal), "{refusal}");
 }
