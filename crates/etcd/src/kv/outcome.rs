@@ -55,10 +55,11 @@ impl TxnOutcome {
         Ok(TxnResponse::decode(&encoded[..]).expect("an answer is well formed"))
     }
 
-    /// Whether its response may hold any number of keys, and so take long to lay out.
+    /// Whether its response may take long to lay out: it holds any number of keys, or undoes any
+    /// number of events to read the past.
     pub(super) fn is_bulky(&self) -> bool {
         self.results.iter().any(|result| match result {
-            StepResult::Range { read, .. } => !read.1.range_end.is_empty(),
+            StepResult::Range { read, .. } => !read.1.range_end.is_empty() || read.1.revision > 0,
             StepResult::Put { .. } => false,
             StepResult::Delete { previous, .. } => previous.len() > 1,
             StepResult::Txn(nested) => nested.is_bulky(),
@@ -118,5 +119,34 @@ impl StepResult {
             .with_records(PREV_KVS, previous),
             Self::Txn(nested) => nested.into_answer(header)?,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_history::{History, HistoryId, Snapshot};
+
+    use super::*;
+
+    #[test]
+    fn reading_one_key_is_bulky_only_in_the_past() {
+        let history = History::new(HistoryId(1), Snapshot::from_sorted(Revision(9), []), ());
+        let reading_at = |revision| {
+            let request = RangeRequest {
+                key: "a".into(),
+                revision,
+                ..RangeRequest::default()
+            };
+            TxnOutcome {
+                succeeded: true,
+                revision: Revision(10),
+                results: vec![StepResult::Range {
+                    revision: Revision(10),
+                    read: Box::new((history.draft().clone(), request)),
+                }],
+            }
+        };
+        assert!(!reading_at(0).is_bulky());
+        assert!(reading_at(8).is_bulky());
     }
 }
