@@ -421,3 +421,23 @@ async fn a_wide_tree_of_transactions_is_refused() {
     );
     assert!(Error::TooManyOperations.is(&client.txn(tree(40)).await.unwrap_err()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn progress_that_waited_for_a_watch_from_the_future_is_answered_once_that_is_cancelled() {
+    let server = Server::at(10);
+    let (requests, mut responses) = server.watch(&[0, 1000]).await;
+    requests
+        .unbounded_send(RequestUnion::ProgressRequest(WatchProgressRequest {}))
+        .unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let cancel = WatchCancelRequest { watch_id: 1 };
+    requests
+        .unbounded_send(RequestUnion::CancelRequest(cancel))
+        .unwrap();
+    assert!(next(&mut responses).await.canceled);
+    let progress = next(&mut responses).await;
+    assert_eq!(
+        (progress.watch_id, progress.header.unwrap().revision),
+        (-1, 10)
+    );
+}

@@ -244,6 +244,7 @@ impl<B: Backend> WatchStream<B> {
 
     async fn cancel(&mut self, id: i64, response: WatchResponse) -> Result<(), Status> {
         if self.remove(id) {
+            self.progress.reconsider();
             self.outlet
                 .put(&WatchResponse {
                     watch_id: id,

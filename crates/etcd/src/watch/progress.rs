@@ -45,6 +45,13 @@ impl Progress {
         self.state = State::Due;
     }
 
+    /// Call when a watch has ended, since the request may have been waiting for that one alone.
+    pub fn reconsider(&mut self) {
+        if matches!(self.state, State::AwaitingHead(_)) {
+            self.state = State::Due;
+        }
+    }
+
     pub fn holds_back_relays(&self) -> bool {
         matches!(self.state, State::Refreshing(_) | State::Due)
     }
