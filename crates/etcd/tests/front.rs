@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use prometheus_client::registry::Registry;
+use prost::Message;
 use tidemark_etcd::{Authority, Backend, Error, Responder, Upstream};
 use tidemark_history::{History, HistoryId, Reader, Record, Revision, Snapshot};
 use tidemark_net::{Identity, Peer, Role};
@@ -440,4 +441,44 @@ async fn progress_that_waited_for_a_watch_from_the_future_is_answered_once_that_
         (progress.watch_id, progress.header.unwrap().revision),
         (-1, 10)
     );
+}
+
+/// A copy would stay with each of thousands of stalled streams.
+#[tokio::test(start_paused = true)]
+async fn a_watch_sends_large_values_from_where_they_lie() {
+    const VALUE_BYTES: usize = 1 << 20;
+    let mut server = Server::at(1);
+    let values = [(); 2].map(|()| server.put("a", VALUE_BYTES).value.to_bytes());
+    let create = RequestUnion::CreateRequest(WatchCreateRequest {
+        key: "a".into(),
+        start_revision: 3,
+        prev_kv: true,
+        ..Default::default()
+    });
+    let create = WatchRequest {
+        request_union: Some(create),
+    }
+    .encode_to_vec();
+    let framed = [&[0, 0, 0, 0, create.len() as u8], &create[..]].concat();
+    let request = http::Request::post("/etcdserverpb.Watch/Watch")
+        .body(tonic::body::Body::new(Body::from(framed)));
+    let response = server.connect("watcher").oneshot(request.unwrap()).await;
+    let mut chunks = response.unwrap().into_body().into_data_stream();
+
+    let (mut received, mut shared) = (Vec::new(), 0);
+    while let Ok(Some(chunk)) = timeout(Duration::from_secs(1), chunks.next()).await {
+        let chunk = chunk.unwrap();
+        let holds = |value: &Bytes| value.as_ptr_range().contains(&chunk.as_ptr());
+        if values.iter().any(holds) {
+            shared += chunk.len();
+        }
+        received.extend_from_slice(&chunk);
+    }
+    assert_eq!(shared, 2 * VALUE_BYTES);
+    let after_created = 5 + usize::from(received[4]);
+    let response = WatchResponse::decode(&received[after_created + 5..]).unwrap();
+    let sent = [&response.events[0].prev_kv, &response.events[0].kv]
+        .map(|kv| kv.clone().map(|kv| (kv.mod_revision, kv.value)));
+    let [old, new] = values;
+    assert!(sent == [Some((2, old)), Some((3, new))]);
 }

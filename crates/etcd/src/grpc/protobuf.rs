@@ -11,6 +11,9 @@ use tidemark_history::ValueRef;
 
 use crate::block::Entry;
 
+/// `KeyValue.value`.
+const VALUE: u32 = 5;
+
 /// The length of a field that holds `length` bytes. Every tag used here fits in one byte.
 pub fn field_len(length: usize) -> usize {
     1 + encoded_len_varint(length as u64) + length
@@ -29,6 +32,12 @@ pub fn key_value_field_len(entry: &Entry) -> usize {
 
 /// Appends a field that holds an `mvccpb.KeyValue`.
 pub fn put_key_value(out: &mut Vec<u8>, tag: u32, entry: &Entry) {
+    put_key_value_head(out, tag, entry);
+    entry.value.append_to(out);
+}
+
+/// The same without the bytes of the value, which come last.
+pub fn put_key_value_head(out: &mut Vec<u8>, tag: u32, entry: &Entry) {
     put_field(out, tag, key_value_len(entry));
     for (tag, number) in numbers(entry) {
         encode_key(tag, WireType::Varint, out);
@@ -36,7 +45,9 @@ pub fn put_key_value(out: &mut Vec<u8>, tag: u32, entry: &Entry) {
     }
     for (tag, bytes) in strings(entry) {
         put_field(out, tag, bytes.len());
-        bytes.append_to(out);
+        if tag != VALUE {
+            bytes.append_to(out);
+        }
     }
 }
 
@@ -63,7 +74,7 @@ fn numbers(entry: &Entry) -> impl Iterator<Item = (u32, u64)> {
 }
 
 fn strings<'a>(entry: &Entry<'a>) -> impl Iterator<Item = (u32, ValueRef<'a>)> {
-    [(1, ValueRef::Slice(entry.key)), (5, entry.value)]
+    [(1, ValueRef::Slice(entry.key)), (VALUE, entry.value)]
         .into_iter()
         .filter(|(_, bytes)| !bytes.is_empty())
 }

@@ -5,14 +5,16 @@ use std::sync::Arc;
 
 use prost::Message;
 use prost::encoding::int32;
-use tidemark_history::Record;
+use tidemark_history::{Record, ValueRef};
 use tidemark_proto::etcdserverpb::WatchResponse;
 use tidemark_proto::mvccpb::Event;
 use tidemark_proto::mvccpb::event::EventType;
 use tonic::Status;
 
 use crate::block::{self, Entry};
-use crate::grpc::protobuf::{field_len, key_value_field_len, put_field, put_key_value};
+use crate::grpc::protobuf::{
+    field_len, key_value_field_len, put_field, put_key_value, put_key_value_head,
+};
 use crate::grpc::{self, Outlet};
 
 /// Where etcd cuts a response for a client that accepts fragments.
@@ -63,16 +65,34 @@ impl<N> Change<N> {
         kind + key_value_field_len(&current) + previous.as_ref().map_or(0, key_value_field_len)
     }
 
-    fn encode(&self, out: &mut Vec<u8>) {
+    /// Begins the `Event`, and returns the fields that it still lacks.
+    fn begin(&self, out: &mut Vec<u8>) -> impl Iterator<Item = (u32, Entry<'_>)> + use<'_, N> {
         let (current, previous) = self.entries();
         put_field(out, EVENTS, self.encoded_len());
         if current.version == 0 {
             int32::encode(TYPE, &EventType::Delete.into(), out);
         }
-        put_key_value(out, KV, &current);
-        if let Some(previous) = previous {
-            put_key_value(out, PREV_KV, &previous);
+        std::iter::once((KV, current)).chain(previous.map(|previous| (PREV_KV, previous)))
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        for (tag, entry) in self.begin(out) {
+            put_key_value(out, tag, &entry);
         }
+    }
+
+    /// Large values leave from where they lie, or every stalled stream would keep its own copy.
+    async fn send(&self, outlet: &mut Outlet) -> Result<(), Status> {
+        for (tag, entry) in self.begin(&mut outlet.buffer) {
+            match entry.value {
+                ValueRef::Value(value) if value.len() >= super::CHUNK_BYTES => {
+                    put_key_value_head(&mut outlet.buffer, tag, &entry);
+                    outlet.send(value.to_bytes()).await?;
+                }
+                _ => put_key_value(&mut outlet.buffer, tag, &entry),
+            }
+        }
+        outlet.flush_if_full().await
     }
 }
 
@@ -111,8 +131,7 @@ pub async fn send<N>(
         grpc::put_prefix(&mut outlet.buffer, length)?;
         response.encode_raw(&mut outlet.buffer);
         for change in now {
-            change.encode(&mut outlet.buffer);
-            outlet.flush_if_full().await?;
+            change.send(outlet).await?;
         }
     }
     Ok(())
