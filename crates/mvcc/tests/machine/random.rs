@@ -186,4 +186,30 @@ proptest! {
         }
         prop_assert!(machine.state().chunks().eq(never_restarted.state().chunks()));
     }
+
+    /// A member lays an answer out on another thread, while later commands and other readers go on.
+    #[test]
+    fn answers_laid_out_late_and_in_any_order_match_the_model(
+        steps in prop::collection::vec((command(), revision(), prop::bool::weighted(0.2)), 1..100),
+    ) {
+        let (mut machine, mut model, mut waiting) = (started(), Model::new(), Vec::new());
+        for (command, read_at, publish) in steps {
+            if matches!(&command, Command::Txn(request) if validate::txn(request).is_err()) {
+                continue;
+            }
+            let expected = model.apply(&command);
+            waiting.push((machine.apply(command, 1), expected));
+            _ = machine.state().view.snapshot_at(read_at);
+            if publish {
+                machine.publish();
+                for (outcome, expected) in waiting.split_off(waiting.len() / 2) {
+                    prop_assert_eq!(outcome.map(answer), expected);
+                }
+            }
+        }
+        for (outcome, expected) in waiting {
+            prop_assert_eq!(outcome.map(answer), expected);
+        }
+        assert_same_state(&machine.state(), &model);
+    }
 }
