@@ -136,10 +136,16 @@ impl Poll<'_> {
             untrusted()
                 .all(|other| other.id == report.id || report.seen.contains(&other.incarnation))
         };
+        // A removed member is not asked, yet may hold this one's vote or acknowledgement. Anyone
+        // who has not heard of the removal could still complete its majority; anyone who has, stops it.
+        let knows_charter = |report: &&Report| {
+            report.charter.as_ref().map(|its| its.index) >= Some(self.charter.index)
+        };
+        let counts = |report| is_current(report) && knows_charter(report);
         needed
             .iter()
             .copied()
-            .filter(|id| !self.reports.get(id).is_some_and(is_current))
+            .filter(|id| !self.reports.get(id).is_some_and(counts))
             .collect()
     }
 
@@ -198,6 +204,7 @@ mod tests {
         let report = |&id| Report {
             id,
             incarnation: id,
+            charter: Some(charter(1, ids)),
             term: 4,
             last: Some(Position {
                 term: 4,

@@ -289,7 +289,8 @@ impl<R: Send + 'static> Engine<R> {
                 self.exit = Some(self.exit_unseated(charter));
                 return;
             }
-            if is_newer && !self.trust.is_trusted() {
+            // Without a leader no log brings it, and a recovering member waits until all know it.
+            if is_newer && (!self.trust.is_trusted() || self.leader().is_none()) {
                 self.adopt_charter(charter);
             }
             if self.is_leader() && needs_term > self.raft.term {

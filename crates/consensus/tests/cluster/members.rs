@@ -238,3 +238,76 @@ async fn a_learner_with_a_faster_disk_does_not_hold_up_recovery() {
         cluster.until("the voter serves", serves).await;
     }
 }
+
+/// Lets bytes flow between these pairs of members only.
+fn connect_only(cluster: &Cluster, pairs: &[(usize, usize)]) {
+    cluster.network.heal();
+    for from in 0..cluster.members.len() {
+        for to in 0..cluster.members.len() {
+            if !pairs.contains(&(from, to)) && !pairs.contains(&(to, from)) {
+                cluster.network.cut(from, to);
+            }
+        }
+    }
+}
+
+/// Only A knows that X is removed. X stands for election with B's vote, which B then forgets, and
+/// its request reaches C after C has answered B's poll.
+#[tokio::test(start_paused = true)]
+async fn a_removed_member_is_not_elected_with_a_forgotten_vote() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::start(4, seed).await;
+        let a = cluster.settle().await;
+        // Members campaign in the order of their ids.
+        let mut followers: Vec<_> = (0..4).filter(|member| *member != a).collect();
+        followers.sort_by_key(|member| cluster.status(*member).id);
+        let [x, b, c] = followers[..] else { panic!() };
+        cluster.write(a, 1).await;
+        cluster.assert_holds_all_writes().await;
+        sleep(seconds(1)).await;
+        let (term, old_copy) = (cluster.status(a).term, cluster.members[b].disk.copy());
+
+        let set_sync_delay = |cluster: &Cluster, millis| {
+            for member in [x, b, c] {
+                let disk = &cluster.members[member].disk;
+                disk.set_sync_delay(Duration::from_millis(millis));
+            }
+        };
+        set_sync_delay(&cluster, 200);
+        let (node, id) = (cluster.node(a), cluster.status(x).id);
+        let removal = tokio::spawn(async move { node.remove_member(id).await });
+        sleep(Duration::from_millis(150)).await;
+        for member in [x, b, c] {
+            cluster.network.cut(a, member);
+        }
+        removal.await.unwrap().unwrap();
+        set_sync_delay(&cluster, 20);
+
+        connect_only(&cluster, &[(x, b), (x, c)]);
+        let has_moved_on = |member| cluster.status(member).term > term;
+        cluster.until("X stands", || has_moved_on(x)).await;
+        connect_only(&cluster, &[(x, b)]);
+        cluster.until("B votes", || has_moved_on(b)).await;
+        cluster.set_frozen(x, true);
+        sleep(Duration::from_millis(50)).await;
+
+        cluster.kill(b).await;
+        cluster.members[b].disk = old_copy;
+        connect_only(&cluster, &[(a, b), (b, c)]);
+        cluster.boot(b);
+        let has_polled = || matches!(cluster.status(b).phase, Phase::CatchingUp | Phase::Serving);
+        cluster.until("B has heard A and C", has_polled).await;
+
+        connect_only(&cluster, &[(a, b), (x, c)]);
+        cluster.set_frozen(x, false);
+        let serves = || cluster.status(b).phase == Phase::Serving;
+        cluster.until("A and B go on", serves).await;
+        cluster.write(b, 3).await;
+        sleep(Duration::from_millis(500)).await;
+
+        cluster.network.heal();
+        assert!(matches!(cluster.exit_of(x).await, Err(Fatal::Removed)));
+        sleep(seconds(2)).await;
+        cluster.assert_holds_all_writes().await;
+    }
+}
