@@ -254,6 +254,10 @@ impl<R: Send + 'static> Engine<R> {
                     .to_owned(),
             );
         }
+        // It may be on the disk already, where it would pass for newer than the overrule's.
+        if self.snapshots.fetching {
+            return Err("this member is still fetching a snapshot; try again".to_owned());
+        }
         let live = self.peers.keys().filter_map(|id| self.live_report(*id));
         match live
             .max_by_key(|report| report.last)

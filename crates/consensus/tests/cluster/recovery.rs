@@ -310,3 +310,33 @@ async fn a_member_that_missed_a_failed_election_learns_its_term_from_recovering_
         cluster.settle().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_overrule_is_not_undone_by_a_snapshot_that_was_being_fetched() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (a, b, c) = cluster.roles().await;
+    cluster.write(a, 1).await;
+    cluster.assert_holds_all_writes().await;
+    cluster.isolate(c);
+    sleep(seconds(5)).await;
+    cluster.write(a, 1_000).await;
+    sleep(seconds(5)).await;
+    let disk = cluster.members[c].disk.clone();
+    disk.set_sync_delay(seconds(4));
+    cluster.network.heal();
+    let has_arrived = || !cluster.files(c, "snapshot-").is_empty();
+    cluster
+        .until("the snapshot has its name", has_arrived)
+        .await;
+    disk.set_sync_delay(Duration::from_millis(2));
+    cluster.kill(a).await;
+    cluster.kill(b).await;
+
+    // The operator tries until it is accepted.
+    while cluster.node(c).overrule(command(9_999, 8)).await.is_err() {
+        sleep(Duration::from_millis(100)).await;
+    }
+    cluster.settle().await;
+    let values = cluster.client(c).read().await.unwrap();
+    assert_eq!(values.last(), Some(&9_999));
+}
