@@ -186,7 +186,9 @@ impl<R: Send + 'static> Engine<R> {
     /// to hear from nobody else. Sound only where no recovery can bypass the witness.
     fn say_farewell(&mut self) {
         let is_small = self.charter.voters().count() <= 3 && self.proposed_charters().is_empty();
-        if !self.trust.is_trusted() || !is_small {
+        // The other voters could take a learner back, and promote it, without the witness.
+        let votes = self.charter.voters().any(|id| id == self.id);
+        if !self.trust.is_trusted() || !is_small || !votes {
             return;
         }
         let agrees = |id| {

@@ -311,3 +311,42 @@ async fn a_removed_member_is_not_elected_with_a_forgotten_vote() {
         cluster.assert_holds_all_writes().await;
     }
 }
+
+/// A learner can recover, and be promoted, without the witness of its farewell hearing of it.
+#[tokio::test(start_paused = true)]
+async fn a_farewell_as_a_learner_does_not_vouch_for_a_later_voter() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (witness, first, second) = cluster.roles().await;
+    let (forgetful, lagging) = (cluster.prepare_member(4), cluster.prepare_member(5));
+    let node = cluster.node(first);
+    let add = async |new| node.add_member(name(new), url(new), true).await.unwrap().id;
+    let ids = [add(forgetful).await, add(lagging).await];
+    cluster.start_all();
+    cluster.settle().await;
+    sleep(seconds(1)).await;
+    cluster.terminate(forgetful).await.unwrap();
+    let old_copy = cluster.members[forgetful].disk.copy();
+    sleep(Duration::from_millis(200)).await;
+
+    cluster.isolate(witness);
+    cluster.boot(forgetful);
+    sleep(seconds(5)).await;
+    for id in ids {
+        node.promote_member(id).await.unwrap();
+        sleep(seconds(1)).await;
+    }
+    cluster.isolate(lagging);
+    sleep(seconds(5)).await;
+    cluster.write(first, 3).await;
+
+    cluster.kill(forgetful).await;
+    cluster.members[forgetful].disk = old_copy;
+    connect_only(&cluster, &[(forgetful, witness), (first, second)]);
+    cluster.boot(forgetful);
+    sleep(seconds(5)).await;
+    connect_only(&cluster, &[(lagging, forgetful), (lagging, witness)]);
+    sleep(seconds(10)).await;
+    assert!(cluster.client(lagging).read().await.is_err());
+    cluster.network.heal();
+    cluster.assert_holds_all_writes().await;
+}
