@@ -16,10 +16,14 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::CommandFactory;
+use tidemark_consensus::Fatal;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 use crate::cli::{Cli, Command};
+
+/// Tells a supervisor that starting this member again is of no use.
+const EXIT_REMOVED: u8 = 3;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -40,7 +44,10 @@ fn main() -> ExitCode {
         }
         Err(error) => {
             logging.report(&error);
-            ExitCode::FAILURE
+            match error.downcast_ref() {
+                Some(Fatal::Removed) => EXIT_REMOVED.into(),
+                _ => ExitCode::FAILURE,
+            }
         }
     }
 }

@@ -45,3 +45,17 @@ async fn the_example_settings_are_complete_for_both_servers() {
         assert!(error.contains("cannot read /no/such/ca.crt"), "{error}");
     }
 }
+
+#[tokio::test]
+async fn the_unit_does_not_restart_a_removed_member() {
+    let cluster = Cluster::start(3, 0).await;
+    let leaving = cluster.stores_except(cluster.leader().await)[0];
+    let leader = &cluster.leader().await.url;
+    tidemark(["member", "remove", &leaving.name, "--endpoints", leader])
+        .await
+        .success();
+    let code = leaving.exited().await.code().unwrap();
+    assert_ne!(code, 1, "other failures must still be restarted");
+    let unit = std::fs::read_to_string(format!("{DEPLOY}/tidemark-store.service")).unwrap();
+    assert!(unit.contains(&format!("\nRestartPreventExitStatus={code}\n")));
+}
