@@ -235,7 +235,8 @@ impl Indexes for Index {
 
     fn topics(&self, record: &Record, mut found: impl FnMut(Topic)) {
         // A foreign value could match any selector, so a collection's first one must reach all its
-        // watchers. Later ones need not: no HTTP watcher is left by then.
+        // watchers. Later ones need not: no HTTP watcher is left by then, and one that resumes from
+        // the past finds them through `watch_topic`.
         if let Some(Decoded::Foreign(_)) = record.note
             && let Some(collection) = self.catalog.collection_of(&record.key)
             && self.all_keys(foreign_topic(collection)).next().is_none()

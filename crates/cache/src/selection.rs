@@ -193,8 +193,20 @@ pub fn matches(selector: &Selector, record: &Record) -> bool {
         .is_some_and(|decoded| selector.matches(&record.key, decoded))
 }
 
-/// The topic with the fewest objects among those that all of a watch's events are on.
-pub fn watch_topic(view: &View, read: &Read) -> Topic {
+/// The topic with the fewest objects among those that all of a watch's events after `after` are on.
+/// The head must hold no foreign value of its collection.
+pub fn watch_topic(view: &View, read: &Read, after: Revision) -> Topic {
+    // Such a value concerns every watcher, but few of its events are on every topic.
+    let prefix = read.collection().prefix.as_bytes();
+    let (topic, healed) = (foreign_topic(read.collection()), view.indexes.last_healed);
+    let meets_foreign = view
+        .events(after, healed)
+        .filter(|event| event.may_concern(topic))
+        .filter_map(|event| event.previous.as_ref())
+        .any(|old| matches!(old.note, Some(Decoded::Foreign(_))) && old.key.starts_with(prefix));
+    if meets_foreign {
+        return Topic::of_range(&KeyRange::prefix(prefix));
+    }
     let range = key_range(read);
     let in_range = view.head.positions(&range).len();
     let term = narrowest_term(view, read).filter(|&(count, _)| count <= in_range);

@@ -65,11 +65,9 @@ async fn begin(call: Call, start: WatchStart, bookmarks: bool) -> Result<Respons
     let (identity, revision) = (view.identity, view.revision());
     let bad =
         Unreadable::find(&view, &view.head, &call.read).map_err(|bad| call.unreadable(&bad))?;
-    let cursor = call.cache.history.watch(
-        identity,
-        watch_topic(&view, &call.read),
-        after.unwrap_or(revision),
-    );
+    let after = after.unwrap_or(revision);
+    let topic = watch_topic(&view, &call.read, after);
+    let cursor = call.cache.history.watch(identity, topic, after);
     let passed_over = bad.passed_over.filter(|_| call.may_name_others);
     let mut renderer = call.read.renderer();
     let mut response = if let WatchStart::State { end_bookmark, .. } = start {
@@ -108,11 +106,7 @@ async fn begin(call: Call, start: WatchStart, bookmarks: bool) -> Result<Respons
         let changes = Watcher::new(cursor, output, bookmarks).after(None);
         encoding::streamed(outflow, false, changes)
     };
-    describe(
-        &mut response,
-        after.unwrap_or(revision),
-        passed_over.as_deref(),
-    );
+    describe(&mut response, after, passed_over.as_deref());
     response.extensions_mut().insert(LongLived);
     Ok(response)
 }

@@ -149,3 +149,29 @@ async fn a_value_in_another_encoding_fails_its_whole_collection_and_no_other() {
         assert_eq!(http.names(PODS).await, ["a"]);
     }
 }
+
+/// Only a collection's first such value is on every topic, and only if the cache saw it arrive.
+#[tokio::test]
+async fn a_selective_resume_meets_a_value_in_another_encoding_that_has_healed_since() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let (key, selector) = ("/registry/pods/other/b", "fieldSelector=spec.nodeName=n1");
+    let start = store.put_pod("a", "n1").await;
+    let updated = store.put_pod("a", "n1").await;
+    let written = store.put(key, "k8s\0\n\t").await;
+    // The older events are fetched while the head holds the value.
+    cache.restart().await;
+    let http = cache.http();
+    expect_status(&http.get(&watch_path(start, selector)).await, 500);
+    let healed = store.delete(key).await;
+    let later = store.put_pod("c", "n1").await;
+    cache.reached(later).await;
+
+    let mut before = http.watch(&watch_path(start, selector)).await;
+    expect_change(&mut before, "MODIFIED", "a", updated).await;
+    assert!(expect_error(&mut before, 500).await.contains(key));
+    let mut during = http.watch(&watch_path(written, selector)).await;
+    assert!(expect_error(&mut during, 500).await.contains(key));
+    let mut after = http.watch(&watch_path(healed, selector)).await;
+    expect_change(&mut after, "ADDED", "c", later).await;
+}
