@@ -21,6 +21,8 @@ use crate::upstream::{Batch, Compacted, Past, backfill, intake, refill};
 const MAX_UNPUBLISHED_EVENTS: usize = 512;
 /// Often, so that each trim frees little and delays no event.
 const TRIM_INTERVAL: Duration = Duration::from_millis(50);
+/// A fill from the same mark would probably fail as the last did, but an idle store gives no other.
+const NEWER_MARK_PATIENCE: Duration = Duration::from_secs(1);
 
 trait Feed: Stream<Item = Result<Batch, Compacted>> + Unpin {
     async fn batch(&mut self) -> Result<Batch, Compacted> {
@@ -34,15 +36,15 @@ impl<S: Stream<Item = Result<Batch, Compacted>> + Unpin> Feed for S {}
 pub async fn run(cache: Arc<Cache>, mut history: History<Index>) -> anyhow::Error {
     const SENDER: &str = "the cache holds the sender";
     let mut probed = cache.upstream.subscribe();
-    let mut spent = Mark::default();
+    let mut era = 0;
     let mut lineage = Lineage::default();
     loop {
-        let start = *probed.wait_for(|mark| *mark != spent).await.expect(SENDER);
-        if start.era != spent.era {
+        let start = *probed.wait_for(|mark| mark.era > 0).await.expect(SENDER);
+        if start.era != era {
             cache.evacuation.cancel();
             lineage = Lineage::replacing(history.draft().revision());
         }
-        spent = start;
+        era = start.era;
         let mut ingest = Ingest {
             cache: &cache,
             history: &mut history,
@@ -65,6 +67,8 @@ pub async fn run(cache: Arc<Cache>, mut history: History<Index>) -> anyhow::Erro
         }
         cache.note_applied(start.era, None);
         cache.request_probe();
+        let newer = probed.wait_for(|mark| *mark != start).map(drop);
+        _ = tokio::time::timeout(NEWER_MARK_PATIENCE, newer).await;
     }
 }
 

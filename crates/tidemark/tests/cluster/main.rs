@@ -13,6 +13,7 @@ mod etcd_api;
 mod etcd_rights;
 mod http_api;
 mod limits;
+mod odd_upstreams;
 mod overtaken;
 mod security;
 mod store;

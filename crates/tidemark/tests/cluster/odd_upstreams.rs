@@ -1,0 +1,93 @@
+//! A cache behind a server that works only in part, or whose history is large or gets replaced.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+
+use futures::future::{BoxFuture, ready};
+use futures::{FutureExt, stream};
+use hyper::body::Incoming;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use tidemark_proto::etcdserverpb::{RangeRequest, WatchRequest, WatchResponse};
+use tokio::net::TcpListener;
+use tonic::body::Body;
+use tonic::{Status, Streaming};
+use tonic_prost::ProstCodec;
+use tower::ServiceExt;
+
+use crate::harness::*;
+
+const PODS: &str = "/api/v1/pods";
+const MIB: usize = 1 << 20;
+/// Several times an idle cache, and well below what [`rewrite_a_large_pod`] writes.
+const MEMORY_CAP: u64 = 256 << 20;
+
+type Answer = BoxFuture<'static, http::Response<Body>>;
+
+/// Starts a cache behind a server that passes calls on to the store, unless `answer` takes them.
+async fn start_cache_behind(
+    cluster: &mut Cluster,
+    answer: impl Fn(http::Request<Body>) -> Result<Answer, http::Request<Body>> + Clone + Send + 'static,
+) {
+    let store = &cluster.stores[0];
+    let channel = store.etcd().channel;
+    let listener = TcpListener::bind((store.ip, 0)).await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let service = hyper::service::service_fn(move |request: http::Request<Incoming>| {
+        let (own, channel) = (answer(request.map(Body::new)), channel.clone());
+        async move {
+            match own {
+                Ok(answer) => Ok(answer.await),
+                Err(request) => channel.oneshot(request).await,
+            }
+        }
+    });
+    tokio::spawn(async move {
+        loop {
+            let (socket, _) = listener.accept().await.unwrap();
+            socket.set_nodelay(true).unwrap();
+            let server = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
+            tokio::spawn(server.serve_connection(TokioIo::new(socket), service.clone()));
+        }
+    });
+    cluster.add_cache(&url, &[]).start();
+}
+
+/// A cache upstream says so to every watch that is open when it has filled again.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watch_that_ends_compacted_is_followed_by_a_fill_although_nothing_is_written() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    let written = store.put_pod("a", "n1").await;
+    let any = RangeRequest {
+        key: "any".into(),
+        ..Default::default()
+    };
+    let compacted = WatchResponse {
+        header: store.try_range(any).await.unwrap().header,
+        canceled: true,
+        compact_revision: written + 1,
+        ..Default::default()
+    };
+    let watches = Arc::new(AtomicUsize::new(0));
+    let (opened, scans_wait) = (watches.clone(), watches.clone());
+    start_cache_behind(&mut cluster, move |request| {
+        let path = request.uri().path();
+        // So that the first fill cannot finish before its watch has ended.
+        if path.ends_with("/Scan") && scans_wait.load(SeqCst) < 2 {
+            return Ok(ready(Status::unavailable("").into_http()).boxed());
+        }
+        if !path.ends_with("/Watch") || opened.fetch_add(1, SeqCst) > 0 {
+            return Err(request);
+        }
+        let compacted = compacted.clone();
+        let watch = tower::service_fn(move |_: tonic::Request<Streaming<WatchRequest>>| {
+            let responses = stream::iter([Ok(compacted.clone())]);
+            ready(Ok(tonic::Response::new(responses)))
+        });
+        let mut server = tonic::server::Grpc::new(ProstCodec::default());
+        Ok(async move { server.streaming(watch, request).await }.boxed())
+    })
+    .await;
+    cluster.ready().await;
+    assert_eq!(cluster.caches[0].http().names(PODS).await, ["a"]);
+}
