@@ -1,6 +1,6 @@
 //! The only writer of the cache's history: fills it, applies the feed, and bounds the window.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -139,7 +139,8 @@ impl Ingest<'_> {
         // The old window is of no more use, and the new copy needs the room.
         self.history.trim(self.history.draft().revision());
         self.history.publish();
-        let mut changes = Vec::new();
+        // Only each key's last, since the copy may take any time while the feed goes on.
+        let mut changes = BTreeMap::new();
         let mut through = self.start.revision;
         let mut copying = pin!(refill(self.cache, self.start).fuse());
         let mut copy = None;
@@ -158,7 +159,7 @@ impl Ingest<'_> {
                 }
                 batch = feed.batch() => {
                     let batch = batch?;
-                    changes.extend(batch.records);
+                    changes.extend(batch.records.into_iter().map(|last| (last.key.clone(), last)));
                     through = batch.through;
                 }
             }

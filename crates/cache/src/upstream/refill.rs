@@ -5,7 +5,7 @@
 //! copy then makes it exact: a key that changed meanwhile is overwritten by its last event, and any
 //! other was the same at every revision that a part could have been read at.
 
-use std::collections::HashSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidemark_etcd::{block, packed};
-use tidemark_history::{KeyRange, Revision};
+use tidemark_history::{Key, KeyRange, Revision};
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
@@ -55,12 +55,12 @@ impl Copy {
             .unwrap_or_default()
     }
 
-    /// The state at `through`, given all `changes` from the start up to it. It must not be below
-    /// [`Copy::newest`].
+    /// The state at `through`, given each key's last change from the start up to it. It must not be
+    /// below [`Copy::newest`].
     pub fn make_exact(
         self,
         cache: &Cache,
-        changes: Vec<Arc<Record>>,
+        changes: BTreeMap<Key, Arc<Record>>,
         through: Revision,
     ) -> (Snapshot, Index) {
         let (records, postings): (Vec<_>, Vec<_>) = self
@@ -70,12 +70,8 @@ impl Copy {
             .unzip();
         let replay = || {
             let mut state = Snapshot::from_sorted(through, records.into_iter().flatten());
-            let mut settled = HashSet::new();
-            let latest = changes
-                .iter()
-                .rev()
-                .filter(|change| settled.insert(&change.key));
-            let replaced: Vec<_> = latest
+            let replaced: Vec<_> = changes
+                .values()
                 .map(|last| {
                     (
                         state.set(&last.key, (!last.is_tombstone()).then(|| last.clone())),

@@ -52,6 +52,17 @@ async fn start_cache_behind(
     cluster.add_cache(&url, &[]).start();
 }
 
+/// Writes one pod again and again, and returns the revisions.
+async fn rewrite_a_large_pod(store: &Etcd) -> Vec<i64> {
+    let mut large = pod("large", "n1");
+    large["padding"] = "x".repeat(MIB).into();
+    let (large, mut revisions) = (large.to_string(), Vec::new());
+    for _ in 0..400 {
+        revisions.push(store.put(&pod_key("large"), &large).await);
+    }
+    revisions
+}
+
 /// A cache upstream says so to every watch that is open when it has filled again.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_watch_that_ends_compacted_is_followed_by_a_fill_although_nothing_is_written() {
@@ -90,4 +101,30 @@ async fn a_watch_that_ends_compacted_is_followed_by_a_fill_although_nothing_is_w
     .await;
     cluster.ready().await;
     assert_eq!(cluster.caches[0].http().names(PODS).await, ["a"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fill_whose_scans_fail_keeps_one_version_of_what_is_written_meanwhile() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let is_failing = Arc::new(AtomicBool::new(true));
+    let refuses = is_failing.clone();
+    start_cache_behind(&mut cluster, move |request| {
+        match request.uri().path().ends_with("/Scan") && refuses.load(SeqCst) {
+            true => Ok(ready(Status::unavailable("").into_http()).boxed()),
+            false => Err(request),
+        }
+    })
+    .await;
+    let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    until("the cache's watch", async || {
+        store.metric("tidemark_etcd_watches").await > 0.0
+    })
+    .await;
+    let revisions = rewrite_a_large_pod(&store.etcd()).await;
+    is_failing.store(false, SeqCst);
+    cache.ready().await;
+    let list = cache.http().json(PODS).await;
+    assert_eq!(revision_of(&list["items"][0]), *revisions.last().unwrap());
+    let peak = cache.peak_memory_bytes();
+    assert!(peak < MEMORY_CAP, "it took {peak} bytes");
 }
