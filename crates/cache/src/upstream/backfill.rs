@@ -1,6 +1,6 @@
 //! Fetches events from before a new cache's window, so that its clients can resume.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +25,7 @@ pub struct Past {
     pub floor: Revision,
     /// Each with the version that it replaced.
     pub changes: Vec<(Arc<Record>, Option<Arc<Record>>)>,
-    /// Upstream has nothing usable before `floor`.
+    /// Upstream has nothing usable before `floor`, or the window has no room for it.
     pub is_oldest: bool,
 }
 
@@ -43,11 +43,17 @@ pub async fn backfill(
         .min(floor - STEP_REVISIONS / 8)
         .max(floor - STEP_REVISIONS)
         .max(oldest);
+    let room = {
+        let view = cache.history.view();
+        let limit = cache.settings.window_limit(view.head.bytes());
+        limit.saturating_sub(view.window_bytes)
+    };
     let mut step = Step {
         cache: &cache,
         identity,
         after: target,
         floor,
+        room,
         patience: PATIENCE,
     };
     let mut member = cache.members.preferred();
@@ -78,9 +84,11 @@ pub async fn backfill(
 struct Step<'a> {
     cache: &'a Cache,
     identity: HistoryId,
-    /// Rises if upstream turns out to be compacted.
+    /// Rises if upstream turns out to be compacted, or the changes do not fit.
     after: Revision,
     floor: Revision,
+    /// The bytes of replaced versions that the window can still take.
+    room: usize,
     patience: Patience,
 }
 
@@ -92,7 +100,7 @@ impl Step<'_> {
                 .patience
                 .wait(Watch::open(member, range, self.identity, self.after, true))
                 .await?;
-            let mut found = Vec::new();
+            let (mut found, mut bytes) = (VecDeque::new(), 0);
             loop {
                 match self.patience.wait(next_with_progress(&mut watch)).await? {
                     Update::Compacted(oldest) => {
@@ -103,10 +111,16 @@ impl Step<'_> {
                         found.extend(
                             changes
                                 .into_iter()
-                                .filter(|change| change.version.mod_revision <= self.floor.0),
+                                .filter(|change| change.version.mod_revision <= self.floor.0)
+                                .inspect(|change| bytes += replaced_bytes(change)),
                         );
+                        // The rest of a revision that is cut here is left out by the caller.
+                        while let Some(oldest) = found.pop_front_if(|_| bytes > self.room) {
+                            bytes -= replaced_bytes(&oldest);
+                            self.after = Revision(oldest.version.mod_revision);
+                        }
                         if through >= self.floor {
-                            return Ok(found);
+                            return Ok(found.into());
                         }
                     }
                 }
@@ -114,6 +128,11 @@ impl Step<'_> {
         }
         Ok(Vec::new())
     }
+}
+
+fn replaced_bytes(change: &Change) -> usize {
+    let previous = change.previous.as_ref();
+    previous.map_or(0, |old| old.key.len() + old.value.len())
 }
 
 /// On a quiet range only progress shows that no more events are coming.

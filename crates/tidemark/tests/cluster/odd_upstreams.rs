@@ -63,6 +63,19 @@ async fn rewrite_a_large_pod(store: &Etcd) -> Vec<i64> {
     revisions
 }
 
+fn resume(revision: i64) -> String {
+    format!("{PODS}?watch=true&resourceVersion={revision}")
+}
+
+/// The first event of a watch that the cache does not put off.
+async fn first_event(cache: &Node, revision: i64) -> serde_json::Value {
+    let body = eventually("a watch", async || {
+        let response = cache.http().try_send("GET", &resume(revision)).await;
+        Some(response.unwrap()).filter(|response| response.status() != 429)
+    });
+    Events::from(body.await.into_body()).next().await
+}
+
 /// A cache upstream says so to every watch that is open when it has filled again.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_watch_that_ends_compacted_is_followed_by_a_fill_although_nothing_is_written() {
@@ -127,4 +140,21 @@ async fn a_fill_whose_scans_fail_keeps_one_version_of_what_is_written_meanwhile(
     assert_eq!(revision_of(&list["items"][0]), *revisions.last().unwrap());
     let peak = cache.peak_memory_bytes();
     assert!(peak < MEMORY_CAP, "it took {peak} bytes");
+}
+
+#[tokio::test]
+async fn a_resume_fetches_no_more_older_events_than_the_window_holds() {
+    let builder = Cluster::builder().cache_args(&["--window-bytes", "16MiB"]);
+    let cluster = builder.start().await;
+    let cache = &cluster.caches[0];
+    cache.kill();
+    let revisions = rewrite_a_large_pod(&cluster.stores[0].etcd()).await;
+    cache.restart().await;
+    let oldest = first_event(cache, revisions[0]).await;
+    let peak = cache.peak_memory_bytes();
+    assert!(peak < MEMORY_CAP, "it took {peak} bytes");
+    assert_eq!(oldest["object"]["code"], 410);
+    let recent = revisions[revisions.len() - 10];
+    let event = first_event(cache, recent).await;
+    assert_eq!(revision_of(&event["object"]), recent + 1);
 }
