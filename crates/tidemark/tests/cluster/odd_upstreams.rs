@@ -158,3 +158,25 @@ async fn a_resume_fetches_no_more_older_events_than_the_window_holds() {
     let event = first_event(cache, recent).await;
     assert_eq!(revision_of(&event["object"]), recent + 1);
 }
+
+/// Otherwise it would wait for its revision in the new history, and miss everything before that.
+#[tokio::test]
+async fn a_resume_that_waits_for_older_events_while_the_history_is_replaced_is_too_old() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    store.etcd().put_pod("a", "n1").await;
+    let held = store.etcd().put_pod("b", "n1").await;
+    store.etcd().put_pod("c", "n1").await;
+    cache.restart().await;
+    store.wipe();
+    let replace = async {
+        until("the resume to arrive", async || {
+            let watches = "tidemark_cache_requests_total{verb=\"watch\"}";
+            cache.metric(watches).await > 0.0
+        })
+        .await;
+        store.start();
+    };
+    let (event, ()) = tokio::join!(first_event(cache, held), replace);
+    assert_eq!(event["object"]["code"], 410, "{event}");
+}

@@ -113,11 +113,13 @@ async fn begin(call: Call, start: WatchStart, bookmarks: bool) -> Result<Respons
 
 /// A view from which the changes after `revision` can be followed.
 async fn resume(call: &Call, revision: Revision) -> Result<Arc<View>, Status> {
-    let mut view = call.any_view().await?;
+    let view = call.any_view().await?;
     if call.cache.is_cut_off() {
         call.outflow.connection.close_gracefully();
         return Err(call.retry_later(crate::Unproven::Stale));
     }
+    // First, because the history may be replaced while this waits.
+    let mut view = call.view_back_to(view, revision).await?;
     if view.revision() < revision && revision <= call.cache.reach.borrow().replaced_head {
         view = call.fresh_view().await?;
         if view.revision() < revision {
@@ -126,7 +128,6 @@ async fn resume(call: &Call, revision: Revision) -> Result<Arc<View>, Status> {
             )));
         }
     }
-    let view = call.view_back_to(view, revision).await?;
     call.cache.rebalancer.lock().note_resume();
     Ok(view)
 }
