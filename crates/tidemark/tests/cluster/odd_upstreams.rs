@@ -1,5 +1,6 @@
 //! A cache behind a server that works only in part, or whose history is large or gets replaced.
 
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
@@ -26,7 +27,10 @@ type Answer = BoxFuture<'static, http::Response<Body>>;
 /// Starts a cache behind a server that passes calls on to the store, unless `answer` takes them.
 async fn start_cache_behind(
     cluster: &mut Cluster,
-    answer: impl Fn(http::Request<Body>) -> Result<Answer, http::Request<Body>> + Clone + Send + 'static,
+    answer: impl Fn(http::Request<Body>) -> ControlFlow<Answer, http::Request<Body>>
+    + Clone
+    + Send
+    + 'static,
 ) {
     let store = &cluster.stores[0];
     let channel = store.etcd().channel;
@@ -36,8 +40,8 @@ async fn start_cache_behind(
         let (own, channel) = (answer(request.map(Body::new)), channel.clone());
         async move {
             match own {
-                Ok(answer) => Ok(answer.await),
-                Err(request) => channel.oneshot(request).await,
+                Break(answer) => Ok(answer.await),
+                Continue(request) => channel.oneshot(request).await,
             }
         }
     });
@@ -98,10 +102,10 @@ async fn a_watch_that_ends_compacted_is_followed_by_a_fill_although_nothing_is_w
         let path = request.uri().path();
         // So that the first fill cannot finish before its watch has ended.
         if path.ends_with("/Scan") && scans_wait.load(SeqCst) < 2 {
-            return Ok(ready(Status::unavailable("").into_http()).boxed());
+            return Break(ready(Status::unavailable("").into_http()).boxed());
         }
         if !path.ends_with("/Watch") || opened.fetch_add(1, SeqCst) > 0 {
-            return Err(request);
+            return Continue(request);
         }
         let compacted = compacted.clone();
         let watch = tower::service_fn(move |_: tonic::Request<Streaming<WatchRequest>>| {
@@ -109,7 +113,7 @@ async fn a_watch_that_ends_compacted_is_followed_by_a_fill_although_nothing_is_w
             ready(Ok(tonic::Response::new(responses)))
         });
         let mut server = tonic::server::Grpc::new(ProstCodec::default());
-        Ok(async move { server.streaming(watch, request).await }.boxed())
+        Break(async move { server.streaming(watch, request).await }.boxed())
     })
     .await;
     cluster.ready().await;
@@ -123,8 +127,8 @@ async fn a_fill_whose_scans_fail_keeps_one_version_of_what_is_written_meanwhile(
     let refuses = is_failing.clone();
     start_cache_behind(&mut cluster, move |request| {
         match request.uri().path().ends_with("/Scan") && refuses.load(SeqCst) {
-            true => Ok(ready(Status::unavailable("").into_http()).boxed()),
-            false => Err(request),
+            true => Break(ready(Status::unavailable("").into_http()).boxed()),
+            false => Continue(request),
         }
     })
     .await;
