@@ -81,6 +81,13 @@ impl Poll<'_> {
             .collect();
         if absent.is_empty() {
             self.check_enough_disks_remain(log)?;
+            // With an even number of voters, one that has since been removed may hold the only copy.
+            if log.index < self.charter.index {
+                return Err(format!(
+                    "waiting for lost data: no member holds the last change of members, so \
+                     acknowledged writes may be missing; {OVERRULE_HINT}"
+                ));
+            }
             return Ok(Promises {
                 term,
                 log: Some(log),

@@ -350,3 +350,34 @@ async fn a_farewell_as_a_learner_does_not_vouch_for_a_later_voter() {
     cluster.network.heal();
     cluster.assert_holds_all_writes().await;
 }
+
+/// Writes and a removal are committed by the leader and the member that leaves. The one that stays
+/// hears of the removal, but has none of it when the leader loses its disk.
+#[tokio::test(start_paused = true)]
+async fn two_voters_do_not_go_on_without_what_a_removed_third_helped_to_commit() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (leader, lagging, removed) = cluster.roles().await;
+    sleep(seconds(1)).await;
+    cluster.network.cut(leader, lagging);
+    cluster.write(leader, 3).await;
+    let id = cluster.status(removed).id;
+    cluster.node(leader).remove_member(id).await.unwrap();
+    assert!(matches!(
+        cluster.exit_of(removed).await,
+        Err(Fatal::Removed)
+    ));
+    cluster.kill(lagging).await;
+    cluster.network.heal();
+    cluster.boot(lagging);
+    let mut status = cluster.node(lagging).status();
+    let has_heard = status.wait_for(|status| status.members.len() == 2);
+    drop(has_heard.await.unwrap());
+    cluster.kill(leader).await;
+    cluster.wipe(leader);
+    cluster.boot(leader);
+    let reason = cluster.assert_waits(leader).await;
+    assert!(reason.contains("tidemark overrule"), "{reason}");
+    let node = cluster.node(lagging);
+    node.overrule(command(9, 8)).await.unwrap();
+    cluster.assert_holds(&[9]).await;
+}
