@@ -3,6 +3,8 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
+use std::task::Poll;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -21,17 +23,23 @@ use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::*;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tonic::transport::Channel;
 use tonic::{Code, Status, Streaming};
 use tower::ServiceExt;
 use tower::util::BoxCloneService;
 
-/// A cache of every key that is always fresh, and reaches back when the test lets it.
+/// A cache of every key, which reaches back when the test lets it.
 struct Scripted {
     history: Reader,
+    /// What a barrier waits for.
+    store_revision: AtomicI64,
+    replaced_head: AtomicI64,
+    evacuated: CancellationToken,
     reached_back: CancellationToken,
+    /// Ends a reach-back at its next poll, without a wake.
+    reached_back_silently: AtomicBool,
 }
 
 #[async_trait]
@@ -47,13 +55,27 @@ impl Backend for Scripted {
         Ok(())
     }
     async fn barrier(&self) -> Result<(), Status> {
+        let probed = Revision(self.store_revision.load(SeqCst));
+        self.history
+            .wait_until(|view| view.revision() >= probed)
+            .await;
         Ok(())
     }
     fn has_leader(&self) -> watch::Receiver<bool> {
         watch::channel(true).1
     }
     async fn reach_back(&self, _: Revision) {
-        self.reached_back.cancelled().await;
+        let silently = std::future::poll_fn(|_| match self.reached_back_silently.load(SeqCst) {
+            true => Poll::Ready(()),
+            false => Poll::Pending,
+        });
+        self.reached_back.run_until_cancelled(silently).await;
+    }
+    async fn evacuated_since(&self, _: Instant) {
+        self.evacuated.cancelled().await;
+    }
+    fn replaced_head(&self) -> Revision {
+        Revision(self.replaced_head.load(SeqCst))
     }
     fn authority(&self) -> Authority {
         Authority::Upstream(Arc::new(NeverAsked))
@@ -105,7 +127,11 @@ impl Server {
         let history = empty_history(1, revision);
         let backend = Arc::new(Scripted {
             history: history.reader(),
+            store_revision: AtomicI64::default(),
+            replaced_head: AtomicI64::default(),
+            evacuated: CancellationToken::new(),
             reached_back: CancellationToken::new(),
+            reached_back_silently: AtomicBool::default(),
         });
         let routes = tidemark_etcd::routes(
             backend.clone(),
@@ -151,14 +177,8 @@ impl Server {
             .unwrap()
             .into_inner();
         for &start_revision in starts {
-            let request = WatchCreateRequest {
-                range_end: vec![0].into(),
-                start_revision,
-                ..Default::default()
-            };
-            requests
-                .unbounded_send(RequestUnion::CreateRequest(request))
-                .unwrap();
+            let request = RequestUnion::CreateRequest(every_key_from(start_revision));
+            requests.unbounded_send(request).unwrap();
             assert!(next(&mut responses).await.created);
         }
         (requests, responses)
@@ -171,6 +191,14 @@ async fn next(responses: &mut Streaming<WatchResponse>) -> WatchResponse {
         .unwrap()
         .unwrap()
         .unwrap()
+}
+
+fn every_key_from(start_revision: i64) -> WatchCreateRequest {
+    WatchCreateRequest {
+        range_end: vec![0].into(),
+        start_revision,
+        ..Default::default()
+    }
 }
 
 fn everything() -> RangeRequest {
@@ -481,4 +509,29 @@ async fn a_watch_sends_large_values_from_where_they_lie() {
         .map(|kv| kv.clone().map(|kv| (kv.mod_revision, kv.value)));
     let [old, new] = values;
     assert!(sent == [Some((2, old)), Some((3, new))]);
+}
+
+/// A future that is polled while its wake is on the way may complete and withdraw the waker, as
+/// tokio's `Notified` does.
+#[tokio::test(start_paused = true)]
+async fn a_watch_stays_awake_if_periodic_progress_sees_the_end_of_its_reach_back() {
+    let mut server = Server::at(10);
+    let (requests, mut responses) = server.watch(&[]).await;
+    let create = RequestUnion::CreateRequest(WatchCreateRequest {
+        progress_notify: true,
+        ..every_key_from(10)
+    });
+    requests.unbounded_send(create).unwrap();
+    assert!(next(&mut responses).await.created);
+    server
+        .history
+        .prepend(Revision(9), [(record("old", 1, 10), None)]);
+    server.history.publish();
+    server.backend.reached_back_silently.store(true, SeqCst);
+    assert_eq!(next(&mut responses).await.events.len(), 1);
+
+    let written = Instant::now();
+    server.put("new", 1);
+    assert_eq!(next(&mut responses).await.events.len(), 1);
+    assert_eq!(written.elapsed(), Duration::ZERO);
 }

@@ -11,7 +11,7 @@ use tidemark_proto::etcdserverpb::WatchResponse;
 use tonic::Status;
 
 use super::source::Source;
-use super::{NO_LIMIT, NO_WATCH, WatchStream};
+use super::{NO_WATCH, WatchStream};
 use crate::Backend;
 
 /// Where a stream stands with its client's progress requests.
@@ -142,7 +142,8 @@ impl<B: Backend> WatchStream<B> {
         for id in periodic.map(|(&id, _)| id).collect::<Vec<_>>() {
             match &self.watches[&id].source {
                 Source::Relay(relay) => relay.request_progress(),
-                Source::Local(_) => self.deliver(id, NO_LIMIT).await?,
+                // A whole turn, since a reach-back that ends in this read may never wake the watch.
+                Source::Local(_) => self.take_turn(id).await?,
             }
             let (_, head) = self.head();
             let Some(watch) = self.watches.get_mut(&id) else {
