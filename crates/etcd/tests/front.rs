@@ -535,3 +535,22 @@ async fn a_watch_stays_awake_if_periodic_progress_sees_the_end_of_its_reach_back
     assert_eq!(next(&mut responses).await.events.len(), 1);
     assert_eq!(written.elapsed(), Duration::ZERO);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_waits_at_the_barrier_through_a_refill_is_sent_elsewhere() {
+    let mut server = Server::at(10);
+    let (requests, mut responses) = server.watch(&[0]).await;
+    server.backend.store_revision.store(500, SeqCst);
+    let create = RequestUnion::CreateRequest(every_key_from(0));
+    requests.unbounded_send(create).unwrap();
+    sleep(Duration::from_secs(1)).await;
+    server.backend.evacuated.cancel();
+    server.history.restart(empty_history(1, 500));
+    let ending = loop {
+        match responses.message().await {
+            Ok(response) => assert_eq!(response.unwrap().compact_revision, 0),
+            Err(status) => break status,
+        }
+    };
+    assert_eq!(ending.code(), Code::Unavailable);
+}

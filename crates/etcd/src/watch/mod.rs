@@ -20,6 +20,7 @@ use futures::FutureExt;
 use tidemark_history::{HistoryId, Indexes, Revision};
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{WatchRequest, WatchResponse};
+use tokio::task::unconstrained;
 use tokio::time::{Instant, MissedTickBehavior};
 use tonic::Status;
 use tonic::transport::Channel;
@@ -55,6 +56,7 @@ pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
     }
     let mut stream = WatchStream {
         call,
+        arrived,
         outlet,
         watches: BTreeMap::new(),
         next_id: 0,
@@ -63,7 +65,7 @@ pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
         relay_channel: None,
     };
     tokio::spawn(async move {
-        let Err(status) = stream.serve(requests, arrived).await;
+        let Err(status) = stream.serve(requests).await;
         while let Some(&id) = stream.watches.keys().next() {
             stream.remove(id);
         }
@@ -74,6 +76,7 @@ pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
 
 struct WatchStream<B: Backend> {
     call: Call<B>,
+    arrived: Instant,
     outlet: Outlet,
     watches: BTreeMap<i64, Watch<B::Indexes>>,
     /// Where the search for a free automatic id starts.
@@ -100,14 +103,10 @@ struct Watch<I: Indexes> {
 impl<B: Backend> WatchStream<B> {
     /// Runs until the stream must end, which is always between two messages unless the client is
     /// no longer reading.
-    async fn serve(
-        &mut self,
-        mut requests: Inlet,
-        arrived: Instant,
-    ) -> Result<std::convert::Infallible, Status> {
+    async fn serve(&mut self, mut requests: Inlet) -> Result<std::convert::Infallible, Status> {
         let mut interruption = pin!(self.call.interruption());
         let backend = self.call.front.backend.clone();
-        let mut evacuated = backend.evacuated_since(arrived);
+        let mut evacuated = backend.evacuated_since(self.arrived);
         let mut ticks =
             tokio::time::interval_at(Instant::now() + PROGRESS_INTERVAL, PROGRESS_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -231,6 +230,12 @@ impl<B: Backend> WatchStream<B> {
 
     /// `oldest` is the first revision that a watch could still start from.
     async fn cancel_as_too_old(&mut self, id: i64, oldest: Revision) -> Result<(), Status> {
+        // A refill may have begun, and taken the window, while this round waited for a barrier or
+        // for the client.
+        let evacuated = self.call.front.backend.evacuated_since(self.arrived);
+        if unconstrained(evacuated).now_or_never().is_some() {
+            return Err(self.send_elsewhere());
+        }
         let (front, view) = (&self.call.front, self.call.front.view());
         front.metrics.watches_too_old.inc();
         let response = WatchResponse {
