@@ -554,3 +554,21 @@ async fn a_stream_that_waits_at_the_barrier_through_a_refill_is_sent_elsewhere()
     };
     assert_eq!(ending.code(), Code::Unavailable);
 }
+
+#[tokio::test(start_paused = true)]
+async fn after_a_replacement_only_a_watch_from_beyond_the_store_is_too_old() {
+    let mut server = Server::at(10);
+    server.backend.replaced_head.store(100, SeqCst);
+    server.backend.store_revision.store(11, SeqCst);
+    let (requests, mut responses) = server.watch(&[]).await;
+    for start in [12, 13] {
+        let create = RequestUnion::CreateRequest(every_key_from(start));
+        requests.unbounded_send(create).unwrap();
+    }
+    sleep(Duration::from_secs(1)).await;
+    server.put("acknowledged", 1);
+    for expected in [(0, false), (1, false), (1, true)] {
+        let response = next(&mut responses).await;
+        assert_eq!((response.watch_id, response.canceled), expected);
+    }
+}

@@ -21,6 +21,22 @@ const RELAY_BYTES: usize = 256 << 10;
 const FIRST_REVISION: Revision = Revision(1);
 
 impl<B: Backend> WatchStream<B> {
+    /// Whether the head must be the store's before this watch is created.
+    pub(super) fn needs_barrier(&self, request: &WatchCreateRequest) -> bool {
+        match request.start_revision {
+            ..0 => false,
+            // On a cache "now" means the store's now, or a client would be sent changes that were
+            // acknowledged to it before it asked.
+            0 => self.call.front.is_cache(),
+            // Otherwise a revision that the cache has yet to apply is taken for a replaced one.
+            start => self.seems_replaced(Revision(start - 1), self.call.front.view().revision()),
+        }
+    }
+
+    fn seems_replaced(&self, after: Revision, head: Revision) -> bool {
+        after > head && after <= self.call.front.backend.replaced_head()
+    }
+
     pub(super) async fn create(&mut self, mut request: WatchCreateRequest) -> Result<(), Status> {
         if request.key.is_empty() {
             request.key = vec![0].into();
@@ -127,7 +143,7 @@ impl<B: Backend> WatchStream<B> {
             .await?;
         if request.start_revision != 0 && Revision(request.start_revision) < compacted {
             self.cancel_as_too_old(id, compacted).await?;
-        } else if after > head && after <= self.call.front.backend.replaced_head() {
+        } else if self.seems_replaced(after, head) {
             self.cancel_as_too_old(id, head + 1).await?;
         }
         Ok(())

@@ -147,10 +147,7 @@ impl<B: Backend> WatchStream<B> {
         for request in requests {
             match request.request_union {
                 Some(RequestUnion::CreateRequest(request)) => {
-                    // On a cache "now" means the store's now, or a client would be sent changes
-                    // that were acknowledged to it before it asked.
-                    if request.start_revision == 0 && self.call.front.is_cache() && !passed_barrier
-                    {
+                    if !passed_barrier && self.needs_barrier(&request) {
                         self.call.front.backend.barrier().await?;
                         passed_barrier = true;
                     }
