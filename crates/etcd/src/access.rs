@@ -10,6 +10,7 @@ use tidemark_proto::etcdserverpb::request_op::Request;
 
 use crate::Error;
 
+/// The catalog of collections guards the same prefix over HTTP.
 static SECRETS: LazyLock<KeyRange> = LazyLock::new(|| KeyRange::prefix(b"/registry/secrets/"));
 
 /// Refuses unless `allowed`.

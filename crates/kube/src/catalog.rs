@@ -10,6 +10,9 @@ use crate::json::PathTree;
 use crate::table::{self, Column};
 
 const BUILT_IN: &str = include_str!("builtin.toml");
+/// The only keys that the etcd API guards. The store knows no collections, so no declaration can
+/// add to them.
+const SECRETS: &str = "/registry/secrets/";
 
 /// Why a collections file was refused.
 #[derive(Debug, thiserror::Error)]
@@ -134,8 +137,6 @@ struct Declaration {
     #[serde(default)]
     shared: bool,
     #[serde(default)]
-    secret: bool,
-    #[serde(default)]
     columns: Vec<Column>,
 }
 
@@ -169,12 +170,18 @@ impl Declaration {
                 "prefix must be relative to {root:?}, and not empty"
             ));
         }
-        // Decided by the keys too, so that serving them under another name does not lift the guard.
-        let secret =
-            self.secret || prefix.starts_with("secrets/") || self.resource() == ("", "secrets");
-        if secret && self.shared {
+        let named_secret = prefix.starts_with("secrets/") || self.resource() == ("", "secrets");
+        let prefix = format!("{}/{prefix}", root.trim_end_matches('/'));
+        if named_secret && !prefix.starts_with(SECRETS) {
+            return Err(format!(
+                "secrets must lie under {SECRETS:?}: any reader can get {prefix:?} over etcd v3"
+            ));
+        }
+        if named_secret && self.shared {
             return Err("secrets cannot be shared".into());
         }
+        // Decided by the keys alone, so that no other name or root lifts the guard.
+        let secret = prefix.starts_with(SECRETS) || SECRETS.starts_with(&prefix);
         let fields = self.fields()?;
         Ok(Collection {
             index,
@@ -182,7 +189,7 @@ impl Declaration {
             version: self.version.clone(),
             kind: self.kind.clone(),
             plural: self.plural.clone(),
-            prefix: format!("{}/{prefix}", root.trim_end_matches('/')),
+            prefix,
             namespaced: self.namespaced.unwrap_or(true),
             shared: self.shared,
             secret,

@@ -22,7 +22,7 @@ pub struct Collection {
     pub namespaced: bool,
     /// Whether every node may read all of it.
     pub shared: bool,
-    /// Whether reading it takes the explicit grant for secrets.
+    /// Whether it could hold a key under `/registry/secrets/`, so that reading it takes the grant.
     pub secret: bool,
     pub(crate) api_version: String,
     pub(crate) short_names: Vec<String>,

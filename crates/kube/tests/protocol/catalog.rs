@@ -116,6 +116,34 @@ fn secrets_need_the_grant_under_any_name() {
 }
 
 #[test]
+fn secrets_need_the_grant_under_any_root() {
+    let innocents = |prefix| declare("example.com", "innocents", &format!("prefix = {prefix:?}"));
+    for (root, declared) in [
+        ("/", innocents("registry/secrets")),
+        ("/", innocents("registry")),
+        ("/registry/secrets/", innocents("shop")),
+    ] {
+        let catalog = Catalog::new(root, &declared).unwrap();
+        let collection = catalog.collection_of(b"/registry/secrets/shop/key");
+        assert!(collection.unwrap().secret, "{root} {declared}");
+    }
+}
+
+#[test]
+fn secrets_cannot_be_declared_where_the_etcd_side_gives_them_to_any_reader() {
+    for (root, declared) in [
+        ("/registry/", declare("", "tokens", "secret = true")),
+        ("/registry/", declare("", "secrets", "prefix = 'vault'")),
+        ("/other/", declare("", "secrets", "")),
+        ("/other/", declare("", "tokens", "prefix = 'secrets/shop'")),
+        ("/", declare("", "secrets", "prefix = 'registry'")),
+    ] {
+        let error = Catalog::new(root, &declared).expect_err(&declared);
+        assert!(error.to_string().contains("secret"), "{error}");
+    }
+}
+
+#[test]
 fn a_bad_declaration_is_refused_with_its_cause() {
     let things = |more| declare("example.com", "things", more);
     for (declared, cause) in [
