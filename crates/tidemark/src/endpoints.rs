@@ -55,7 +55,11 @@ impl Endpoints {
             .transpose()?
             .unwrap_or_default();
         let security = match &manifest.administrator {
-            Some(_) if self.security.cert.is_none() => manifest.security(),
+            Some(_) if self.security.cert.is_none() => SecurityArgs {
+                insecure: self.security.insecure,
+                source_address: self.security.source_address,
+                ..manifest.security()
+            },
             _ => self.security,
         };
         let choices = [self.endpoints, manifest.endpoints()];

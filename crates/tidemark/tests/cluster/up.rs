@@ -215,6 +215,23 @@ async fn the_demo_keeps_changing_over_tls() {
 }
 
 #[tokio::test]
+async fn the_certificates_of_a_data_directory_leave_the_source_address_in_force() {
+    let up = Up::start(&["--tls", "--stores", "1", "--caches", "0"]).await;
+    let directory = up.data_dir();
+    let cluster = directory.to_str().unwrap();
+    let put = tidemark([
+        "put",
+        "a",
+        "b",
+        "--cluster",
+        cluster,
+        "--source-address=::1",
+    ])
+    .await;
+    assert!(put.failure().contains("--source-address"));
+}
+
+#[tokio::test]
 async fn a_data_directory_keeps_its_number_of_stores() {
     let mut up = Up::start(&["--caches", "0"]).await;
     up.process.signal(Signal::TERM);
