@@ -108,18 +108,19 @@ pub async fn hash<B: Backend>(mut call: Call<B>) -> Reply {
     call.delegate(request, async move |_, request| {
         let _slot = front.large_reads.take(&peer, 1).await?;
         let view = kv::fresh_view(&front, true, request.revision).await?;
-        let snapshot = query::snapshot_at(&view, request.revision)?;
-        let summary = pb::HashKvResponse {
-            header: query::header(view.revision()),
-            hash: 0,
-            compact_revision: view.compacted.0,
-            hash_revision: snapshot.revision.0,
-        };
-        drop(view);
-        Ok(pb::HashKvResponse {
-            hash: threads::run_pooled(checksum(snapshot)).await,
-            ..summary
+        // Rewinding can take as long as hashing, and Raft shares the threads that serve requests.
+        threads::run_pooled(async move {
+            let snapshot = query::snapshot_at(&view, request.revision)?;
+            let (header, compact_revision) = (query::header(view.revision()), view.compacted.0);
+            drop(view);
+            Ok(pb::HashKvResponse {
+                header,
+                compact_revision,
+                hash_revision: snapshot.revision.0,
+                hash: checksum(snapshot).await,
+            })
         })
+        .await
     })
     .await
 }
