@@ -103,6 +103,10 @@ async fn unsupported(request: Request<Body>) -> http::Response<Body> {
     .into_http()
 }
 
+/// Tells histories apart: the identity, and the head of the history before, since etcd can be
+/// restored without changing its identity.
+pub type Lineage = (u64, Revision);
+
 /// What every call shares.
 pub struct Front<B> {
     pub backend: Arc<B>,
@@ -118,7 +122,7 @@ pub struct Front<B> {
     pub scans: Budget,
     pub frames: refill::SharedFrames,
     /// The last compaction asked for through this server. No watch tells a cache of one.
-    pub last_compaction: Mutex<(HistoryId, Revision)>,
+    pub last_compaction: Mutex<(Lineage, Revision)>,
     /// The keys that the backend's history holds.
     held: KeyRange,
 }
@@ -164,8 +168,9 @@ impl<B: Backend> Front<B> {
 
     /// The oldest revision that may still be asked for, whatever the window holds.
     pub fn compacted(&self, view: &View<B::Indexes>) -> Revision {
+        let present = (view.identity.0, self.backend.replaced_head());
         match *self.last_compaction.lock() {
-            (identity, revision) if identity == view.identity => revision.max(view.compacted),
+            (lineage, revision) if lineage == present => revision.max(view.compacted),
             _ => view.compacted,
         }
     }

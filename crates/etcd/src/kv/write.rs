@@ -1,7 +1,7 @@
 //! Put, DeleteRange, transactions that write and Compact, which the store decides.
 
 use prost::Message;
-use tidemark_history::{HistoryId, KeyRange, Revision};
+use tidemark_history::{KeyRange, Revision};
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
@@ -116,12 +116,14 @@ async fn respond<B: Backend>(call: Call<B>, outcome: TxnOutcome, layout: Layout)
 pub async fn compact<B: Backend>(mut call: Call<B>) -> Reply {
     let request: CompactionRequest = call.request().await?;
     access::require(call.peer.identity.may_write())?;
+    // Read first, or a history that takes over meanwhile would inherit the compaction.
+    let replaced_head = call.front.backend.replaced_head();
     let answer = call
         .ask(call.method.path, request, async |store, request| {
             store.compact(request).await
         })
         .await?;
-    let identity = HistoryId(answer.header.unwrap_or_default().cluster_id);
-    *call.front.last_compaction.lock() = (identity, Revision(request.revision));
+    let lineage = (answer.header.unwrap_or_default().cluster_id, replaced_head);
+    *call.front.last_compaction.lock() = (lineage, Revision(request.revision));
     call.reply(answer).await
 }

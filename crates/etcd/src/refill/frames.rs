@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_history::Revision;
 use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::packed;
 use crate::block::{self, Entry, TARGET_BYTES};
+use crate::front::Lineage;
 
 /// At the usual sevenfold compression, enough for 3.5 GB of objects.
 const MAX_FRAME_BYTES: usize = 512 << 20;
@@ -27,10 +27,6 @@ pub fn ends_block(last: &Entry, length: usize) -> bool {
     let is_landmark = || (xxh3_64(last.key) as usize) % (TARGET_BYTES / 2) < last.encoded_len();
     length >= 2 * TARGET_BYTES || (length >= TARGET_BYTES / 4 && is_landmark())
 }
-
-/// Tells histories apart: the identity, and the head of the history before, since etcd can be
-/// restored without changing its identity.
-pub type Lineage = (u64, Revision);
 
 /// Decides a block's contents exactly. Of two snapshots of one history, the later can differ
 /// between two keys only by a put, which raises `newest`, or else by deletions, which lower `count`.

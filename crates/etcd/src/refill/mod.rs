@@ -16,12 +16,12 @@ use tonic::Status;
 
 use crate::block::Entry;
 use crate::call::Call;
-use crate::front::Front;
+use crate::front::{Front, Lineage};
 use crate::grpc::protobuf::{field_len, put_field};
 use crate::grpc::{self, Outlet, Reply};
 use crate::{Backend, Error, access, bulk};
+use frames::Frames;
 pub use frames::SharedFrames;
-use frames::{Frames, Lineage};
 
 const MAX_PARTS: u32 = 4096;
 /// `Block.payload`.

@@ -184,3 +184,36 @@ async fn a_resume_that_waits_for_older_events_while_the_history_is_replaced_is_t
     let (event, ()) = tokio::join!(first_event(cache, held), replace);
     assert_eq!(event["object"]["code"], 410, "{event}");
 }
+
+/// As when etcd is restored under its old cluster id.
+#[tokio::test]
+async fn a_compaction_is_forgotten_with_the_history_that_it_was_made_in() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    let kept = store.etcd().put_pod("kept", "n1").await;
+    store.kill();
+    let backup = store.copy_disk();
+    store.restart().await;
+    let mut lost = kept;
+    for _ in 0..5 {
+        lost = store.etcd().put_eventually(&pod_key("lost"), "{}").await;
+    }
+    let etcd = cache.etcd();
+    let revision = async || {
+        let any = RangeRequest {
+            key: pod_key("kept").into(),
+            ..Default::default()
+        };
+        Some(etcd.try_range(any).await.ok()?.header?.revision)
+    };
+    until("the writes", async || revision().await == Some(lost)).await;
+    etcd.compact(lost).await;
+    store.restore_disk(&backup);
+    store.start();
+    until("the older history", async || revision().await == Some(kept)).await;
+
+    let mut watch = etcd.watch("/registry/", kept + 1).await;
+    store.etcd().put_pod("new", "n1").await;
+    let response = watch.next().await;
+    assert_eq!((response.compact_revision, response.events.len()), (0, 1));
+}
