@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	corev1 "k8s.io/api/core/v1"
 
 	"tidemark/compat/internal/harness"
@@ -116,6 +118,43 @@ func TestCacheMovesBetweenEtcdMembersWithoutAGap(t *testing.T) {
 			})
 		})
 	}
+}
+
+// etcd lets such transactions through, and gives both events the value from before the revision as prev_kv.
+func TestOlderEventsFromEtcdMayChangeAKeyTwiceInOneRevision(t *testing.T) {
+	t.Parallel()
+	etcd := harness.StartEtcd(t, 1)[0]
+	store := podWriter{t, harness.PlainEtcdClient(t, etcd.Endpoint)}
+	put := func(id string) clientv3.Op {
+		return clientv3.OpPut(podPrefix+id, toJSON(t, newPod(id, "node-2", "two")))
+	}
+	nested := func(op clientv3.Op) clientv3.Op { return clientv3.OpTxn(nil, []clientv3.Op{op}, nil) }
+	store.put("default/a", "node-1", "one")
+	before := store.put("default/b", "node-1", "one")
+	for _, ops := range [][]clientv3.Op{
+		{nested(put("default/a")), nested(clientv3.OpDelete(podPrefix + "default/a"))},
+		{clientv3.OpDelete(podPrefix+"default/b", clientv3.WithFromKey()), put("default/b")},
+	} {
+		_, err := store.Txn(harness.Context(t)).Then(ops...).Commit()
+		require.NoError(t, err)
+	}
+	cache := harness.StartCache(t, etcd.Endpoint)
+	store.put("default/last", "node-2", "one")
+
+	watch := curl(t, fmt.Sprint(cache.HTTP, "/api/v1/pods?watch=true&fieldSelector=spec.nodeName=node-2&resourceVersion=", before))
+	want := []string{"ADDED a", "DELETED a", "ADDED b", "ADDED last"}
+	var got []string
+	harness.Eventually(t, func() error {
+		got = nil
+		for _, event := range decodeAll(watch.Log()) {
+			got = append(got, fmt.Sprint(event["type"], " ", at(event, "object", "metadata")["name"]))
+		}
+		if !slices.Contains(got, "ADDED last") {
+			return fmt.Errorf("only %v so far", got)
+		}
+		return nil
+	})
+	assert.Equal(t, want, got)
 }
 
 // The restore uses the flags that docs/compatibility.md asks for.

@@ -154,24 +154,22 @@ fn share_versions(
 ) -> Vec<(Arc<Record>, Option<Arc<Record>>)> {
     let at_floor = cache.history.view().snapshot_at(floor).ok();
     let mut seen: HashMap<Key, Arc<Record>> = HashMap::new();
-    let mut record = |version: &KeyValue| {
-        let known = [
-            seen.get(&*version.key),
-            at_floor.as_ref().and_then(|state| state.get(&version.key)),
-        ];
-        let same = known
-            .into_iter()
-            .flatten()
-            .find(|known| known.mod_revision.0 == version.mod_revision);
-        let record = same
+    let record = |version: &KeyValue| {
+        let known = at_floor.as_ref().and_then(|state| state.get(&version.key));
+        let stamp = (version.mod_revision, version.version);
+        known
+            .filter(|known| (known.mod_revision.0, known.version) == stamp)
             .cloned()
-            .unwrap_or_else(|| admit(&cache.catalog, version.into()));
-        seen.insert(record.key.clone(), record.clone());
-        record
+            .unwrap_or_else(|| admit(&cache.catalog, version.into()))
     };
     let pairs = changes.iter().map(|change| {
-        let previous = change.previous.as_ref().map(&mut record);
-        (record(&change.version), previous)
+        let current = record(&change.version);
+        // etcd can change a key twice in one revision, and its `prev_kv` then skips the first change.
+        let previous = match seen.insert(current.key.clone(), current.clone()) {
+            Some(earlier) => Some(earlier).filter(|earlier| !earlier.is_tombstone()),
+            None => change.previous.as_ref().map(record),
+        };
+        (current, previous)
     });
     pairs.collect()
 }
