@@ -217,3 +217,32 @@ async fn a_compaction_is_forgotten_with_the_history_that_it_was_made_in() {
     let response = watch.next().await;
     assert_eq!((response.compact_revision, response.events.len()), (0, 1));
 }
+
+/// Caches lose their store at different revisions, and its clients then come back to any of them.
+#[tokio::test]
+async fn a_resume_from_a_replaced_history_is_too_old_also_where_the_cache_never_got_that_far() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    store.etcd().put_pod("a", "n1").await;
+    cluster.isolate(cache, Link::Cut);
+    let held = store.etcd().put_pod("b", "n1").await;
+    store.wipe();
+    store.start();
+    store.ready().await;
+    cluster.heal();
+    until_it_lists_nothing(cache).await;
+    let watch = cache.http().try_send("GET", &resume(held)).await.unwrap();
+    for name in ["x", "y", "z"] {
+        store.etcd().put_pod(name, "n1").await;
+    }
+    let event = Events::from(watch.into_body()).next().await;
+    assert_eq!(event["object"]["code"], 410, "{event}");
+}
+
+async fn until_it_lists_nothing(cache: &Node) {
+    until("the refill", async || {
+        let list = cache.http().get(PODS).await;
+        list.status == 200 && list.json()["items"] == serde_json::json!([])
+    })
+    .await;
+}
