@@ -10,7 +10,7 @@ use tidemark_net::Identity;
 
 use super::objects::{self, CHUNK_BYTES, Framing, Objects, stored, unix_time};
 use super::{Call, describe, encoding, json};
-use crate::index::Record;
+use crate::index::{Record, View};
 use crate::outflow::Registered;
 use crate::selection::{SCAN_STEP, Selection, Unreadable};
 
@@ -67,10 +67,14 @@ pub async fn list(
     continued: Option<u64>,
 ) -> Result<Response<Body>, Status> {
     let is_foreign_token = |identity| continued.is_some_and(|first| first != identity);
-    // Checked first too, because another history's revision may never be reached.
+    // The store had reached a token's revision, so it lacks it only if its history was replaced.
+    let lacks_first_page = |view: Arc<View>| {
+        is_foreign_token(view.identity.0)
+            || matches!(freshness, Freshness::Exact(revision) if view.revision().0 < revision)
+    };
     if continued.is_some()
-        && is_foreign_token(call.any_view().await?.identity.0)
-        && is_foreign_token(call.fresh_view().await?.identity.0)
+        && lacks_first_page(call.any_view().await?)
+        && lacks_first_page(call.fresh_view().await?)
     {
         return Err(Status::continue_expired());
     }

@@ -246,3 +246,26 @@ async fn until_it_lists_nothing(cache: &Node) {
     })
     .await;
 }
+
+/// Otherwise its next page would wait for that revision, and come from the new history.
+#[tokio::test]
+async fn a_token_has_expired_if_the_store_went_back_under_the_same_identity() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    store.kill();
+    let empty = store.copy_disk();
+    store.restart().await;
+    for name in ["a", "b"] {
+        store.etcd().put_pod(name, "n1").await;
+    }
+    let first = eventually("a page", async || {
+        Some(cache.http().get(&format!("{PODS}?limit=1")).await).filter(|page| page.status == 200)
+    });
+    let first = first.await.json();
+    store.restore_disk(&empty);
+    store.start();
+    until_it_lists_nothing(cache).await;
+    let token = first["metadata"]["continue"].as_str().unwrap();
+    let next = cache.http().get(&format!("{PODS}?continue={token}")).await;
+    assert_eq!(next.status, 410, "{}", next.text());
+}
