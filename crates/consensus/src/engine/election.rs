@@ -76,6 +76,12 @@ impl<R: Send + 'static> Engine<R> {
             && self.stop_by.is_none()
     }
 
+    /// Such a member leaves its campaign to the timer, which waits for the disk.
+    fn would_win_unsynced(&self) -> bool {
+        let log = &self.raft.raft_log;
+        self.charter.voters().eq([self.id]) && log.persisted < log.last_index()
+    }
+
     fn patience(&mut self) -> usize {
         let rivals = self
             .charter
@@ -137,7 +143,11 @@ impl<R: Send + 'static> Engine<R> {
     pub(super) fn renew_term(&mut self) {
         let term = self.raft.term;
         self.raft.become_follower(term, INVALID_ID);
-        self.raft.campaign(raft::CAMPAIGN_TRANSFER);
+        if self.would_win_unsynced() {
+            self.election.awaited = None;
+        } else {
+            self.raft.campaign(raft::CAMPAIGN_TRANSFER);
+        }
     }
 
     pub(super) fn step_local(&mut self, msg_type: MessageType, from: MemberId) {
@@ -190,6 +200,9 @@ impl<R: Send + 'static> Engine<R> {
             // Before a campaign, the library scans unapplied entries and misses changes of members.
             self.store_new_entries();
             self.apply_committed();
+        }
+        if kind == MsgTimeoutNow && self.would_win_unsynced() {
+            return self.suspect(from);
         }
         let invited_index = message.index;
         if kind == MsgSnapshot {
