@@ -235,9 +235,11 @@ impl<R: Send + 'static> Engine<R> {
             frame::Body::Probe(probe) => self.answer_probe(from, probe),
             frame::Body::ProbeAnswer(answer) => self.handle_probe_answer(from, answer),
             frame::Body::Farewell(promises) => {
-                peer.farewell = Some(Farewell {
+                // Its own charter counts: this member's may have changed while the frame travelled.
+                let charter = peer.report.as_ref().and_then(|its| its.charter.as_ref());
+                peer.farewell = charter.map(|charter| Farewell {
                     promises,
-                    charter_index: self.charter.index,
+                    charter_index: charter.index,
                     heir: None,
                 });
                 self.suspect(from);
