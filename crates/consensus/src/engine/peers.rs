@@ -20,6 +20,9 @@ pub struct Peer {
     _link: AbortOnDropHandle<()>,
     /// The stream that it opened to us, and the incarnation that did.
     outbox: Option<(u64, mpsc::Sender<Frame>)>,
+    /// The same for another process that claims its id. That is its next incarnation only if it
+    /// also answers at its URL; it could be a retired machine of the same name.
+    claimant: Option<(u64, mpsc::Sender<Frame>)>,
     /// The latest report on our stream from it, which names its current incarnation.
     pub report: Option<Report>,
     heard_at: u64,
@@ -88,6 +91,7 @@ impl<R: Send + 'static> Engine<R> {
                 link_number,
                 _link,
                 outbox: None,
+                claimant: None,
                 report: None,
                 heard_at: self.now,
                 is_compatible: true,
@@ -113,8 +117,9 @@ impl<R: Send + 'static> Engine<R> {
             // This member's charter, or the caller's, is out of date. Their reports will settle it.
             None => self.link(id, url),
             Some(peer) => {
-                let subscriber = peer.outbox.as_ref().map(|(subscriber, _)| *subscriber);
-                if ![subscriber, peer.incarnation()].contains(&Some(incarnation)) {
+                let [subscriber, claimant] =
+                    [&peer.outbox, &peer.claimant].map(|stream| Some(stream.as_ref()?.0));
+                if ![subscriber, claimant, peer.incarnation()].contains(&Some(incarnation)) {
                     // It has restarted, and our stream from it may be half-open.
                     self.link(id, peer.url.clone());
                 }
@@ -123,7 +128,14 @@ impl<R: Send + 'static> Engine<R> {
         drop(outbox.try_send(Frame {
             body: Some(frame::Body::Report(self.report().into())),
         }));
-        self.peers.get_mut(&id).expect("linked above").outbox = Some((incarnation, outbox));
+        let peer = self.peers.get_mut(&id).expect("linked above");
+        if peer.current_outbox().is_some() && peer.incarnation() != Some(incarnation) {
+            peer.claimant = Some((incarnation, outbox));
+        } else {
+            peer.claimant
+                .take_if(|(claimant, _)| *claimant == incarnation);
+            peer.outbox = Some((incarnation, outbox));
+        }
     }
 
     /// Returns whether the frame was queued. It may still be lost.
@@ -256,6 +268,8 @@ impl<R: Send + 'static> Engine<R> {
             .expect("the frame came on its link");
         let has_restarted = peer.incarnation() != Some(report.incarnation);
         if has_restarted {
+            let is_heard = |(claimant, _): &mut (u64, _)| *claimant == report.incarnation;
+            peer.outbox = peer.claimant.take_if(is_heard).or(peer.outbox.take());
             let unused = peer
                 .farewell
                 .take()
