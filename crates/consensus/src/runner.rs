@@ -283,8 +283,10 @@ async fn checkpoint<R: Send + 'static>(
     header: SnapshotHeader,
     identity: Identity,
 ) -> io::Result<Machine<R>> {
-    if header.position.is_some_and(|position| position.index > 0) {
+    if let Some(position) = header.position.filter(|position| position.index > 0) {
         snapshot::write(&*disk, &header, machine.freeze(), identity.id).await?;
+        // A fetch that failed late leaves a later snapshot, which the next load would prefer.
+        snapshot::remove_newer(&*disk, position.index).await?;
     }
     storage::write_identity(&*disk, &identity).await?;
     Ok(machine)

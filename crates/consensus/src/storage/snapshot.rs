@@ -107,6 +107,14 @@ pub fn remove_older(disk: &dyn Disk, index: u64) -> io::Result<()> {
         .try_for_each(|name| disk.remove(name))
 }
 
+pub async fn remove_newer(disk: &dyn Disk, index: u64) -> io::Result<()> {
+    for newer in SNAPSHOTS.list(disk)?.into_iter().filter(|it| *it > index) {
+        disk.remove(&SNAPSHOTS.name(newer))?;
+        disk.sync_names().await?;
+    }
+    Ok(())
+}
+
 fn names_before(disk: &dyn Disk, index: u64) -> io::Result<Vec<String>> {
     let older = SNAPSHOTS
         .list(disk)?
