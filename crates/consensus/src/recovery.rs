@@ -42,6 +42,14 @@ impl Promises {
     }
 }
 
+impl Report {
+    /// Whether its sender believes that it is a member.
+    pub fn is_seated(&self) -> bool {
+        let charter = self.charter.as_ref();
+        charter.is_some_and(|charter| charter.seat(self.id).is_some())
+    }
+}
+
 /// What a member has heard since it started.
 pub struct Poll<'a> {
     pub me: MemberId,

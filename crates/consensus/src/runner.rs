@@ -129,11 +129,12 @@ impl<R: Send + 'static> Runner<R> {
             (held_index, has_founded) = (0, matches!(restart, Restart::Overruled(_)));
             let disk = disk.clone();
             match restart {
-                Restart::Superseded(charter) => {
+                Restart::Superseded { id, charter } => {
                     tracing::warn!(
                         "an overrule has ended this member's history; setting its data aside"
                     );
                     let identity = Identity {
+                        id,
                         charter: Some(charter),
                         ..identity
                     };

@@ -209,7 +209,7 @@ impl<R: Send + 'static> Engine<R> {
             // The invitation holds no state, but is as good a sign of the leader as any.
             message.msg_type = MsgHeartbeat;
         }
-        if self.exit.is_some() {
+        if self.is_removed() {
             return;
         }
         self.step(message);

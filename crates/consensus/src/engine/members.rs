@@ -5,9 +5,10 @@ use std::collections::VecDeque;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use tokio::sync::mpsc;
 
-use super::{Engine, Event, Exit};
+use super::{Engine, Event, Exit, Readiness};
 use crate::charter::random_id;
 use crate::node::ChangeReplier;
+use crate::recovery::Trust;
 use crate::wire::change::Body;
 use crate::wire::{Charter, Entry, Identity, Role, Seat};
 use crate::{ChangeError, Error, Fatal, MemberId, storage};
@@ -20,6 +21,7 @@ pub struct Changes {
     /// The commit index at the last tick and the one before. A learner that holds the older one
     /// is keeping up.
     recent_commits: (u64, u64),
+    pub saved_charter_index: u64,
     /// Writes the identity file, in order.
     saver: Option<mpsc::UnboundedSender<Identity>>,
 }
@@ -60,7 +62,7 @@ impl<R: Send + 'static> Engine<R> {
             .proposed
             .take_if(|(proposed, ..)| *proposed == charter);
         if charter.seat(self.id).is_none() && charter.index > self.charter.index {
-            self.leave();
+            self.leave(charter);
         } else if charter.index > self.charter.index {
             self.adopt_charter(charter);
         }
@@ -69,8 +71,8 @@ impl<R: Send + 'static> Engine<R> {
         }
     }
 
-    /// Stops a removed member. A leader first tells the others, and names its successor.
-    fn leave(&mut self) {
+    /// Takes a removed member out of Raft. A leader first tells the others, and names its successor.
+    pub(super) fn leave(&mut self, charter: Charter) {
         if self.is_leader() {
             self.raft.bcast_append();
             if let Some(successor) = self.successor() {
@@ -78,7 +80,36 @@ impl<R: Send + 'static> Engine<R> {
             }
             self.replicate();
         }
-        self.exit = Some(Exit::Failed(Fatal::Removed));
+        self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        self.adopt_charter(charter);
+        self.linger();
+    }
+
+    pub(super) fn is_removed(&self) -> bool {
+        self.charter.seat(self.id).is_none()
+    }
+
+    /// A removed member only reports, and stops once the news cannot be lost. Members that forgot
+    /// it, or never heard it, would wait for this one for ever.
+    pub(super) fn linger(&mut self) {
+        self.trust = Trust::Waiting(
+            "this member was removed; waiting until the others have recorded that".to_owned(),
+        );
+        self.readiness = Readiness::Behind { laps: 0 };
+        let has_saved = |id: &MemberId| {
+            let peer = self.peers.get(id).filter(|peer| peer.is_compatible);
+            peer.and_then(|peer| peer.report.as_ref())
+                .is_some_and(|report| report.saved_charter_index >= self.charter.index)
+        };
+        if self.charter.voters().filter(has_saved).count() >= self.charter.majority() {
+            self.exit = Some(Exit::Failed(Fatal::Removed));
+        }
+    }
+
+    /// Whether the log holds the removal of a voter that has not taken effect.
+    pub(super) fn is_losing_voter(&self) -> bool {
+        let is_smaller = |next: &Charter| next.voters().count() < self.charter.voters().count();
+        self.proposed_charters().iter().any(is_smaller)
     }
 
     pub(super) fn adopt_charter(&mut self, charter: Charter) {
@@ -124,16 +155,19 @@ impl<R: Send + 'static> Engine<R> {
         self.reports_due = true;
     }
 
-    /// Nothing waits for this: the log holds the charter too. The copy outlasts a damaged log.
+    /// Only a removed member waits for this, since the log holds the charter too. The copy shows
+    /// that it is committed, and outlasts a damaged log.
     fn save_identity(&mut self) {
         let saver = self.changes.saver.get_or_insert_with(|| {
-            let (saver, mut identities) = mpsc::unbounded_channel();
+            let (saver, mut identities) = mpsc::unbounded_channel::<Identity>();
             let (disk, events) = (self.disk.clone(), self.events.clone());
             self.workers.spawn("identity", async move {
                 while let Some(identity) = identities.recv().await {
-                    if let Err(error) = storage::write_identity(&*disk, &identity).await {
-                        drop(events.send(Event::DiskFailed(error)));
-                    }
+                    let saved = storage::write_identity(&*disk, &identity).await;
+                    let index = identity.charter.map_or(0, |charter| charter.index);
+                    let event =
+                        saved.map_or_else(Event::DiskFailed, |()| Event::CharterSaved(index));
+                    drop(events.send(event));
                 }
             });
             saver

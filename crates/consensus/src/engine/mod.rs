@@ -63,8 +63,11 @@ pub enum Exit {
 
 /// Why the member goes on as a new incarnation.
 pub enum Restart {
-    /// An overrule elsewhere ended this history, in favour of the charter's.
-    Superseded(Charter),
+    /// An overrule elsewhere ended this history, in favour of the charter's, which seats it as `id`.
+    Superseded {
+        id: MemberId,
+        charter: Charter,
+    },
     /// This member was removed and added again, as `id`. Its state machine is at `held`.
     Reseated {
         id: MemberId,
@@ -100,6 +103,8 @@ enum Event {
     SnapshotSaved(io::Result<Box<Snapshot>>),
     SnapshotFetched(io::Result<Box<Snapshot>>),
     Trimmed,
+    /// The identity file holds the charter of this index.
+    CharterSaved(u64),
     /// The state machine has published a lap of catching up.
     LapApplied,
     DiskFailed(io::Error),
@@ -209,6 +214,7 @@ impl<R: Send + 'static> Engine<R> {
             inbox,
             applier,
         };
+        engine.changes.saved_charter_index = engine.charter.index;
         engine.announce_charter();
         engine.adopt_own_charters();
         engine
@@ -277,6 +283,10 @@ impl<R: Send + 'static> Engine<R> {
             Event::SnapshotSaved(result) => self.handle_snapshot_saved(result),
             Event::SnapshotFetched(result) => self.handle_snapshot_fetched(result),
             Event::Trimmed => self.snapshots.trimming = false,
+            Event::CharterSaved(index) => {
+                self.changes.saved_charter_index = index;
+                self.reports_due = true;
+            }
             Event::LapApplied => self.finish_lap(),
             Event::DiskFailed(error) => self.exit = Some(Exit::Failed(fatal(error))),
         }

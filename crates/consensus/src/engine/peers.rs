@@ -197,6 +197,7 @@ impl<R: Send + 'static> Engine<R> {
             needs_term: self.trust.promises().map_or(0, |promises| promises.term),
             fetching_snapshot: self.snapshots.fetching,
             voucher: None,
+            saved_charter_index: self.changes.saved_charter_index,
         }
     }
 
@@ -293,17 +294,14 @@ impl<R: Send + 'static> Engine<R> {
         }
 
         if charter.superseded.contains(&self.charter.history) {
-            let is_member = charter.seat(self.id).is_some();
-            self.exit = Some(if is_member {
-                Exit::Restart(Restart::Superseded(charter))
-            } else {
-                Exit::Failed(Fatal::Removed)
+            self.exit = Some(match self.seat_in(&charter) {
+                Some(id) => Exit::Restart(Restart::Superseded { id, charter }),
+                None => Exit::Failed(Fatal::Removed),
             });
         } else if is_compatible {
             let is_newer = charter.index > self.charter.index;
             if charter.index >= self.charter.index && charter.seat(self.id).is_none() {
-                self.exit = Some(self.exit_unseated(charter));
-                return;
+                return self.handle_unseated(charter);
             }
             // Without a leader no log brings it, and a recovering member waits until all know it.
             if is_newer && (!self.trust.is_trusted() || self.leader().is_none()) {
@@ -316,20 +314,30 @@ impl<R: Send + 'static> Engine<R> {
         }
     }
 
-    /// What follows from a committed charter that lacks this member's id.
-    fn exit_unseated(&self, charter: Charter) -> Exit {
+    /// This member's id under `charter`: a new one, if it was removed and added again.
+    fn seat_in(&self, charter: &Charter) -> Option<MemberId> {
         let Config { name, members, .. } = &self.shared.config;
         // The URL must match too, or a retired machine could take its replacement's seat.
         let is_ours = |seat: &&Seat| seat.url == members[name] && ["", name].contains(&&*seat.name);
-        match charter.seats.iter().find(is_ours).map(|seat| seat.id) {
-            Some(id) => Exit::Restart(Restart::Reseated {
-                id,
-                charter,
-                held: self.snapshot_header(),
-            }),
+        let seat = charter.seat(self.id);
+        Some(seat.or_else(|| charter.seats.iter().find(is_ours))?.id)
+    }
+
+    /// Acts on a committed charter that lacks this member's id.
+    fn handle_unseated(&mut self, charter: Charter) {
+        if let Some(id) = self.seat_in(&charter) {
+            let held = self.snapshot_header();
+            self.exit = Some(Exit::Restart(Restart::Reseated { id, charter, held }));
+        } else if self.is_blank() && self.shared.config.members.len() > 1 {
             // With nobody on its command line to ask, it would found a cluster of its own.
-            None if self.is_blank() && members.len() > 1 => Exit::Restart(Restart::Misidentified),
-            None => Exit::Failed(Fatal::Removed),
+            self.exit = Some(Exit::Restart(Restart::Misidentified));
+        } else if charter.index > self.charter.index {
+            self.leave(charter);
+        } else if self.is_removed() {
+            self.linger();
+        } else {
+            // Founding charters that differ share an index.
+            self.exit = Some(Exit::Failed(Fatal::Removed));
         }
     }
 }

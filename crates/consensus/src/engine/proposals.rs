@@ -129,8 +129,12 @@ impl<R: Send + 'static> Engine<R> {
 
     pub(super) fn flush_proposals(&mut self) {
         let term = self.raft.term;
-        let leader_has_room =
-            self.is_leader() && self.raft.lead_transferee.is_none() && !self.is_backlogged();
+        let leader_has_room = self.is_leader()
+            && self.raft.lead_transferee.is_none()
+            && !self.is_backlogged()
+            // The voter that leaves must not help to commit a write behind its removal. Recovery
+            // would not notice that the others lack it.
+            && !self.is_losing_voter();
         while !self.proposals.unsent.is_empty()
             && let Some(leader) = self
                 .leader()

@@ -50,6 +50,9 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     pub(super) fn reconsider_trust(&mut self) {
+        if self.is_removed() {
+            return self.linger();
+        }
         let is_early_for_sole_voter =
             self.charter.seats.len() == 1 && self.now < SOLE_VOTER_GRACE_TICKS;
         if self.trust.is_trusted() || is_early_for_sole_voter {
@@ -60,7 +63,9 @@ impl<R: Send + 'static> Engine<R> {
             .peers
             .values()
             .filter(|peer| peer.is_compatible)
-            .filter_map(|peer| peer.report.as_ref());
+            .filter_map(|peer| peer.report.as_ref())
+            // No leader may ever hold the log of a member that knows it is removed.
+            .filter(|report| report.is_seated());
         let reports = peers
             .chain([&own])
             .map(|report| (report.id, report))
@@ -249,6 +254,9 @@ impl<R: Send + 'static> Engine<R> {
                 "this member holds no data; overrule on another, or restore a backup".to_owned(),
             );
         }
+        if self.is_removed() {
+            return Err("this member was removed; overrule on another".to_owned());
+        }
         let healthy = self.charter.voters().filter(|id| self.is_healthy(*id));
         if self.leader().is_some() || healthy.count() >= self.charter.majority() {
             return Err(
@@ -262,6 +270,7 @@ impl<R: Send + 'static> Engine<R> {
         }
         let live = self.peers.keys().filter_map(|id| self.live_report(*id));
         match live
+            .filter(|report| report.is_seated())
             .max_by_key(|report| report.last)
             .filter(|report| report.last > Some(self.last_position()))
         {
