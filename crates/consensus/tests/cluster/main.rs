@@ -4,5 +4,6 @@ mod disks;
 mod harness;
 mod members;
 mod random_faults;
+mod random_members;
 mod recovery;
 mod replication;

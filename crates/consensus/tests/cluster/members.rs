@@ -381,3 +381,163 @@ async fn two_voters_do_not_go_on_without_what_a_removed_third_helped_to_commit()
     node.overrule(command(9, 8)).await.unwrap();
     cluster.assert_holds(&[9]).await;
 }
+
+/// The member that stays becomes the only voter with a sync under way, and is told to take over.
+#[tokio::test(start_paused = true)]
+async fn a_leader_hands_over_to_a_sole_voter_that_is_still_syncing() {
+    for seed in 0..20 {
+        let cluster = Cluster::start(2, seed).await;
+        let (leader, stays, _) = cluster.roles().await;
+        sleep(seconds(1)).await;
+        let disk = &cluster.members[stays].disk;
+        disk.set_sync_delay(Duration::from_millis(100));
+        let (node, id) = (cluster.node(leader), cluster.status(leader).id);
+        let writer = node.clone();
+        tokio::spawn(async move {
+            sleep(Duration::from_millis(50)).await;
+            writer.propose(command(0, 8)).await
+        });
+        node.remove_member(id).await.unwrap();
+        let leads = || cluster.status(stays).is_leader();
+        cluster.until("the other leads", leads).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_removes_itself_stays_until_the_other_knows() {
+    let mut cluster = Cluster::start(2, 1).await;
+    let (leader, stays, _) = cluster.roles().await;
+    cluster.write(leader, 3).await;
+    sleep(seconds(1)).await;
+    let disk = &cluster.members[stays].disk;
+    disk.set_sync_delay(Duration::from_millis(200));
+    let (node, id) = (cluster.node(leader), cluster.status(leader).id);
+    let removal = tokio::spawn(async move { node.remove_member(id).await });
+    sleep(Duration::from_millis(150)).await;
+    cluster.network.cut(leader, stays);
+    removal.await.unwrap().unwrap();
+    sleep(seconds(5)).await;
+    cluster.network.heal();
+    assert!(matches!(cluster.exit_of(leader).await, Err(Fatal::Removed)));
+    cluster.cut_power(stays).await;
+    cluster.boot(stays);
+    cluster.assert_holds_all_writes().await;
+}
+
+/// The one that stays has the removal, but not the writes behind it, when the leader's disk is lost.
+#[tokio::test(start_paused = true)]
+async fn a_removed_member_helps_to_commit_nothing_after_its_removal() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (leader, stays, removed) = cluster.roles().await;
+    sleep(seconds(1)).await;
+    cluster.network.cut(stays, leader);
+    let disk = &cluster.members[removed].disk;
+    disk.set_sync_delay(Duration::from_millis(200));
+    let (node, id) = (cluster.node(leader), cluster.status(removed).id);
+    // This sync holds up the removal and the write, which then share the next.
+    let (first, remover) = (node.clone(), node.clone());
+    tokio::spawn(async move { first.propose(command(0, 8)).await });
+    sleep(Duration::from_millis(10)).await;
+    tokio::spawn(async move { remover.remove_member(id).await });
+    sleep(Duration::from_millis(100)).await;
+    cluster.network.cut(leader, stays);
+    let is_acknowledged = node.propose(command(1, 8)).await.is_ok();
+
+    cluster.kill(leader).await;
+    cluster.kill(stays).await;
+    cluster.wipe(leader);
+    cluster.network.heal();
+    cluster.start_all();
+    assert!(matches!(
+        cluster.exit_of(removed).await,
+        Err(Fatal::Removed)
+    ));
+    cluster.settle().await;
+    let values = cluster.client(stays).read().await.unwrap();
+    assert!(!is_acknowledged || values.contains(&1), "{values:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_emptied_retired_machine_does_not_disturb_its_namesake() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (leader, _, retired) = cluster.roles().await;
+    let node = cluster.node(leader);
+    let id = cluster.status(retired).id;
+    node.remove_member(id).await.unwrap();
+    cluster.exit_of(retired).await.unwrap_err();
+    let namesake = cluster.prepare_member(3);
+    cluster.pass_name(retired, namesake);
+    for member in cluster.running() {
+        cluster.terminate(member).await.unwrap();
+        cluster.boot(member);
+        cluster.settle().await;
+    }
+    let node = cluster.node(leader);
+    let adding = node.add_member(name(retired), url(namesake), false);
+    adding.await.unwrap();
+    cluster.boot(namesake);
+    cluster.settle().await;
+
+    cluster.wipe(retired);
+    cluster.boot(retired);
+    for _ in 0..100 {
+        sleep(Duration::from_millis(100)).await;
+        cluster.write(namesake, 1).await;
+        assert!(matches!(
+            cluster.status(retired).phase,
+            Phase::Waiting(_) | Phase::Loading
+        ));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_added_again_after_an_overrule_starts_from_its_old_disk() {
+    let mut cluster = Cluster::start(3, 1).await;
+    cluster.write(0, 3).await;
+    cluster.assert_holds_all_writes().await;
+    let old_id = cluster.status(1).id;
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    sleep(seconds(5)).await;
+    let node = cluster.node(0);
+    node.overrule(command(9, 8)).await.unwrap();
+    cluster.settle().await;
+    node.remove_member(old_id).await.unwrap();
+    let id = node.add_member(name(1), url(1), false).await.unwrap().id;
+    cluster.boot(1);
+    cluster.assert_holds(&[0, 1, 2, 9]).await;
+    assert_eq!(cluster.status(1).id, id);
+}
+
+/// The farewell is held up in the network while two more voters make its witness dispensable.
+#[tokio::test(start_paused = true)]
+async fn a_farewell_that_arrives_after_a_change_of_members_is_void() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (witness, forgetful, other) = cluster.roles().await;
+    let learners = [cluster.prepare_member(4), cluster.prepare_member(5)];
+    let node = cluster.node(witness);
+    let add = async |new| node.add_member(name(new), url(new), true).await.unwrap().id;
+    let ids = [add(learners[0]).await, add(learners[1]).await];
+    cluster.start_all();
+    cluster.settle().await;
+    sleep(seconds(1)).await;
+    cluster.network.cut(forgetful, witness);
+    cluster.terminate(forgetful).await.unwrap();
+    let old_copy = cluster.members[forgetful].disk.copy();
+    for id in ids {
+        node.promote_member(id).await.unwrap();
+        sleep(Duration::from_millis(300)).await;
+    }
+    cluster.network.heal();
+    sleep(Duration::from_millis(200)).await;
+
+    cluster.isolate(witness);
+    cluster.boot(forgetful);
+    sleep(seconds(5)).await;
+    cluster.write(other, 3).await;
+    cluster.kill(forgetful).await;
+    cluster.members[forgetful].disk = old_copy;
+    connect_only(&cluster, &[(forgetful, witness)]);
+    cluster.boot(forgetful);
+    cluster.assert_waits(forgetful).await;
+}

@@ -340,3 +340,31 @@ async fn an_overrule_is_not_undone_by_a_snapshot_that_was_being_fetched() {
     let values = cluster.client(c).read().await.unwrap();
     assert_eq!(values.last(), Some(&9_999));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_overrule_is_not_undone_by_a_fetch_that_failed_after_its_rename() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (a, b, c) = cluster.roles().await;
+    cluster.write(a, 1).await;
+    cluster.assert_holds_all_writes().await;
+    cluster.isolate(c);
+    sleep(seconds(5)).await;
+    cluster.write(a, 1_000).await;
+    sleep(seconds(5)).await;
+    let disk = cluster.members[c].disk.clone();
+    disk.set_sync_delay(seconds(4));
+    cluster.network.heal();
+    let has_arrived = || !cluster.files(c, "snapshot-").is_empty();
+    cluster
+        .until("the snapshot has its name", has_arrived)
+        .await;
+    cluster.kill(a).await;
+    cluster.kill(b).await;
+    disk.set_fault(Some(tidemark_consensus::DiskFault::FailedSync));
+    sleep(seconds(5)).await;
+    disk.set_fault(None);
+    disk.set_sync_delay(Duration::from_millis(2));
+
+    cluster.node(c).overrule(command(9_999, 8)).await.unwrap();
+    cluster.assert_holds(&[0, 9_999]).await;
+}

@@ -37,7 +37,8 @@ pub struct Cluster {
 
 pub struct Member {
     pub disk: MemoryDisk,
-    /// Its command line's list.
+    /// Its command line's name and list.
+    name: String,
     listed: BTreeMap<String, String>,
     process: Option<Process>,
 }
@@ -109,15 +110,32 @@ impl Cluster {
             .collect();
         self.members.push(Member {
             disk,
+            name: name(self.members.len()),
             listed,
             process: None,
         });
         self.members.len() - 1
     }
 
+    /// Puts every machine on every command line, from its next start.
+    pub fn list_everyone(&mut self) {
+        let everyone = (0..self.members.len()).map(|member| (name(member), url(member)));
+        for member in &mut self.members {
+            member.listed = everyone.clone().collect();
+        }
+    }
+
+    /// Gives `to` the name of `from`, on every command line but that of `from`.
+    pub fn pass_name(&mut self, from: usize, to: usize) {
+        self.members[to].name = name(from);
+        for member in (0..self.members.len()).filter(|member| *member != from) {
+            self.members[member].listed.insert(name(from), url(to));
+        }
+    }
+
     pub fn config(&mut self, member: usize) -> Config {
         let config = Config::new(
-            name(member),
+            self.members[member].name.clone(),
             self.members[member].listed.clone(),
             self.random.random(),
         );
