@@ -24,7 +24,8 @@ So **every** start is treated as a possible loss of memory. The code is `recover
 ## Model
 
 A member is *forgetful* from the moment its disk is replaced by an old or empty one until it is
-*trusted* again. At any time fewer than a majority are forgetful. Each start is an *incarnation*
+*trusted* again. At any time fewer than half of the voters are forgetful, so one of four and
+none of two. Each start is an *incarnation*
 with a random number. A member is in one of three states:
 
 1. **Waiting.** Takes no part in Raft.
@@ -66,15 +67,20 @@ T is the greatest term and P the greatest last position in the reports.
   earlier incarnation's acknowledgement; L crashes, loses e, restarts and reports. No report holds e.
   Hence a report counts only if its sender had already seen the incarnation of every untrusted
   responder. Z must report again after L's restart, and then shows e.
+- *Removed members.* They are not asked, yet one may hold the earlier incarnation's vote, and win with
+  that of a responder that has not heard of the removal. Hence a report counts only if its sender knows
+  the charter (the committed list of members). Its next report then stops the removed one. A member
+  without a leader takes a newer charter from a report, or this could wait for ever.
 
 Empty disks, unlike old ones, are known. If a majority is empty while a history exists, the
-assumption is known to be broken, and the members wait for the operator. A member that sets a
+assumption is known to be broken, and the members wait for the operator. So they do if no log reaches
+the charter's index. A member that sets a
 damaged log aside keeps its `member` file for this reason: three damaged disks must not look like a
 first boot.
 
 ## Rule 2: a trusted majority answers, and someone is absent
 
-This needs four or more voters. The obvious rule, the same maxima over the majority, is **wrong**.
+This needs four or more voters, or three of which one does not know the charter yet. The obvious rule, the same maxima over the majority, is **wrong**.
 The absent X may hold the earlier incarnation's vote for a term that no responder has seen. X then
 gains one more vote and leads, while the old leader, the recovered member and one other go on
 committing. My first fix was to abstain in that term. That is not enough, because a vote is also a
@@ -107,11 +113,11 @@ write, then came back with an old disk", and a refused connection does not prove
 considered having B pledge to ignore C until A releases it. That blocks B and C when A dies and C was
 only partitioned, which plain Raft survives.
 
-After a clean stop it can. B's last act is to tell **one** witness its term and synced position.
+After a clean stop of a **voter** it can. B's last act is to tell **one** witness its term and synced position.
 The witness hands that to the first new incarnation of B that it sees, and to no other. With at most
 three voters every recovery of B needs the witness's report, so no incarnation can have acted in
 between. The farewell lives in the witness's memory only, and is void if the members have changed
-or a change is pending. Two witnesses would be unsafe: the second would vouch again after the first
+since B sent it, or a change is pending. A learner says none, since it can recover without any given voter. Two witnesses would be unsafe: the second would vouch again after the first
 had been used.
 
 So SIGTERM and restart works with a member dead, even if the disk is emptied in between. After a
@@ -127,7 +133,16 @@ A sole voter has nobody to ask, so it waits for its learners, whom it may since 
 is **not provable**: a disk from the time when the cluster had one member and no learner (or an empty
 disk with a command line that lists one member), started while all later members are unreachable. It
 waits five ticks for them to dial it, then goes on alone. Listing the new members in `--members`
-closes the empty-disk half of that.
+closes the empty-disk half of that. The same goes for any disk from before the end of a time as sole
+voter, if all that it reaches are former members and learners that missed what came next. With two or
+more voters, every change leaves a witness among the previous ones. With one, that chain breaks.
+
+A removed member leaves Raft at once but goes on reporting, until a majority of the new voters has
+written the charter to its `member` file. A log holds the entry but need not show that it is committed,
+and members in that state wait for the removed one.
+
+A leader appends no writes behind the pending removal of a voter. Otherwise the leaving voter could
+help to commit them, and a member that stays could hold the removal without them.
 
 A learner is sent only committed entries. At first it was sent them as early as a voter, before the
 leader had synced them, so after a power loss it could hold the longest log. P was then beyond every
@@ -146,3 +161,36 @@ may have acknowledged them. That member is the only voter until the others have 
 alternative, letting the waiting members simply go on under the old identity, would let a returning
 member hold different entries at the same term and index, and clients hold revisions that now mean
 something else.
+
+## Bugs where recovery meets a change of members
+
+The first four were found by reading the argument above against the code, and each was then shown by a
+scripted test. `random_faults.rs` had missed them because its only change is to replace one member of
+three or five, one replacement at a time, counted against the allowance of forgetful disks. It has no
+lasting learners, restarts removed members, never overrules, and checks only what clients see.
+
+| Bug | What it took, beyond that test |
+|---|---|
+| A removed member was elected with a forgotten vote | A removal that one member knows of, then an old disk and a late request, each within milliseconds |
+| A learner's farewell vouched for it as a voter | A learner that stops cleanly, and two promotions behind its witness's back |
+| An overrule was undone by a snapshot being fetched | An overrule, on a slow disk |
+| Two voters went on without what a removed third had helped to commit | An empty disk on one of two, which is outside the model but can be noticed |
+
+`random_members.rs` was written for this gap. It moves between one and five voters, strikes just as a
+member's status changes, and leaves removed members down. Checks on what clients see caught neither of
+the first two bugs, since a lost write is several well-timed faults beyond the bad recovery. So it also
+checks each recovery: the term must not fall below one in which the member had a leader, and no voter
+asked may still list a removed one. With those, the first bug fails about 1 seed in 50 and the second 1 in 150.
+
+| Bug | Found by | Why it had been missed |
+|---|---|---|
+| A leader that removed itself from two voters handed over to one that was still syncing, which panicked | That test, about 1 seed in 50 | No test went from two voters to one under load |
+| A removed member stopped while the others could still forget its removal, and they waited for it for ever | Reading, and that test, about 1 seed in 130 | The older test restarted removed members |
+| A farewell that arrived after two promotions was filed under the new charter, and vouched for an old disk | That test's check of terms, 1 seed in 6,400 | It needs a frame held up across two changes |
+| A write committed together with a removal was lost unnoticed when one of the two voters left lost its disk | Reading | Outside the model |
+| A fetch that failed after its rename left a snapshot that undid a later overrule | Reading | No test failed a sync at that point |
+| An emptied retired machine took the stream of its replacement of the same name, whose writes timed out | Reading | Every test tied a name to one URL |
+| After an overrule, a member that was added again stopped as removed | Reading | No test combined the two |
+
+The retired machine still takes the id, because a member that has moved looks the same to discovery.
+Its peers now give a stream only to the process that also answers at the member's URL.
