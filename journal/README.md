@@ -25,6 +25,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [feed](feed.md) | Keeping up with many writes, and leaving a silent member |
 | [admission](admission.md) | Who goes first: agents, controllers and greedy clients |
 | [moving-watchers](moving-watchers.md) | Draining, rebalancing, and a cache that compaction overtook |
+| [balancer](balancer.md) | Health checks that do not slow a restart |
 | [bulk-transfer](bulk-transfer.md) | Rendering and compressing a large answer once for all its readers |
 | [fan-out](fan-out.md) | Waking a watcher for each event, or in batches |
 | [object-decoding](object-decoding.md) | Reading each object's JSON once, and splicing in its revision |
@@ -44,6 +45,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [simulator-cost](simulator-cost.md) | How much of a figure is the fleet simulator's |
 | [simulation](simulation.md) | The seeded simulation, and the bugs planted to test it |
 | [independent-check](independent-check.md) | The audit's runs, and what it missed |
+| [reviews](reviews.md) | The bugs that reading found after all the fault tests had passed |
 | [peer](peer.md) | How kube-apiserver and etcd were tuned for the comparison |
 | [missed-goals](missed-goals.md) | The speed goals not met, and what to try next |
 | [many-machines](many-machines.md) | What 47 and 1,000 machines showed, and the limits at a million agents |

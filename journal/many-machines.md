@@ -51,7 +51,7 @@ The baseline already compressed its refill between machines. Its stores sent 1.0
 may be the cause. `7d68a1e` filled in 0.9 to 1.15 s [earlier in the sitting](refill.md). Loading the 2 GB took the baseline 29 to 31 s, and today's servers 7 to 10.
 
 **A rolling restart's p99 was 7.9 ms in one run and 483 ms in another.** In both the slowest took about 0.6 s, which is one refill.
-So we think that a starting cache held some resumes, fewer than 1% once and more the other time. We did not trace them.
+A starting cache held some resumes, fewer than 1% once and more the other time. It now [passes them on](moving-watchers.md#routine-reconnects-that-meet-a-starting-cache).
 
 **100,000 agents spread better, but not well enough for so little room.** The fullest cache had at most 1.16 times its share in five restarts
 of six, where it had been 2.5 times. In the sixth, caches reached their 19,616 connections while two held 10,000, and 1,354
@@ -67,6 +67,10 @@ The last of those runs has no verdict. The checker was waiting for the 1,354, an
 **A cache with no etcd port did not pack its values.** The second process on each machine had none, and took 3.9 GB beside its
 neighbour's 2.05. The packer lived in the etcd routes, which were dropped. `tidemark up` always opens that port, so no other benchmark
 had seen it. Fixed in `d080c6d`.
+
+**With room, 100,000 agents are well inside the goal.** Twelve caches on six machines, at 42% of their descriptors, gave a p99
+of 2.5 to 3.0 s in six restarts, and no agent took over 4.7 s. That sitting also had newer processors, on which the storm
+of 8,000 agents was a fifth quicker for the baseline too, so not all of the gain is the room.
 
 ## A million agents and 100 GB
 

@@ -44,10 +44,26 @@ In the last run that one machine's worker fell behind (its timers were 37 ms lat
 short of ports, and did not check. The 654 ms run did not recur, so its cause is not proven. In the 29 ms run one
 controller took 1.4 s, which we did not trace and did not see again.
 
-A routine reconnect can still meet a starting cache, which holds it for the refill. We tried passing the first 500 such
-resumes on (`467ae12`). In three alternating runs on a busy machine, p99 was 5 to 19 ms with that and 3 to 124 without, the
-two high ones at the highest loads. Only one run without it had anyone wait for a refill (754 ms), and under 1% did. A balancer
-with health checks sends a starting cache nobody, and a lone cache's clients gain nothing by it, so it left again.
+## Routine reconnects that meet a starting cache
+
+The reconnects [that even out the load](#evening-out) go to the emptiest cache, which is the one that is starting, and it
+held them for its refill. A balancer with health checks avoids that, but one that only counts connections does not.
+
+| Option | Commit | Rolling p99 on 47 machines, ms |
+| --- | --- | --- |
+| Pass on the first 500, unless their revision is above the last probe's | `467ae12`, until `d5882f9` | 7.9, 483 |
+| Hold them all | `e86b459` | 388, 417, 566 |
+| **Pass on those whose revision is newer than the fill** | `719dfaf` | 35, 40, 68 |
+
+The last two rows alternated. **Our wrong guess** was that the first option helped too few clients to keep, because on one
+machine the watches were too young to be moved. With watches 18 s old, one machine shows it too: 193 ms against 29, one run
+each. And that option's guard probably excluded the very clients that mattered, as a client fresh from a working cache has
+the newest revision of all.
+
+That revision is the evidence that a count could not give. Only a working cache can have issued one that the store reached
+after the fill began, so a restart of all caches passes nobody round, whatever the size of the fleet. It stops counting as
+news after 100 to 200 ms, in case that cache has died since. A few clients are still held for a whole refill, probably those
+that come before the first probe is answered, or are brought back until their revision is old.
 
 ## Evening out
 

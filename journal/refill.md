@@ -55,6 +55,9 @@ Three restarts of all caches for each row, alternating, at Tidewater's size and 
 The loopback runs had no huge pages, and one disk for all. The links carried about 500 MB/s into each cache. One cache
 alone filled from the members in 0.64 to 0.83 s, and from the two other caches' etcd ports in 0.75 to 1.02 s.
 
+A cache now opens one stream for each core, from 12 to 24 (`2d07155`). In three alternating runs on 8-core machines, the slowest
+fill took 0.68, 0.93 and 0.73 s with 12 and 0.85, 0.80 and 0.97 s with 24.
+
 **The checkpoint is faster,** by 0.1 s on loopback and 0.3 s across machines, at its best: a few seconds old and still
 in the page cache. We had expected more, but decoding is most of a refill and it saves none of that. For this each
 cache writes 640 MB every few seconds, which ruins write latency if a member shares the disk. It does nothing for a

@@ -70,7 +70,11 @@ Each now has a test of its own.
 The first 1,000 seeds, with fixed members, found nothing. Four of these six needed the operator who
 changes members, and two needed more than 4,000 seeds, so the 300 in `cargo test` are a smoke test.
 
-Two failures were the simulation's own. It damaged one disk while another member had never got past
+Three failures were the simulation's own. Seed 29261 had a reader that stopped being slow when the faults ended, but kept its
+window of 8 KiB, through which no server could send 3.3 MB in time. Its connection now loses its latency instead, and must
+still catch up within the same 10 s. Having it reconnect would have been simpler, but would hide a server that never revives a stalled stream.
+
+Earlier, it damaged one disk while another member had never got past
 first boot: two empty disks of three, where the store waits by design. And h2 asserts, in debug builds,
 that no stream is open when a connection is dropped, which an abort does on purpose; that assertion is
 now off.

@@ -128,8 +128,8 @@ a load of 80), so it left in `c503a6a`.
 | Phases that began with no snapshot under way | 4.6 to 5.7 | 4.4 to 5.4 | 4.9 to 6.8 |
 | With two or three, all on one disk | 5.0 to 6.9 | 4.8 to 6.4 | 5.6 to 7.8 |
 
-At most 3 of 660 probes took over 4 ms in any phase, so the rest of a list's tail is in the cache and the simulator,
-whose timers are 2 ms late at p99. Three of those runs synced snapshots every 256 KiB and freed trimmed events on
+At most 3 of 660 probes took over 4 ms in any phase, so the rest of a list's tail is in the cache and in the simulator's
+reading of the answer. Three of those runs synced snapshots every 256 KiB and freed trimmed events on
 another thread. Neither changed anything, and neither was kept.
 
 ## What is left
