@@ -71,8 +71,8 @@ pub(crate) struct Reach {
     pub wanted: Option<Revision>,
     /// Whether upstream may still have events from before the window.
     pub extensible: bool,
-    /// The head of the history that this one replaced. Clients may still hold its revisions.
-    pub replaced_head: Revision,
+    /// How many histories the cache held before this one. Clients may still have their revisions.
+    pub replacements: u64,
 }
 
 /// A cache's condition, as `/tidemark/status` gives it.

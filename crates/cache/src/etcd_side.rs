@@ -75,8 +75,8 @@ impl Backend for EtcdSide {
         true
     }
 
-    fn replaced_head(&self) -> Revision {
-        self.0.reach.borrow().replaced_head
+    fn replacements(&self) -> u64 {
+        self.0.reach.borrow().replacements
     }
 
     fn authority(&self) -> Authority {

@@ -42,7 +42,9 @@ pub async fn run(cache: Arc<Cache>, mut history: History<Index>) -> anyhow::Erro
         let start = *probed.wait_for(|mark| mark.era > 0).await.expect(SENDER);
         if start.era != era {
             cache.evacuation.cancel();
-            lineage = Lineage::replacing(history.draft().revision());
+            lineage = Lineage::after(
+                lineage.replacements + u64::from(history.draft().revision() > Revision(0)),
+            );
         }
         era = start.era;
         let mut ingest = Ingest {
@@ -75,18 +77,17 @@ pub async fn run(cache: Arc<Cache>, mut history: History<Index>) -> anyhow::Erro
 /// What all the fills of one era share.
 #[derive(Default)]
 struct Lineage {
-    /// The head of the history that this one replaced, or zero.
-    replaced_head: Revision,
+    replacements: u64,
     /// The window is never extended below this. After a replacement it is the first state that was
     /// held, since a client with a lower revision may have it from the replaced history.
     oldest: Option<Revision>,
 }
 
 impl Lineage {
-    fn replacing(replaced_head: Revision) -> Self {
+    fn after(replacements: u64) -> Self {
         Self {
-            replaced_head,
-            oldest: (replaced_head == Revision(0)).then_some(Revision(1)),
+            replacements,
+            oldest: (replacements == 0).then_some(Revision(1)),
         }
     }
 }
@@ -170,7 +171,7 @@ impl Ingest<'_> {
         self.cache.reach.send_replace(Reach {
             wanted: None,
             extensible: *self.lineage.oldest.get_or_insert(through) < through,
-            replaced_head: self.lineage.replaced_head,
+            replacements: self.lineage.replacements,
         });
         self.history
             .restart(History::new(self.start.identity, state, index));

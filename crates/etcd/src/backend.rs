@@ -53,10 +53,10 @@ pub trait Backend: Send + Sync + 'static {
         false
     }
 
-    /// The head of the history that this one replaced, if any. A watch that resumes from between
-    /// the present head and there began in the old history, and would wait for the wrong events.
-    fn replaced_head(&self) -> Revision {
-        Revision(0)
+    /// How often the history has been replaced. After that, a watch that resumes from beyond the
+    /// head may have begun in an old history, and would wait for the wrong events.
+    fn replacements(&self) -> u64 {
+        0
     }
 
     /// Who decides writes.

@@ -103,9 +103,9 @@ async fn unsupported(request: Request<Body>) -> http::Response<Body> {
     .into_http()
 }
 
-/// Tells histories apart: the identity, and the head of the history before, since etcd can be
+/// Tells histories apart: the identity, and the number of replacements, since etcd can be
 /// restored without changing its identity.
-pub type Lineage = (u64, Revision);
+pub type Lineage = (u64, u64);
 
 /// What every call shares.
 pub struct Front<B> {
@@ -168,7 +168,7 @@ impl<B: Backend> Front<B> {
 
     /// The oldest revision that may still be asked for, whatever the window holds.
     pub fn compacted(&self, view: &View<B::Indexes>) -> Revision {
-        let present = (view.identity.0, self.backend.replaced_head());
+        let present = (view.identity.0, self.backend.replacements());
         match *self.last_compaction.lock() {
             (lineage, revision) if lineage == present => revision.max(view.compacted),
             _ => view.compacted,

@@ -3,7 +3,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -35,7 +35,7 @@ struct Scripted {
     history: Reader,
     /// What a barrier waits for.
     store_revision: AtomicI64,
-    replaced_head: AtomicI64,
+    replacements: AtomicU64,
     evacuated: CancellationToken,
     reached_back: CancellationToken,
     /// Ends a reach-back at its next poll, without a wake.
@@ -74,8 +74,8 @@ impl Backend for Scripted {
     async fn evacuated_since(&self, _: Instant) {
         self.evacuated.cancelled().await;
     }
-    fn replaced_head(&self) -> Revision {
-        Revision(self.replaced_head.load(SeqCst))
+    fn replacements(&self) -> u64 {
+        self.replacements.load(SeqCst)
     }
     fn authority(&self) -> Authority {
         Authority::Upstream(Arc::new(NeverAsked))
@@ -128,7 +128,7 @@ impl Server {
         let backend = Arc::new(Scripted {
             history: history.reader(),
             store_revision: AtomicI64::default(),
-            replaced_head: AtomicI64::default(),
+            replacements: AtomicU64::default(),
             evacuated: CancellationToken::new(),
             reached_back: CancellationToken::new(),
             reached_back_silently: AtomicBool::default(),
@@ -558,16 +558,16 @@ async fn a_stream_that_waits_at_the_barrier_through_a_refill_is_sent_elsewhere()
 #[tokio::test(start_paused = true)]
 async fn after_a_replacement_only_a_watch_from_beyond_the_store_is_too_old() {
     let mut server = Server::at(10);
-    server.backend.replaced_head.store(100, SeqCst);
+    server.backend.replacements.store(1, SeqCst);
     server.backend.store_revision.store(11, SeqCst);
     let (requests, mut responses) = server.watch(&[]).await;
-    for start in [12, 13] {
+    for start in [12, 13, 1000] {
         let create = RequestUnion::CreateRequest(every_key_from(start));
         requests.unbounded_send(create).unwrap();
     }
     sleep(Duration::from_secs(1)).await;
     server.put("acknowledged", 1);
-    for expected in [(0, false), (1, false), (1, true)] {
+    for expected in [(0, false), (1, false), (1, true), (2, false), (2, true)] {
         let response = next(&mut responses).await;
         assert_eq!((response.watch_id, response.canceled), expected);
     }

@@ -117,13 +117,13 @@ pub async fn compact<B: Backend>(mut call: Call<B>) -> Reply {
     let request: CompactionRequest = call.request().await?;
     access::require(call.peer.identity.may_write())?;
     // Read first, or a history that takes over meanwhile would inherit the compaction.
-    let replaced_head = call.front.backend.replaced_head();
+    let replacements = call.front.backend.replacements();
     let answer = call
         .ask(call.method.path, request, async |store, request| {
             store.compact(request).await
         })
         .await?;
-    let lineage = (answer.header.unwrap_or_default().cluster_id, replaced_head);
+    let lineage = (answer.header.unwrap_or_default().cluster_id, replacements);
     *call.front.last_compaction.lock() = (lineage, Revision(request.revision));
     call.reply(answer).await
 }

@@ -79,7 +79,7 @@ pub async fn scan<B: Backend>(mut call: Call<B>) -> Reply {
         call.front.header(view.identity, view.revision()),
     );
     let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
-    let lineage = (view.identity.0, call.front.backend.replaced_head());
+    let lineage = (view.identity.0, call.front.backend.replacements());
     let frames = call.front.frames.join();
     threads::pool().spawn(async move {
         let positions = snapshot.positions(&keys);

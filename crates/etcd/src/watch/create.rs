@@ -34,7 +34,7 @@ impl<B: Backend> WatchStream<B> {
     }
 
     fn seems_replaced(&self, after: Revision, head: Revision) -> bool {
-        after > head && after <= self.call.front.backend.replaced_head()
+        after > head && self.call.front.backend.replacements() > 0
     }
 
     pub(super) async fn create(&mut self, mut request: WatchCreateRequest) -> Result<(), Status> {

@@ -121,7 +121,7 @@ async fn resume(call: &Call, revision: Revision) -> Result<Arc<View>, Status> {
     // First, because the history may be replaced while this waits.
     let mut view = call.view_back_to(view, revision).await?;
     // Other caches may have followed a replaced history further than this one did.
-    if view.revision() < revision && call.cache.reach.borrow().replaced_head > Revision(0) {
+    if view.revision() < revision && call.cache.reach.borrow().replacements > 0 {
         view = call.fresh_view().await?;
         if view.revision() < revision {
             return Err(Status::expired(format!(
