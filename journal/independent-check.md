@@ -5,8 +5,10 @@ misreadings. [`audit/`](../audit/README.md) was written by a model that wrote no
 the five promises and the docs, in another language, on other people's clients.
 [PROMISES.md](../audit/PROMISES.md) lists what it covers and what it does not.
 
-**No run on unaltered code broke any of the five promises, lost a write or failed porcupine.** Two
-sentences of the docs were wrong, and checks by hand found [smaller faults](#by-hand). Every run is below; none was repeated to make it pass.
+**No audit run on unaltered code gave a wrong answer, lost a write or failed porcupine. That did not make the code
+right:** [code reviews](reviews.md) found wrong answers and lost writes that these runs had not. Two seeds of
+[the simulation](#runs-of-the-simulation) failed, and one of them left the store down. Two sentences of the docs were
+wrong, and checks by hand found [smaller faults](#by-hand). Every run is below; none was repeated to make it pass.
 
 ## Design
 
@@ -33,9 +35,10 @@ outside. One of the four caches was fed by two others. Power loss drops unsynced
 | `0e21c29` | 3 | 335 s | Disks held to 500 operations a second throughout; 8 power losses (2 of all members), 4 pauses, 8 partitions, 3 clock jumps of an hour and back, 8 spells of packet loss | 192,446 | 3,145 | 425,789 | 2,977,933 | pass |
 | `388f6df` | 3 | 630 s | 22 power losses (13 of all members), 4 pauses, 18 partitions (8 one-way); disks mostly at 500 operations a second, three times at 50 | 376,081 | 15,103 | 980,866 | 6,702,150 | pass |
 | `388f6df` | 3 | 100 s | 22 power losses of all members | 105,933 | 6,031 | 157,138 | 2,077,713 | pass |
+| `d080c6d` | | | | | | | | no verdict: cut off by a machine shutdown |
 
 The second offered 3,000 writes a second, but 32 writers that each wait for an answer reached 570 on those disks.
-The last two had six caches, one fed by two others, and a snapshot after each 8 MiB of log. No member
+The two at `388f6df` had six caches, one fed by two others, and a snapshot after each 8 MiB of log. No member
 reported a torn tail, so that path rests on the simulation.
 
 Three controls ran beside them. With `fdatasync` made to do nothing, on all files and then on the log alone,
@@ -67,6 +70,8 @@ of the 600 writes a second that it offers. The audit grew between runs, as the n
 | `7d48f82` | long, `maintenance` | 8 | 42,882 | 2,903 | 79,849 | 993,215 | pass |
 | `a9ff2db` | long | 9 | 596,303 | 59,924 | 1,013,034 | 11,703,110 | 11 of 11 pass |
 | `f764511` | long | 10 | 630,956 | 49,464 | 1,102,652 | 12,904,995 | 11 of 11 pass |
+| `c503a6a` | long, as reported | 11 | | | | | 11 of 11 pass |
+| `d080c6d` | Several, as reported | | | | | | no verdict: cut off by a machine shutdown |
 
 **The one failure.** The docs said that a revision of several events is followed by a bookmark. A check
 of that, applied to the first short run's `processes` record, failed 2,467 times: the bookmark comes
@@ -78,6 +83,21 @@ With seed 7, 1,560 answers were compressed, but the record could not say which w
 short set read 113 whole lists and states under 4 MiB, and 54 above. By hand, with curl on `e2f2d83`, a
 47 KB list came plain and a 78 KB one compressed. So did a table, which the docs said is never
 compressed. Its contents decoded, and `1152d86` corrected the docs.
+
+## Runs of the simulation
+
+| Commit | Seeds 20000..30000 | Planted bugs |
+|---|---|---|
+| `c503a6a`, as reported | **One failed**: 29261, not fresh in time | 11 of 11 caught |
+| `9cf503d` | **One failed**: 25886, store down | 11 of 11 caught, each by 3 or more of 300 seeds |
+
+**29261 was the test's fault.** Replayed at `e86b459` with every segment traced, the late connection got a full window of
+8 KiB in each round trip of 24 ms, for all ten seconds: 3.4 MB. No server could send more. `8be2d59` changed the test.
+
+**25886: a member is ready before its log holds anything.** At first boot `store-1`'s syncs take 855 ms. It serves on the
+others' syncs and becomes ready, then is stopped with only a header in its log. `store-0`'s disk is emptied. `store-1` returns
+at term 0 and so counts as empty too, and all three wait for the overrule. Waiting is the safe choice, and no answer was
+wrong. But every member had been ready and only one disk of three was lost, which the docs say needs no operator.
 
 ## By hand
 
@@ -95,6 +115,13 @@ were restarted from `argv` with empty and old disks, and one backup was restored
 | A watch from before an unreadable value gets 500 even once the key has healed | Until the window passes it. A client must list again, as the docs say |
 
 The systemd units pass `systemd-analyze verify`, but were never started: no machine at hand runs systemd.
+
+A third checker changed members at `9cf503d`, under four writers and a watch on each cache. It removed and re-added a follower
+and two leaders, one of them emptied; replaced a dead leader; promoted a learner; went from four voters to one and back to
+three; and killed all. All 4,320 acknowledged writes were kept and read back at once from a cache, and both watches were exact.
+Removed members exited with 3, and removals that would lose the majority were refused. Secrets, `certs`, a half-close, and
+resumes and a continue token after a replaced history were as documented. One fault: a cache's warning about a refused probe
+spans several lines, where the docs promise one event a line.
 
 ## Can it fail?
 
@@ -142,4 +169,12 @@ and the first on ten machines, there are 32, and they avoid a server that holds 
 | `a2a3ad8`: the simulation flips no byte in a file's trailing zeroes | Stricter for data, as `damageDisk` already was. Neither now damages the zeroes. This and `738f205` change what a seed does |
 | `8ddf08c`: the test client dials again when connecting times out | As strict. Only a timeout is retried, before any request is sent, and a server that never accepts still fails the test |
 | `1b8f19a`: fewer tests at once; two get more threads; one closed watch of 50 must make room | The same loads and checks. The last undoes the weakening in `374b3ca` |
-| `a9ff2db`: the audit waits until a frozen member has stopped, and until a damaged one serves or exits | It used to allow 200 ms and 1 s. No check changed. Made by the checker, so not independently reviewed |
+| `a9ff2db`: the audit waits until a frozen member has stopped, and until a damaged one serves or exits | It used to allow 200 ms and 1 s. No check changed. Made by the checker; a later one found it sound, though a damaged member that is still starting when the faults end now has up to 60 s more |
+| `8be2d59`: a slow reader's connection loses its latency when the faults end | Justified, as above, and a little weaker: a server that wasted round trips on a small window would now pass. Gaps, order, stalls and the 10 s are checked as before, and other connections keep their latency |
+| `68a9da7`: the test asks a cache for its home member | Stricter: it sees where the watch is. No test reads `tidemark_cache_feed_moves_total` any more |
+| `98ae659`: the tests' gRPC client waits 90 s for a pong, not 5 | The same assertions, but a server that leaves pings unanswered that long no longer fails these tests. Servers keep 5 s between themselves |
+| `e86b459`: reads in a crowd are repeated after "request timed out" | **Weaker.** "Other clients go on" needed an answer at the first try, and now allows 90 s of refusals, from the member too. One client's passed-on reads can delay a cache's probes, which promise 5 allows. The memory bound is unchanged |
+| `909abdf`: a cache catches up before three tests compact | As strict. Being overtaken has tests of its own |
+| `640ca23`: the planted "watch outlives a refill" also stops watchers being sent away | Right. The runner takes any failure for a catch, but all 13 were gaps or wrong events, none the added half's needless relist |
+| `5ef3156`, `7d48f82`: other ports; a path is compared after resolving links | The same loads and checks |
+| The rest from `e86b459` to `9cf503d` | Tests and harness features were added. No assertion was removed or loosened |
