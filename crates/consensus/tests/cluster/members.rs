@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use tidemark_consensus::{ChangeError, Fatal, Phase};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::harness::ledger::command;
 use crate::harness::network::url;
-use crate::harness::{Cluster, name, seconds};
+use crate::harness::{Cluster, PATIENCE, name, seconds};
 
 /// Adds and starts one more member, and waits for its vote.
 async fn grow(cluster: &mut Cluster, through: usize) -> usize {
@@ -422,6 +422,74 @@ async fn a_leader_that_removes_itself_stays_until_the_other_knows() {
     cluster.cut_power(stays).await;
     cluster.boot(stays);
     cluster.assert_holds_all_writes().await;
+}
+
+/// Has the leader of three remove itself, and cuts it off before the others hear that this is
+/// committed. Returns it, and one of the others once they have a leader.
+async fn strand_removed_leader(cluster: &mut Cluster) -> (usize, usize) {
+    let (leader, first, second) = cluster.roles().await;
+    cluster.write(leader, 3).await;
+    sleep(seconds(1)).await;
+    for member in [first, second] {
+        let disk = &cluster.members[member].disk;
+        disk.set_sync_delay(Duration::from_millis(200));
+    }
+    let (node, id) = (cluster.node(leader), cluster.status(leader).id);
+    let remover = node.clone();
+    let removal = tokio::spawn(async move { remover.remove_member(id).await });
+    sleep(Duration::from_millis(150)).await;
+    for member in [first, second] {
+        cluster.network.cut(leader, member);
+        let disk = &cluster.members[member].disk;
+        disk.set_sync_delay(Duration::from_millis(2));
+    }
+    let cut_off = async {
+        removal.await.unwrap().unwrap();
+        cluster.isolate(leader);
+    };
+    let under_way =
+        async { tokio::join!(node.propose(command(99, 8)), node.read_barrier(), cut_off) };
+    let (write, read, ()) = timeout(PATIENCE, under_way).await.unwrap();
+    assert!(write.is_err() && read.is_err(), "{write:?} {read:?}");
+    let leads = |member| cluster.status(member).is_leader();
+    cluster
+        .until("another leads", || leads(first) || leads(second))
+        .await;
+    cluster.write(first, 3).await;
+    (leader, first)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_member_that_is_cut_off_serves_nothing_across_restarts() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (removed, _) = strand_removed_leader(&mut cluster).await;
+    assert!(cluster.assert_waits(removed).await.contains("was removed"));
+    cluster.terminate(removed).await.unwrap();
+    cluster.boot(removed);
+    assert!(cluster.assert_waits(removed).await.contains("was removed"));
+    cluster.cut_power(removed).await;
+    cluster.boot(removed);
+    assert!(cluster.assert_waits(removed).await.contains("was removed"));
+    let overruled = cluster.node(removed).overrule(command(9, 8)).await;
+    assert!(matches!(overruled, Err(ChangeError::Refused(_))));
+
+    cluster.network.heal();
+    let exit = cluster.exit_of(removed).await;
+    assert!(matches!(exit, Err(Fatal::Removed)));
+    cluster.assert_holds_all_writes().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_member_that_is_added_again_before_it_stops_takes_its_new_seat() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (removed, stays) = strand_removed_leader(&mut cluster).await;
+    let node = cluster.node(stays);
+    let added = node.add_member(name(removed), url(removed), false).await;
+    // Reports that are held up in the network would stop it before it hears of the addition.
+    sleep(PATIENCE).await;
+    cluster.network.heal();
+    cluster.assert_holds_all_writes().await;
+    assert_eq!(cluster.status(removed).id, added.unwrap().id);
 }
 
 /// The one that stays has the removal, but not the writes behind it, when the leader's disk is lost.
