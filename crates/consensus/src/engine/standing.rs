@@ -148,6 +148,8 @@ impl<R: Send + 'static> Engine<R> {
             && applied.index >= self.charter.index
             && self.leader().is_some()
             && self.charter.history != 0
+            // It can serve on the others' syncs, but would then come back as an emptied disk.
+            && self.raft.raft_log.persisted > 0
     }
 
     /// Zero on the leader itself.

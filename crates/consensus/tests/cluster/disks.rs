@@ -134,3 +134,21 @@ async fn a_sole_member_acknowledges_nothing_that_its_disk_refused() {
         assert!(matches!(cluster.exit_of(0).await, Err(Fatal::Disk(_))));
     }
 }
+
+/// Otherwise its disk would pass for an emptied one, and one more would make a majority of those.
+#[tokio::test(start_paused = true)]
+async fn a_member_that_has_served_has_a_log_however_slow_its_disk() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::stopped(3, seed);
+        let slow = &cluster.members[1].disk;
+        slow.set_sync_delay(Duration::from_millis(850));
+        cluster.start_all();
+        cluster.settle().await;
+        cluster.cut_power(1).await;
+        cluster.kill(0).await;
+        cluster.wipe(0);
+        cluster.boot(0);
+        cluster.boot(1);
+        cluster.settle().await;
+    }
+}
