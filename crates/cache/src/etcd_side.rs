@@ -92,7 +92,7 @@ impl Upstream for EtcdSide {
     /// Following the probes keeps requests out of cycles: a cache answers a probe only after its
     /// own was answered, so the chain of preferred members leads to the store.
     fn channel(&self) -> Channel {
-        self.0.members.preferred().control()
+        self.0.members.preferred().passing_on()
     }
 
     fn dedicated_channel(&self) -> Channel {

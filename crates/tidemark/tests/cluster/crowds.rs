@@ -22,7 +22,6 @@ use crate::limits::assert_within_memory;
 const MIB: usize = 1 << 20;
 /// With answers of a mebibyte, ten times the memory for responses.
 const CALLS: usize = 2560;
-const RANGE: &str = "/etcdserverpb.KV/Range";
 
 #[tokio::test(flavor = "multi_thread")]
 async fn reads_over_the_limit_of_a_filling_cache_are_refused_at_once_and_the_others_served() {
@@ -76,21 +75,12 @@ async fn reads_over_the_limit_of_a_filling_cache_are_refused_at_once_and_the_oth
     assert_within_memory(&cluster);
 }
 
-/// Repeats a read for as long as a starved cache has no proof of freshness, and for no other reason.
-async fn once_proven<T>(read: impl AsyncFn() -> Result<T, Status>) -> Result<T, Status> {
-    eventually("a proof of freshness", async || match read().await {
-        Err(status) if status.message() == "etcdserver: request timed out" => None,
-        outcome => Some(outcome),
-    })
-    .await
-}
-
 /// Makes many calls on one connection and reads no answer. Returns the answers that began.
 async fn call_and_stall(node: &Node, method: &str, request: impl Message) -> Vec<Body> {
     let message = request.encode_to_vec();
     let framed = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
     let (channel, framed) = (node.etcd().channel, Arc::<[u8]>::from(framed));
-    let attempt = async || {
+    let call = async |_| {
         let request = http::Request::post(method)
             .header("content-type", "application/grpc")
             .body(Body::new(Full::new(bytes::Bytes::from_owner(
@@ -101,10 +91,6 @@ async fn call_and_stall(node: &Node, method: &str, request: impl Message) -> Vec
             Some(refusal) => Err(refusal),
             None => Ok(response.into_body()),
         }
-    };
-    let call = async |_| match method {
-        RANGE => once_proven(attempt).await,
-        _ => attempt().await,
     };
     let mut calls: FuturesUnordered<_> = (0..CALLS).map(call).collect();
     let mut begun = Vec::new();
@@ -162,9 +148,8 @@ async fn unread_answers_to_reads_are_bounded_and_other_clients_go_on() {
         store.etcd().put(key, &value).await;
     }
     let stall = async |(node, key): (&Node, &str)| {
-        let _unread = call_and_stall(node, RANGE, get(key)).await;
-        let read = once_proven(async || node.etcd().try_get(key).await).await;
-        assert!(read.unwrap().as_ref() == Some(&value));
+        let _unread = call_and_stall(node, "/etcdserverpb.KV/Range", get(key)).await;
+        assert!(node.etcd().get(key).await.as_ref() == Some(&value));
     };
     join_all(targets.map(stall)).await;
     assert_within_memory(&cluster);

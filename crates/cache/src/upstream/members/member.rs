@@ -32,8 +32,9 @@ pub struct Member {
     pub url: String,
     pub(super) position: usize,
     dialer: Dialer,
-    /// For small requests. Streams get connections of their own, so no probe queues behind them.
+    /// For probes alone, so that none queues behind a stream or a client's calls.
     control: Mutex<Channel>,
+    passing_on: Mutex<Channel>,
     has_safe_version: AtomicBool,
     is_cache: AtomicBool,
     /// It does not know Tidemark's own probe, as etcd does not.
@@ -49,6 +50,7 @@ impl Member {
             position,
             dialer: dialer.clone(),
             control: Mutex::new(dialer.channel(url)?),
+            passing_on: Mutex::new(dialer.channel(url)?),
             has_safe_version: false.into(),
             is_cache: false.into(),
             lacks_probe: false.into(),
@@ -61,9 +63,13 @@ impl Member {
         self.is_cache.load(Relaxed)
     }
 
-    /// The shared connection for small requests.
-    pub fn control(&self) -> Channel {
+    fn control(&self) -> Channel {
         self.control.lock().clone()
+    }
+
+    /// The connection that clients' calls share.
+    pub fn passing_on(&self) -> Channel {
+        self.passing_on.lock().clone()
     }
 
     /// A new connection.
@@ -140,11 +146,12 @@ impl Member {
                 quiet_after: Revision(quiet_after.unwrap_or(header.revision)),
             })
         };
-        let answer = match timeout(PROBE_TIMEOUT, linearizable_read).await {
+        let answer: anyhow::Result<_> = match timeout(PROBE_TIMEOUT, linearizable_read).await {
             Ok(answer) => answer,
             Err(silence) => {
-                // The connection may be one that died without a reset.
+                // The connections may have died without a reset.
                 *self.control.lock() = self.dial();
+                *self.passing_on.lock() = self.dial();
                 Err(silence.into())
             }
         };
@@ -154,10 +161,9 @@ impl Member {
             self.has_safe_version.store(false, Relaxed);
             self.lacks_probe.store(false, Relaxed);
             if !was_failing {
-                tracing::warn!(
-                    member = self.url,
-                    "no answer to a revision probe: {error:#}"
-                );
+                // The whole chain says the same several times, over several lines.
+                let cause = error.root_cause();
+                tracing::warn!(member = self.url, "no answer to a revision probe: {cause}");
             }
         }
         answer
