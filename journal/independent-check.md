@@ -7,8 +7,9 @@ the five promises and the docs, in another language, on other people's clients.
 
 **No audit run on unaltered code gave a wrong answer, lost a write or failed porcupine. That did not make the code
 right:** [code reviews](reviews.md) found wrong answers and lost writes that these runs had not. Two seeds of
-[the simulation](#runs-of-the-simulation) failed, and one of them left the store down. Two sentences of the docs were
-wrong, and checks by hand found [smaller faults](#by-hand). Every run is below; none was repeated to make it pass.
+[the simulation](#runs-of-the-simulation) failed: one by the test's fault, and one by a bug, since fixed, that left the
+store down. Two sentences of the docs were wrong, and checks by hand found [smaller faults](#by-hand). At `e6f41db`, the last
+commit checked, every run passed. Every run is below; none was repeated to make it pass.
 
 ## Design
 
@@ -27,7 +28,7 @@ alternative was built.
 ## Runs on ten machines
 
 Nine two-core servers and an eight-core client, with `audit record` and faults drawn at random from
-outside. One of the four caches was fed by two others. Power loss drops unsynced writes.
+outside. One cache was fed by two others. Power loss drops unsynced writes.
 
 | Commit | Members | Time | Faults | Acknowledged writes | Unknown | Reads | Events | Result |
 |---|---|---|---|---|---|---|---|---|
@@ -36,12 +37,15 @@ outside. One of the four caches was fed by two others. Power loss drops unsynced
 | `388f6df` | 3 | 630 s | 22 power losses (13 of all members), 4 pauses, 18 partitions (8 one-way); disks mostly at 500 operations a second, three times at 50 | 376,081 | 15,103 | 980,866 | 6,702,150 | pass |
 | `388f6df` | 3 | 100 s | 22 power losses of all members | 105,933 | 6,031 | 157,138 | 2,077,713 | pass |
 | `d080c6d` | | | | | | | | no verdict: cut off by a machine shutdown |
+| `9cf503d`, as reported | 3 | 600 s | 18 power losses (9 of all members), 4 pauses (caches only), 15 partitions (5 one-way), 7 spells of slow disks; members' disks otherwise at 1,000 operations a second | 411,029 | 5,391 | 1,072,841 | 8,134,982 | pass |
+| `e6f41db` | 3 | 600 s | 16 power losses (5 of all members, 6 of one), 5 pauses (2 of members), 17 partitions (5 one-way); members' disks at 1,000 operations a second, four times at 50 | 441,148 | 6,555 | 1,096,787 | 8,688,578 | pass |
 
 The second offered 3,000 writes a second, but 32 writers that each wait for an answer reached 570 on those disks.
-The two at `388f6df` had six caches, one fed by two others, and a snapshot after each 8 MiB of log. No member
-reported a torn tail, so that path rests on the simulation.
+The first two had four caches. Those from `388f6df` on had six, and a snapshot after each 8 MiB of log. At `388f6df` and
+`e6f41db` no member reported a torn tail, so that path rests on the simulation. At `e6f41db` the faults ended after 512 s, and two
+of the one-way partitions did nothing: they cut the members off from the cache that other caches feed.
 
-Three controls ran beside them. With `fdatasync` made to do nothing, on all files and then on the log alone,
+Three controls ran beside those at `388f6df`. With `fdatasync` made to do nothing, on all files and then on the log alone,
 a power loss of all members failed the run as `conduct`: the members found the loss and refused to serve.
 The patch that acknowledges before the sync lost no write in 12 such power losses, probably because a
 killed process finishes the sync that it is in. So these runs would catch a missing sync, but not a late one.
@@ -49,7 +53,7 @@ That third run did fail, by the checker's own mistake: its script left two membe
 
 ## Runs on one machine
 
-It had 32 cores and a load average of up to 280 from other work, so the long set reached about 70 to 400
+It had 32 cores and a load average of up to 280 from other work, so the long set reached about 70 to 520
 of the 600 writes a second that it offers. The audit grew between runs, as the next section says.
 
 | Commit | Set | Seed | Acknowledged writes | Unknown | Reads | Events | Result |
@@ -72,6 +76,8 @@ of the 600 writes a second that it offers. The audit grew between runs, as the n
 | `f764511` | long | 10 | 630,956 | 49,464 | 1,102,652 | 12,904,995 | 11 of 11 pass |
 | `c503a6a` | long, as reported | 11 | | | | | 11 of 11 pass |
 | `d080c6d` | Several, as reported | | | | | | no verdict: cut off by a machine shutdown |
+| `9cf503d` | long, as reported | 12 | | | | | 4 pass; 7 have no verdict: cut off when the check stopped at the simulation's seed 25886 |
+| `e6f41db` | long | 12 | 708,509 | 51,516 | 1,256,563 | 13,983,284 | 11 of 11 pass |
 
 **The one failure.** The docs said that a revision of several events is followed by a bookmark. A check
 of that, applied to the first short run's `processes` record, failed 2,467 times: the bookmark comes
@@ -90,14 +96,25 @@ compressed. Its contents decoded, and `1152d86` corrected the docs.
 |---|---|---|
 | `c503a6a`, as reported | **One failed**: 29261, not fresh in time | 11 of 11 caught |
 | `9cf503d` | **One failed**: 25886, store down | 11 of 11 caught, each by 3 or more of 300 seeds |
+| `e6f41db` | All pass: 42 simulated hours, 2,806,786 acknowledged writes | 11 of 11 caught, each by 3 or more of 300 seeds |
+
+At `e6f41db`, the consensus crate's `random_members` also passed with `MEMBER_SEEDS=30000..33000`.
+
+The simulation's slowest recovery there was 10 s, which is its limit. A second run, which also printed the slow seeds, passed
+and showed 45 at the limit. A seed passes at the limit only if each client that lags has missed no change, as when a quiet
+watcher waits for its next bookmark. The median was 1.4 s.
 
 **29261 was the test's fault.** Replayed at `e86b459` with every segment traced, the late connection got a full window of
 8 KiB in each round trip of 24 ms, for all ten seconds: 3.4 MB. No server could send more. `8be2d59` changed the test.
 
-**25886: a member is ready before its log holds anything.** At first boot `store-1`'s syncs take 855 ms. It serves on the
+**25886: a member was ready before its log held anything.** At first boot `store-1`'s syncs take 855 ms. It serves on the
 others' syncs and becomes ready, then is stopped with only a header in its log. `store-0`'s disk is emptied. `store-1` returns
 at term 0 and so counts as empty too, and all three wait for the overrule. Waiting is the safe choice, and no answer was
 wrong. But every member had been ready and only one disk of three was lost, which the docs say needs no operator.
+
+`8b036df` fixed it: a member serves only once its log holds a synced entry. The term is synced with that entry, so the member
+cannot return at term 0. A fix can change what a seed does, so the better evidence is the commit's own test, which passes, and
+fails with that one condition taken out.
 
 ## By hand
 
@@ -121,7 +138,7 @@ and two leaders, one of them emptied; replaced a dead leader; promoted a learner
 three; and killed all. All 4,320 acknowledged writes were kept and read back at once from a cache, and both watches were exact.
 Removed members exited with 3, and removals that would lose the majority were refused. Secrets, `certs`, a half-close, and
 resumes and a continue token after a replaced history were as documented. One fault: a cache's warning about a refused probe
-spans several lines, where the docs promise one event a line.
+spanned several lines, where the docs promise one event a line. `e6f41db` fixed that: in its run on ten machines, no event did.
 
 ## Can it fail?
 
@@ -173,8 +190,10 @@ and the first on ten machines, there are 32, and they avoid a server that holds 
 | `8be2d59`: a slow reader's connection loses its latency when the faults end | Justified, as above, and a little weaker: a server that wasted round trips on a small window would now pass. Gaps, order, stalls and the 10 s are checked as before, and other connections keep their latency |
 | `68a9da7`: the test asks a cache for its home member | Stricter: it sees where the watch is. No test reads `tidemark_cache_feed_moves_total` any more |
 | `98ae659`: the tests' gRPC client waits 90 s for a pong, not 5 | The same assertions, but a server that leaves pings unanswered that long no longer fails these tests. Servers keep 5 s between themselves |
-| `e86b459`: reads in a crowd are repeated after "request timed out" | **Weaker.** "Other clients go on" needed an answer at the first try, and now allows 90 s of refusals, from the member too. One client's passed-on reads can delay a cache's probes, which promise 5 allows. The memory bound is unchanged |
+| `e86b459`: reads in a crowd are repeated after "request timed out" | **Weaker.** "Other clients go on" needed an answer at the first try, and then allowed 90 s of refusals, from the member too. One client's passed-on reads could delay a cache's probes, which promise 5 allows. Undone by `e6f41db` |
 | `909abdf`: a cache catches up before three tests compact | As strict. Being overtaken has tests of its own |
 | `640ca23`: the planted "watch outlives a refill" also stops watchers being sent away | Right. The runner takes any failure for a catch, but all 13 were gaps or wrong events, none the added half's needless relist |
 | `5ef3156`, `7d48f82`: other ports; a path is compared after resolving links | The same loads and checks |
 | The rest from `e86b459` to `9cf503d` | Tests and harness features were added. No assertion was removed or loosened |
+| `d5145ea`, `8b036df` | Tests were added, and none changed |
+| `e6f41db`: probes get a connection of their own, and reads in a crowd are asked once | As strict as before `e86b459`: the test, its helpers and its memory bound are the same, line for line. It passed 10 runs of 10, held to two cores of a busy machine |
