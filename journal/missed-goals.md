@@ -1,30 +1,27 @@
 # Missed goals
 
-The figures are in [performance](../docs/performance.md). Profiles exist for the restart, memory
-([hot-paths](hot-paths.md)) and writes ([write-path](write-path.md)). **The others were not profiled**, and their
-causes are guesses.
+The figures are in [performance](../docs/performance.md). Each row links to its profile.
 
-| Goal | What is known | Tried | Next |
+| Goal | Where the time goes | Tried | Next |
 | --- | --- | --- | --- |
-| Agents fresh in 1.5 s, every time | One cache alone is ready in 0.6 s, but in a storm the median agent takes 1.26 s. Three refills and twenty controllers share the cores | Compressed refill, clearing pages ahead, batched lookups, JSON on bitmaps: 2.02 to 1.46 s together | Let agents go before controllers; send an index first |
-| Cache memory | Allocator size classes, and slack in each of 32 threads | Five settings, in hot-paths | Fewer threads; slabs for values |
-| A node's list in 5 ms | The median is 2 ms. The worst run's steady write p99 was doubled too, and a quiet list takes 2.6 ms with a small store, so the tail is probably the store's | [Overlapping progress](barrier.md): no gain | Longer phases; time the probe inside the store |
-| Rolling restart in 300 ms, every time | The longest interruptions are about a cache's 0.6 s refill. Probably a starting cache holds clients that a ready one would serve, and p99 depends on whether they exceed 1% | Nothing | Route by `/readyz`, in the simulator too |
-| Gets, 10× the peer | 512 clients in a closed loop wait 5 ms each, with the cache on 4 to 5 cores, so the workload bounds our rate. The peer uses 13 to 15 cores for its 23,000 | Nothing | More clients, and a profile |
-| Small writes, 2× etcd | Also a closed loop, so bound by latency. Later changes raised 47,000 to 55,000, not beside etcd | In write-path | Compare again, with more writers |
-| TLS within 1.5× | Controllers' 40 GB are encrypted and decrypted on the same 32 cores. Blocks are shared, their encryption cannot be | Nothing | gzip for loopback TLS; kernel TLS |
-| Misbehaving fleet within 2× | Writes meet it. Readers range from 1.0 to 4.5× over four runs | Slowing a flooded lane (`19e0cbb`) | Threads of their own for the bulk lane |
-| Events within 1.5 s of a frozen leader | Reads are back in 1.2 s, as probes are hedged. Writes sent to the frozen member wait for the client's timeout; delivery p99 is 1.8 s later still | Nothing | Trace which feed or write waits |
+| A node's list in 5 ms at p99 | The median is 2.4 ms. A quiet list, which sends almost nothing, has a p99 within 1.2 ms of it, so most of the tail is the barrier: a probe, and the wait for writes that it saw. [Timed inside the store](write-path.md#the-tail-of-a-consistent-read), few probes are slow, and snapshots add 1 ms. On an idle Zen 5 machine one phase had a p99 of 1.6 ms | [One round trip](barrier.md), mapping memory ahead, fewer threads in the store, smaller syncs of snapshots | Take the members' snapshots in turn; release a read whose own keys have not changed before the feed has caught up |
+| Controllers with TLS within 1.5× | The machine is out of processor time, as it both encrypts and decrypts 40 GB. [The profile](tls-cost.md) has rustls's copies level with the cipher | Reading ahead, and three sizes of write | Kernel TLS, or encrypting straight from the shared blocks |
+| Readers within 2× under a misbehaving fleet, every time | One run of three had 2.1×, on 1,000 reads. Not profiled since [admission](admission.md) | Slowing a flooded lane; threads of their own for large answers | Longer phases first, to tell a tail from chance |
+| On 1,000 machines: agents in 3 s, controllers in 8, and 100,000 agents in 5 | [The network, and an uneven spread](many-machines.md#what-1000-machines-showed) | Compressing agents' answers, spreading clients, packed values. Today's servers meet all three on 47 to 50 machines | Run it again |
 
-Two regressions against the baseline are unexplained: a member killed during a storm restarts in 3.0 to 4.3 s
-instead of 1.4 to 1.7, and one of three runs had twice the usual steady p99, which no baseline run had.
+## Slower than before
 
-A mistake: the first three peer runs waited without bound for controllers under client-go's backoff, and gave no
-figures. That is why the three-run comparison is at a tenth of Tidewater and not a quarter.
+| What | Cause | Next |
+| --- | --- | --- |
+| A member killed in a storm is back in 2.5 s, against the baseline's 1.5 | It [replays up to four times as much log](store-restart.md#a-member-killed-during-a-storm-came-back-slower), since snapshots are rarer | Batch the replay's searches |
+| One reader's list of all 2 GB takes 1.8 s, and 2.5 s over HTTP/2, against 1.4 and 1.5 before values were packed | Probably unpacking, and chunks cut at 256 KiB. Not profiled | Profile it; render more blocks ahead |
+| With client-go's backoff, the last controller takes 5.6 s against 5.1 | Probably that controllers now [give way to agents](admission.md), whom the backoff spreads over seconds. Not traced | Give way only while agents queue |
 
-## The frozen leader's late events
+## Mistakes in measuring
 
-In a `failover` run at a tenth of the size, the cache's log shows its feed leaving the frozen member 1.2 s after
-the freeze, while delivery p99 was still 3.9 s. Delivery is timed from when a write was sent, and the freeze lasts
-4 s. So the late events are probably writes that sat in the frozen member's socket and took effect after the thaw.
-We did not trace them one by one.
+- The first three peer runs waited without bound for controllers under client-go's backoff, and gave no figures.
+  That is why the three-run comparison is at a tenth of Tidewater and not a quarter.
+- We blamed 2 ms of a small read's p99 on the simulator's late timers. A read is timed from when its timer fires,
+  unless the one before has delayed it, so that was wrong.
+- Events seemed 3.8 s late after a leader froze. Delivery is timed from when a write was sent, and those writes sat in
+  the frozen member's socket and took effect after the thaw. `event_lag` leaves that out, and is at most 1.0 s.
