@@ -9,7 +9,7 @@ for bugs. A bug counted once a test had failed on it. Each round's fixes were re
 | --- | --- | --- |
 | 1 | Recent changes to the store; to the cache | 1 |
 | 2 | MVCC and etcd; the cache's upstream; recovery; rights and commands | 6 |
-| 3 | Changes of members; the etcd side; the HTTP side | 8, and a way to read secrets |
+| 3 | Changes of members; the etcd side; the HTTP side | 7, and a way to read secrets |
 | 4 | Round 3's changes to consensus | None |
 
 We had expected the first round to find nothing. The fourth was narrow, so we do not claim that the list is complete.
