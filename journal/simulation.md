@@ -71,8 +71,9 @@ The first 1,000 seeds, with fixed members, found nothing. Four of these six need
 changes members, and two needed more than 4,000 seeds, so the 300 in `cargo test` are a smoke test.
 
 Three failures were the simulation's own. Seed 29261 had a reader that stopped being slow when the faults ended, but kept its
-window of 8 KiB, through which no server could send 3.3 MB in time. Its connection now loses its latency instead, and must
-still catch up within the same 10 s. Having it reconnect would have been simpler, but would hide a server that never revives a stalled stream.
+window of 8 KiB, through which no server could send 3.3 MB in time. Such a connection now loses its latency, but only once the server has filled
+that window in every round trip for 5 s, and must still catch up within the same 10 s. A first version (`8be2d59`) relieved every slow
+reader at once, which would have passed a server that wastes round trips. Having it reconnect would have been simpler, but would hide a server that never revives a stalled stream.
 
 Earlier, it damaged one disk while another member had never got past
 first boot: two empty disks of three, where the store waits by design. And h2 asserts, in debug builds,

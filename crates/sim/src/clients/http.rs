@@ -41,7 +41,7 @@ impl Actor {
     ) -> Result<Response<Lines>, Setback> {
         let server = url(self.log.server, HTTP_PORT);
         let (window, pace) = if is_slow {
-            (SLOW_WINDOW_BYTES, Pace::Slow)
+            (SLOW_WINDOW_BYTES, Pace::Slow(SLOW_WINDOW_BYTES))
         } else {
             (1 << 20, Pace::Normal)
         };

@@ -116,7 +116,7 @@ impl Actor {
             self.scenario.client_host(),
             &url(self.log.server, ETCD_PORT),
             window,
-            window.map_or(Pace::Normal, |_| Pace::Slow),
+            window.map_or(Pace::Normal, Pace::Slow),
         )
     }
 

@@ -72,9 +72,8 @@ pub enum Harm {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Pace {
     Normal,
-    /// Through small buffers, which carry only so much in a round trip. They cannot be enlarged, so
-    /// the fault is ended by taking away the connection's latency.
-    Slow,
+    /// Through buffers of this many bytes, which is all that a round trip can carry.
+    Slow(u32),
 }
 
 /// A handle to the one network of a world.
@@ -89,7 +88,7 @@ struct State {
     listeners: BTreeMap<Address, mpsc::UnboundedSender<Stream>>,
     impairments: Vec<Impairment>,
     unpowered: Vec<Host>,
-    is_healed: bool,
+    healed_at: Option<Duration>,
     /// Every byte that has arrived anywhere, with its time.
     trace: Xxh3,
 }
@@ -104,7 +103,7 @@ impl Network {
             listeners: BTreeMap::new(),
             impairments: Vec::new(),
             unpowered: Vec::new(),
-            is_healed: false,
+            healed_at: None,
             trace: Xxh3::new(),
         })))
     }
@@ -202,11 +201,11 @@ impl Network {
         self.0.lock().unpowered.retain(|other| *other != host);
     }
 
-    /// Ends every impairment and stall, and all slowness of readers, for good.
+    /// Ends every impairment and stall, for good.
     pub fn heal(&self) {
         let state = &mut *self.0.lock();
         state.impairments.clear();
-        state.is_healed = true;
+        state.healed_at = Some(now());
         let pipes = state
             .connections
             .values_mut()
@@ -255,10 +254,10 @@ impl State {
         if matches!(segment, Segment::Data(_)) && self.random.random_bool(self.weather.hiccups) {
             delay += Duration::from_millis(self.random.random_range(5..80));
         }
-        let is_healed = self.is_healed;
+        let healed_at = self.healed_at;
         let connection = self.connection(id);
-        if is_healed && connection.pace == Pace::Slow {
-            connection.pipes[side].latency = Duration::ZERO;
+        if let (Some(healed_at), Segment::Data(bytes), 1) = (healed_at, &segment, side) {
+            connection.relieve_if_saturated(bytes.len(), now() - healed_at);
         }
         connection.pipes[side].send(segment, delay);
     }
