@@ -9,7 +9,8 @@ the five promises and the docs, in another language, on other people's clients.
 right:** [code reviews](reviews.md) found wrong answers and lost writes that these runs had not. Two seeds of
 [the simulation](#runs-of-the-simulation) failed: one by the test's fault, and one by a bug, since fixed, that left the
 store down. Two sentences of the docs were wrong, and checks by hand found [smaller faults](#by-hand). At `e6f41db`, the last
-commit checked, every run passed. Every run is below; none was repeated to make it pass.
+commit checked in full, every run passed. So did the simulation at `7eb08d7`, though its test of slow readers is still a little
+weaker than it first was. Every run is below; none was repeated to make it pass.
 
 ## Design
 
@@ -97,15 +98,36 @@ compressed. Its contents decoded, and `1152d86` corrected the docs.
 | `c503a6a`, as reported | **One failed**: 29261, not fresh in time | 11 of 11 caught |
 | `9cf503d` | **One failed**: 25886, store down | 11 of 11 caught, each by 3 or more of 300 seeds |
 | `e6f41db` | All pass: 42 simulated hours, 2,806,786 acknowledged writes | 11 of 11 caught, each by 3 or more of 300 seeds |
+| `7eb08d7` | All pass: 42 simulated hours, 2,807,586 acknowledged writes; recovery in 1.4 s (median) and 10 s (slowest) | Not run |
 
 At `e6f41db`, the consensus crate's `random_members` also passed with `MEMBER_SEEDS=30000..33000`.
 
-The simulation's slowest recovery there was 10 s, which is its limit. A second run, which also printed the slow seeds, passed
+The simulation's slowest recovery at `e6f41db` was 10 s, which is its limit. A second run, which also printed the slow seeds, passed
 and showed 45 at the limit. A seed passes at the limit only if each client that lags has missed no change, as when a quiet
 watcher waits for its next bookmark. The median was 1.4 s.
 
 **29261 was the test's fault.** Replayed at `e86b459` with every segment traced, the late connection got a full window of
-8 KiB in each round trip of 24 ms, for all ten seconds: 3.4 MB. No server could send more. `8be2d59` changed the test.
+8 KiB in each round trip of 24 ms, for all ten seconds: 3.4 MB. No server could send more. `8be2d59` changed the test,
+and `7eb08d7` tightened it: a slow reader's connection loses its latency only after 5 s of calm, and only if the server has sent
+enough on it. Later servers play that seed differently, so it was replayed on those of `e86b459`.
+
+| Simulation | Seed 29261 |
+|---|---|
+| That of `e86b459` | **Failed**, as before |
+| With the changes to `crates/sim` up to `7eb08d7` | Passed: fresh again after 6.102 s |
+| The same, printing each relief | The same result. One connection was relieved, after 5.008 s, having sent 1,706,087 bytes of 1,395,379 required |
+
+**That test is still a little weaker than the original.** Stalls, and a server that idles for every other round trip on this
+connection, earn no relief. But the rule does not ask for a full window in every round trip, nor whether any server could have
+been in time. These gaps come from reading it and from the figures above; no wasteful server was built.
+
+| Gap | Effect |
+|---|---|
+| It asks for an average of one window per round trip plus 8 ms, whatever the world's step | On this connection, 82% of what the server sent. With a backlog of 2.8 to 3.4 MB, a server at that rate failed the original, which one at full rate passed. Now both pass. With steps of 1 ms and less latency, the share is smaller |
+| Over HTTP/1.1, a read frees the buffer at once, so a window takes only the one-way latency. The rule counts both ways | With 10 ms each way, about 40% of the possible rate is enough |
+| Relief is for good, and any bytes count towards it | Round trips wasted after it cost little, and needless bytes help to earn it |
+
+Each matters only where a slow reader has a backlog of more than 5 s.
 
 **25886: a member was ready before its log held anything.** At first boot `store-1`'s syncs take 855 ms. It serves on the
 others' syncs and becomes ready, then is stopped with only a header in its log. `store-0`'s disk is emptied. `store-1` returns
@@ -187,7 +209,7 @@ and the first on ten machines, there are 32, and they avoid a server that holds 
 | `8ddf08c`: the test client dials again when connecting times out | As strict. Only a timeout is retried, before any request is sent, and a server that never accepts still fails the test |
 | `1b8f19a`: fewer tests at once; two get more threads; one closed watch of 50 must make room | The same loads and checks. The last undoes the weakening in `374b3ca` |
 | `a9ff2db`: the audit waits until a frozen member has stopped, and until a damaged one serves or exits | It used to allow 200 ms and 1 s. No check changed. Made by the checker; a later one found it sound, though a damaged member that is still starting when the faults end now has up to 60 s more |
-| `8be2d59`: a slow reader's connection loses its latency when the faults end | Justified, as above, and a little weaker: a server that wasted round trips on a small window would now pass. Gaps, order, stalls and the 10 s are checked as before, and other connections keep their latency |
+| `8be2d59`: a slow reader's connection loses its latency when the faults end | Justified, as above, and a little weaker: a server that wasted round trips on a small window would have passed. Gaps, order, stalls and the 10 s were checked as before, and other connections kept their latency. Narrowed by `7eb08d7` |
 | `68a9da7`: the test asks a cache for its home member | Stricter: it sees where the watch is. No test reads `tidemark_cache_feed_moves_total` any more |
 | `98ae659`: the tests' gRPC client waits 90 s for a pong, not 5 | The same assertions, but a server that leaves pings unanswered that long no longer fails these tests. Servers keep 5 s between themselves |
 | `e86b459`: reads in a crowd are repeated after "request timed out" | **Weaker.** "Other clients go on" needed an answer at the first try, and then allowed 90 s of refusals, from the member too. One client's passed-on reads could delay a cache's probes, which promise 5 allows. Undone by `e6f41db` |
@@ -197,3 +219,4 @@ and the first on ten machines, there are 32, and they avoid a server that holds 
 | The rest from `e86b459` to `9cf503d` | Tests and harness features were added. No assertion was removed or loosened |
 | `d5145ea`, `8b036df` | Tests were added, and none changed |
 | `e6f41db`: probes get a connection of their own, and reads in a crowd are asked once | As strict as before `e86b459`: the test, its helpers and its memory bound are the same, line for line. It passed 10 runs of 10, held to two cores of a busy machine |
+| `7eb08d7`: a slow reader's connection loses its latency only after 5 s, and only if kept busy | Stricter than `8be2d59`, but **still a little weaker** than at `e86b459`: [some wasted round trips pass](#runs-of-the-simulation), in runs that a better server could have passed unaided. The 10 s, the load and the checks are the same |
