@@ -9,8 +9,7 @@ the five promises and the docs, in another language, on other people's clients.
 right:** [code reviews](reviews.md) found wrong answers and lost writes that these runs had not. Two seeds of
 [the simulation](#runs-of-the-simulation) failed: one by the test's fault, and one by a bug, since fixed, that left the
 store down. Two sentences of the docs were wrong, and checks by hand found [smaller faults](#by-hand). At `e6f41db`, the last
-commit checked in full, every run passed. So did the simulation at `7eb08d7`, though its test of slow readers is still a little
-weaker than it first was. Every run is below; none was repeated to make it pass.
+commit checked in full, every run passed. Two changes to the simulation's slow readers were found a little weaker, and are undone. Every run is below; none was repeated to make it pass.
 
 ## Design
 
@@ -219,4 +218,4 @@ and the first on ten machines, there are 32, and they avoid a server that holds 
 | The rest from `e86b459` to `9cf503d` | Tests and harness features were added. No assertion was removed or loosened |
 | `d5145ea`, `8b036df` | Tests were added, and none changed |
 | `e6f41db`: probes get a connection of their own, and reads in a crowd are asked once | As strict as before `e86b459`: the test, its helpers and its memory bound are the same, line for line. It passed 10 runs of 10, held to two cores of a busy machine |
-| `7eb08d7`: a slow reader's connection loses its latency only after 5 s, and only if kept busy | Stricter than `8be2d59`, but **still a little weaker** than at `e86b459`: [some wasted round trips pass](#runs-of-the-simulation), in runs that a better server could have passed unaided. The 10 s, the load and the checks are the same |
+| `7eb08d7`: a slow reader's connection loses its latency only after 5 s, and only if kept busy | Stricter than `8be2d59`, but **still a little weaker** than at `e86b459`: [some wasted round trips pass](#runs-of-the-simulation), in runs that a better server could have passed unaided. The 10 s, the load and the checks are the same. Both changes are since undone, and `crates/sim/src` is as at `e86b459` |

@@ -71,9 +71,10 @@ The first 1,000 seeds, with fixed members, found nothing. Four of these six need
 changes members, and two needed more than 4,000 seeds, so the 300 in `cargo test` are a smoke test.
 
 Three failures were the simulation's own. Seed 29261 had a reader that stopped being slow when the faults ended, but kept its
-window of 8 KiB, through which no server could send 3.3 MB in time. Such a connection now loses its latency, but only once the server has filled
-that window in every round trip for 5 s, and must still catch up within the same 10 s. A first version (`8be2d59`) relieved every slow
-reader at once, which would have passed a server that wastes round trips. Having it reconnect would have been simpler, but would hide a server that never revives a stalled stream.
+window of 8 KiB, through which no server could send 3.3 MB in time. We tried two replacements that took away such a connection's
+latency (`8be2d59`, `7eb08d7`). The [independent check](independent-check.md#runs-of-the-simulation) found each a little weaker, so the
+original test is back: a rare false failure is better than a false pass. Seeds 20000..30000 pass it today. That includes 29261,
+but only because later changes to the servers changed what that seed does.
 
 Earlier, it damaged one disk while another member had never got past
 first boot: two empty disks of three, where the store waits by design. And h2 asserts, in debug builds,

@@ -10,7 +10,7 @@ use rand::RngExt;
 use serde_json::Value;
 
 use super::{Actor, SLOW_WINDOW_BYTES, Setback};
-use crate::network::{Pace, url};
+use crate::network::url;
 use crate::servers::HTTP_PORT;
 
 /// A response's body, read line by line.
@@ -40,14 +40,10 @@ impl Actor {
         is_slow: bool,
     ) -> Result<Response<Lines>, Setback> {
         let server = url(self.log.server, HTTP_PORT);
-        let (window, pace) = if is_slow {
-            (SLOW_WINDOW_BYTES, Pace::Slow(SLOW_WINDOW_BYTES))
-        } else {
-            (1 << 20, Pace::Normal)
-        };
+        let window = if is_slow { SLOW_WINDOW_BYTES } else { 1 << 20 };
         let stream = self
             .network
-            .connect(self.scenario.client_host(), &server, window as usize, pace)
+            .connect(self.scenario.client_host(), &server, window as usize)
             .await?;
         let request = Request::get(format!("{server}{target}")).body(Empty::<Bytes>::new());
         let request = request.expect("the target is well formed");

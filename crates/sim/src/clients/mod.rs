@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use tonic::transport::Channel;
 
 use crate::check::{Client, Count, Demand, Log, Revision};
-use crate::network::{Host, Network, Pace, url};
+use crate::network::{Host, Network, url};
 use crate::scenario::{Membership, Scenario, spread};
 use crate::servers::ETCD_PORT;
 pub use writer::read_ledger;
@@ -116,7 +116,6 @@ impl Actor {
             self.scenario.client_host(),
             &url(self.log.server, ETCD_PORT),
             window,
-            window.map_or(Pace::Normal, Pace::Slow),
         )
     }
 

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use super::lease::LEASE;
 use super::{APPS, Actor, CONFIG_MAPS, NODES, OUTSIDE, PODS, Setback, Stage, patiently};
 use crate::check::{Count, Ledger, Object, Operation, Protocol, Query, Revision, Write};
-use crate::network::{Pace, url};
+use crate::network::url;
 use crate::process::now;
 use crate::servers::ETCD_PORT;
 
@@ -225,8 +225,7 @@ pub async fn read_ledger(
     let mut members = scenario.stores.clone().cycle();
     let response = loop {
         let member = url(members.next().expect("there is a member"), ETCD_PORT);
-        let mut client =
-            KvClient::new(network.channel(scenario.client_host(), &member, None, Pace::Normal));
+        let mut client = KvClient::new(network.channel(scenario.client_host(), &member, None));
         match patiently(async { Ok(client.range(request.clone()).await?) }).await {
             Ok(response) => break response.into_inner(),
             Err(_) => sleep(Duration::from_millis(100)).await,

@@ -68,14 +68,6 @@ pub enum Harm {
     Slow(Duration),
 }
 
-/// How a client takes what it is sent.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Pace {
-    Normal,
-    /// Through buffers of this many bytes, which is all that a round trip can carry.
-    Slow(u32),
-}
-
 /// A handle to the one network of a world.
 #[derive(Clone)]
 pub struct Network(Arc<Mutex<State>>);
@@ -88,7 +80,6 @@ struct State {
     listeners: BTreeMap<Address, mpsc::UnboundedSender<Stream>>,
     impairments: Vec<Impairment>,
     unpowered: Vec<Host>,
-    healed_at: Option<Duration>,
     /// Every byte that has arrived anywhere, with its time.
     trace: Xxh3,
 }
@@ -103,7 +94,6 @@ impl Network {
             listeners: BTreeMap::new(),
             impairments: Vec::new(),
             unpowered: Vec::new(),
-            healed_at: None,
             trace: Xxh3::new(),
         })))
     }
@@ -116,16 +106,10 @@ impl Network {
     }
 
     /// `capacity` bounds the bytes that each direction holds before its writer must wait.
-    pub async fn connect(
-        &self,
-        from: Host,
-        url: &str,
-        capacity: usize,
-        pace: Pace,
-    ) -> io::Result<Stream> {
+    pub async fn connect(&self, from: Host, url: &str, capacity: usize) -> io::Result<Stream> {
         let stream = Stream::new(
             self.clone(),
-            self.0.lock().open(from, address(url), capacity, pace),
+            self.0.lock().open(from, address(url), capacity),
             0,
         );
         tokio::time::timeout(CONNECT_TIMEOUT, stream.established()).await??;
@@ -133,13 +117,7 @@ impl Network {
     }
 
     /// A gRPC channel with the product's keepalives, and its windows unless one is given.
-    pub fn channel(
-        &self,
-        from: Host,
-        url: &str,
-        stream_window: Option<u32>,
-        pace: Pace,
-    ) -> Channel {
+    pub fn channel(&self, from: Host, url: &str, stream_window: Option<u32>) -> Channel {
         let mut endpoint = tidemark_net::endpoint(url).expect("the URL is well formed");
         if let Some(bytes) = stream_window {
             endpoint = endpoint.initial_stream_window_size(bytes);
@@ -147,19 +125,14 @@ impl Network {
         let (network, url) = (self.clone(), url.to_owned());
         endpoint.connect_with_connector_lazy(tower::service_fn(move |_| {
             let (network, url) = (network.clone(), url.clone());
-            async move {
-                network
-                    .connect(from, &url, 1 << 20, pace)
-                    .await
-                    .map(TokioIo::new)
-            }
+            async move { network.connect(from, &url, 1 << 20).await.map(TokioIo::new) }
         }))
     }
 
     /// What a server on `host` makes its connections with.
     pub fn dialer(&self, host: Host) -> tidemark_net::Dialer {
         let (network, window) = (self.clone(), self.0.lock().weather.stream_window);
-        tidemark_net::Dialer::from_fn(move |url| network.channel(host, url, window, Pace::Normal))
+        tidemark_net::Dialer::from_fn(move |url| network.channel(host, url, window))
     }
 
     /// Hands over whatever is due.
@@ -201,11 +174,10 @@ impl Network {
         self.0.lock().unpowered.retain(|other| *other != host);
     }
 
-    /// Ends every impairment and stall, for good.
+    /// Ends every impairment and stall.
     pub fn heal(&self) {
         let state = &mut *self.0.lock();
         state.impairments.clear();
-        state.healed_at = Some(now());
         let pipes = state
             .connections
             .values_mut()
@@ -219,7 +191,7 @@ impl Network {
 }
 
 impl State {
-    fn open(&mut self, from: Host, to: Address, capacity: usize, pace: Pace) -> u64 {
+    fn open(&mut self, from: Host, to: Address, capacity: usize) -> u64 {
         let latencies = [(); 2].map(|()| {
             self.weather
                 .latency
@@ -227,10 +199,8 @@ impl State {
         });
         self.next_connection += 1;
         let id = self.next_connection;
-        self.connections.insert(
-            id,
-            Connection::new([from, to.0], to.1, latencies, capacity, pace),
-        );
+        self.connections
+            .insert(id, Connection::new([from, to.0], to.1, latencies, capacity));
         self.send(id, 0, Segment::Open);
         id
     }
@@ -254,12 +224,7 @@ impl State {
         if matches!(segment, Segment::Data(_)) && self.random.random_bool(self.weather.hiccups) {
             delay += Duration::from_millis(self.random.random_range(5..80));
         }
-        let healed_at = self.healed_at;
-        let connection = self.connection(id);
-        if let (Some(healed_at), Segment::Data(bytes), 1) = (healed_at, &segment, side) {
-            connection.relieve_if_saturated(bytes.len(), now() - healed_at);
-        }
-        connection.pipes[side].send(segment, delay);
+        self.connection(id).pipes[side].send(segment, delay);
     }
 
     fn for_some(&mut self, host: Host, act: impl Fn(&mut Connection, usize)) {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use super::{Host, Pace};
+use super::Host;
 use crate::process::now;
 
 /// The product's sockets give up on a peer that has acknowledged nothing for 6 to 10 s.
@@ -17,10 +17,6 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(8);
 /// Their keepalives find a peer that has rebooted after 3 to 7 s.
 const KEEPALIVE: Duration = Duration::from_secs(5);
 const LONGEST_RETRANSMISSION: Duration = Duration::from_secs(1);
-/// Half of the time that clients have to be fresh again.
-const LONGEST_SATURATION: Duration = Duration::from_secs(5);
-/// Each direction may wait for one of the world's steps.
-const ROUND_TRIP_SLACK: Duration = Duration::from_millis(8);
 
 pub enum Segment {
     /// The handshake, in either direction.
@@ -37,9 +33,6 @@ pub struct Connection {
     /// By the side that sends.
     pub pipes: [Pipe; 2],
     pub capacity: usize,
-    pace: Pace,
-    /// What side 1 has sent since the faults ended.
-    sent_in_calm: usize,
 }
 
 #[derive(Default)]
@@ -84,13 +77,7 @@ impl End {
 }
 
 impl Connection {
-    pub fn new(
-        hosts: [Host; 2],
-        port: u16,
-        latencies: [Duration; 2],
-        capacity: usize,
-        pace: Pace,
-    ) -> Self {
+    pub fn new(hosts: [Host; 2], port: u16, latencies: [Duration; 2], capacity: usize) -> Self {
         Self {
             hosts,
             port,
@@ -106,25 +93,6 @@ impl Connection {
                 ..Pipe::default()
             }),
             capacity,
-            pace,
-            sent_in_calm: 0,
-        }
-    }
-
-    /// A slow reader's buffers outlast the faults, and may be too small for its backlog to cross
-    /// in time. If the server has filled them in every round trip since, the delay is not its
-    /// doing, and the connection loses its latency.
-    pub fn relieve_if_saturated(&mut self, sent: usize, calm: Duration) {
-        let Pace::Slow(window) = self.pace else {
-            return;
-        };
-        self.sent_in_calm += sent;
-        let round_trip = self.pipes[0].latency + self.pipes[1].latency + ROUND_TRIP_SLACK;
-        let due = f64::from(window) * calm.div_duration_f64(round_trip);
-        if calm >= LONGEST_SATURATION && self.sent_in_calm as f64 >= due {
-            self.pipes
-                .iter_mut()
-                .for_each(|pipe| pipe.latency = Duration::ZERO);
         }
     }
 
