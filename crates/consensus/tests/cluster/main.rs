@@ -1,7 +1,9 @@
 //! Whole clusters on one thread, with simulated time, disks and network.
 
 mod disks;
+mod forgetful_changes;
 mod harness;
+mod leaving;
 mod members;
 mod random_faults;
 mod random_members;

@@ -311,8 +311,8 @@ async fn a_member_that_missed_a_failed_election_learns_its_term_from_recovering_
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn an_overrule_is_not_undone_by_a_snapshot_that_was_being_fetched() {
+/// C has fetched a snapshot from A or B, and its slow disk is still syncing the name.
+async fn catch_a_fetch_after_its_rename() -> (Cluster, (usize, usize, usize), MemoryDisk) {
     let mut cluster = Cluster::start(3, 1).await;
     let (a, b, c) = cluster.roles().await;
     cluster.write(a, 1).await;
@@ -328,6 +328,12 @@ async fn an_overrule_is_not_undone_by_a_snapshot_that_was_being_fetched() {
     cluster
         .until("the snapshot has its name", has_arrived)
         .await;
+    (cluster, (a, b, c), disk)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overrule_is_not_undone_by_a_snapshot_that_was_being_fetched() {
+    let (mut cluster, (a, b, c), disk) = catch_a_fetch_after_its_rename().await;
     disk.set_sync_delay(Duration::from_millis(2));
     cluster.kill(a).await;
     cluster.kill(b).await;
@@ -343,21 +349,7 @@ async fn an_overrule_is_not_undone_by_a_snapshot_that_was_being_fetched() {
 
 #[tokio::test(start_paused = true)]
 async fn an_overrule_is_not_undone_by_a_fetch_that_failed_after_its_rename() {
-    let mut cluster = Cluster::start(3, 1).await;
-    let (a, b, c) = cluster.roles().await;
-    cluster.write(a, 1).await;
-    cluster.assert_holds_all_writes().await;
-    cluster.isolate(c);
-    sleep(seconds(5)).await;
-    cluster.write(a, 1_000).await;
-    sleep(seconds(5)).await;
-    let disk = cluster.members[c].disk.clone();
-    disk.set_sync_delay(seconds(4));
-    cluster.network.heal();
-    let has_arrived = || !cluster.files(c, "snapshot-").is_empty();
-    cluster
-        .until("the snapshot has its name", has_arrived)
-        .await;
+    let (mut cluster, (a, b, c), disk) = catch_a_fetch_after_its_rename().await;
     cluster.kill(a).await;
     cluster.kill(b).await;
     disk.set_fault(Some(tidemark_consensus::DiskFault::FailedSync));
