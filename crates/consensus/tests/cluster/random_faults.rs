@@ -12,52 +12,17 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::harness::ledger::command;
 use crate::harness::network::url;
+use crate::harness::seeded::{Told, seeds, simulate};
 use crate::harness::{COMMAND_BYTES, Client, Cluster, name};
 
 const FAULTS: usize = 50;
 
-/// What the clients have been told, against which each new answer is checked.
-#[derive(Default)]
-struct Told {
-    next_value: u64,
-    /// The longest ledger seen. Every other must be a prefix of it.
-    ledger: Vec<u64>,
-    /// Acknowledged values, by place.
-    acknowledged: BTreeMap<usize, u64>,
-    refused: BTreeSet<u64>,
-    /// No read that starts from now on may be shorter.
-    fresh_length: usize,
-    violation: Option<String>,
-}
-
-impl Told {
-    fn observe(&mut self, values: &[u64]) {
-        let shared = values.len().min(self.ledger.len());
-        if values[..shared] != self.ledger[..shared] {
-            self.violation
-                .get_or_insert("two members published different ledgers".to_owned());
-        }
-        self.ledger.extend_from_slice(&values[shared..]);
-    }
-}
-
 async fn write(client: Client, told: Arc<Mutex<Told>>) {
     loop {
-        let value = {
-            let mut told = told.lock();
-            told.next_value += 1;
-            told.next_value
-        };
+        let value = told.lock().new_value();
         let outcome = client.node.propose(command(value, COMMAND_BYTES)).await;
         match outcome {
-            Ok(place) => {
-                let mut told = told.lock();
-                told.fresh_length = told.fresh_length.max(place + 1);
-                if told.acknowledged.insert(place, value).is_some() {
-                    told.violation
-                        .get_or_insert(format!("place {place} was acknowledged twice"));
-                }
-            }
+            Ok(place) => told.lock().note_write(place, value),
             Err(Error::Unknown) => {}
             Err(_) => drop(told.lock().refused.insert(value)),
         }
@@ -69,16 +34,9 @@ async fn read(client: Client, told: Arc<Mutex<Told>>) {
     loop {
         let fresh_length = told.lock().fresh_length;
         if let Ok(values) = client.read().await {
-            let mut told = told.lock();
-            if values.len() < fresh_length {
-                told.violation.get_or_insert(format!(
-                    "a read gave {} values after {fresh_length}",
-                    values.len()
-                ));
-            }
-            told.fresh_length = told.fresh_length.max(values.len());
+            told.lock().note_read(&values, fresh_length);
         }
-        told.lock().observe(&client.published.lock().values);
+        told.lock().note_published(&client.published.lock().values);
         sleep(Duration::from_millis(25)).await;
     }
 }
@@ -267,49 +225,17 @@ async fn run(seed: u64) -> Vec<u64> {
     let ledger = run.cluster.client(0).read().await.unwrap();
     run.cluster.assert_holds(&ledger).await;
     let told = run.told.lock();
-    assert_eq!(told.violation, None);
-    assert!(
-        ledger.starts_with(&told.ledger),
-        "something that was published is gone"
-    );
-    assert!(
-        told.acknowledged
-            .iter()
-            .all(|(place, value)| ledger.get(*place) == Some(value)),
-        "a write is gone"
-    );
-    assert!(
-        !ledger.iter().any(|value| told.refused.contains(value)),
-        "a refused write was applied"
-    );
-    assert_eq!(
-        ledger.iter().collect::<BTreeSet<_>>().len(),
-        ledger.len(),
-        "a write was applied twice"
-    );
+    told.assert_kept_in(&ledger);
     assert!(!told.acknowledged.is_empty());
     ledger
 }
 
-fn simulate(seed: u64) -> Vec<u64> {
-    println!("seed {seed}");
-    let mut builder = tokio::runtime::Builder::new_current_thread();
-    builder
-        .enable_time()
-        .start_paused(true)
-        .build()
-        .unwrap()
-        .block_on(run(seed))
-}
-
 #[test]
 fn no_fault_loses_repeats_or_hides_a_write() {
-    let seeds = std::env::var("CONSENSUS_SEEDS").unwrap_or("0..30".to_owned());
-    let (first, end) = seeds.split_once("..").expect("a range such as 0..100");
-    (first.parse().unwrap()..end.parse().unwrap()).for_each(|seed| drop(simulate(seed)));
+    seeds("CONSENSUS_SEEDS", "0..30").for_each(|seed| drop(simulate(seed, run)));
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    assert_eq!(simulate(1), simulate(1));
+    assert_eq!(simulate(1, run), simulate(1, run));
 }

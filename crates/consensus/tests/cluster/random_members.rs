@@ -14,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::harness::ledger::command;
 use crate::harness::network::url;
+use crate::harness::seeded::{Told, seeds, simulate};
 use crate::harness::{COMMAND_BYTES, Client, Cluster, name, seconds};
 
 const MACHINES: usize = 5;
@@ -24,12 +25,7 @@ const ALMOST_AN_ELECTION_TIMEOUT: Duration = Duration::from_millis(750);
 /// What clients and the operator have seen. Ids are never reused, so all of it only grows.
 #[derive(Default)]
 struct Seen {
-    next_value: u64,
-    /// The longest ledger published. Every other must be a prefix of it.
-    ledger: Vec<u64>,
-    acknowledged: BTreeMap<usize, u64>,
-    /// No read that starts from now on may be shorter.
-    fresh_length: usize,
+    told: Told,
     leaders: BTreeMap<u64, MemberId>,
     pasts: BTreeMap<MemberId, Past>,
     /// The machine whose status changed last.
@@ -42,7 +38,6 @@ struct Seen {
     leaving: BTreeMap<MemberId, usize>,
     /// Machines that have lately been listed as the only voter.
     alone: BTreeSet<usize>,
-    violation: Option<String>,
 }
 
 /// What one member has shown, over all its starts.
@@ -59,12 +54,6 @@ struct Past {
 }
 
 impl Seen {
-    fn check(&mut self, holds: bool, what: impl FnOnce() -> String) {
-        if !holds {
-            self.violation.get_or_insert_with(what);
-        }
-    }
-
     fn observe(&mut self, status: &Status, uptime: Duration) {
         let (id, term) = (status.id, status.term);
         for member in &status.members {
@@ -77,7 +66,8 @@ impl Seen {
         }
         if let Some(leader) = status.leader {
             let first = *self.leaders.entry(term).or_insert(leader);
-            self.check(first == leader, || format!("term {term} has two leaders"));
+            self.told
+                .check(first == leader, || format!("term {term} has two leaders"));
         }
         let past = self.pasts.entry(id).or_default();
         let lists = |id: &MemberId| status.members.iter().any(|member| member.id == *id);
@@ -108,7 +98,7 @@ impl Seen {
         let Status { id, term, .. } = *status;
         let past = self.pasts.entry(id).or_default();
         let (followed, took_leave) = (past.followed, std::mem::take(&mut past.took_leave));
-        self.check(term >= followed, || {
+        self.told.check(term >= followed, || {
             format!("{id:x} followed a leader of term {followed}, and recovered to {term}")
         });
 
@@ -122,7 +112,7 @@ impl Seen {
         let mut pasts = voters.filter_map(|member| self.pasts.get(&member.id));
         let has_asked_all = uptime < ALMOST_AN_ELECTION_TIMEOUT && !took_leave;
         let is_sound = !has_asked_all || !pasts.any(is_unaware);
-        self.check(is_sound, || {
+        self.told.check(is_sound, || {
             format!("{id:x} recovered while a voter had not heard of a removal")
         });
     }
@@ -159,16 +149,9 @@ fn voters_in(status: &Status) -> usize {
 
 async fn write(client: Client, seen: Arc<Mutex<Seen>>) {
     loop {
-        let value = {
-            let mut seen = seen.lock();
-            seen.next_value += 1;
-            seen.next_value
-        };
+        let value = seen.lock().told.new_value();
         if let Ok(place) = client.node.propose(command(value, COMMAND_BYTES)).await {
-            let mut seen = seen.lock();
-            seen.fresh_length = seen.fresh_length.max(place + 1);
-            let is_new = seen.acknowledged.insert(place, value).is_none();
-            seen.check(is_new, || format!("place {place} was acknowledged twice"));
+            seen.lock().told.note_write(place, value);
         }
         sleep(Duration::from_millis(100 + value % 100)).await;
     }
@@ -178,25 +161,18 @@ async fn read(client: Client, seen: Arc<Mutex<Seen>>) {
     loop {
         let (fresh_length, known) = {
             let seen = seen.lock();
-            (seen.fresh_length, seen.added.clone())
+            (seen.told.fresh_length, seen.added.clone())
         };
         let outcome = client.read().await;
         {
             let mut seen = seen.lock();
             if let Ok(values) = outcome {
-                seen.check(values.len() >= fresh_length, || {
-                    format!("a read gave {} values after {fresh_length}", values.len())
-                });
-                seen.fresh_length = seen.fresh_length.max(values.len());
+                seen.told.note_read(&values, fresh_length);
                 let members = client.node.status().borrow().members.clone();
                 let is_gone = |id: &MemberId| members.iter().all(|member| member.id != *id);
                 seen.removed.extend(known.into_keys().filter(is_gone));
             }
-            let values = &client.published.lock().values;
-            let shared = values.len().min(seen.ledger.len());
-            let agrees = values[..shared] == seen.ledger[..shared];
-            seen.check(agrees, || "two members published different ledgers".into());
-            seen.ledger.extend_from_slice(&values[shared..]);
+            seen.told.note_published(&client.published.lock().values);
         }
         sleep(Duration::from_millis(150)).await;
     }
@@ -270,7 +246,7 @@ impl Run {
                 self.boot(machine);
             }
         }
-        assert_eq!(self.seen.lock().violation, None);
+        assert_eq!(self.seen.lock().told.violation, None);
     }
 
     fn leader(&self) -> Option<usize> {
@@ -525,29 +501,12 @@ async fn run(seed: u64) {
 
     let ledger = run.cluster.client(leader).read().await.unwrap();
     run.cluster.assert_holds(&ledger).await;
-    let seen = run.seen.lock();
-    assert!(
-        ledger.starts_with(&seen.ledger),
-        "something that was published is gone"
-    );
-    let is_kept = |(place, value): (&usize, &u64)| ledger.get(*place) == Some(value);
-    assert!(seen.acknowledged.iter().all(is_kept), "a write is gone");
-    let distinct: BTreeSet<_> = ledger.iter().collect();
-    assert_eq!(distinct.len(), ledger.len(), "a write was applied twice");
+    run.seen.lock().told.assert_kept_in(&ledger);
 }
 
 #[test]
 fn no_change_of_members_lets_a_forgetful_disk_do_harm() {
-    let seeds = std::env::var("MEMBER_SEEDS").unwrap_or("0..70".to_owned());
-    let (first, end) = seeds.split_once("..").expect("a range such as 0..100");
-    let fails = |seed: &u64| {
-        println!("seed {seed}");
-        let mut builder = tokio::runtime::Builder::new_current_thread();
-        let runtime = builder.enable_time().start_paused(true).build().unwrap();
-        let simulate = std::panic::AssertUnwindSafe(|| runtime.block_on(run(*seed)));
-        std::panic::catch_unwind(simulate).is_err()
-    };
-    let seeds = first.parse().unwrap()..end.parse().unwrap();
-    let failed: Vec<_> = seeds.filter(fails).collect();
+    let fails = |seed: &u64| std::panic::catch_unwind(|| simulate(*seed, run)).is_err();
+    let failed: Vec<_> = seeds("MEMBER_SEEDS", "0..70").filter(fails).collect();
     assert!(failed.is_empty(), "failed seeds: {failed:?}");
 }

@@ -2,6 +2,7 @@
 
 pub mod ledger;
 pub mod network;
+pub mod seeded;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
