@@ -32,16 +32,15 @@ pub(crate) struct Accepted {
 }
 
 impl Listener {
-    pub(crate) fn bind(address: SocketAddr, tls: Option<Arc<Tls>>) -> io::Result<Self> {
-        // The first socket agrees to share only once it has the port to itself. A second server
-        // therefore fails here, where it would otherwise take half of the clients unnoticed.
-        let first = listen(address, false)?;
-        socket2::SockRef::from(&first).set_reuse_port(true)?;
-        let address = first.local_addr()?;
-        let others = (1..QUEUES).map(|_| listen(address, true));
-        let queues = std::iter::once(Ok(first))
-            .chain(others)
-            .collect::<io::Result<_>>()?;
+    /// `queues` are listening sockets of one port, and there is at least one.
+    pub(crate) fn new(
+        queues: Vec<std::net::TcpListener>,
+        tls: Option<Arc<Tls>>,
+    ) -> io::Result<Self> {
+        let address = queues.first().expect("a port has a socket").local_addr()?;
+        for queue in &queues {
+            queue.set_nonblocking(true)?;
+        }
         Ok(Self {
             address,
             queues,
@@ -55,12 +54,22 @@ impl Listener {
     }
 }
 
+/// Opens the sockets of a port that no supervisor has opened for us.
+pub(crate) fn open_queues(address: SocketAddr) -> io::Result<Vec<std::net::TcpListener>> {
+    // The first socket agrees to share only once it has the port to itself. A second server
+    // therefore fails here, where it would otherwise take half of the clients unnoticed.
+    let first = listen(address, false)?;
+    socket2::SockRef::from(&first).set_reuse_port(true)?;
+    let address = first.local_addr()?;
+    let others = (1..QUEUES).map(|_| listen(address, true));
+    std::iter::once(Ok(first)).chain(others).collect()
+}
+
 fn listen(address: SocketAddr, shared: bool) -> io::Result<std::net::TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     // Lets a restarted process bind beside its predecessor's closing connections.
     socket.set_reuse_address(true)?;
     socket.set_reuse_port(shared)?;
-    socket.set_nonblocking(true)?;
     // Nothing congests loopback, and a system default that paces packets, such as BBR, would spend
     // a timer on each. Linux lets any process choose Reno.
     #[cfg(target_os = "linux")]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 
 use crate::tls::{Files, Tls};
-use crate::{Dialer, Listener};
+use crate::{Dialer, Listener, accept, inherited};
 
 /// The flags that every server and client shares.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -68,7 +68,8 @@ pub struct Security {
 }
 
 impl Security {
-    /// Starts listening. Connections queue from now on, even before [`serve`](crate::serve) runs.
+    /// Starts listening, on [inherited sockets](crate::inherit_sockets) if there are any for this
+    /// address. Connections queue from now on. Bind every port before [serving](crate::serve) any.
     pub fn bind(&self, address: impl ToSocketAddrs) -> anyhow::Result<Listener> {
         let mut resolved = address
             .to_socket_addrs()
@@ -76,12 +77,24 @@ impl Security {
         let address: SocketAddr = resolved
             .next()
             .context("the name to listen on has no address")?;
+        let mut queues = inherited::claim(address);
+        for queue in &queues {
+            self.check_exposure(queue.local_addr()?)?;
+        }
+        if queues.is_empty() {
+            self.check_exposure(address)?;
+            queues = accept::open_queues(address)
+                .with_context(|| format!("cannot listen on {address}"))?;
+        }
+        Ok(Listener::new(queues, self.tls.clone())?)
+    }
+
+    fn check_exposure(&self, address: SocketAddr) -> anyhow::Result<()> {
         ensure!(
             address.ip().is_loopback() || self.tls.is_some() || self.insecure,
             "refusing to listen on {address} without TLS: give --ca, --cert and --key (see `tidemark certs`), or --insecure"
         );
-        Listener::bind(address, self.tls.clone())
-            .with_context(|| format!("cannot listen on {address}"))
+        Ok(())
     }
 
     /// Makes connections that present these credentials.

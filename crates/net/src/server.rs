@@ -23,7 +23,7 @@ use crate::preface::Sniffed;
 use crate::read_ahead::ReadAhead;
 use crate::socket::{Io, Socket};
 use crate::tls::Tls;
-use crate::{BoxError, Connection, Identity, Listener, Peer, capacity};
+use crate::{BoxError, Connection, Identity, Listener, Peer, capacity, inherited};
 
 /// The time allowed for a handshake, and then for each HTTP/1.1 request's head.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -89,6 +89,7 @@ pub async fn serve(
     service: impl Service,
     shutdown: CancellationToken,
 ) -> anyhow::Result<()> {
+    inherited::ensure_all_claimed()?;
     let stop = shutdown.child_token();
     let cut_off = CancellationToken::new();
     // Dropping this future closes the port and the connections too.

@@ -57,6 +57,7 @@ fn start(cli: Cli) -> anyhow::Result<()> {
     for variable in config::unknown_variables(&Cli::command(), &config::environment()) {
         tracing::warn!(variable, "no setting has this name");
     }
+    tidemark_net::inherit_sockets()?;
     tidemark_net::raise_open_file_limit().context("cannot raise the limit on open files")?;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     if let Command::Store(options) = &cli.command {
@@ -73,8 +74,8 @@ async fn run(cli: Cli) -> anyhow::Result<()> {
     match cli.command {
         Command::Up(options) => up::run(options, &cli.logging, on_signal()?).await,
         Command::Bench(options) => tidemark_bench::run(*options, on_signal()?).await,
-        Command::Cache(options) => tidemark_cache::run(options, on_signal()?).await,
-        Command::Store(options) => tidemark_store::run(options, on_signal()?).await,
+        Command::Cache(options) => tidemark_cache::run(options, on_server_signal()?).await,
+        Command::Store(options) => tidemark_store::run(options, on_server_signal()?).await,
         Command::Backup(options) => operate::backup(options).await,
         Command::Restore(options) => operate::restore(options).await,
         Command::Overrule(options) => operate::overrule(options).await,
@@ -99,4 +100,18 @@ fn on_signal() -> anyhow::Result<CancellationToken> {
         });
     }
     Ok(shutdown)
+}
+
+/// As [`on_signal`], and survives SIGHUP. Operators and log rotation send that to ask for a reload,
+/// and systemd would take a death by it for a clean exit and leave the server down.
+fn on_server_signal() -> anyhow::Result<CancellationToken> {
+    let mut hangups = signal(SignalKind::hangup())?;
+    tokio::spawn(async move {
+        while hangups.recv().await.is_some() {
+            tracing::info!(
+                "ignoring SIGHUP: certificates reload by themselves, and other settings need a restart"
+            );
+        }
+    });
+    on_signal()
 }

@@ -17,4 +17,5 @@ mod odd_upstreams;
 mod overtaken;
 mod security;
 mod store;
+mod supervisor;
 mod up;
