@@ -6,6 +6,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let files = protox::compile(["etcd.proto", "probe.proto", "tidemark.proto"], ["proto"])?;
     tonic_prost_build::configure()
         .bytes(".")
+        .build_transport(false)
         .compile_fds(files)?;
     Ok(())
 }

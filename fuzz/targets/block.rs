@@ -2,8 +2,8 @@
 //! back, and a bad block is an error.
 #![no_main]
 
-use tidemark_etcd::block::{compress, decompress, entries};
-use tidemark_etcd::packed;
+use tidemark_kv::block::{compress, decompress, entries};
+use tidemark_kv::packed;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let mut again = Vec::new();

@@ -13,7 +13,7 @@ use bytes::{Buf, Bytes};
 use http_body_util::BodyExt;
 use prost::Message;
 use tidemark_consensus::{Config, MemoryDisk};
-use tidemark_etcd::validate::{MAX_NESTED_OPERATIONS, encoded_txn};
+use tidemark_kv::validate::{MAX_NESTED_OPERATIONS, encoded_txn};
 use tidemark_net::{Dialer, Identity, Peer};
 use tidemark_proto::etcdserverpb::{TxnRequest, request_op};
 use tidemark_store::{Limits, assemble};

@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use edit::Edit;
-use tidemark_etcd::block;
+use tidemark_kv::block;
 use tidemark_mvcc::Machine;
 
 /// The first chunk, and the only block uncompressed.

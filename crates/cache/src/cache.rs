@@ -260,7 +260,8 @@ impl Cache {
         tasks.spawn(self.clone().send_probes());
         tasks.spawn(self.clone().keep_house());
         tasks.spawn(self.clone().return_home());
-        let packing = tidemark_etcd::keep_packed(self.history.clone());
+        let packing =
+            tidemark_net::threads::run_pooled(tidemark_kv::keep_packed(self.history.clone()));
         tasks.spawn(async { match packing.await {} });
         tasks.spawn(crate::ingest::run(self, history));
         tasks

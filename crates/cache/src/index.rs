@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use tidemark_etcd::block::Entry;
 use tidemark_history::{Indexes, Key, Revision, Topic, Tree, Value};
 use tidemark_kube::{Catalog, Collection, Decoded, Term, TermKind, decode};
+use tidemark_kv::block::Entry;
 
 /// What the cache learnt from a value; `None` outside the served collections.
 pub type Note = Option<Decoded>;

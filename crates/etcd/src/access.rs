@@ -1,17 +1,12 @@
 //! Who may touch which keys. A cache decides this before it passes anything on, so it never lends
 //! its own rights to a caller.
 
-use std::sync::LazyLock;
-
 use tidemark_history::KeyRange;
+use tidemark_kv::Error;
+use tidemark_kv::secrets::SECRETS;
 use tidemark_net::Identity;
 use tidemark_proto::etcdserverpb::TxnRequest;
 use tidemark_proto::etcdserverpb::request_op::Request;
-
-use crate::Error;
-
-/// The catalog of collections guards the same prefix over HTTP.
-static SECRETS: LazyLock<KeyRange> = LazyLock::new(|| KeyRange::prefix(b"/registry/secrets/"));
 
 /// Refuses unless `allowed`.
 pub fn require(allowed: bool) -> Result<(), Error> {
@@ -26,11 +21,6 @@ pub fn require(allowed: bool) -> Result<(), Error> {
 /// compare's outcome would give one away as surely as its value.
 pub fn keys(caller: &Identity, keys: &KeyRange) -> Result<(), Error> {
     require(caller.may_read_secrets() || !keys.overlaps(&SECRETS))
-}
-
-/// Whether reading `key` needs the grant for secrets.
-pub fn is_secret(key: &[u8]) -> bool {
-    SECRETS.contains(key)
 }
 
 /// The most values that an operation returns, if it `asks` for those of its keys.

@@ -4,15 +4,17 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tidemark_history::Snapshot;
+use tidemark_kv::block::Entry;
+use tidemark_kv::query;
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::alarm_request::AlarmAction;
 use tonic::Status;
 
-use crate::block::Entry;
+use crate::backend::{Authority, Backend};
 use crate::call::Call;
 use crate::grpc::{Outlet, Reply};
-use crate::{Authority, Backend, access, bulk, kv, query};
+use crate::{access, bulk, kv};
 
 /// The etcd release whose API this is. kube-apiserver reads it to learn that progress
 /// notifications can be trusted.

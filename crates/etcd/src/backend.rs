@@ -6,13 +6,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use tidemark_history::{Indexes, Reader, Revision};
+use tidemark_kv::TxnOutcome;
 use tidemark_proto::etcdserverpb as pb;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tonic::Status;
 use tonic::transport::Channel;
-
-use crate::TxnOutcome;
 
 /// A copy of the history that the front end can answer reads and watches from.
 #[async_trait]

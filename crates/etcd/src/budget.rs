@@ -5,10 +5,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidemark_kv::Error;
 use tidemark_net::Peer;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-
-use crate::Error;
 
 /// How long a call waits for its part before it is refused.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tonic::Status;
 
 /// The piece in which a large response leaves.
-pub const CHUNK_BYTES: usize = crate::block::TARGET_BYTES;
+pub const CHUNK_BYTES: usize = tidemark_kv::block::TARGET_BYTES;
 /// A snapshot keeps every version that has since been overwritten, so a slow reader costs as much
 /// as is written meanwhile.
 const SNAPSHOT_LIFETIME: Duration = Duration::from_secs(300);

@@ -6,17 +6,19 @@ use axum::body::Body;
 use futures::future::OptionFuture;
 use http::Request;
 use prost::Message;
+use tidemark_kv::Error;
+use tidemark_kv::validate::MAX_REQUEST_BYTES;
 use tidemark_net::{Peer, threads};
 use tidemark_proto::etcdserverpb as pb;
 use tonic::Status;
 
+use crate::backend::{Authority, Backend, Store};
 use crate::budget::Claim;
 use crate::front::Front;
 use crate::grpc::{self, Inlet, Outlet, Reply};
 use crate::metrics::Method;
-use crate::pass_on::Route;
-use crate::validate::MAX_REQUEST_BYTES;
-use crate::{Authority, Backend, Error, Store, access, bulk};
+use crate::route::Route;
+use crate::{access, bulk};
 
 /// A response up to this size takes nothing from the shared budget.
 pub const UNMETERED_BYTES: usize = 32 << 10;

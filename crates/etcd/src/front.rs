@@ -1,23 +1,17 @@
-//! The table of methods, and the state that they share.
+//! The state that all calls share.
 
 use std::sync::Arc;
 
-use axum::Router;
-use axum::body::Body;
-use axum::routing::{MethodRouter, post};
-use http::Request;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tidemark_history::{HistoryId, KeyRange, Revision, View};
 use tidemark_proto::etcdserverpb::ResponseHeader;
 use tokio_util::sync::CancellationToken;
-use tonic::Status;
 
+use crate::backend::{Authority, Backend, Upstream};
 use crate::budget::Budget;
-use crate::call::Call;
-use crate::grpc::{Reply, Stalls};
+use crate::grpc::Stalls;
 use crate::metrics::Metrics;
-use crate::{Authority, Backend, Upstream, admin, kv, lease, refill, watch};
 
 /// The memory for large requests that are being received or served.
 const REQUEST_BUDGET_BYTES: usize = 256 << 20;
@@ -32,76 +26,6 @@ const WATCH_BUDGET_BYTES: usize = 1 << 30;
 const LARGE_READS: usize = 64;
 /// Apart from other reads, so that a refill never waits for them. Each holds about 2 MiB.
 const SCANS: usize = 512;
-
-/// The etcd v3 API and the refill protocol, for `tidemark_net::serve`. Open streams end at
-/// `shutdown`, with an error that makes clients resume elsewhere.
-pub fn routes<B: Backend>(
-    backend: Arc<B>,
-    registry: &mut Registry,
-    shutdown: CancellationToken,
-) -> Router {
-    let (authority, metrics) = (backend.authority(), Metrics::register(registry));
-    let front = Arc::new(Front {
-        held: match &authority {
-            Authority::Local(_) => KeyRange::default(),
-            Authority::Upstream(upstream) => KeyRange::prefix(upstream.prefix()),
-        },
-        authority,
-        backend,
-        shutdown,
-        stalls: Arc::new(Stalls::new(metrics.stalled_readers.clone())),
-        metrics,
-        request_budget: Arc::new(Budget::new(REQUEST_BUDGET_BYTES)),
-        response_budget: Budget::new(RESPONSE_BUDGET_BYTES),
-        reading_writes: Budget::new(READING_WRITES),
-        watch_budget: Budget::new(WATCH_BUDGET_BYTES),
-        large_reads: Budget::new(LARGE_READS),
-        scans: Budget::new(SCANS),
-        frames: refill::SharedFrames::default(),
-        last_compaction: Mutex::default(),
-    });
-    let methods = [
-        front.method("/etcdserverpb.KV/Range", kv::range),
-        front.method("/etcdserverpb.KV/RangeStream", kv::range_stream),
-        front.method("/etcdserverpb.KV/Put", kv::put),
-        front.method("/etcdserverpb.KV/DeleteRange", kv::delete_range),
-        front.method("/etcdserverpb.KV/Txn", kv::txn),
-        front.method("/etcdserverpb.KV/Compact", kv::compact),
-        front.method("/etcdserverpb.Watch/Watch", watch::watch),
-        front.method("/etcdserverpb.Lease/LeaseGrant", lease::grant),
-        front.method("/etcdserverpb.Lease/LeaseRevoke", lease::revoke),
-        front.method("/etcdserverpb.Lease/LeaseKeepAlive", lease::keep_alive),
-        front.method(lease::TIME_TO_LIVE, lease::time_to_live),
-        front.method("/etcdserverpb.Lease/LeaseLeases", lease::list),
-        front.method("/etcdserverpb.Cluster/MemberList", admin::member_list),
-        front.method("/etcdserverpb.Cluster/MemberAdd", admin::member_add),
-        front.method("/etcdserverpb.Cluster/MemberRemove", admin::member_remove),
-        front.method("/etcdserverpb.Cluster/MemberPromote", admin::member_promote),
-        front.method("/etcdserverpb.Maintenance/Alarm", admin::alarm),
-        front.method("/etcdserverpb.Maintenance/Status", admin::status),
-        front.method("/etcdserverpb.Maintenance/Defragment", admin::defragment),
-        front.method("/etcdserverpb.Maintenance/HashKV", admin::hash),
-        front.method("/etcdserverpb.Maintenance/Snapshot", admin::snapshot),
-        front.method("/etcdserverpb.Maintenance/MoveLeader", admin::move_leader),
-        front.method("/tidemark.v1.Barrier/Probe", kv::probe),
-        front.method("/tidemark.v1.Refill/Split", refill::split),
-        front.method("/tidemark.v1.Refill/Scan", refill::scan),
-        ("/etcdserverpb.{*method}", post(unsupported)),
-    ];
-    methods
-        .into_iter()
-        .fold(Router::new(), |router, (path, method)| {
-            router.route(path, method)
-        })
-}
-
-async fn unsupported(request: Request<Body>) -> http::Response<Body> {
-    Status::unimplemented(format!(
-        "tidemark: {} is not supported",
-        request.uri().path()
-    ))
-    .into_http()
-}
 
 /// Tells histories apart: the identity, and the number of replacements, since etcd can be
 /// restored without changing its identity.
@@ -120,7 +44,6 @@ pub struct Front<B> {
     pub watch_budget: Budget,
     pub large_reads: Budget,
     pub scans: Budget,
-    pub frames: refill::SharedFrames,
     /// The last compaction asked for through this server. No watch tells a cache of one.
     pub last_compaction: Mutex<(Lineage, Revision)>,
     /// The keys that the backend's history holds.
@@ -128,26 +51,26 @@ pub struct Front<B> {
 }
 
 impl<B: Backend> Front<B> {
-    fn method<F>(
-        self: &Arc<Self>,
-        path: &'static str,
-        handler: fn(Call<B>) -> F,
-    ) -> (&'static str, MethodRouter)
-    where
-        F: Future<Output = Reply> + Send + 'static,
-    {
-        let shared = Arc::new((self.clone(), Arc::new(self.metrics.method(path))));
-        let serve = move |request: Request<Body>| async move {
-            let (front, method) = &*shared;
-            method.requests.inc();
-            let reply =
-                async { handler(Call::admit(front.clone(), method.clone(), request)?).await };
-            reply.await.unwrap_or_else(|status| {
-                method.refusals.inc();
-                status.into_http()
-            })
-        };
-        (path, post(serve))
+    pub fn new(backend: Arc<B>, registry: &mut Registry, shutdown: CancellationToken) -> Self {
+        let (authority, metrics) = (backend.authority(), Metrics::register(registry));
+        Self {
+            held: match &authority {
+                Authority::Local(_) => KeyRange::default(),
+                Authority::Upstream(upstream) => KeyRange::prefix(upstream.prefix()),
+            },
+            authority,
+            backend,
+            shutdown,
+            stalls: Arc::new(Stalls::new(metrics.stalled_readers.clone())),
+            metrics,
+            request_budget: Arc::new(Budget::new(REQUEST_BUDGET_BYTES)),
+            response_budget: Budget::new(RESPONSE_BUDGET_BYTES),
+            reading_writes: Budget::new(READING_WRITES),
+            watch_budget: Budget::new(WATCH_BUDGET_BYTES),
+            large_reads: Budget::new(LARGE_READS),
+            scans: Budget::new(SCANS),
+            last_compaction: Mutex::default(),
+        }
     }
 
     pub fn view(&self) -> Arc<View<B::Indexes>> {

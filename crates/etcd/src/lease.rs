@@ -4,17 +4,19 @@ use std::pin::pin;
 
 use futures::StreamExt;
 use tidemark_history::KeyRange;
+use tidemark_kv::Error;
 use tidemark_proto::etcdserverpb::{
     LeaseGrantRequest, LeaseKeepAliveRequest, LeaseKeepAliveResponse, LeaseLeasesRequest,
     LeaseRevokeRequest, LeaseTimeToLiveRequest, LeaseTimeToLiveResponse,
 };
 use tonic::Status;
 
+use crate::access;
+use crate::backend::{Authority, Backend};
 use crate::budget::Claim;
 use crate::call::Call;
 use crate::grpc::{Inlet, Outlet, Reply};
 use crate::pass_on::{ended, from_upstream};
-use crate::{Authority, Backend, Error, access};
 
 pub const TIME_TO_LIVE: &str = "/etcdserverpb.Lease/LeaseTimeToLive";
 

@@ -27,7 +27,7 @@ const RAISE: u8 = 8;
 /// One step of the state machine.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Command {
-    /// Runs a transaction that passed `tidemark_etcd::validate::txn`.
+    /// Runs a transaction that passed `tidemark_kv::validate::txn`.
     Txn(TxnRequest),
     /// Refuses reads and watches below this revision from now on.
     Compact(Revision),

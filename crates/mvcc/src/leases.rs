@@ -1,7 +1,7 @@
 //! Which leases exist, and which keys hang on them.
 
-use tidemark_etcd::Error;
 use tidemark_history::{Key, Record, Tree};
+use tidemark_kv::Error;
 
 /// etcd's lease id. Zero means no lease.
 pub type LeaseId = i64;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use tidemark_etcd::{Error, TxnOutcome};
 use tidemark_history::{History, HistoryId, Key, Reader, Record, Revision, Snapshot, View};
+use tidemark_kv::{Error, TxnOutcome};
 
 use crate::{Command, Expiry, Lease, LeaseId, Leases, snapshot};
 

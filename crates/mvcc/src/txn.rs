@@ -1,7 +1,7 @@
 //! Transactions: choose the branches, check them, then run them in one revision.
 
-use tidemark_etcd::{Error, StepResult, TxnOutcome, query};
 use tidemark_history::{KeyRange, Record, Revision, View};
+use tidemark_kv::{Error, StepResult, TxnOutcome, query};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::request_op::Request;
 

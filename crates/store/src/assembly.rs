@@ -41,7 +41,8 @@ pub fn assemble(
 ) -> (Router, impl Future<Output = Result<(), Fatal>> + Send) {
     let replica = Replica::default();
     let published = replica.0.published();
-    let packing = tidemark_etcd::keep_packed(published.history().clone());
+    let packing =
+        tidemark_net::threads::run_pooled(tidemark_kv::keep_packed(published.history().clone()));
     let (seed, election_timeout) = (config.seed, config.election_timeout);
     let (node, runner) = Node::new(config, replica, disk, dialer);
     let member = Arc::new(Member::new(node, published));

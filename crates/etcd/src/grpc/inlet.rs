@@ -7,11 +7,11 @@ use axum::body::Body;
 use bytes::{Buf, Bytes};
 use http_body_util::BodyExt;
 use prost::Message;
+use tidemark_kv::Error;
 use tidemark_net::Peer;
 use tonic::Status;
 
-use super::{PREFIX_BYTES, claimed};
-use crate::Error;
+use super::framing::{PREFIX_BYTES, claimed};
 use crate::budget::{Budget, Claim};
 
 /// How long a call may take to send its only message.
@@ -165,7 +165,7 @@ mod tests {
         fn messages_survive_any_framing(messages in vec(vec(any::<u8>(), 0..40), 0..6), step in 1..100_usize) {
             let mut bytes = Vec::new();
             for message in &messages {
-                crate::grpc::put_message(&mut bytes, message).unwrap();
+                crate::grpc::framing::put_message(&mut bytes, message).unwrap();
             }
             prop_assert_eq!(read(&bytes, step).unwrap(), messages);
             if let [cut @ .., _] = &bytes[..] {

@@ -12,6 +12,8 @@ use tidemark_net::Connection;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tonic::Status;
 
+use super::framing;
+
 /// A reader that takes no chunk for this long loses its connection. HTTP/2 offers nothing gentler:
 /// a status would queue behind the bytes that it is not reading.
 const STALL_TIMEOUT: Duration = Duration::from_secs(45);
@@ -61,7 +63,8 @@ impl Outlet {
         stalls: Arc<Stalls>,
     ) -> (Self, http::Response<Body>) {
         let (frames, mut receiver) = mpsc::unbounded_channel();
-        let response = super::response(futures::stream::poll_fn(move |cx| receiver.poll_recv(cx)));
+        let response =
+            framing::response(futures::stream::poll_fn(move |cx| receiver.poll_recv(cx)));
         let window = Arc::new(Semaphore::new(CHUNKS_IN_FLIGHT * chunk_bytes));
         let outlet = Self {
             buffer: Vec::new(),
@@ -77,7 +80,7 @@ impl Outlet {
 
     /// Buffers a whole message.
     pub async fn put(&mut self, message: &impl Message) -> Result<(), Status> {
-        super::put_message(&mut self.buffer, message)?;
+        framing::put_message(&mut self.buffer, message)?;
         self.flush_if_full().await
     }
 
@@ -116,7 +119,7 @@ impl Outlet {
         let flushed = self.flush().await;
         if self
             .frames
-            .send(super::trailers(outcome.and(flushed)))
+            .send(framing::trailers(outcome.and(flushed)))
             .is_ok()
         {
             // A stall has been dealt with by the time that it is reported.
@@ -132,7 +135,7 @@ impl Outlet {
             let room = self.room(chunk.len() + CHUNK_OVERHEAD_BYTES).await?;
             self.sent_bytes.inc_by(chunk.len() as u64);
             self.frames
-                .send(Frame::data(super::claimed(chunk, room)))
+                .send(Frame::data(framing::claimed(chunk, room)))
                 .map_err(|_| gone())?;
         }
         Ok(())

@@ -1,19 +1,18 @@
 //! The KV service.
 
-mod answer;
-mod outcome;
 mod probe;
 mod read;
+mod send;
 mod write;
 
+use tidemark_kv::validate;
 use tidemark_proto::etcdserverpb::TxnRequest;
 
 use crate::access::Footprint;
+use crate::backend::Backend;
 use crate::call::Call;
 use crate::grpc::{self, Reply};
-use crate::{Backend, validate};
 
-pub use outcome::{StepResult, TxnOutcome};
 pub use probe::probe;
 pub use read::{fresh_view, range, range_stream};
 pub use write::{compact, delete_range, put};

@@ -2,12 +2,14 @@
 //! way there it need not wait for.
 
 use tidemark_history::{Indexes, KeyRange, Revision, View};
+use tidemark_kv::validate;
 use tidemark_proto::tidemark::v1::{ProbeRequest, ProbeResponse};
 
-use super::fresh_view;
+use super::read::fresh_view;
+use crate::access;
+use crate::backend::Backend;
 use crate::call::Call;
 use crate::grpc::Reply;
-use crate::{Backend, access, validate};
 
 /// About 0.1 ms. A cache that is further behind asks its watch for progress.
 const MAX_SEARCHED_EVENTS: usize = 2048;

@@ -3,6 +3,9 @@
 use std::sync::Arc;
 
 use tidemark_history::{Indexes, KeyRange, Revision, View};
+use tidemark_kv::answer::{Answer, Operation};
+use tidemark_kv::query::{self, Selection};
+use tidemark_kv::{Error, validate};
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::range_request::SortTarget;
 use tidemark_proto::etcdserverpb::request_op::Request;
@@ -11,13 +14,13 @@ use tidemark_proto::etcdserverpb::{
 };
 use tonic::Status;
 
-use super::answer::{self, Answer, Operation};
+use super::send;
 use crate::access::Footprint;
+use crate::backend::Backend;
 use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::{self, Reply};
-use crate::query::{self, Selection};
-use crate::{Backend, Error, access, bulk, validate};
+use crate::{access, bulk};
 
 /// A read that visits more keys than this, or returns more bytes, is a large one.
 const SMALL_KEYS: usize = 2048;
@@ -81,7 +84,7 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     let summary = selection.summary(header);
     let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
     threads::pool().spawn(async move {
-        let outcome = bulk::within_lifetime(answer::stream(&mut outlet, summary, selection)).await;
+        let outcome = bulk::within_lifetime(send::stream(&mut outlet, summary, selection)).await;
         outlet.finish(outcome).await;
         drop(slot);
     });
@@ -184,7 +187,7 @@ async fn respond<B: Backend>(
     plan: impl Fn(&Front<B>, &View<B::Indexes>) -> Result<Answer<Note<B>>, Error> + Send + 'static,
 ) -> Reply {
     if visits <= SMALL_KEYS {
-        let answer = plan(&call.front, &view)?.framed()?;
+        let answer = send::framed(plan(&call.front, &view)?)?;
         if answer.length() <= SMALL_BYTES
             && let Some(reply) = call.try_reply(answer.length(), || answer.to_vec())
         {
@@ -201,10 +204,10 @@ async fn respond<B: Backend>(
         if view.identity != identity || view.revision() < revision {
             return Err(Error::LeaderChanged.into());
         }
-        plan(&front, &view)?.framed()
+        send::framed(plan(&front, &view)?)
     })
     .await?;
-    Ok(answer.begin(&call, slot))
+    Ok(send::begin(answer, &call, slot))
 }
 
 fn select<B: Backend>(

@@ -2,6 +2,9 @@
 
 use prost::Message;
 use tidemark_history::{KeyRange, Revision};
+use tidemark_kv::TxnOutcome;
+use tidemark_kv::answer::Answer;
+use tidemark_kv::{Error, validate};
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
@@ -9,12 +12,12 @@ use tidemark_proto::etcdserverpb::{
     ResponseHeader, TxnRequest, TxnResponse,
 };
 
-use super::TxnOutcome;
-use super::answer::Answer;
+use super::send;
 use crate::access::Footprint;
+use crate::backend::{Authority, Backend};
 use crate::call::{Call, UNMETERED_BYTES};
 use crate::grpc::Reply;
-use crate::{Authority, Backend, Error, access, bulk, validate};
+use crate::{access, bulk};
 
 /// A cache holds an answer of up to this many values whole, which spares it a connection.
 const FEW_VALUES: usize = 4;
@@ -100,7 +103,7 @@ async fn respond<B: Backend>(call: Call<B>, outcome: TxnOutcome, layout: Layout)
         true => threads::run_pooled(async move { layout(outcome, header) }).await,
         false => layout(outcome, header),
     };
-    let answer = answer?.framed()?;
+    let answer = send::framed(answer?)?;
     if answer.length() <= UNMETERED_BYTES {
         return call.reply_framed(answer.to_vec().into());
     }
@@ -110,7 +113,7 @@ async fn respond<B: Backend>(call: Call<B>, outcome: TxnOutcome, layout: Layout)
     );
     let memory =
         bulk::within_lifetime(async { Ok(budget.wait_for(&call.peer, bytes).await) }).await?;
-    Ok(answer.begin(&call, memory))
+    Ok(send::begin(answer, &call, memory))
 }
 
 pub async fn compact<B: Backend>(mut call: Call<B>) -> Reply {

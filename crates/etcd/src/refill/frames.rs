@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidemark_kv::block::{self, Entry, TARGET_BYTES};
+use tidemark_kv::packed;
 use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::packed;
-use crate::block::{self, Entry, TARGET_BYTES};
 use crate::front::Lineage;
 
 /// At the usual sevenfold compression, enough for 3.5 GB of objects.

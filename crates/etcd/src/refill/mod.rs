@@ -1,7 +1,6 @@
 //! Split and Scan, with which a cache copies a key range over many streams at once.
 
 mod frames;
-pub mod packed;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,17 +8,19 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use tidemark_history::{KeyRange, Revision, Snapshot, View};
+use tidemark_kv::Error;
+use tidemark_kv::block::Entry;
+use tidemark_kv::protobuf::{field_len, put_field};
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::ResponseHeader;
 use tidemark_proto::tidemark::v1::{Block, ScanRequest, SplitRequest, SplitResponse};
 use tonic::Status;
 
-use crate::block::Entry;
+use crate::backend::Backend;
 use crate::call::Call;
 use crate::front::{Front, Lineage};
-use crate::grpc::protobuf::{field_len, put_field};
 use crate::grpc::{self, Outlet, Reply};
-use crate::{Backend, Error, access, bulk};
+use crate::{access, bulk};
 use frames::Frames;
 pub use frames::SharedFrames;
 
@@ -28,7 +29,7 @@ const MAX_PARTS: u32 = 4096;
 const PAYLOAD: u32 = 5;
 
 fn authorized_keys<B>(call: &Call<B>, key: &[u8], range_end: &[u8]) -> Result<KeyRange, Error> {
-    crate::validate::key(key)?;
+    tidemark_kv::validate::key(key)?;
     let keys = KeyRange::from_etcd(key, range_end);
     access::keys(&call.peer.identity, &keys)?;
     Ok(keys)
@@ -66,7 +67,7 @@ pub async fn split<B: Backend>(mut call: Call<B>) -> Reply {
     call.reply(answer).await
 }
 
-pub async fn scan<B: Backend>(mut call: Call<B>) -> Reply {
+pub async fn scan<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -> Reply {
     let request: ScanRequest = call.request().await?;
     let keys = authorized_keys(&call, &request.key, &request.range_end)?;
     if let Some(upstream) = call.front.upstream_for(&keys) {
@@ -80,7 +81,7 @@ pub async fn scan<B: Backend>(mut call: Call<B>) -> Reply {
     );
     let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
     let lineage = (view.identity.0, call.front.backend.replacements());
-    let frames = call.front.frames.join();
+    let frames = frames.join();
     threads::pool().spawn(async move {
         let positions = snapshot.positions(&keys);
         let sending = send_blocks(&mut outlet, header, snapshot, positions, &frames, lineage);

@@ -2,14 +2,16 @@
 
 use futures::FutureExt;
 use tidemark_history::{HistoryId, KeyRange, Revision, Topic};
+use tidemark_kv::Error;
 use tidemark_proto::etcdserverpb::watch_create_request::FilterType;
 use tidemark_proto::etcdserverpb::{WatchCreateRequest, WatchResponse};
 use tonic::Status;
 
 use super::relay::Relay;
 use super::source::{Local, Source};
-use super::{NO_WATCH, Watch, WatchStream};
-use crate::{Backend, Error, access};
+use super::stream::{NO_WATCH, Watch, WatchStream};
+use crate::access;
+use crate::backend::Backend;
 
 /// On one stream, where a progress request has to visit them all.
 const MAX_WATCHES: usize = 100_000;

@@ -6,17 +6,20 @@ use std::sync::Arc;
 use prost::Message;
 use prost::encoding::int32;
 use tidemark_history::{Record, ValueRef};
+use tidemark_kv::block::{self, Entry};
+use tidemark_kv::protobuf::{
+    field_len, key_value_field_len, put_field, put_key_value, put_key_value_head,
+};
 use tidemark_proto::etcdserverpb::WatchResponse;
 use tidemark_proto::mvccpb::Event;
 use tidemark_proto::mvccpb::event::EventType;
 use tonic::Status;
 
-use crate::block::{self, Entry};
-use crate::grpc::protobuf::{
-    field_len, key_value_field_len, put_field, put_key_value, put_key_value_head,
-};
 use crate::grpc::{self, Outlet};
 
+/// One watch's turn, and the piece in which the stream leaves. A stalled stream holds five of
+/// these, or their like in whole revisions.
+pub const CHUNK_BYTES: usize = 64 << 10;
 /// Where etcd cuts a response for a client that accepts fragments.
 const FRAGMENT_BYTES: usize = 2 << 20;
 /// A few events go out as they are, and at once. More means heavy writing or a backlog, when the
@@ -85,7 +88,7 @@ impl<N> Change<N> {
     async fn send(&self, outlet: &mut Outlet) -> Result<(), Status> {
         for (tag, entry) in self.begin(&mut outlet.buffer) {
             match entry.value {
-                ValueRef::Value(value) if value.len() >= super::CHUNK_BYTES => {
+                ValueRef::Value(value) if value.len() >= CHUNK_BYTES => {
                     put_key_value_head(&mut outlet.buffer, tag, &entry);
                     outlet.send(value.to_bytes()).await?;
                 }
@@ -127,7 +130,7 @@ pub async fn send<N>(
         }
         outlet
             .buffer
-            .reserve(grpc::PREFIX_BYTES + length.min(2 * super::CHUNK_BYTES));
+            .reserve(grpc::PREFIX_BYTES + length.min(2 * CHUNK_BYTES));
         grpc::put_prefix(&mut outlet.buffer, length)?;
         response.encode_raw(&mut outlet.buffer);
         for change in now {

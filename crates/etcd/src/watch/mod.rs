@@ -4,48 +4,38 @@
 //! wake costs only the watches that have something to send.
 
 mod create;
+mod ending;
 mod events;
+mod notify;
 mod progress;
 mod ready;
 mod relay;
 mod source;
+mod stream;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::sync::Arc;
-use std::task::Waker;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tidemark_history::{HistoryId, Indexes, Revision};
+use tidemark_kv::validate::MAX_KEY_BYTES;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{WatchRequest, WatchResponse};
-use tokio::task::unconstrained;
 use tokio::time::{Instant, MissedTickBehavior};
 use tonic::Status;
-use tonic::transport::Channel;
 
-use crate::budget::Claim;
+use crate::backend::Backend;
 use crate::call::Call;
-use crate::grpc::{self, Inlet, Outlet, Reply};
-use crate::validate::MAX_KEY_BYTES;
-use crate::{Backend, Error};
+use crate::grpc::{self, Inlet, Reply};
+use events::CHUNK_BYTES;
 use progress::Progress;
-use ready::ReadyQueue;
-use source::{Ending, SEARCH_STEP, Source};
+use stream::WatchStream;
 
-/// One watch's turn, and the piece in which the stream leaves. A stalled stream holds five of
-/// these, or their like in whole revisions.
-const CHUNK_BYTES: usize = 64 << 10;
 const MAX_REQUEST_BYTES: usize = 3 * MAX_KEY_BYTES;
 /// Requests handled before the watches get their turns again.
 const REQUESTS_PER_ROUND: usize = 256;
 /// Far below a cache's window, so that a quiet watcher can always resume.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
-/// The id of a response that is about the whole stream, or about no watch.
-const NO_WATCH: i64 = -1;
-const NO_LIMIT: Revision = Revision(i64::MAX);
-
 pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
     let arrived = Instant::now();
     call.front.backend.ready().await?;
@@ -60,7 +50,7 @@ pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
         outlet,
         watches: BTreeMap::new(),
         next_id: 0,
-        ready: Arc::default(),
+        ready: Default::default(),
         progress: Progress::default(),
         relay_channel: None,
     };
@@ -72,32 +62,6 @@ pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
         stream.outlet.finish(Err(status)).await;
     });
     Ok(response)
-}
-
-struct WatchStream<B: Backend> {
-    call: Call<B>,
-    arrived: Instant,
-    outlet: Outlet,
-    watches: BTreeMap<i64, Watch<B::Indexes>>,
-    /// Where the search for a free automatic id starts.
-    next_id: i64,
-    ready: Arc<ReadyQueue>,
-    progress: Progress,
-    /// Carries this stream's watches on keys that a cache does not hold.
-    relay_channel: Option<Channel>,
-}
-
-struct Watch<I: Indexes> {
-    source: Source<I>,
-    /// The history that the watch began in.
-    identity: HistoryId,
-    /// Puts the watch in the ready queue.
-    waker: Waker,
-    fragment: bool,
-    periodic_progress: bool,
-    /// No event has been sent since the last periodic tick.
-    quiet: bool,
-    _memory: Claim,
 }
 
 impl<B: Backend> WatchStream<B> {
@@ -135,12 +99,6 @@ impl<B: Backend> WatchStream<B> {
         }
     }
 
-    /// An ending that clients resume after, on a new connection.
-    fn send_elsewhere(&self) -> Status {
-        self.call.peer.connection.close_gracefully();
-        Error::Unhealthy.into()
-    }
-
     async fn handle(&mut self, requests: Vec<WatchRequest>) -> Result<(), Status> {
         // All of these have arrived, so one barrier serves them all.
         let mut passed_barrier = false;
@@ -175,93 +133,6 @@ impl<B: Backend> WatchStream<B> {
             }
         }
         Ok(())
-    }
-
-    /// Sends a watch's next batch, and queues it again if it has more.
-    async fn take_turn(&mut self, id: i64) -> Result<(), Status> {
-        if self.progress.holds_back_relays()
-            && self
-                .watches
-                .get(&id)
-                .is_some_and(|watch| watch.source.is_relay())
-        {
-            return Ok(());
-        }
-        self.deliver(id, NO_LIMIT).await?;
-        if let Some(watch) = self.watches.get(&id) {
-            watch.source.wake_when_ready(&watch.waker);
-        }
-        Ok(())
-    }
-
-    /// Sends one batch of a watch's events up to `limit`, or the response that ends the watch.
-    async fn deliver(&mut self, id: i64, limit: Revision) -> Result<(), Status> {
-        let Some(watch) = self.watches.get_mut(&id) else {
-            return Ok(());
-        };
-        let front = &self.call.front;
-        let before = watch.source.position();
-        let changes = match watch.source.read(limit, &watch.waker) {
-            Ok(changes) => changes,
-            Err(Ending::TooOld(oldest)) => return self.cancel_as_too_old(id, oldest).await,
-            Err(Ending::Stream(status)) => return Err(status),
-        };
-        if watch.source.position() >= before + SEARCH_STEP {
-            tokio::task::yield_now().await;
-        }
-        tokio::task::consume_budget().await;
-        if changes.is_empty() {
-            return Ok(());
-        }
-        watch.quiet = false;
-        front.metrics.watch_events.inc_by(changes.len() as u64);
-        let header = front.header(watch.identity, watch.source.position());
-        let response = WatchResponse {
-            header,
-            watch_id: id,
-            ..WatchResponse::default()
-        };
-        let (fragment, may_compress) = (watch.fragment, self.call.accepts_zstd);
-        events::send(&mut self.outlet, response, &changes, fragment, may_compress).await
-    }
-
-    /// `oldest` is the first revision that a watch could still start from.
-    async fn cancel_as_too_old(&mut self, id: i64, oldest: Revision) -> Result<(), Status> {
-        // A refill may have begun, and taken the window, while this round waited for a barrier or
-        // for the client.
-        let evacuated = self.call.front.backend.evacuated_since(self.arrived);
-        if unconstrained(evacuated).now_or_never().is_some() {
-            return Err(self.send_elsewhere());
-        }
-        let (front, view) = (&self.call.front, self.call.front.view());
-        front.metrics.watches_too_old.inc();
-        let response = WatchResponse {
-            header: front.header(view.identity, Revision(0)),
-            compact_revision: oldest.max(front.compacted(&view)).0,
-            ..WatchResponse::default()
-        };
-        drop(view);
-        self.cancel(id, response).await
-    }
-
-    async fn cancel(&mut self, id: i64, response: WatchResponse) -> Result<(), Status> {
-        if self.remove(id) {
-            self.progress.reconsider();
-            self.outlet
-                .put(&WatchResponse {
-                    watch_id: id,
-                    canceled: true,
-                    ..response
-                })
-                .await?;
-        }
-        Ok(())
-    }
-
-    fn remove(&mut self, id: i64) -> bool {
-        let existed = self.watches.remove(&id).is_some();
-        self.call.front.metrics.watches.dec_by(existed.into());
-        existed
     }
 }
 

@@ -1,29 +1,17 @@
-//! Progress notifications.
-//!
-//! A client resumes from just after the revision of the last one. So a notification at R must
-//! follow every event up to R, or events are lost; and it must precede every event after R and
-//! not be below any watch's start, or events come twice.
+//! Where a stream stands with its client's progress requests.
 
-use futures::FutureExt;
 use futures::future::BoxFuture;
-use tidemark_history::{HistoryId, Revision};
-use tidemark_proto::etcdserverpb::WatchResponse;
-use tonic::Status;
-
-use super::source::Source;
-use super::{NO_WATCH, WatchStream};
-use crate::Backend;
 
 /// Where a stream stands with its client's progress requests.
 #[derive(Default)]
 pub struct Progress {
-    state: State,
+    pub state: State,
     /// A request came after the current wait began, so it deserves a later answer of its own.
-    requested_again: bool,
+    pub requested_again: bool,
 }
 
 #[derive(Default)]
-enum State {
+pub enum State {
     #[default]
     Idle,
     /// A cache is passing its barrier. Without one, its revision stands still while only keys
@@ -54,129 +42,5 @@ impl Progress {
 
     pub fn holds_back_relays(&self) -> bool {
         matches!(self.state, State::Refreshing(_) | State::Due)
-    }
-}
-
-impl<B: Backend> WatchStream<B> {
-    pub(super) fn request_progress(&mut self) {
-        if matches!(self.progress.state, State::Refreshing(_)) {
-            self.progress.requested_again = true;
-        } else if self.call.front.is_cache() {
-            let backend = self.call.front.backend.clone();
-            // Should the barrier fail, the revision at hand is still a true answer.
-            self.progress.state =
-                State::Refreshing(async move { _ = backend.barrier().await }.boxed());
-        } else {
-            self.progress.state = State::Due;
-        }
-    }
-
-    /// Brings every watch to the head and says so, if that was asked for and can be done now.
-    pub(super) async fn answer_progress_request(&mut self) -> Result<(), Status> {
-        if !matches!(self.progress.state, State::Due)
-            || self
-                .watches
-                .values()
-                .any(|watch| watch.source.is_reaching_back())
-        {
-            return Ok(());
-        }
-        let requested_again = std::mem::take(&mut self.progress.requested_again);
-        let (identity, head) = self.head();
-        let positions = self.watches.values().map(|watch| watch.source.position());
-        let furthest = positions.max().unwrap_or(head);
-        if furthest > head {
-            let history = self.call.front.backend.history().clone();
-            let reached = async move {
-                _ = history
-                    .wait_until(|view| view.revision() >= furthest || view.identity != identity)
-                    .await
-            };
-            self.progress.state = State::AwaitingHead(reached.boxed());
-        } else {
-            for id in self.watches.keys().copied().collect::<Vec<_>>() {
-                self.catch_up(id, head).await?;
-            }
-            if !self.watches.is_empty() {
-                self.notify(NO_WATCH, identity, head).await?;
-            }
-            self.progress.state = State::Idle;
-            if requested_again {
-                self.request_progress();
-            }
-        }
-        // A relay that was held back, or read by `catch_up`, has no waker in place.
-        for watch in self
-            .watches
-            .values()
-            .filter(|watch| watch.source.is_relay())
-        {
-            watch.waker.wake_by_ref();
-        }
-
-        Ok(())
-    }
-
-    /// Sends a watch's events up to `revision`, and no later ones.
-    async fn catch_up(&mut self, id: i64, revision: Revision) -> Result<(), Status> {
-        loop {
-            self.deliver(id, revision).await?;
-            match self.watches.get_mut(&id).map(|watch| &mut watch.source) {
-                Some(source) if source.position() >= revision => return Ok(()),
-                Some(Source::Relay(relay)) if relay.is_waiting() => {
-                    self.outlet.flush().await?;
-                    relay.await_advance().await;
-                }
-                Some(_) => {}
-                None => return Ok(()),
-            }
-        }
-    }
-
-    /// Tells each watch that asked for it, and has been quiet, how far it has come.
-    pub(super) async fn send_periodic_progress(&mut self) -> Result<(), Status> {
-        let periodic = self
-            .watches
-            .iter()
-            .filter(|(_, watch)| watch.periodic_progress);
-        for id in periodic.map(|(&id, _)| id).collect::<Vec<_>>() {
-            match &self.watches[&id].source {
-                Source::Relay(relay) => relay.request_progress(),
-                // A whole turn, since a reach-back that ends in this read may never wake the watch.
-                Source::Local(_) => self.take_turn(id).await?,
-            }
-            let (_, head) = self.head();
-            let Some(watch) = self.watches.get_mut(&id) else {
-                continue;
-            };
-            let (identity, position) = (watch.identity, watch.source.position());
-            let started =
-                position > Revision(0) && position <= head && !watch.source.is_reaching_back();
-            if std::mem::replace(&mut watch.quiet, true) && started {
-                self.notify(id, identity, position).await?;
-            }
-        }
-        Ok(())
-    }
-
-    fn head(&self) -> (HistoryId, Revision) {
-        let view = self.call.front.view();
-        (view.identity, view.revision())
-    }
-
-    async fn notify(
-        &mut self,
-        watch_id: i64,
-        identity: HistoryId,
-        revision: Revision,
-    ) -> Result<(), Status> {
-        let header = self.call.front.header(identity, revision);
-        self.outlet
-            .put(&WatchResponse {
-                header,
-                watch_id,
-                ..WatchResponse::default()
-            })
-            .await
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tidemark_history::{HistoryId, Revision};
+use tidemark_kv::Error;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{
     WatchCreateRequest, WatchProgressRequest, WatchRequest, WatchResponse,
@@ -18,11 +19,11 @@ use tokio::time::{Instant, timeout_at};
 use tonic::transport::Channel;
 use tonic::{Status, Streaming};
 
+use super::ending::Ending;
 use super::events::Change;
-use super::source::Ending;
+use crate::backend::Backend;
 use crate::call::Call;
 use crate::pass_on::{ended, from_upstream};
-use crate::{Backend, Error};
 
 /// etcd forgets a progress request that it cannot answer at once.
 const PROGRESS_RETRY: Duration = Duration::from_millis(25);

@@ -5,22 +5,13 @@ use std::task::{Context, Waker};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tidemark_history::{Cursor, Flow, Indexes, KeyRange, Revision};
-use tonic::Status;
 
-use super::CHUNK_BYTES;
-use super::events::Change;
+use super::ending::Ending;
+use super::events::{CHUNK_BYTES, Change};
 use super::relay::Relay;
 
 /// The revisions of the past that one turn searches, in well under a millisecond.
 pub const SEARCH_STEP: i64 = 16_384;
-
-/// Why a source has no more events.
-pub enum Ending {
-    /// Its next events are gone. A watch could start from this revision.
-    TooOld(Revision),
-    /// The whole stream must end, so that the client resumes on a new one.
-    Stream(Status),
-}
 
 pub enum Source<I: Indexes> {
     Local(Local<I>),

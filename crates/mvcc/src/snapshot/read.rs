@@ -6,8 +6,8 @@ use std::sync::{Arc, mpsc};
 
 use bytes::{Buf, Bytes};
 use prost::Message;
-use tidemark_etcd::block;
 use tidemark_history::{History, HistoryId, Record, Revision, Runway};
+use tidemark_kv::block;
 
 use super::{FORMAT_VERSION, Header, check, damaged, rebuild};
 use crate::{Lease, Leases};

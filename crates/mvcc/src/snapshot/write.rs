@@ -4,8 +4,8 @@ use std::iter;
 
 use bytes::Bytes;
 use prost::Message;
-use tidemark_etcd::block::{self, Entry};
 use tidemark_history::{Revision, Snapshot};
+use tidemark_kv::block::{self, Entry};
 
 use super::{FORMAT_VERSION, Header};
 use crate::{Lease, State};

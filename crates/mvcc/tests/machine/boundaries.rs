@@ -3,8 +3,8 @@
 use std::io;
 
 use bytes::Bytes;
-use tidemark_etcd::{Error, block};
 use tidemark_history::{HistoryId, Revision};
+use tidemark_kv::{Error, block};
 use tidemark_mvcc::{Command, Expiry, LeaseStamp, Machine, Outcome};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::request_op::Request;

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidemark_etcd::Error;
-use tidemark_etcd::query::header;
 use tidemark_history::Revision;
+use tidemark_kv::Error;
+use tidemark_kv::query::header;
 use tidemark_mvcc::Command;
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::compare::TargetUnion;

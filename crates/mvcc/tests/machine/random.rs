@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use tidemark_etcd::query::key_value;
-use tidemark_etcd::validate;
 use tidemark_history::{HistoryId, Revision};
+use tidemark_kv::query::key_value;
+use tidemark_kv::validate;
 use tidemark_mvcc::{Command, Machine, Outcome, State};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::compare::{CompareResult, TargetUnion};

@@ -1,7 +1,7 @@
 //! Range, RangeStream, read-only transactions, the refill, and the limits on requests.
 
 use futures::{StreamExt, TryStreamExt};
-use tidemark_etcd::{Error, block, packed, query};
+use tidemark_kv::{Error, block, packed, query};
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::response_op::Response;
 use tidemark_proto::etcdserverpb::*;

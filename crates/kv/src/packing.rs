@@ -6,9 +6,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tidemark_history::{Base, Indexes, Origin, Reader, Record, Revision, View};
-use tidemark_net::threads;
 
-use crate::access;
+use crate::secrets::SECRETS;
 
 /// A value is packed between one and two of these after it arrived.
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -20,12 +19,8 @@ const REBASE_FACTOR: u64 = 16;
 /// The one of median length among this many becomes the base, since an outlier would serve badly.
 const CANDIDATES: u64 = 15;
 
-/// Runs until it is dropped, on the threads for heavy work.
+/// Runs until it is dropped. It keeps a thread busy, so run it on the threads for heavy work.
 pub async fn keep_packed<I: Indexes>(history: Reader<I>) -> Infallible {
-    threads::run_pooled(pack_for_ever(history)).await
-}
-
-async fn pack_for_ever<I: Indexes>(history: Reader<I>) -> Infallible {
     let mut bases = Bases::default();
     let mut packed = None;
     loop {
@@ -107,7 +102,7 @@ impl Bases {
     fn choose(&mut self, key: &[u8], value: &[u8]) -> Base {
         let name = directory_of(key);
         // A base outlives the value that it was taken from, which a secret must not.
-        if access::is_secret(key) || (self.0.len() >= MAX_DIRECTORIES && !self.0.contains_key(name))
+        if SECRETS.contains(key) || (self.0.len() >= MAX_DIRECTORIES && !self.0.contains_key(name))
         {
             return Base::default();
         }

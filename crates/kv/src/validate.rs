@@ -12,7 +12,7 @@ use tidemark_proto::etcdserverpb::{
 use tonic::Status;
 
 use crate::Error;
-use crate::grpc::protobuf::fields;
+use crate::protobuf::fields;
 
 /// The largest value.
 pub const MAX_VALUE_BYTES: usize = 3 << 19;

@@ -85,12 +85,12 @@ pub fn compare<N>(snapshot: &Snapshot<N>, compare: &Compare) -> bool {
 }
 
 /// Whether the request wants some order other than ascending keys.
-pub(crate) fn sorts(request: &RangeRequest) -> bool {
+pub fn sorts(request: &RangeRequest) -> bool {
     request.sort_target() != SortTarget::Key || request.sort_order() == SortOrder::Descend
 }
 
 /// Whether the request leaves out keys by their revisions.
-pub(crate) fn filters(request: &RangeRequest) -> bool {
+pub fn filters(request: &RangeRequest) -> bool {
     [
         request.min_mod_revision,
         request.max_mod_revision,
@@ -186,7 +186,7 @@ impl<N> Selection<N> {
     }
 
     /// The answer without its records.
-    pub(crate) fn summary(&self, header: Option<ResponseHeader>) -> RangeResponse {
+    pub fn summary(&self, header: Option<ResponseHeader>) -> RangeResponse {
         RangeResponse {
             header,
             kvs: Vec::new(),

@@ -8,8 +8,8 @@ use tidemark_proto::etcdserverpb::{
     DeleteRangeResponse, PutResponse, RangeRequest, ResponseHeader, TxnResponse,
 };
 
-use super::answer::{Answer, Operation};
 use crate::Error;
+use crate::answer::{Answer, Operation};
 use crate::query::{self, Selection};
 
 /// `PutResponse.prev_kv`.
@@ -57,7 +57,7 @@ impl TxnOutcome {
 
     /// Whether its response may take long to lay out: it holds any number of keys, or undoes any
     /// number of events to read the past.
-    pub(super) fn is_bulky(&self) -> bool {
+    pub fn is_bulky(&self) -> bool {
         self.results.iter().any(|result| match result {
             StepResult::Range { read, .. } => !read.1.range_end.is_empty() || read.1.revision > 0,
             StepResult::Put { .. } => false,
@@ -67,7 +67,7 @@ impl TxnOutcome {
     }
 
     /// A `TxnResponse`.
-    pub(super) fn into_answer(self, header: Option<ResponseHeader>) -> Result<Answer<()>, Error> {
+    pub fn into_answer(self, header: Option<ResponseHeader>) -> Result<Answer<()>, Error> {
         let mut answer = Answer::of(&TxnResponse {
             header,
             succeeded: self.succeeded,
@@ -86,10 +86,7 @@ impl TxnOutcome {
     }
 
     /// The response of its one operation, for a call that was not a Txn.
-    pub(super) fn into_only_answer(
-        mut self,
-        header: Option<ResponseHeader>,
-    ) -> Result<Answer<()>, Error> {
+    pub fn into_only_answer(mut self, header: Option<ResponseHeader>) -> Result<Answer<()>, Error> {
         let only = self.results.pop().expect("it ran one operation");
         only.into_answer(header)
     }

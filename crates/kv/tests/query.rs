@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use proptest::collection::btree_map;
 use proptest::prelude::*;
-use tidemark_etcd::query::{self, Selection};
 use tidemark_history::{Record, Revision, Snapshot};
+use tidemark_kv::query::{self, Selection};
 use tidemark_proto::etcdserverpb::RangeRequest;
 use tidemark_proto::mvccpb::KeyValue;
 

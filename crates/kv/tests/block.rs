@@ -2,9 +2,9 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tidemark_etcd::block::{self, Entry};
-use tidemark_etcd::packed;
 use tidemark_history::{Base, ValueRef};
+use tidemark_kv::block::{self, Entry};
+use tidemark_kv::packed;
 use tidemark_proto::tidemark::v1::Block;
 
 type Fields = (Vec<u8>, Vec<u8>, [i64; 4]);

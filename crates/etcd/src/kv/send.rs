@@ -1,0 +1,100 @@
+//! Sends a large answer piece by piece, straight from the snapshot that holds its records.
+
+use axum::body::Body;
+use tidemark_kv::answer::{Answer, KVS, Piece, entries};
+use tidemark_kv::block::Entry;
+use tidemark_kv::protobuf::{field_len, key_value_field_len, put_field, put_key_value};
+use tidemark_kv::query::Selection;
+use tidemark_net::threads;
+use tidemark_proto::etcdserverpb::{RangeResponse, RangeStreamResponse};
+use tonic::Status;
+
+use crate::backend::Backend;
+use crate::budget::Claim;
+use crate::bulk;
+use crate::call::Call;
+use crate::grpc::{self, Outlet};
+
+/// `RangeStreamResponse.range_response`.
+const RANGE_RESPONSE: u32 = 1;
+/// Ends a message of a RangeStream, well below the 4 MiB that gRPC's clients accept by default.
+const STREAMED_MESSAGE_BYTES: usize = 512 << 10;
+
+/// `answer` behind gRPC's prefix. Fails if no client could receive it.
+pub fn framed<N: Send + Sync + 'static>(answer: Answer<N>) -> Result<Answer<N>, Status> {
+    let mut prefix = Vec::new();
+    grpc::put_prefix(&mut prefix, answer.length())?;
+    Ok(Answer::encoded(prefix).followed_by(answer))
+}
+
+/// Answers `call` piece by piece, and holds `claim` until the last piece has left.
+pub fn begin<B: Backend, N: Send + Sync + 'static>(
+    answer: Answer<N>,
+    call: &Call<B>,
+    claim: Claim,
+) -> http::Response<Body> {
+    let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
+    threads::pool().spawn(async move {
+        let outcome = bulk::within_lifetime(send_pieces(answer, &mut outlet)).await;
+        outlet.finish(outcome).await;
+        drop(claim);
+    });
+    response
+}
+
+async fn send_pieces<N: Send + Sync + 'static>(
+    answer: Answer<N>,
+    outlet: &mut Outlet,
+) -> Result<(), Status> {
+    for piece in answer.into_pieces() {
+        match piece {
+            Piece::Encoded(bytes) => outlet.buffer.extend_from_slice(&bytes),
+            Piece::Records(selection) => {
+                let shown = selection.records().map(|record| selection.shown(record));
+                send_entries(outlet, KVS, shown).await?
+            }
+            Piece::Listed(tag, records) => send_entries(outlet, tag, entries(&records)).await?,
+        }
+    }
+    Ok(())
+}
+
+async fn send_entries(
+    outlet: &mut Outlet,
+    tag: u32,
+    entries: impl Iterator<Item = Entry<'_>>,
+) -> Result<(), Status> {
+    for entry in entries {
+        put_key_value(&mut outlet.buffer, tag, &entry);
+        outlet.flush_if_full().await?;
+    }
+    Ok(())
+}
+
+/// Sends a RangeStream: messages of records, and then one that holds `summary`.
+pub async fn stream<N: Send + Sync>(
+    outlet: &mut Outlet,
+    summary: RangeResponse,
+    selection: Selection<N>,
+) -> Result<(), Status> {
+    let mut records = selection.records();
+    let mut entries = Vec::new();
+    while records.len() > 0 {
+        let mut length = 0;
+        while length < STREAMED_MESSAGE_BYTES
+            && let Some(record) = records.next()
+        {
+            let entry = selection.shown(record);
+            length += key_value_field_len(&entry);
+            entries.push(entry);
+        }
+        grpc::put_prefix(&mut outlet.buffer, field_len(length))?;
+        put_field(&mut outlet.buffer, RANGE_RESPONSE, length);
+        send_entries(outlet, KVS, entries.drain(..)).await?;
+    }
+    outlet
+        .put(&RangeStreamResponse {
+            range_response: Some(summary),
+        })
+        .await
+}

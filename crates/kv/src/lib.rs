@@ -1,0 +1,19 @@
+//! What etcd's key-value requests mean, and how records are encoded.
+//!
+//! The store's state machine, the etcd front end and the cache all build on this crate. It opens
+//! no socket, and only [`keep_packed`] reads a clock.
+
+pub mod answer;
+pub mod block;
+mod error;
+mod outcome;
+pub mod packed;
+mod packing;
+pub mod protobuf;
+pub mod query;
+pub mod secrets;
+pub mod validate;
+
+pub use error::Error;
+pub use outcome::{StepResult, TxnOutcome};
+pub use packing::keep_packed;
