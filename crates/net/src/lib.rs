@@ -20,6 +20,7 @@ mod server;
 mod socket;
 pub mod threads;
 mod tls;
+mod upgrade;
 
 pub use accept::Listener;
 pub use capacity::raise_open_file_limit;
@@ -30,5 +31,6 @@ pub use inherited::inherit_sockets;
 pub use security::{Security, SecurityArgs};
 pub use server::{Service, serve, serve_stream};
 pub use socket::Io;
+pub use upgrade::Upgrade;
 
 type BoxError = Box<dyn std::error::Error + Send + Sync>;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use futures::TryFutureExt;
 use http::{Request, Response};
 use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
@@ -23,7 +24,7 @@ use crate::preface::Sniffed;
 use crate::read_ahead::ReadAhead;
 use crate::socket::{Io, Socket};
 use crate::tls::Tls;
-use crate::{BoxError, Connection, Identity, Listener, Peer, capacity, inherited};
+use crate::{BoxError, Connection, Identity, Listener, Peer, Upgrade, capacity, inherited};
 
 /// The time allowed for a handshake, and then for each HTTP/1.1 request's head.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -225,9 +226,18 @@ async fn speak<S: Service>(
     peer: Peer,
 ) -> anyhow::Result<()> {
     let closing = peer.connection.closing.clone();
+    let upgrade = Upgrade::none();
+    let offered = upgrade.clone();
     let service = hyper::service::service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(peer.clone());
-        service.clone().respond(request)
+        let offered = offered.clone();
+        service
+            .clone()
+            .respond(request)
+            .map_ok(move |mut response| {
+                offered.take_from(&mut response);
+                response
+            })
     });
     if is_http2 {
         let mut http = Box::new(http2_settings().serve_connection(TokioIo::new(io), service));
@@ -235,9 +245,14 @@ async fn speak<S: Service>(
     }
     let mut http = Box::new(http1_settings().serve_connection(TokioIo::new(io), service));
     let outcome = finish(&mut *http, &closing, http1::Connection::graceful_shutdown).await;
-    let Err(error) = outcome else { return Ok(()) };
     let http1::Parts { io, read_buf, .. } = http.into_parts();
     let mut io = io.into_inner();
+    let Err(error) = outcome else {
+        if let Some(conversation) = upgrade.run(read_buf, io) {
+            conversation.await;
+        }
+        return Ok(());
+    };
     // With nothing read, a timeout only ends an idle connection.
     if error.is_timeout() && !read_buf.is_empty() {
         Box::pin(timeout(REFUSAL_TIMEOUT, io.write_all(REQUEST_TIMEOUT))).await??;
