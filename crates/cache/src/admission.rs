@@ -9,11 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidemark_mirror::ticks::{Ticks, seconds};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::outflow::{Client, Outflow};
-use crate::ticks::{Ticks, seconds};
 
 #[derive(Clone, Copy)]
 struct Limits {

@@ -7,13 +7,13 @@ use axum::Router;
 use prometheus_client::registry::Registry;
 use tidemark_etcd::{Authority, Backend, Error, Responder, Upstream};
 use tidemark_history::{Reader, Revision};
+use tidemark_mirror::{Index, Need};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 use tonic::transport::Channel;
 
-use crate::index::Index;
 use crate::{Cache, Unproven};
 
 impl Cache {
@@ -36,7 +36,7 @@ impl Backend for EtcdSide {
     type Indexes = Index;
 
     fn history(&self) -> &Reader<Index> {
-        &self.0.history
+        self.0.mirror.history()
     }
 
     /// A cache is no member, and has no term.
@@ -45,22 +45,32 @@ impl Backend for EtcdSide {
     }
 
     async fn ready(&self) -> Result<(), Status> {
-        if !self.0.is_filled() && self.refers(Revision(0)).await {
+        if !self.0.mirror.is_filled() && self.refers(Revision(0)).await {
             return Err(Error::Unhealthy.into());
         }
-        self.0.any_view().await.map(drop).map_err(refusal)
+        self.0
+            .mirror
+            .any_view(Need::Everything)
+            .await
+            .map(drop)
+            .map_err(refusal)
     }
 
     async fn barrier(&self) -> Result<(), Status> {
-        self.0.barrier().await.map(drop).map_err(refusal)
+        self.0
+            .mirror
+            .fresh_view(Need::Everything)
+            .await
+            .map(drop)
+            .map_err(refusal)
     }
 
     fn has_leader(&self) -> watch::Receiver<bool> {
-        self.0.in_touch.subscribe()
+        self.0.mirror.in_touch()
     }
 
     async fn reach_back(&self, revision: Revision) {
-        self.0.reach_back(revision).await;
+        self.0.mirror.reach_back(revision).await;
     }
 
     async fn evacuated_since(&self, arrived: Instant) {
@@ -76,7 +86,7 @@ impl Backend for EtcdSide {
     }
 
     fn replacements(&self) -> u64 {
-        self.0.reach.borrow().replacements
+        self.0.mirror.replacements()
     }
 
     fn authority(&self) -> Authority {
@@ -86,17 +96,15 @@ impl Backend for EtcdSide {
 
 impl Upstream for EtcdSide {
     fn prefix(&self) -> &[u8] {
-        self.0.settings.prefix.as_bytes()
+        self.0.settings.mirror.prefix.as_bytes()
     }
 
-    /// Following the probes keeps requests out of cycles: a cache answers a probe only after its
-    /// own was answered, so the chain of preferred members leads to the store.
     fn channel(&self) -> Channel {
-        self.0.members.preferred().passing_on()
+        self.0.mirror.shared_channel()
     }
 
     fn dedicated_channel(&self) -> Channel {
-        self.0.members.preferred().dial()
+        self.0.mirror.dedicated_channel()
     }
 }
 

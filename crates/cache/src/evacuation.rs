@@ -12,22 +12,16 @@ use tokio::time::Instant;
 /// All that a client loses if there is no other cache.
 const PERIOD: Duration = Duration::from_secs(3);
 /// Keeps a client that is sent off, and brought straight back, from spinning.
-pub const MIN_PAUSE: Duration = Duration::from_millis(25);
+const MIN_PAUSE: Duration = Duration::from_millis(25);
 
-#[derive(Default)]
 pub struct Evacuation {
     /// When the latest one from the present history began.
-    began: watch::Sender<Option<Instant>>,
+    began: watch::Receiver<Option<Instant>>,
 }
 
 impl Evacuation {
-    pub fn begin(&self) {
-        self.began.send_replace(Some(Instant::now()));
-    }
-
-    /// Nobody can resume the watchers of a history that was replaced.
-    pub fn cancel(&self) {
-        self.began.send_replace(None);
+    pub fn new(began: watch::Receiver<Option<Instant>>) -> Self {
+        Self { began }
     }
 
     /// Whether it concerns a watch that was asked for at `arrived`.
@@ -37,7 +31,7 @@ impl Evacuation {
 
     /// Completes once [`Evacuation::began_since`] holds.
     pub async fn wait_since(&self, arrived: Instant) {
-        let mut began = self.began.subscribe();
+        let mut began = self.began.clone();
         _ = began.wait_for(|began| *began >= Some(arrived)).await;
     }
 
@@ -55,9 +49,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_client_that_keeps_coming_back_is_sent_off_a_few_times_and_no_more() {
-        let (evacuation, began) = (Evacuation::default(), Instant::now());
+        let (window_lost, losses) = watch::channel(None);
+        let (evacuation, began) = (Evacuation::new(losses), Instant::now());
         assert_eq!(evacuation.pause(), None);
-        evacuation.begin();
+        window_lost.send_replace(Some(began));
         let mut tries = 0;
         while let Some(pause) = evacuation.pause() {
             tokio::time::sleep(pause).await;

@@ -4,47 +4,22 @@ use std::sync::Arc;
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
-use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 
 use crate::Cache;
 
 type CounterBy = Family<[(&'static str, &'static str); 1], Counter>;
 
+#[derive(Default)]
 pub struct Metrics {
-    pub barrier_wait: Histogram,
-    pub probes: Counter,
-    pub events: Counter,
-    pub refills: Counter,
-    pub backfilled: Counter,
-    pub feed_moves: Counter,
     pub stalled_dropped: Counter,
     pub sent_bytes: Counter,
     pub blocks_made: Counter,
     pub blocks_shared: Counter,
     pub requests: CounterBy,
     pub refusals: CounterBy,
-}
-
-impl Default for Metrics {
-    fn default() -> Self {
-        Self {
-            barrier_wait: Histogram::new(exponential_buckets(0.000_25, 2.0, 17)),
-            probes: Counter::default(),
-            events: Counter::default(),
-            refills: Counter::default(),
-            backfilled: Counter::default(),
-            feed_moves: Counter::default(),
-            stalled_dropped: Counter::default(),
-            sent_bytes: Counter::default(),
-            blocks_made: Counter::default(),
-            blocks_shared: Counter::default(),
-            requests: Family::default(),
-            refusals: Family::default(),
-        }
-    }
 }
 
 /// Reads a cache's figures at each scrape.
@@ -58,7 +33,8 @@ impl std::fmt::Debug for Exporter {
 
 impl Collector for Exporter {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
-        let (now, total) = (self.0.report(), &self.0.metrics);
+        let (now, total) = (self.0.mirror.report(), &self.0.metrics);
+        let mirror = self.0.mirror.metrics();
         let gauge = |value: usize| ConstGauge::new(value as u64);
         let metrics: &[(&str, &str, &dyn EncodeMetric)] = &[
             (
@@ -110,29 +86,29 @@ impl Collector for Exporter {
             (
                 "barrier_wait_seconds",
                 "Time that reads spent at the barrier.",
-                &total.barrier_wait,
+                &mirror.barrier_wait,
             ),
-            ("probes", "Revision probes begun.", &total.probes),
-            ("events", "Changes applied.", &total.events),
+            ("probes", "Revision probes begun.", &mirror.probes),
+            ("events", "Changes applied.", &mirror.events),
             (
                 "replaced_bytes",
                 "Memory of the versions that they replaced.",
-                &ConstCounter::new(self.0.outflows.replaced_bytes()),
+                &mirror.replaced_bytes,
             ),
             (
                 "refills",
                 "Complete copies taken from upstream.",
-                &total.refills,
+                &mirror.refills,
             ),
             (
                 "backfilled_events",
                 "Older events fetched for resuming clients.",
-                &total.backfilled,
+                &mirror.backfilled,
             ),
             (
                 "feed_moves",
                 "Times that the upstream watch was reopened.",
-                &total.feed_moves,
+                &mirror.feed_moves,
             ),
             (
                 "stalled_readers_dropped",

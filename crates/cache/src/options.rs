@@ -3,8 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use bytesize::ByteSize;
-use tidemark_net::{SecurityArgs, parse_url};
+use tidemark_net::SecurityArgs;
 
 /// Runs one cache.
 #[derive(Clone, Debug, clap::Args)]
@@ -29,24 +28,12 @@ pub struct Options {
 /// What a cache needs to know, apart from its sockets and files.
 #[derive(Clone, Debug, clap::Parser)]
 pub struct Settings {
-    /// The members of the store, or other caches' etcd ports
-    #[arg(long, value_name = "URL", required = true, value_delimiter = ',', value_parser = parse_url)]
-    pub upstream: Vec<String>,
-    /// The keys to cache. Collections lie under it, or under /registry/ if it is empty
-    #[arg(long, default_value = "/registry/")]
-    pub prefix: String,
-    /// How long changes are kept for watchers that resume or fall behind
-    #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = humantime::parse_duration)]
-    pub window_age: Duration,
-    /// The most memory that those changes may take [default: half the live data, at least 1GiB]
-    #[arg(long, value_name = "SIZE")]
-    pub window_bytes: Option<ByteSize>,
+    /// What it copies, and from where.
+    #[command(flatten)]
+    pub mirror: tidemark_mirror::Settings,
     /// The most HTTP watches at once. One authenticated client may hold a tenth of them
     #[arg(long, default_value_t = 500_000, value_name = "COUNT")]
     pub max_watches: usize,
-    /// The most reads that may wait for proof of freshness at once
-    #[arg(long, default_value_t = 200_000, value_name = "COUNT")]
-    pub max_waiting_reads: usize,
     /// How long a client may leave an answer unread before it is disconnected
     #[arg(long, default_value = "30s", value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub stall_timeout: Duration,
@@ -57,16 +44,6 @@ pub struct Settings {
     /// Which clients that accept gzip get it, on large answers
     #[arg(long, default_value = "remote")]
     pub gzip: Gzip,
-}
-
-impl Settings {
-    /// The window's limit beside this much live data. More data takes longer to list, and the
-    /// window has to hold whatever changes meanwhile.
-    pub(crate) fn window_limit(&self, live_bytes: usize) -> usize {
-        let by_default = (live_bytes / 2).max(1 << 30);
-        self.window_bytes
-            .map_or(by_default, |limit| limit.as_u64() as usize)
-    }
 }
 
 /// When to compress.

@@ -8,10 +8,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use tidemark_mirror::ticks::{TICK, Ticks, seconds};
 use tidemark_net::{Connection, Peer};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::ticks::{TICK, Ticks, seconds};
 use crate::{Cache, Settings};
 
 const NOT_BLOCKED: Ticks = Ticks::MAX;
@@ -72,7 +73,7 @@ pub struct Outflows {
     open: Mutex<Open>,
     now: AtomicU64,
     /// The memory of all the versions that writes have replaced.
-    replaced_bytes: AtomicU64,
+    replaced_bytes: Counter,
     stall_limit: Ticks,
     max_watches: usize,
 }
@@ -92,22 +93,18 @@ pub struct Registered {
 }
 
 impl Outflows {
-    pub fn new(settings: &Settings) -> Self {
+    pub fn new(settings: &Settings, replaced_bytes: Counter) -> Self {
         Self {
             open: Mutex::default(),
             now: AtomicU64::new(0),
-            replaced_bytes: AtomicU64::new(0),
+            replaced_bytes,
             stall_limit: settings.stall_timeout.div_duration_f64(TICK) as Ticks,
             max_watches: settings.max_watches,
         }
     }
 
-    pub fn note_replaced(&self, bytes: usize) {
-        self.replaced_bytes.fetch_add(bytes as u64, Relaxed);
-    }
-
-    pub fn replaced_bytes(&self) -> u64 {
-        self.replaced_bytes.load(Relaxed)
+    fn replaced_bytes(&self) -> u64 {
+        self.replaced_bytes.get()
     }
 
     /// From now on, `outflow` keeps alive whatever writes replace.

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use crate::ticks::{TICK, Ticks, seconds};
+use tidemark_mirror::ticks::{TICK, Ticks, seconds};
 
 const SHORTEST_ROUND: Ticks = seconds(20);
 /// Fewer additional watchers than this are chance, and no burden.

@@ -9,6 +9,7 @@ use axum::routing::get;
 use futures::future::try_join;
 use prometheus_client::registry::Registry;
 use tidemark_kube::Catalog;
+use tidemark_mirror::Need;
 use tidemark_net::{Peer, monitoring, serve};
 use tokio_util::sync::CancellationToken;
 
@@ -46,7 +47,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     let routes = monitoring::routes(registry, move || check_ready(checked.clone()))
         .route(
             "/tidemark/status",
-            get(async move || serde_json::json!(reported.report()).to_string()),
+            get(async move || serde_json::json!(reported.mirror.report()).to_string()),
         )
         .fallback(async move |request: Request| {
             let (request, _) = request.into_parts();
@@ -64,7 +65,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
 }
 
 fn read_catalog(options: &Options) -> anyhow::Result<Catalog> {
-    let root = Some(options.settings.prefix.as_str())
+    let root = Some(options.settings.mirror.prefix.as_str())
         .filter(|prefix| !prefix.is_empty())
         .unwrap_or("/registry/");
     let Some(path) = &options.collections else {
@@ -79,10 +80,13 @@ async fn check_ready(cache: Arc<Cache>) -> Result<(), String> {
     if cache.evacuation.pause().is_some() {
         return Err("the cache is sending its watchers to others".to_owned());
     }
-    let proof = match cache.is_filled() {
-        true => tokio::time::timeout(READINESS_PATIENCE, cache.barrier())
-            .await
-            .unwrap_or(Err(Unproven::Stale)),
+    let proof = match cache.mirror.is_filled() {
+        true => tokio::time::timeout(
+            READINESS_PATIENCE,
+            cache.mirror.fresh_view(Need::Everything),
+        )
+        .await
+        .unwrap_or(Err(Unproven::Stale)),
         false => Err(Unproven::Filling),
     };
     proof.map(drop).map_err(|why| why.to_string())

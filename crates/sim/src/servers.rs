@@ -98,8 +98,8 @@ impl Boot {
             .collect();
         let mut settings = Settings::try_parse_from(["cache", "--upstream", &upstream.join(",")])?;
         let forgetting = scenario.forgetting.unwrap_or(NEVER_FORGET);
-        settings.window_age = forgetting.window_age;
-        settings.window_bytes = Some(bytesize::ByteSize(forgetting.window_bytes as u64));
+        settings.mirror.window_age = forgetting.window_age;
+        settings.mirror.window_bytes = Some(bytesize::ByteSize(forgetting.window_bytes as u64));
         settings.stall_timeout = scenario.stall_timeout;
         settings.rebalance_period = scenario.rebalance_period;
         let catalog = Catalog::new("/registry/", "")?;

@@ -13,13 +13,13 @@ use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use tidemark_kube::{Format, Renderer};
+use tidemark_mirror::Record;
+use tidemark_mirror::selection::{SCAN_STEP, Selection};
+use tidemark_mirror::ticks::{Ticks, seconds};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::objects::Framing;
 use crate::Cache;
-use crate::index::Record;
-use crate::selection::{SCAN_STEP, Selection};
-use crate::ticks::{Ticks, seconds};
 
 /// Four of deflate's windows: longer blocks compress little better, and are spoilt more often.
 const AVERAGE_BLOCK_BYTES: usize = 128 << 10;
@@ -206,7 +206,7 @@ pub fn find_or_make(
     kept.value_bytes += made.value_bytes;
     kept.blocks.insert(made.name.clone(), block.clone());
     kept.oldest_first.push_back(made);
-    let room = (cache.history.view().head.bytes() as f64 * share) as usize;
+    let room = (cache.mirror.history().view().head.bytes() as f64 * share) as usize;
     kept.forget_while(|_, value_bytes| value_bytes > room.max(MIN_KEPT_BYTES));
     block
 }

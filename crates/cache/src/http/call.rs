@@ -6,11 +6,11 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use tidemark_history::Revision;
 use tidemark_kube::{Decoded, Freshness, Read, Status};
+use tidemark_mirror::selection::unreadable;
+use tidemark_mirror::{Need, Record, Snapshot, View};
 use tokio::time::{Instant, timeout};
 
-use crate::index::{Record, Snapshot, View};
 use crate::outflow::Outflow;
-use crate::selection::unreadable;
 use crate::{Cache, Unproven};
 
 /// How long a read waits for a revision that the store has not reached, as in kube-apiserver.
@@ -67,8 +67,8 @@ impl Call {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
 
-    pub async fn fresh_view(&self) -> Result<Arc<View>, Status> {
-        let proof = self.cache.barrier().inspect_err(|why| {
+    pub async fn fresh_view(&self, need: Need<'_>) -> Result<Arc<View>, Status> {
+        let proof = self.cache.mirror.fresh_view(need).inspect_err(|why| {
             // The client's next attempt should get the chance of another cache.
             if *why == Unproven::Stale {
                 self.outflow.connection.close_gracefully();
@@ -77,8 +77,8 @@ impl Call {
         self.hold(proof).await
     }
 
-    pub async fn any_view(&self) -> Result<Arc<View>, Status> {
-        self.hold(self.cache.any_view()).await
+    pub async fn any_view(&self, need: Need<'_>) -> Result<Arc<View>, Status> {
+        self.hold(self.cache.mirror.any_view(need)).await
     }
 
     /// `view`, or a later one if that has not reached `revision`.
@@ -86,20 +86,23 @@ impl Call {
         &self,
         view: Arc<View>,
         revision: Revision,
+        need: Need<'_>,
     ) -> Result<Arc<View>, Status> {
         if view.revision() >= revision {
             return Ok(view);
         }
         drop(view);
         // The barrier tells a cache that lags from a revision that does not exist yet.
-        let current = self.fresh_view().await?.revision();
+        let current = self.fresh_view(Need::Changes).await?.revision();
         let reached = self
             .cache
-            .history
+            .mirror
+            .history()
             .wait_until(|view| view.revision() >= revision);
         timeout(FUTURE_PATIENCE, reached)
             .await
-            .map_err(|_| Status::too_large_revision(revision.0, current.0))
+            .map_err(|_| Status::too_large_revision(revision.0, current.0))?;
+        self.fresh_view(need).await
     }
 
     /// `view`, or a later one if its window can be extended back to `revision`.
@@ -112,7 +115,7 @@ impl Call {
             return Ok(view);
         }
         drop(view);
-        let extended = timeout(BACKFILL_PATIENCE, self.cache.reach_back(revision));
+        let extended = timeout(BACKFILL_PATIENCE, self.cache.mirror.reach_back(revision));
         let view = self
             .hold(async {
                 extended
@@ -129,11 +132,15 @@ impl Call {
 
     /// The state that a get or a list is answered from, and the view that it belongs to.
     pub async fn snapshot(&self, freshness: Freshness) -> Result<(Arc<View>, Snapshot), Status> {
+        let need = match freshness {
+            Freshness::Exact(_) => Need::Everything,
+            _ => Need::ObjectsOf(&self.read),
+        };
         let view = match freshness {
-            Freshness::Consistent => self.fresh_view().await?,
-            Freshness::Any => self.any_view().await?,
+            Freshness::Consistent => self.fresh_view(need).await?,
+            Freshness::Any => self.any_view(need).await?,
             Freshness::NotOlderThan(revision) | Freshness::Exact(revision) => {
-                self.view_from(self.any_view().await?, Revision(revision))
+                self.view_from(self.any_view(need).await?, Revision(revision), need)
                     .await?
             }
         };

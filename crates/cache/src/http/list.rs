@@ -6,13 +6,13 @@ use axum::body::Body;
 use http::Response;
 use tidemark_history::HistoryId;
 use tidemark_kube::{Continue, Freshness, ListMeta, Renderer, Status};
+use tidemark_mirror::selection::{SCAN_STEP, Selection, Unreadable};
+use tidemark_mirror::{Need, Record, View};
 use tidemark_net::Identity;
 
 use super::objects::{self, CHUNK_BYTES, Framing, Objects, stored, unix_time};
 use super::{Call, describe, encoding, json};
-use crate::index::{Record, View};
 use crate::outflow::Registered;
-use crate::selection::{SCAN_STEP, Selection, Unreadable};
 
 pub async fn get(
     call: &Call,
@@ -73,8 +73,8 @@ pub async fn list(
             || matches!(freshness, Freshness::Exact(revision) if view.revision().0 < revision)
     };
     if continued.is_some()
-        && lacks_first_page(call.any_view().await?)
-        && lacks_first_page(call.fresh_view().await?)
+        && lacks_first_page(call.any_view(Need::Changes).await?)
+        && lacks_first_page(call.fresh_view(Need::Changes).await?)
     {
         return Err(Status::continue_expired());
     }

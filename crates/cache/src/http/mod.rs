@@ -16,14 +16,14 @@ use http::request::Parts;
 use http::{HeaderName, HeaderValue, Response, StatusCode, Version};
 use tidemark_history::Revision;
 use tidemark_kube::{Read, Renderer, Request, Status, Verb, WatchStart};
+use tidemark_mirror::Record;
+use tidemark_mirror::selection::unreadable;
 use tidemark_net::{Identity, Peer};
 use tokio::time::Instant;
 
 pub use self::blocks::SharedBlocks;
 use self::call::Call;
-use crate::index::Record;
 use crate::outflow::{Client, Outflow};
-use crate::selection::unreadable;
 use crate::{Cache, Gzip};
 
 /// States the revision of the snapshot behind a get, a 404 or a list.
@@ -63,7 +63,7 @@ impl Cache {
         };
         let (method, uri) = (request.method.as_str(), &request.uri);
         let read = match Request::parse(
-            &self.catalog,
+            &self.mirror.catalog(),
             method,
             uri.path(),
             uri.query().unwrap_or(""),

@@ -5,13 +5,13 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use futures::{Stream, StreamExt};
 use tidemark_history::{Contents, Revision};
 use tidemark_kube::{EventType, Format, Renderer, Status, Stored};
+use tidemark_mirror::Record;
+use tidemark_mirror::selection::{SCAN_STEP, Selection};
 
 use super::Call;
 use super::blocks::{self, Style};
 use super::encoding::Piece;
 use crate::admission::{Overloaded, Permit};
-use crate::index::Record;
-use crate::selection::{SCAN_STEP, Selection};
 
 /// A chunk is closed at this length. Few enough bytes for a socket to take at once, so that its
 /// buffer serves the next answer while still in the core's cache.

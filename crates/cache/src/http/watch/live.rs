@@ -6,12 +6,12 @@ use std::time::Duration;
 use futures::{FutureExt, Stream};
 use tidemark_history::{Cursor, Flow, Revision};
 use tidemark_kube::Status;
+use tidemark_mirror::Index;
+use tidemark_mirror::selection::SCAN_STEP;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::output::Output;
 use crate::http::encoding::Piece;
-use crate::index::Index;
-use crate::selection::SCAN_STEP;
 
 /// A resume costs a restarted cache the events since the client's last bookmark, so they are frequent.
 const BOOKMARK_INTERVAL: Duration = Duration::from_secs(4);
@@ -64,7 +64,7 @@ impl Watcher {
             .filter(|asked| !self.bookmarks || *asked < longest);
         let lifetime = lifetime.unwrap_or_else(|| cache.jitter(longest / 2..longest));
         let interval = BOOKMARK_INTERVAL
-            .min(cache.settings.window_age / 4)
+            .min(cache.settings.mirror.window_age / 4)
             .max(MIN_REST);
         async_stream::stream! {
             let mut has_sent = false;
@@ -132,7 +132,7 @@ impl Watcher {
                         let now = Instant::now();
                         timer.as_mut().reset(leaves.min(now + interval));
                         let round = cache.rebalancer.lock().round().filter(|_| self.bookmarks);
-                        is_moving = cache.is_cut_off()
+                        is_moving = cache.mirror.is_cut_off()
                             || round.is_some_and(|round| now - began >= round.mul_f64(share_of_round));
                         (now >= leaves || is_moving, true)
                     }

@@ -11,14 +11,14 @@ use futures::StreamExt;
 use http::Response;
 use tidemark_history::Revision;
 use tidemark_kube::{EventType, Format, Status, WatchStart};
+use tidemark_mirror::selection::{Selection, Unreadable, watch_topic};
+use tidemark_mirror::{Need, View};
 
 use self::live::Watcher;
 use self::output::Output;
 use super::objects::{Framing, Objects, stored, unix_time};
 use super::{Call, LongLived, describe, encoding, json};
-use crate::index::View;
 use crate::outflow::Registered;
-use crate::selection::{Selection, Unreadable, watch_topic};
 
 pub async fn watch(
     call: Call,
@@ -27,7 +27,7 @@ pub async fn watch(
 ) -> Result<Response<Body>, Status> {
     let cache = call.cache.clone();
     if let WatchStart::After(revision) = start
-        && let Some(pause) = referral::pause(&cache, Revision(revision), bookmarks)
+        && let Some(pause) = cache.referral(Revision(revision))
     {
         return Ok(referral::send_off(call, Revision(revision), bookmarks, pause).await);
     }
@@ -44,13 +44,18 @@ pub async fn watch(
 }
 
 async fn begin(call: Call, start: WatchStart, bookmarks: bool) -> Result<Response<Body>, Status> {
+    let objects = Need::ObjectsOf(&call.read);
     let (view, after) = match start {
         WatchStart::State { not_older_than, .. } => (
-            call.view_from(call.fresh_view().await?, Revision(not_older_than))
-                .await?,
+            call.view_from(
+                call.fresh_view(objects).await?,
+                Revision(not_older_than),
+                objects,
+            )
+            .await?,
             None,
         ),
-        WatchStart::Now => (call.fresh_view().await?, None),
+        WatchStart::Now => (call.fresh_view(Need::Changes).await?, None),
         WatchStart::After(revision) => (
             resume(&call, Revision(revision)).await?,
             Some(Revision(revision)),
@@ -67,7 +72,7 @@ async fn begin(call: Call, start: WatchStart, bookmarks: bool) -> Result<Respons
         Unreadable::find(&view, &view.head, &call.read).map_err(|bad| call.unreadable(&bad))?;
     let after = after.unwrap_or(revision);
     let topic = watch_topic(&view, &call.read, after);
-    let cursor = call.cache.history.watch(identity, topic, after);
+    let cursor = call.cache.mirror.history().watch(identity, topic, after);
     let passed_over = bad.passed_over.filter(|_| call.may_name_others);
     let mut renderer = call.read.renderer();
     let mut response = if let WatchStart::State { end_bookmark, .. } = start {
@@ -113,16 +118,16 @@ async fn begin(call: Call, start: WatchStart, bookmarks: bool) -> Result<Respons
 
 /// A view from which the changes after `revision` can be followed.
 async fn resume(call: &Call, revision: Revision) -> Result<Arc<View>, Status> {
-    let view = call.any_view().await?;
-    if call.cache.is_cut_off() {
+    let view = call.any_view(Need::Changes).await?;
+    if call.cache.mirror.is_cut_off() {
         call.outflow.connection.close_gracefully();
         return Err(call.retry_later(crate::Unproven::Stale));
     }
     // First, because the history may be replaced while this waits.
     let mut view = call.view_back_to(view, revision).await?;
     // Other caches may have followed a replaced history further than this one did.
-    if view.revision() < revision && call.cache.reach.borrow().replacements > 0 {
-        view = call.fresh_view().await?;
+    if view.revision() < revision && call.cache.mirror.replacements() > 0 {
+        view = call.fresh_view(Need::Changes).await?;
         if view.revision() < revision {
             return Err(Status::expired(format!(
                 "too old resource version: {revision} is from a replaced history"

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use tidemark_history::Revision;
 use tidemark_kube::{Decoded, EventType, Format, Renderer, Status};
+use tidemark_mirror::selection::matches;
+use tidemark_mirror::{Event, Record};
 
 use crate::http::Call;
 use crate::http::blocks::{self, FutureBlock, Style};
 use crate::http::objects::{CHUNK_BYTES, Framing};
-use crate::index::{Event, Record};
-use crate::selection::matches;
 
 /// What an event means to one watcher.
 pub struct Change<'a> {

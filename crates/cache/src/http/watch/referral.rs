@@ -1,4 +1,4 @@
-//! Sends a resuming client to another cache, while this one is evacuating or filling.
+//! Sends a resuming client to another cache, while this one is evacuating.
 
 use std::time::Duration;
 
@@ -8,15 +8,7 @@ use tidemark_history::Revision;
 use tokio::time::sleep;
 
 use super::live::MIN_SILENT_LIFETIME;
-use crate::Cache;
 use crate::http::{Call, describe, json};
-
-/// If a watch from `after` should be sent off: how long to hold it first.
-pub fn pause(cache: &Cache, after: Revision, bookmarks: bool) -> Option<Duration> {
-    // A client that takes no bookmarks cannot be sent off in less time than a fill takes.
-    let while_filling = || bookmarks.then(|| cache.referral_while_filling(after))?;
-    cache.referral(after).or_else(while_filling)
-}
 
 /// Ends a watch before it began, and closes its connection. After a 429 client-go would back off
 /// for seconds; after this it asks again at once.

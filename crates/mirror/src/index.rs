@@ -10,9 +10,13 @@ use tidemark_kv::block::Entry;
 
 /// What the cache learnt from a value; `None` outside the served collections.
 pub type Note = Option<Decoded>;
+/// One version of a key, with what was learnt from its value.
 pub type Record = tidemark_history::Record<Note>;
+/// One key's change.
 pub type Event = tidemark_history::Event<Note>;
+/// The live keys at one revision.
 pub type Snapshot = tidemark_history::Snapshot<Note>;
+/// The mirror as it stood after some revision.
 pub type View = tidemark_history::View<Index>;
 
 /// Copies an entry out of its network buffer and decodes it, once.

@@ -9,7 +9,7 @@ use tidemark_history::{HistoryId, KeyRange, Revision};
 use tidemark_net::Dialer;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
-use tidemark_proto::etcdserverpb::{RangeRequest, ResponseHeader, StatusRequest};
+use tidemark_proto::etcdserverpb::{PutRequest, RangeRequest, ResponseHeader, StatusRequest};
 use tidemark_proto::tidemark::v1::ProbeRequest;
 use tidemark_proto::tidemark::v1::barrier_client::BarrierClient;
 use tokio::time::timeout;
@@ -18,6 +18,8 @@ use tonic::transport::Channel;
 
 use crate::upstream::version;
 
+/// Written, with no value, to move an idle store to a new revision. It lies in no collection.
+const REVISION_KEY: &str = "/tidemark-revision";
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a member said to a probe.
@@ -84,6 +86,20 @@ impl Member {
         let channel = self.dial();
         self.check_version(channel.clone()).await?;
         Ok(channel)
+    }
+
+    /// Makes a write whose only effect is a new revision, and says whether that worked.
+    pub async fn raise_revision(&self) -> bool {
+        let request = PutRequest {
+            key: REVISION_KEY.into(),
+            ..PutRequest::default()
+        };
+        let written = KvClient::new(self.passing_on()).put(request).await;
+        if let Err(failure) = &written {
+            let cause = failure.message();
+            tracing::warn!(member = self.url, "cannot write {REVISION_KEY}: {cause}");
+        }
+        written.is_ok()
     }
 
     async fn check_version(&self, channel: Channel) -> anyhow::Result<()> {

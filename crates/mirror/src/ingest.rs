@@ -10,11 +10,10 @@ use tidemark_history::{History, Revision};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior};
 
-use crate::Cache;
+use crate::Mirror;
 use crate::barrier::Mark;
-use crate::cache::Reach;
 use crate::index::Index;
-use crate::sightings::Sightings;
+use crate::mirror::Reach;
 use crate::upstream::{Batch, Compacted, Past, backfill, intake, refill};
 
 /// A cache that is catching up publishes at least this often, and lets other tasks run.
@@ -33,22 +32,22 @@ trait Feed: Stream<Item = Result<Batch, Compacted>> + Unpin {
 impl<S: Stream<Item = Result<Batch, Compacted>> + Unpin> Feed for S {}
 
 /// Keeps `history` a copy of upstream's for good, filling it again whenever it must.
-pub async fn run(cache: Arc<Cache>, mut history: History<Index>) -> anyhow::Error {
+pub async fn run(mirror: Arc<Mirror>, mut history: History<Index>) -> anyhow::Error {
     const SENDER: &str = "the cache holds the sender";
-    let mut probed = cache.upstream.subscribe();
+    let mut probed = mirror.upstream.subscribe();
     let mut era = 0;
     let mut lineage = Lineage::default();
     loop {
         let start = *probed.wait_for(|mark| mark.era > 0).await.expect(SENDER);
         if start.era != era {
-            cache.evacuation.cancel();
+            mirror.window_lost.send_replace(None);
             lineage = Lineage::after(
                 lineage.replacements + u64::from(history.draft().revision() > Revision(0)),
             );
         }
         era = start.era;
         let mut ingest = Ingest {
-            cache: &cache,
+            mirror: &mirror,
             history: &mut history,
             start,
             lineage: &mut lineage,
@@ -62,13 +61,13 @@ pub async fn run(cache: Arc<Cache>, mut history: History<Index>) -> anyhow::Erro
             Compacted = ingest.follow() => {
                 tracing::warn!("the store has compacted the changes that come next; filling again, and sending watchers elsewhere");
                 // Otherwise they have been sent already, or belong to the history before.
-                if cache.is_filled() {
-                    cache.evacuate();
+                if mirror.is_filled() {
+                    mirror.window_lost.send_replace(Some(Instant::now()));
                 }
             }
         }
-        cache.note_applied(start.era, None);
-        cache.request_probe();
+        mirror.note_applied(start.era, None);
+        mirror.request_probe();
         let newer = probed.wait_for(|mark| *mark != start).map(drop);
         _ = tokio::time::timeout(NEWER_MARK_PATIENCE, newer).await;
     }
@@ -93,7 +92,7 @@ impl Lineage {
 }
 
 struct Ingest<'a> {
-    cache: &'a Arc<Cache>,
+    mirror: &'a Arc<Mirror>,
     history: &'a mut History<Index>,
     start: Mark,
     lineage: &'a mut Lineage,
@@ -103,11 +102,11 @@ struct Ingest<'a> {
 
 impl Ingest<'_> {
     async fn follow(&mut self) -> Compacted {
-        let mut feed = pin!(intake(self.cache, self.start));
+        let mut feed = pin!(intake(self.mirror, self.start));
         if let Err(compacted) = self.fill(&mut feed).await {
             return compacted;
         }
-        let mut reach = self.cache.reach.subscribe();
+        let mut reach = self.mirror.reach.subscribe();
         reach.mark_changed();
         let mut backfills = JoinSet::new();
         let mut trims = tokio::time::interval(TRIM_INTERVAL);
@@ -123,7 +122,7 @@ impl Ingest<'_> {
                     {
                         let floor = self.history.draft().floor;
                         let oldest = self.lineage.oldest.expect("it has filled");
-                        backfills.spawn(backfill(self.cache.clone(), self.start.identity, oldest..floor, wanted));
+                        backfills.spawn(backfill(self.mirror.clone(), self.start.identity, oldest..floor, wanted));
                     }
                 }
                 batch = feed.batch() => if let Err(compacted) = self.apply(batch, &mut feed).await {
@@ -136,14 +135,13 @@ impl Ingest<'_> {
     /// Replaces the history with an exact state. Readers keep the old one until then.
     async fn fill(&mut self, feed: &mut impl Feed) -> Result<(), Compacted> {
         let began = Instant::now();
-        *self.cache.sightings.lock() = Some(Sightings::new(self.start.revision));
         // The old window is of no more use, and the new copy needs the room.
         self.history.trim(self.history.draft().revision());
         self.history.publish();
         // Only each key's last, since the copy may take any time while the feed goes on.
         let mut changes = BTreeMap::new();
         let mut through = self.start.revision;
-        let mut copying = pin!(refill(self.cache, self.start).fuse());
+        let mut copying = pin!(refill(self.mirror, self.start).fuse());
         let mut copy = None;
         let copy = loop {
             if let Some(copy) =
@@ -156,7 +154,7 @@ impl Ingest<'_> {
                 finished = &mut copying => {
                     copy = Some(finished);
                     // Its answer makes the feed ask for progress, should the range be quiet.
-                    self.cache.request_probe();
+                    self.mirror.request_probe();
                 }
                 batch = feed.batch() => {
                     let batch = batch?;
@@ -166,17 +164,17 @@ impl Ingest<'_> {
             }
         };
         let copied = began.elapsed();
-        let (state, index) = copy.make_exact(self.cache, changes, through);
+        let (state, index) = copy.make_exact(self.mirror, changes, through);
         let (objects, bytes) = (state.records().len(), state.bytes());
-        self.cache.reach.send_replace(Reach {
+        self.mirror.reach.send_replace(Reach {
             wanted: None,
             extensible: *self.lineage.oldest.get_or_insert(through) < through,
             replacements: self.lineage.replacements,
         });
         self.history
             .restart(History::new(self.start.identity, state, index));
-        self.cache.note_applied(self.start.era, Some(through));
-        self.cache.metrics.refills.inc();
+        self.mirror.note_applied(self.start.era, Some(through));
+        self.mirror.metrics.refills.inc();
         tracing::info!(revision = through.0, objects, bytes, ?copied, took = ?began.elapsed(), "filled");
         Ok(())
     }
@@ -204,11 +202,11 @@ impl Ingest<'_> {
             };
         }
         self.history.publish();
-        self.cache
+        self.mirror
             .note_applied(self.start.era, Some(self.history.draft().revision()));
-        self.cache.metrics.events.inc_by(events as u64);
+        self.mirror.metrics.events.inc_by(events as u64);
         let replaced = self.history.draft().window_bytes - window_bytes;
-        self.cache.outflows.note_replaced(replaced);
+        self.mirror.metrics.replaced_bytes.inc_by(replaced as u64);
         if events >= MAX_UNPUBLISHED_EVENTS {
             tokio::task::yield_now().await;
         }
@@ -216,7 +214,7 @@ impl Ingest<'_> {
     }
 
     fn trim(&mut self) {
-        let (now, settings) = (Instant::now(), &self.cache.settings);
+        let (now, settings) = (Instant::now(), &self.mirror.settings);
         let limit = settings.window_limit(self.history.draft().head.bytes());
         let mut floor = self.history.draft().floor_to_fit(limit);
         while let Some((_, aged)) = self
@@ -233,7 +231,7 @@ impl Ingest<'_> {
             self.history.trim(floor);
             self.history.publish();
             // What a backfill fetched now would be trimmed at once.
-            self.cache
+            self.mirror
                 .reach
                 .send_if_modified(|reach| std::mem::take(&mut reach.extensible));
         }
@@ -241,16 +239,16 @@ impl Ingest<'_> {
 
     fn prepend(&mut self, past: Past) {
         // Otherwise a trim has moved the floor that it was read up to.
-        if !self.cache.reach.borrow().extensible {
+        if !self.mirror.reach.borrow().extensible {
             return;
         }
-        self.cache
+        self.mirror
             .metrics
             .backfilled
             .inc_by(past.changes.len() as u64);
         self.history.prepend(past.floor, past.changes);
         self.history.publish();
-        self.cache
+        self.mirror
             .reach
             .send_modify(|reach| reach.extensible = !past.is_oldest);
     }

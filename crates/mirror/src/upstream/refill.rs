@@ -26,7 +26,7 @@ use tonic::transport::Channel;
 
 use super::members::Member;
 use super::{Patience, RETRY_PAUSE, revision_in};
-use crate::Cache;
+use crate::Mirror;
 use crate::barrier::Mark;
 use crate::index::{Index, IndexPart, Record, Snapshot, admit, admit_as};
 
@@ -59,7 +59,7 @@ impl Copy {
     /// below [`Copy::newest`].
     pub fn make_exact(
         self,
-        cache: &Cache,
+        mirror: &Mirror,
         changes: BTreeMap<Key, Arc<Record>>,
         through: Revision,
     ) -> (Snapshot, Index) {
@@ -82,7 +82,7 @@ impl Copy {
             (state, replaced)
         };
         let ((state, replaced), mut index) = rayon::join(replay, || {
-            Index::assemble(cache.catalog.clone(), postings, through)
+            Index::assemble(mirror.catalog.clone(), postings, through)
         });
         for (previous, last) in replaced {
             index.change(previous.as_deref(), last);
@@ -99,15 +99,15 @@ enum Protocol {
 }
 
 /// Copies the range at `start` or later. It keeps trying until it has all of it.
-pub async fn refill(cache: &Arc<Cache>, start: Mark) -> Copy {
-    let mut source = Source::new(cache, start, cache.members.preferred());
+pub async fn refill(mirror: &Arc<Mirror>, start: Mark) -> Copy {
+    let mut source = Source::new(mirror, start, mirror.members.preferred());
     let (protocol, cuts) = loop {
         match source.survey().await {
             Ok(survey) => break survey,
             Err(failure) => source.move_on(failure).await,
         }
     };
-    let range = &cache.members.range;
+    let range = &mirror.members.range;
     let starts = [range.start.clone()].into_iter().chain(cuts.clone());
     let ends = cuts.into_iter().map(Some).chain([range.end.clone()]);
     let parts: Vec<_> = starts
@@ -118,15 +118,15 @@ pub async fn refill(cache: &Arc<Cache>, start: Mark) -> Copy {
     let streams = parts.len().min(cores.clamp(MIN_STREAMS, MAX_STREAMS));
     let queue = Arc::new(Mutex::new(Vec::from_iter(parts.into_iter().enumerate())));
     let copy_parts = |stream| {
-        let (cache, queue) = (cache.clone(), queue.clone());
+        let (mirror, queue) = (mirror.clone(), queue.clone());
         // A block is then still in one core's cache from the socket to the index.
         threads::run_alone(async move {
-            let member = cache
+            let member = mirror
                 .members
                 .rotation(stream)
                 .next()
                 .expect("it has no end");
-            let mut source = Source::new(&cache, start, member);
+            let mut source = Source::new(&mirror, start, member);
             let mut copied = Vec::new();
             while let Some((position, rest)) = source.take_part(&queue) {
                 let mut part = Part {
@@ -162,7 +162,7 @@ struct Part {
 
 /// One stream's way to the store.
 struct Source<'a> {
-    cache: &'a Cache,
+    mirror: &'a Mirror,
     start: Mark,
     member: &'a Member,
     channel: Option<Channel>,
@@ -171,9 +171,9 @@ struct Source<'a> {
 }
 
 impl<'a> Source<'a> {
-    fn new(cache: &'a Cache, start: Mark, member: &'a Member) -> Self {
+    fn new(mirror: &'a Mirror, start: Mark, member: &'a Member) -> Self {
         Self {
-            cache,
+            mirror,
             start,
             member,
             channel: None,
@@ -187,7 +187,7 @@ impl<'a> Source<'a> {
     fn take_part(&self, queue: &Mutex<Vec<(usize, KeyRange)>>) -> Option<(usize, KeyRange)> {
         let mut queue = queue.lock();
         let is_own =
-            |&(position, _): &(usize, _)| self.cache.members.is_turn_of(self.member, position);
+            |&(position, _): &(usize, _)| self.mirror.members.is_turn_of(self.member, position);
         match queue.iter().position(is_own) {
             Some(own) => Some(queue.remove(own)),
             None => queue.pop(),
@@ -210,13 +210,13 @@ impl<'a> Source<'a> {
             "refilling from another member: {failure:#}"
         );
         tokio::time::sleep(RETRY_PAUSE).await;
-        self.member = self.cache.members.instead_of(self.member);
+        self.member = self.mirror.members.instead_of(self.member);
         self.channel = None;
     }
 
     /// Finds the keys to cut the range at. They only balance the work, so any member's will do.
     async fn survey(&mut self) -> anyhow::Result<(Protocol, Vec<Bytes>)> {
-        let mut rest = self.cache.members.range.clone();
+        let mut rest = self.mirror.members.range.clone();
         let (key, range_end) = rest.to_etcd();
         let mut client = RefillClient::new(self.channel().await?);
         let split = async {
@@ -270,7 +270,7 @@ impl<'a> Source<'a> {
                 let records = page
                     .kvs
                     .iter()
-                    .map(|kv| admit(&self.cache.catalog, kv.into()));
+                    .map(|kv| admit(&self.mirror.catalog, kv.into()));
                 self.keep(part, revision, records.collect())?;
                 if !page.more {
                     return Ok(());
@@ -300,7 +300,7 @@ impl<'a> Source<'a> {
             revision_in(block.header.as_ref(), self.start.identity)?;
             let payload = block::unpack(&block)?;
             let records = self.packed.read(&payload, |entry, value| {
-                admit_as(&self.cache.catalog, entry, value)
+                admit_as(&self.mirror.catalog, entry, value)
             })?;
             self.keep(part, Revision(block.revision), records)?;
             next = self.patience.wait(blocks.message()).await?;
@@ -356,7 +356,7 @@ impl<'a> Source<'a> {
         // Also with no entries: that there are none is a fact of this revision.
         part.newest = part.newest.max(revision);
         for record in records {
-            part.postings.push(&self.cache.catalog, &record);
+            part.postings.push(&self.mirror.catalog, &record);
             part.records.push(record);
         }
         Ok(())

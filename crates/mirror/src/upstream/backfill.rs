@@ -11,7 +11,7 @@ use tidemark_proto::mvccpb::KeyValue;
 use super::members::Member;
 use super::watch::{Change, Update, Watch};
 use super::{Patience, RETRY_PAUSE};
-use crate::Cache;
+use crate::Mirror;
 use crate::index::{Record, admit};
 
 /// A watch runs only forwards, so the window grows in steps: the nearest clients go first, and one
@@ -32,7 +32,7 @@ pub struct Past {
 /// Takes one step back from the end of `missing` towards `wanted`. It keeps trying until a member
 /// answers.
 pub async fn backfill(
-    cache: Arc<Cache>,
+    mirror: Arc<Mirror>,
     identity: HistoryId,
     missing: Range<Revision>,
     wanted: Revision,
@@ -44,19 +44,19 @@ pub async fn backfill(
         .max(floor - STEP_REVISIONS)
         .max(oldest);
     let room = {
-        let view = cache.history.view();
-        let limit = cache.settings.window_limit(view.head.bytes());
+        let view = mirror.history.view();
+        let limit = mirror.settings.window_limit(view.head.bytes());
         limit.saturating_sub(view.window_bytes)
     };
     let mut step = Step {
-        cache: &cache,
+        mirror: &mirror,
         identity,
         after: target,
         floor,
         room,
         patience: PATIENCE,
     };
-    let mut member = cache.members.preferred();
+    let mut member = mirror.members.preferred();
     let changes = loop {
         match step.read(member).await {
             Ok(changes) => break changes,
@@ -65,7 +65,7 @@ pub async fn backfill(
             }
         }
         tokio::time::sleep(RETRY_PAUSE).await;
-        member = cache.members.instead_of(member);
+        member = mirror.members.instead_of(member);
     };
     // Compaction takes previous values away before it takes events, and a selector needs them.
     let incomplete = changes.iter().rev().find(|Change { version, previous }| {
@@ -76,13 +76,13 @@ pub async fn backfill(
     let is_oldest = reached > target || reached <= oldest;
     Past {
         floor: reached,
-        changes: share_versions(&cache, floor, &changes[usable..]),
+        changes: share_versions(&mirror, floor, &changes[usable..]),
         is_oldest,
     }
 }
 
 struct Step<'a> {
-    cache: &'a Cache,
+    mirror: &'a Mirror,
     identity: HistoryId,
     /// Rises if upstream turns out to be compacted, or the changes do not fit.
     after: Revision,
@@ -95,7 +95,7 @@ struct Step<'a> {
 impl Step<'_> {
     async fn read(&mut self, member: &Member) -> anyhow::Result<Vec<Change>> {
         'reopen: while self.after < self.floor {
-            let range = &self.cache.members.range;
+            let range = &self.mirror.members.range;
             let mut watch = self
                 .patience
                 .wait(Watch::open(member, range, self.identity, self.after, true))
@@ -148,11 +148,11 @@ async fn next_with_progress(watch: &mut Watch) -> anyhow::Result<Update> {
 /// Most versions arrive twice, as one event's value and the next one's previous value, or are in
 /// the cache already. This keeps each once.
 fn share_versions(
-    cache: &Cache,
+    mirror: &Mirror,
     floor: Revision,
     changes: &[Change],
 ) -> Vec<(Arc<Record>, Option<Arc<Record>>)> {
-    let at_floor = cache.history.view().snapshot_at(floor).ok();
+    let at_floor = mirror.history.view().snapshot_at(floor).ok();
     let mut seen: HashMap<Key, Arc<Record>> = HashMap::new();
     let record = |version: &KeyValue| {
         let known = at_floor.as_ref().and_then(|state| state.get(&version.key));
@@ -160,7 +160,7 @@ fn share_versions(
         known
             .filter(|known| (known.mod_revision.0, known.version) == stamp)
             .cloned()
-            .unwrap_or_else(|| admit(&cache.catalog, version.into()))
+            .unwrap_or_else(|| admit(&mirror.catalog, version.into()))
     };
     let pairs = changes.iter().map(|change| {
         let current = record(&change.version);

@@ -169,6 +169,7 @@ impl Selection {
         self.rest.len()
     }
 
+    /// Whether every candidate has been tested.
     pub fn is_exhausted(&self) -> bool {
         self.rest.is_empty()
     }

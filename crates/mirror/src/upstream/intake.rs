@@ -8,7 +8,7 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::feed::{Batch, Compacted, feed};
-use crate::Cache;
+use crate::Mirror;
 use crate::barrier::Mark;
 
 /// A batch is about 64 KiB, or one revision.
@@ -16,14 +16,14 @@ const BATCHES_AHEAD: usize = 32;
 
 /// Every change after `start`, once and in order. It never ends, but nothing follows an error.
 pub fn intake(
-    cache: &Arc<Cache>,
+    mirror: &Arc<Mirror>,
     start: Mark,
 ) -> impl Stream<Item = Result<Batch, Compacted>> + Send + use<> {
     let (sender, mut batches) = mpsc::channel(BATCHES_AHEAD);
-    let (mut probed, cache) = (cache.upstream.subscribe(), cache.clone());
+    let (mut probed, mirror) = (mirror.upstream.subscribe(), mirror.clone());
     // A task of its own, so that one batch is decoded while the one before is applied.
     let decoder = AbortOnDropHandle::new(tokio::spawn(async move {
-        let mut feed = pin!(feed(&cache, start));
+        let mut feed = pin!(feed(&mirror, start));
         while let Some(batch) = feed.next().await {
             let is_last = batch.is_err();
             if sender.send(batch).await.is_err() || is_last {

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::members::Member;
 use super::watch::{Change, Update, Watch};
 use super::{Patience, RETRY_PAUSE};
-use crate::Cache;
+use crate::Mirror;
 use crate::barrier::Mark;
 use crate::index::{Record, admit};
 
@@ -36,10 +36,10 @@ pub struct Batch {
 pub struct Compacted;
 
 /// Every change after `start`, once and in order. It never ends, but nothing follows an error.
-pub fn feed(cache: &Cache, start: Mark) -> impl Stream<Item = Result<Batch, Compacted>> + Send {
+pub fn feed(mirror: &Mirror, start: Mark) -> impl Stream<Item = Result<Batch, Compacted>> + Send {
     async_stream::stream! {
-        let mut feed = Feed { cache, position: start, probed: cache.upstream.subscribe(), patience: SILENCE, debt: None, is_struggling: false };
-        let mut member = cache.members.preferred();
+        let mut feed = Feed { mirror, position: start, probed: mirror.upstream.subscribe(), patience: SILENCE, debt: None, is_struggling: false };
+        let mut member = mirror.members.preferred();
         loop {
             let failure = match feed.open(member).await {
                 Ok(mut watch) => loop {
@@ -53,18 +53,18 @@ pub fn feed(cache: &Cache, start: Mark) -> impl Stream<Item = Result<Batch, Comp
             };
             tracing::debug!(member = member.url, "leaving the upstream watch: {failure:#}");
             feed.debt = None;
-            cache.metrics.feed_moves.inc();
+            mirror.metrics.feed_moves.inc();
             // Only a second failure in a row suggests that the next member may be down too.
             if std::mem::replace(&mut feed.is_struggling, true) {
                 sleep(RETRY_PAUSE).await;
             }
-            member = cache.members.instead_of(member);
+            member = mirror.members.instead_of(member);
         }
     }
 }
 
 struct Feed<'a> {
-    cache: &'a Cache,
+    mirror: &'a Mirror,
     position: Mark,
     probed: watch::Receiver<Mark>,
     patience: Patience,
@@ -92,7 +92,7 @@ impl Feed<'_> {
         let opened = patience
             .wait(Watch::open(
                 member,
-                &self.cache.members.range,
+                &self.mirror.members.range,
                 identity,
                 revision,
                 false,
@@ -124,7 +124,7 @@ impl Feed<'_> {
             }
             if let Some(debt) = self.debt.as_mut().filter(|debt| debt.ask_again <= now) {
                 let is_suspect =
-                    !self.is_struggling && !std::ptr::eq(member, self.cache.members.preferred());
+                    !self.is_struggling && !std::ptr::eq(member, self.mirror.members.preferred());
                 let divisor = if is_suspect { SUSPECT_DIVISOR } else { 1 };
                 let silent = now - debt.last_heard > self.patience.0 / divisor;
                 if silent || now - debt.since > self.patience.0 * TRICKLE_FACTOR {
@@ -141,7 +141,7 @@ impl Feed<'_> {
             let ask_again = self.debt.map(|debt| debt.ask_again);
             tokio::select! {
                 biased;
-                () = self.cache.members.recall_from(member) => bail!("the home member is back"),
+                () = self.mirror.members.recall_from(member) => bail!("the home member is back"),
                 update = watch.next() => return update,
                 _ = self.probed.changed(), if ask_again.is_none() => {}
                 () = async { sleep_until(ask_again.unwrap_or(now)).await }, if ask_again.is_some() => {}
@@ -158,7 +158,7 @@ impl Feed<'_> {
         }
         let records = changes
             .iter()
-            .map(|change| admit(&self.cache.catalog, (&change.version).into()));
+            .map(|change| admit(&self.mirror.catalog, (&change.version).into()));
         Batch {
             records: records.collect(),
             through,

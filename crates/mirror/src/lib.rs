@@ -1,0 +1,23 @@
+//! A copy of the store's keys in memory, which proves itself as fresh as the store.
+//!
+//! A [`Mirror`] follows its upstream with one watch and publishes what it has applied as a
+//! [`tidemark_history::History`]. It offers a fresh view, any view, watches and its status. It knows
+//! nothing of the clients that read it, and runs as well on a simulated network and clock.
+
+mod barrier;
+mod index;
+mod ingest;
+mod metrics;
+mod mirror;
+mod need;
+pub mod selection;
+mod settings;
+pub mod ticks;
+mod upstream;
+
+pub use barrier::Unproven;
+pub use index::{Event, Index, Record, Snapshot, View};
+pub use metrics::Metrics;
+pub use mirror::{Mirror, Report};
+pub use need::Need;
+pub use settings::Settings;

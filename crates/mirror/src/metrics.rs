@@ -1,0 +1,36 @@
+//! What the mirror counts.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+
+/// Totals since the process started.
+pub struct Metrics {
+    /// Seconds that reads spent at the barrier.
+    pub barrier_wait: Histogram,
+    /// Revision probes begun.
+    pub probes: Counter,
+    /// Changes applied.
+    pub events: Counter,
+    /// The memory of the versions that those changes replaced.
+    pub replaced_bytes: Counter,
+    /// Complete copies taken from upstream.
+    pub refills: Counter,
+    /// Older events fetched for resuming clients.
+    pub backfilled: Counter,
+    /// Times that the upstream watch was reopened.
+    pub feed_moves: Counter,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self {
+            barrier_wait: Histogram::new(exponential_buckets(0.000_25, 2.0, 17)),
+            probes: Counter::default(),
+            events: Counter::default(),
+            replaced_bytes: Counter::default(),
+            refills: Counter::default(),
+            backfilled: Counter::default(),
+            feed_moves: Counter::default(),
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! The mirror's part of the command line.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use tidemark_net::parse_url;
+
+/// What a mirror copies, from where, and how much of the past it keeps.
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "mirror")]
+pub struct Settings {
+    /// The members of the store, or other caches' etcd ports
+    #[arg(long, value_name = "URL", required = true, value_delimiter = ',', value_parser = parse_url)]
+    pub upstream: Vec<String>,
+    /// The keys to cache. Collections lie under it, or under /registry/ if it is empty
+    #[arg(long, default_value = "/registry/")]
+    pub prefix: String,
+    /// How long changes are kept for watchers that resume or fall behind
+    #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub window_age: Duration,
+    /// The most memory that those changes may take [default: half the live data, at least 1GiB]
+    #[arg(long, value_name = "SIZE")]
+    pub window_bytes: Option<ByteSize>,
+    /// The most reads that may wait for proof of freshness at once
+    #[arg(long, default_value_t = 200_000, value_name = "COUNT")]
+    pub max_waiting_reads: usize,
+}
+
+impl Settings {
+    /// The window's limit beside this much live data. More data takes longer to list, and the
+    /// window has to hold whatever changes meanwhile.
+    pub fn window_limit(&self, live_bytes: usize) -> usize {
+        let by_default = (live_bytes / 2).max(1 << 30);
+        self.window_bytes
+            .map_or(by_default, |limit| limit.as_u64() as usize)
+    }
+}
