@@ -70,3 +70,15 @@ With a third of the memory we hoped to do without them, and without the code tha
 them off, a restart took as long (1.16 to 1.36 s), a steady cache 1.15 to 1.33 cores against 0.87 to 0.97, and write p99 6 to 10 ms
 against 4.5 to 5.4. They stay. Clearing them ahead of a refill made no difference any more (1.11 to 1.14 s with, 1.12 to 1.24 without)
 and left in `74fce8a`.
+
+## Not disclosing a base
+
+A base outlives its key, and `Scan` used to send it whole, so any reader could see the start of a deleted value.
+
+| Option | Drawback |
+| --- | --- |
+| Send packed values only to caches | Without TLS everyone counts as one, and the remnant still leaves the server |
+| Repack a directory when the base's key changes | Every value of the directory is rewritten, again and again |
+| Zero the bytes of the base that the block's values do not refer to | The sender walks each LZ4 block, and a cache keeps one base for each block |
+
+We took the last. What is sent is then contained in live values, and the format is unchanged, so older caches read it.

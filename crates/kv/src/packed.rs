@@ -10,6 +10,9 @@
 //! ```
 //!
 //! A payload numbers its bases from 1, and the third form is the first use of each.
+//!
+//! A base is the start of an earlier value, which may have been deleted since. So a payload holds
+//! only those bytes of a base that its own values contain, with zeros in place of the rest.
 
 use std::collections::HashSet;
 
@@ -20,28 +23,75 @@ use crate::block::{self, Entry, MAX_BYTES, Malformed};
 
 /// Appends the payload for `entries`.
 pub fn write(entries: &[Entry<'_>], out: &mut Vec<u8>) {
-    let (mut bases, mut value) = (Vec::<Base>::new(), Vec::new());
+    // Each base, and where its text lies in `out`.
+    let mut bases = Vec::<(Base, usize)>::new();
+    let mut value = Vec::new();
     for entry in entries {
-        value.clear();
         entry.value.as_held(|base, held| {
-            if let Some(base) = base {
-                let known = bases.iter().position(|known| known == base);
-                value.put_u32_le(known.unwrap_or(bases.len()) as u32 + 1);
-                if known.is_none() {
-                    let text = base.text();
-                    value.put_u32_le(text.len() as u32);
-                    value.extend_from_slice(text);
-                    bases.push(base.clone());
-                }
+            value.clear();
+            let position = base.map(|base| {
+                let known = bases.iter().position(|(known, _)| known == base);
+                known.unwrap_or(bases.len())
+            });
+            value.put_u32_le(position.map_or(0, |position| position as u32 + 1));
+            let new_base = base.filter(|_| position == Some(bases.len()));
+            if let Some(base) = new_base {
+                value.put_u32_le(base.text().len() as u32);
+                value.put_bytes(0, base.text().len());
+            }
+            if base.is_some() {
                 value.put_u32_le(entry.value.len() as u32);
-            } else {
-                value.put_u32_le(0);
             }
             value.extend_from_slice(held);
+            let sent = ValueRef::Slice(&value);
+            Entry {
+                value: sent,
+                ..*entry
+            }
+            .encode(out);
+            if let Some(base) = new_base {
+                bases.push((base.clone(), out.len() - value.len() + 2 * size_of::<u32>()));
+            }
+            if let Some(position) = position {
+                let (base, start) = &bases[position];
+                reveal(held, base.text(), &mut out[*start..]);
+            }
         });
-        let value = ValueRef::Slice(&value);
-        Entry { value, ..*entry }.encode(out);
     }
+}
+
+/// Copies to `shown` the parts of `base` that the LZ4 block `code` refers to.
+///
+/// A block is a run of sequences: a token with two lengths, literal bytes, and how far back a match
+/// starts. The base counts as lying just before the output. The last sequence has no match.
+fn reveal(mut code: &[u8], base: &[u8], shown: &mut [u8]) -> Option<()> {
+    const MIN_MATCH_BYTES: usize = 4;
+    let mut position = base.len();
+    loop {
+        let token = *code.split_off_first()?;
+        let literals = take_length(token >> 4, &mut code)?;
+        code.split_off(..literals)?;
+        position += literals;
+        let distance = u16::from_le_bytes(block::take_array(&mut code)?);
+        let length = take_length(token & 15, &mut code)? + MIN_MATCH_BYTES;
+        let start = position.checked_sub(distance.into())?;
+        if start < base.len() {
+            let part = start..base.len().min(start + length);
+            shown[part.clone()].copy_from_slice(&base[part]);
+        }
+        position += length;
+    }
+}
+
+/// A length of 15 goes on in further bytes, up to the first that is not 255.
+fn take_length(first: u8, code: &mut &[u8]) -> Option<usize> {
+    let (mut length, mut goes_on) = (usize::from(first), first == 15);
+    while goes_on {
+        let more = *code.split_off_first()?;
+        length += usize::from(more);
+        goes_on = more == u8::MAX;
+    }
+    Some(length)
 }
 
 /// Reads payloads, and keeps one copy of each base that they bring.
