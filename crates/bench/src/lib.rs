@@ -26,7 +26,7 @@ mod writer;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tokio_util::sync::CancellationToken;
 
 const RESULTS_FORMAT: u32 = 1;
@@ -54,6 +54,9 @@ struct RunOptions {
     /// List the built-in workloads.
     #[arg(long)]
     list: bool,
+    /// Print each fault's Unix time, name and seconds, for whoever makes them under --observe.
+    #[arg(long, requires = "start_at", help_heading = MANY_MACHINES)]
+    timeline: bool,
     /// Multiplies the objects, writes and agents.
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
@@ -131,6 +134,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> Result<()> {
             .await
             .unwrap_or(Ok(())),
         None if options.run.list => list_workloads(),
+        None if options.run.timeline => print_timeline(&options.run),
         None => coordinate(&options.run, shutdown).await,
     }
 }
@@ -138,6 +142,25 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> Result<()> {
 fn list_workloads() -> Result<()> {
     for name in workload::built_in() {
         println!("{name:14} {}", workload::load(name, &[], 1.0)?.about);
+    }
+    Ok(())
+}
+
+fn print_timeline(options: &RunOptions) -> Result<()> {
+    let workload = workload::load(&options.workload, &options.set, options.scale)?;
+    let mut start = options.start_at.context("--timeline needs --start-at")?;
+    let mut waited = None;
+    for phase in &workload.phases {
+        for fault in &phase.faults {
+            if let Some(name) = waited {
+                bail!("phase {name} waits for followers, so later faults have no fixed time");
+            }
+            let kind = toml::Value::try_from(fault.kind)?;
+            let kind = kind.as_str().context("a fault's kind is a word")?;
+            println!("{:.3} {kind} {}", start + fault.at, fault.seconds);
+        }
+        start += phase.seconds;
+        waited = waited.or((phase.wait_for_fresh_seconds > 0.0).then_some(&phase.name));
     }
     Ok(())
 }

@@ -29,6 +29,8 @@ pub enum Observation {
     Watching {
         selector: Selector,
         after: Revision,
+        /// When the request was sent.
+        asked: Micros,
     },
     Event(Event),
     Bookmark(Revision),

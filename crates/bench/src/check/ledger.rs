@@ -15,6 +15,8 @@ use crate::objects::{KeyId, Revision};
 #[derive(Clone, Debug)]
 pub struct Write {
     pub sent: Micros,
+    /// When it was acknowledged, or `Micros::MAX`.
+    pub answered: Micros,
     /// The newest revision acknowledged before it was sent.
     pub floor: Revision,
     pub effects: Vec<Effect>,
@@ -43,6 +45,7 @@ impl Write {
             key: effect.key,
             version: effect.put.map(|(version, _)| version),
             sent: self.sent,
+            answered: self.answered,
         };
         self.effects.iter().map(change)
     }

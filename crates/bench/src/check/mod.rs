@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use serde::Serialize;
 
+use crate::clock::Micros;
 use crate::objects::{Revision, Selector};
 use crate::observation::{Answer, Demand, Interruption, Observation, ReaderId, Record};
 pub use ledger::{Effect, Ledger, Witnessed, Write};
@@ -99,7 +100,9 @@ impl Checker {
                 answer: Some(answer),
                 ..
             } => self.check_answer(reader, answer),
-            Observation::Watching { selector, after } => {
+            Observation::Watching {
+                selector, after, ..
+            } => {
                 // A follower that resumes relies on having had everything up to there.
                 if let Some(stream) = self.streams.get_mut(&reader) {
                     stream.require_through(*after, &mut self.verdict);
@@ -187,6 +190,12 @@ impl Checker {
             };
             self.verdict.report(Violation::LostWrite, description);
         }
+    }
+
+    /// Until when the reader has every acknowledged change. Only measurements use this.
+    pub fn current_until(&self, reader: ReaderId) -> Micros {
+        let due = self.streams.get(&reader).and_then(Stream::next_due);
+        due.map_or(Micros::MAX, |origin| origin.acknowledged)
     }
 
     /// Whether the reader has had every event that will ever be due to it.

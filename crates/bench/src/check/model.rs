@@ -24,6 +24,7 @@ pub struct Change {
     /// `None` for a deletion.
     pub version: Option<Version>,
     pub sent: Micros,
+    pub answered: Micros,
 }
 
 /// What is known of when a change was made.
@@ -32,6 +33,8 @@ pub struct Origin {
     pub sent: Micros,
     /// When the last of its write and those of all lower revisions was sent. It was committed later.
     pub committable: Micros,
+    /// When its write, or one of a higher revision, was first acknowledged.
+    pub acknowledged: Micros,
 }
 
 /// An event that a selector's watchers must get.
@@ -75,6 +78,8 @@ pub struct Model {
     replaced: Vec<Option<u32>>,
     /// For each change, the latest `sent` so far.
     committable: Vec<Micros>,
+    /// For each change, the earliest `answered` from there on.
+    acknowledged: Vec<Micros>,
     by_key: Vec<Vec<u32>>,
     /// The changes into, out of or within each node and each shard.
     by_placement: HashMap<Filter, Vec<u32>>,
@@ -112,8 +117,15 @@ impl Model {
             *so_far = change.sent.max(*so_far);
             Some(*so_far)
         };
+        let earliest = |so_far: &mut Micros, change: &Change| {
+            *so_far = change.answered.min(*so_far);
+            Some(*so_far)
+        };
+        let mut acknowledged: Vec<_> = changes.iter().rev().scan(Micros::MAX, earliest).collect();
+        acknowledged.reverse();
         Self {
             catalog,
+            acknowledged,
             committable: changes.iter().scan(Micros::MIN, latest).collect(),
             changes,
             replaced,
@@ -174,6 +186,7 @@ impl Model {
                 origin: Origin {
                     sent,
                     committable: self.committable[position as usize],
+                    acknowledged: self.acknowledged[position as usize],
                 },
             })
         });

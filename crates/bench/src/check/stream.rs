@@ -35,6 +35,11 @@ impl Stream {
         self.next == self.timeline.0.len()
     }
 
+    /// The origin of the first event that is still due.
+    pub fn next_due(&self) -> Option<Origin> {
+        self.timeline.0.get(self.next).map(|step| step.origin)
+    }
+
     /// Returns the event's origin, if the event is right.
     pub fn event(&mut self, event: Event, verdict: &mut Verdict) -> Option<Origin> {
         let (reader, revision) = (self.reader, event.object.revision);

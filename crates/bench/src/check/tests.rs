@@ -29,6 +29,7 @@ fn put(key: KeyId, node: u32, digest: u64) -> Effect {
 fn write(floor: Revision, effects: &[Effect]) -> Write {
     Write {
         sent: 0,
+        answered: 0,
         floor,
         effects: effects.to_vec(),
     }
@@ -248,6 +249,7 @@ fn resuming_past_half_a_revision_is_a_gap_and_resuming_before_it_is_not() {
     let resume = |after| Observation::Watching {
         selector: NODE_1,
         after,
+        asked: 0,
     };
     assert_eq!(planted(|run| run[3] = resume(6)), [Gap]);
     assert_eq!(

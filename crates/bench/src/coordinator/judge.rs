@@ -122,7 +122,8 @@ fn examine(fleet: &Fleet, checker: &mut Checker, measurer: &mut Measurer) -> Res
         for record in &report.records {
             progressed |= matches!(record.observation, Observation::Event(_))
                 && measurer.must_be_fresh(record.reader);
-            measurer.observe(worker, record, checker.observe(record));
+            let origin = checker.observe(record);
+            measurer.observe(worker, record, origin, checker.current_until(record.reader));
         }
     }
     measurer.forget_workers(&fleet.lost());

@@ -284,7 +284,9 @@ impl Run<'_> {
                 .start_at
                 .map(|start| start - clock::unix_seconds())
         };
-        if let Some(late) = until_start().filter(|seconds| *seconds < 0.0) {
+        // A late start only shortens the first phase.
+        let first_phase = self.workload.phases[0].seconds;
+        if let Some(late) = until_start().filter(|seconds| *seconds < -first_phase) {
             bail!("--start-at passed {:.0} s before the load finished", -late);
         }
         _ = wait_until(

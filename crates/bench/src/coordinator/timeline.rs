@@ -17,7 +17,8 @@ impl Run<'_> {
         let loaded = self.writers.acknowledged();
         let (began, mut played) = (clock::now(), Vec::new());
         // Phases of fixed length keep to one schedule, which an operator's faults can rely on.
-        let mut due = began;
+        let late = (self.options.start_at).map_or(0.0, |start| clock::unix_seconds() - start);
+        let mut due = began - clock::micros(late);
         self.writers.start();
         for phase in &self.workload.phases {
             let (start, start_unix) = (clock::now(), clock::unix_seconds());

@@ -114,11 +114,16 @@ impl Reader {
         selector: Selector,
         after: Revision,
     ) -> Outcome<Watch> {
+        let asked = clock::now();
         let watch = self
             .source
             .watch(&self.context.catalog, selector, after)
             .await?;
-        self.log.record(Observation::Watching { selector, after });
+        self.log.record(Observation::Watching {
+            selector,
+            after,
+            asked,
+        });
         self.stall().await;
         Ok(watch)
     }

@@ -20,9 +20,14 @@ pub struct Spell {
 #[derive(Clone, Copy)]
 pub enum Follower {
     Waiting(Spell),
-    /// The server accepted a resume from this revision. It can still refuse, say "too old" or send
-    /// the follower on to another server, and then the spell goes on.
-    Resumed(Spell, Revision),
+    /// The server accepted a resume. The spell ends once the follower has every change that was
+    /// acknowledged before it `asked`. The server can still refuse, say "too old" or send the
+    /// follower on to another server, and then the spell goes on.
+    Resumed {
+        spell: Spell,
+        after: Revision,
+        asked: Micros,
+    },
     /// Has held a copy since this time.
     Current(Micros),
 }
@@ -41,9 +46,19 @@ impl Follower {
         })
     }
 
-    /// Returns the spell that this observation ends for good, if any.
-    pub fn observe(&mut self, at: Micros, observation: &Observation) -> Option<Spell> {
+    /// Returns the spell that this observation ends for good, if any. With the observation, the
+    /// follower has every change that was acknowledged before `current_until`.
+    pub fn observe(
+        &mut self,
+        at: Micros,
+        observation: &Observation,
+        current_until: Micros,
+    ) -> Option<Spell> {
         use Observation::{Bookmark, Event, Interrupted, Synced, Watching};
+        let end_if_caught_up = |spell: Spell, asked| Spell {
+            ended: spell.ended.or((current_until >= asked).then_some(at)),
+            ..spell
+        };
         let (next, over) = match (*self, observation) {
             (Self::Waiting(spell), Synced(_)) => (
                 Self::Current(at),
@@ -53,26 +68,48 @@ impl Follower {
                     ..spell
                 }),
             ),
-            (Self::Waiting(spell), Watching { after, .. }) => (
-                Self::Resumed(
-                    Spell {
-                        ended: Some(at),
-                        ..spell
+            (Self::Waiting(spell), &Watching { after, asked, .. }) => {
+                let spell = end_if_caught_up(spell, asked);
+                (
+                    Self::Resumed {
+                        spell,
+                        after,
+                        asked,
                     },
-                    *after,
-                ),
-                None,
-            ),
-            (Self::Resumed(_, after), Bookmark(revision)) if *revision == after => (*self, None),
-            (Self::Resumed(spell, _), Event(_) | Bookmark(_)) => {
-                (Self::Current(spell.began), Some(spell))
+                    None,
+                )
             }
-            (Self::Resumed(spell, _), Interrupted(Interruption::Closed | Interruption::Broken))
-                if spell.ended < Some(at - SHORTEST_WATCH) =>
-            {
+            (Self::Resumed { after, .. }, Bookmark(revision)) if *revision == after => {
+                (*self, None)
+            }
+            (
+                Self::Resumed {
+                    spell,
+                    after,
+                    asked,
+                },
+                Event(_) | Bookmark(_),
+            ) => {
+                let spell = end_if_caught_up(spell, asked);
+                match spell.ended {
+                    Some(_) => (Self::Current(spell.began), Some(spell)),
+                    None => (
+                        Self::Resumed {
+                            spell,
+                            after,
+                            asked,
+                        },
+                        None,
+                    ),
+                }
+            }
+            (
+                Self::Resumed { spell, .. },
+                Interrupted(Interruption::Closed | Interruption::Broken),
+            ) if spell.ended.is_some_and(|ended| ended < at - SHORTEST_WATCH) => {
                 (Self::waiting(at, false), Some(spell))
             }
-            (Self::Resumed(spell, _), Interrupted(_)) => (
+            (Self::Resumed { spell, .. }, Interrupted(_)) => (
                 Self::Waiting(Spell {
                     ended: None,
                     ..spell
@@ -89,8 +126,32 @@ impl Follower {
     /// The spell that is still open.
     pub fn unfinished(self) -> Option<Spell> {
         match self {
-            Self::Waiting(spell) | Self::Resumed(spell, _) => Some(spell),
+            Self::Waiting(spell) | Self::Resumed { spell, .. } => Some(spell),
             Self::Current(_) => None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::objects::{Filter, Selector};
+
+    #[test]
+    fn a_resume_is_fresh_only_with_every_change_acknowledged_before_it_was_asked_for() {
+        let watching = Observation::Watching {
+            selector: Selector {
+                collection: 0,
+                filter: Filter::All,
+            },
+            after: 1,
+            asked: 10,
+        };
+        let mut follower = Follower::waiting(0, false);
+        assert_eq!(follower.observe(11, &watching, 5), None);
+        assert_eq!(follower.observe(12, &Observation::Bookmark(2), 9), None);
+        assert_eq!(follower.unfinished().unwrap().ended, None);
+        let spell = follower.observe(13, &Observation::Bookmark(3), 12);
+        assert_eq!(spell.unwrap().ended, Some(13));
     }
 }

@@ -107,14 +107,21 @@ impl<'a> Measurer<'a> {
         }
     }
 
-    /// Only a correct event has an `origin`.
-    pub fn observe(&mut self, worker: u32, record: &Record, origin: Option<Origin>) {
+    /// Only a correct event has an `origin`. After this record, the reader has every change that was
+    /// acknowledged before `current_until`.
+    pub fn observe(
+        &mut self,
+        worker: u32,
+        record: &Record,
+        origin: Option<Origin>,
+        current_until: Micros,
+    ) {
         let Record {
             reader,
             at,
             ref observation,
         } = *record;
-        let current_since = self.follow(worker, record);
+        let current_since = self.follow(worker, record, current_until);
         if let Observation::Interrupted(Interruption::Failed(error)) = observation
             && self.errors.len() < ERRORS_KEPT
             && !self.errors.contains(error)
@@ -123,7 +130,12 @@ impl<'a> Measurer<'a> {
         }
         // A change from before the follower's copy was complete is late by nature, and is covered
         // by time to fresh. One that arrives late counts against the phase it was written in.
-        if let (Some(Origin { sent, committable }), Some(since)) = (origin, current_since)
+        if let (
+            Some(Origin {
+                sent, committable, ..
+            }),
+            Some(since),
+        ) = (origin, current_since)
             && sent >= since
             && let Some(phase) = self.phase_at(sent)
         {
@@ -156,7 +168,7 @@ impl<'a> Measurer<'a> {
     }
 
     /// Returns since when the reader has held a copy, if it does.
-    fn follow(&mut self, worker: u32, record: &Record) -> Option<Micros> {
+    fn follow(&mut self, worker: u32, record: &Record, current_until: Micros) -> Option<Micros> {
         if !self.must_be_fresh(record.reader) {
             return None;
         }
@@ -171,7 +183,7 @@ impl<'a> Measurer<'a> {
             Observation::Stopped => (self.followers.remove(&record.reader)?.0.unfinished(), None),
             _ => {
                 let (follower, _) = self.followers.get_mut(&record.reader)?;
-                let over = follower.observe(record.at, &record.observation);
+                let over = follower.observe(record.at, &record.observation, current_until);
                 (
                     over,
                     if let Follower::Current(since) = follower {
@@ -340,6 +352,7 @@ mod tests {
                         observation,
                     },
                     None,
+                    Micros::MAX,
                 );
             }
         }
@@ -354,6 +367,7 @@ mod tests {
             Observation::Watching {
                 selector: SELECTOR,
                 after: 1,
+                asked: 0,
             },
         );
         let figures = figures(&[&[
@@ -378,6 +392,7 @@ mod tests {
         let watching = Observation::Watching {
             selector: SELECTOR,
             after: 1,
+            asked: 0,
         };
         let figures = figures(&[&[
             (12, watching.clone()),

@@ -13,6 +13,8 @@ macro_rules! workloads {
 
 const BUILT_IN: &[(&str, &str)] = workloads![
     "tidewater",
+    "restarts",
+    "restarts-10gb",
     "leader-killed",
     "steady",
     "rolling",
@@ -34,6 +36,7 @@ const BUILT_IN: &[(&str, &str)] = workloads![
     "direct",
     "stretch",
     "observe",
+    "large",
     "observe-wide",
 ];
 

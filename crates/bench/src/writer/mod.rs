@@ -270,6 +270,7 @@ impl Writers {
         loop {
             let mut write = Write {
                 sent: clock::now(),
+                answered: Micros::MAX,
                 floor: self.acknowledged(),
                 effects: prepared.effects.clone(),
             };
@@ -281,6 +282,7 @@ impl Writers {
                 .await
             {
                 Ok(response) => {
+                    write.answered = clock::now();
                     let header = response.header.unwrap_or_default();
                     let mut missed = response.responses.iter().map(|each| {
                         matches!(&each.response, Some(Response::ResponseDeleteRange(delete)) if delete.deleted == 0)
