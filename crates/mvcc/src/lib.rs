@@ -6,6 +6,7 @@
 //! command like any other.
 
 mod command;
+mod imported;
 mod leases;
 mod machine;
 mod snapshot;

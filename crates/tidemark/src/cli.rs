@@ -6,7 +6,7 @@ use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::logging::Logging;
-use crate::{certs, client, config, operate, status, up};
+use crate::{certs, client, config, migrate, operate, status, up};
 
 /// A watch cache that proves its answers fresh, and the replicated store behind it
 #[derive(Parser)]
@@ -89,6 +89,16 @@ pub enum Command {
         after_help = "Example:\n  tidemark restore monday.backup --name a --data-dir /var/lib/tidemark \\\n      --members a=https://10.0.0.1:7400,b=https://10.0.0.2:7400,c=https://10.0.0.3:7400"
     )]
     Restore(tidemark_store::restore::Options),
+    /// Found a new cluster from a running etcd whose writers are stopped. Run it for one member
+    #[command(
+        after_help = "Example:\n  tidemark import --config /etc/tidemark/tidemark.toml --etcd-servers https://127.0.0.1:2379 \\\n      --etcd-cafile etcd/ca.crt --etcd-certfile apiserver-etcd-client.crt --etcd-keyfile apiserver-etcd-client.key"
+    )]
+    Import(migrate::Import),
+    /// Copy the store's keys and leases into an empty etcd, while writers are stopped
+    #[command(
+        after_help = "Example:\n  tidemark export --endpoints http://127.0.0.1:7400 --etcd-servers http://127.0.0.1:2379"
+    )]
+    Export(migrate::Export),
     /// Make a member that waits for lost ones go on with what it has, in a new history
     #[command(
         after_help = "Example:\n  tidemark overrule --endpoints https://10.0.0.1:7400 --accept-data-loss"

@@ -16,6 +16,8 @@ pub const ENVIRONMENT_PREFIX: &str = "TIDEMARK_";
 /// The heading of flags that describe one request. They are no settings, so that nothing left in
 /// the environment can turn the deletion of a key into that of a prefix.
 pub const REQUEST: &str = "This call only";
+/// These prepare a store's data directory, so they read that store's settings too.
+const FOUNDING_COMMANDS: [&str; 2] = ["restore", "import"];
 
 /// The process's `TIDEMARK_` variables, by the flag that each names.
 pub fn environment() -> BTreeMap<String, String> {
@@ -60,8 +62,12 @@ pub fn complete(
         };
         let outer = tables.last_mut().expect("the top is always there");
         let own = outer.get(name).and_then(Value::as_table).cloned();
+        let store = outer.get("store").and_then(Value::as_table).cloned();
         // `[store]` is for that subcommand, and is not the --store of another.
         outer.retain(|key, value| !value.is_table() || command.find_subcommand(key).is_none());
+        if FOUNDING_COMMANDS.contains(&name) {
+            tables.extend(store);
+        }
         tables.push(own.unwrap_or_default());
         (command, matches) = (subcommand, inner);
     }
@@ -228,6 +234,19 @@ mod tests {
         for line in ["tidemark certs", "tidemark bench"] {
             assert_eq!(added(line, file, &[]).unwrap(), "");
         }
+    }
+
+    #[test]
+    fn a_restore_and_an_import_use_the_stores_table() {
+        let file = "[store]\nname = 'a'\nlisten = 'b'\ndata-dir = 'c'\n[import]\nname = 'own'";
+        assert_eq!(
+            added("tidemark restore f", file, &[]).unwrap(),
+            "--name=a --data-dir=c"
+        );
+        assert_eq!(
+            added("tidemark import", file, &[]).unwrap(),
+            "--name=own --data-dir=c"
+        );
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod config;
 mod endpoints;
 mod logging;
 mod manifest;
+mod migrate;
 mod operate;
 mod status;
 mod up;
@@ -78,6 +79,8 @@ async fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Store(options) => tidemark_store::run(options, on_server_signal()?).await,
         Command::Backup(options) => operate::backup(options).await,
         Command::Restore(options) => operate::restore(options).await,
+        Command::Import(options) => migrate::import(options).await,
+        Command::Export(options) => migrate::export(options).await,
         Command::Overrule(options) => operate::overrule(options).await,
         Command::Member(command) => operate::member(command).await,
         Command::Status(options) => status::run(options).await,

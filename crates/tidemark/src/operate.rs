@@ -115,13 +115,13 @@ pub async fn backup(options: Backup) -> anyhow::Result<()> {
 pub async fn restore(options: restore::Options) -> anyhow::Result<()> {
     let restore::Restored {
         keys,
-        backup_revision,
+        source_revision,
         history,
         revision,
     } = restore::run(options).await?;
     Ok(writeln!(
         stdout(),
-        "restored {keys} keys from revision {backup_revision} as history {history:x}, at revision {revision}\n\
+        "restored {keys} keys from revision {source_revision} as history {history:x}, at revision {revision}\n\
          Now start this member, and every other with an empty data directory."
     )?)
 }

@@ -1,0 +1,160 @@
+//! Copies the store into an empty etcd.
+//!
+//! etcd's API cannot set a key's revisions, so every key gets new ones. The etcd must already count
+//! above the store: then no revision that a client still holds can mean something else there.
+
+use std::collections::{BTreeMap, HashSet};
+use std::io::{Write, stdout};
+
+use anyhow::{Context, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_proto::etcdserverpb::request_op::Request;
+use tidemark_proto::etcdserverpb::{
+    CompactionRequest, LeaseGrantRequest, PutRequest, RequestOp, TxnRequest,
+};
+use tidemark_proto::mvccpb::KeyValue;
+use tonic::Code;
+
+use super::remote::{CALLS_AT_ONCE, EtcdArgs, Extent, Remote};
+use super::verify::verify;
+use crate::endpoints::{Endpoints, explain};
+
+/// etcd's default `--max-txn-ops`.
+const TXN_KEYS: usize = 128;
+/// Well below etcd's default `--max-request-bytes`. A larger value goes alone.
+const TXN_BYTES: usize = 1 << 20;
+/// The suggested jump leaves room for what the store issues while the operator prepares the etcd.
+const REVISION_MARGIN: i64 = 1_000_000_000;
+
+#[derive(clap::Args)]
+pub struct Export {
+    #[command(flatten)]
+    etcd: EtcdArgs,
+    #[command(flatten)]
+    cluster: Endpoints,
+}
+
+pub async fn export(options: Export) -> anyhow::Result<()> {
+    let store = Remote::new(options.cluster.locate()?.connect().await?);
+    let etcd = options.etcd.connect().await?;
+    let (source, target) = (store.extent().await?, etcd.extent().await?);
+    ensure!(
+        target.keys == 0,
+        "the etcd must be empty, but has {} keys",
+        target.keys
+    );
+    ensure_above(target, source.revision)?;
+
+    let ttls = store.leases().await?;
+    grant(&etcd, &ttls).await?;
+    copy(&store, source, &etcd).await?;
+
+    let copied = etcd.extent().await?;
+    let live = etcd.leases().await?;
+    let ended: HashSet<_> = ttls
+        .keys()
+        .copied()
+        .filter(|id| !live.contains_key(id))
+        .collect();
+    let is_same =
+        |one: &KeyValue, other: &KeyValue| one.value == other.value && one.lease == other.lease;
+    let reached = verify(&store, etcd.pairs(copied, "reading back"), ended, is_same).await?;
+    ensure_above(target, reached)?;
+    // A watch from one of the store's revisions must hear "too old", and not the copy as changes.
+    let compaction = CompactionRequest {
+        revision: copied.revision,
+        physical: false,
+    };
+    if copied.revision > target.revision {
+        etcd.kv().compact(compaction).await.map_err(explain)?;
+    }
+    Ok(writeln!(
+        stdout(),
+        "exported and verified {} keys and {} leases from revision {}; the etcd is at revision {}",
+        copied.keys,
+        live.len(),
+        source.revision,
+        copied.revision
+    )?)
+}
+
+fn ensure_above(etcd: Extent, store_revision: i64) -> anyhow::Result<()> {
+    ensure!(
+        etcd.revision > store_revision,
+        "the etcd is at revision {}, and must start above the store's {store_revision}. \
+         Save a snapshot of the empty etcd, and start each member from \
+         `etcdutl snapshot restore FILE --mark-compacted --bump-revision {}`",
+        etcd.revision,
+        store_revision + REVISION_MARGIN
+    );
+    Ok(())
+}
+
+async fn grant(etcd: &Remote, ttls: &BTreeMap<i64, i64>) -> anyhow::Result<()> {
+    stream::iter(ttls)
+        .map(Ok)
+        .try_for_each_concurrent(CALLS_AT_ONCE, async |(&id, &ttl)| {
+            let granted = etcd
+                .lease()
+                .lease_grant(LeaseGrantRequest { id, ttl })
+                .await;
+            granted
+                .map(drop)
+                .map_err(explain)
+                .with_context(|| format!("cannot grant the lease {id:x}"))
+        })
+        .await
+}
+
+async fn copy(store: &Remote, source: Extent, etcd: &Remote) -> anyhow::Result<()> {
+    let mut pairs = store.pairs(source, "copying");
+    let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+    while let Some(pair) = pairs.try_next().await? {
+        let bytes = pair.key.len() + pair.value.len();
+        if batch.len() == TXN_KEYS || batch_bytes + bytes > TXN_BYTES {
+            put_all(etcd, std::mem::take(&mut batch)).await?;
+            batch_bytes = 0;
+        }
+        batch.push(pair);
+        batch_bytes += bytes;
+    }
+    put_all(etcd, batch).await
+}
+
+/// Writes one transaction, leaving out the keys whose leases have ended meanwhile.
+async fn put_all(etcd: &Remote, mut batch: Vec<KeyValue>) -> anyhow::Result<()> {
+    while let Some(first) = batch.first().map(|pair| pair.key.clone()) {
+        let request = TxnRequest {
+            success: batch.iter().map(put).collect(),
+            ..Default::default()
+        };
+        let Err(refusal) = etcd.kv().txn(request).await else {
+            break;
+        };
+        let before = batch.len();
+        if refusal.code() == Code::NotFound {
+            let leases: HashSet<_> = batch.iter().map(|pair| pair.lease).collect();
+            for lease in leases.into_iter().filter(|&lease| lease != 0) {
+                if etcd.granted_ttl(lease).await?.is_none() {
+                    batch.retain(|pair| pair.lease != lease);
+                }
+            }
+        }
+        if batch.len() == before {
+            let keys = format!("cannot write {before} keys from {}", first.escape_ascii());
+            return Err(explain(refusal).context(keys));
+        }
+    }
+    Ok(())
+}
+
+fn put(pair: &KeyValue) -> RequestOp {
+    RequestOp {
+        request: Some(Request::RequestPut(PutRequest {
+            key: pair.key.clone(),
+            value: pair.value.clone(),
+            lease: pair.lease,
+            ..Default::default()
+        })),
+    }
+}

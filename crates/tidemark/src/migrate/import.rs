@@ -1,0 +1,92 @@
+//! Founds a store from a running etcd.
+
+use std::collections::HashSet;
+use std::io::{Write, stdout};
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_history::{Record, Revision, Snapshot, Value};
+use tidemark_mvcc::{Machine, State};
+use tidemark_proto::mvccpb::KeyValue;
+use tidemark_store::restore::{Founder, Restored};
+
+use super::remote::{EtcdArgs, Remote};
+use super::verify::verify;
+
+#[derive(clap::Args)]
+pub struct Import {
+    #[command(flatten)]
+    founder: Founder,
+    #[command(flatten)]
+    etcd: EtcdArgs,
+}
+
+/// Writes nothing to the data directory unless the copy is verified.
+pub async fn import(options: Import) -> anyhow::Result<()> {
+    options.founder.check()?;
+    let etcd = options.etcd.connect().await?;
+    let copied = copy(&etcd).await.context("cannot read the etcd")?;
+    // What is verified has been through the format in which it will be stored.
+    let mut machine = Machine::default();
+    machine.restore(copied.chunks_of_head().map(Ok))?;
+
+    let state = machine.state();
+    let records = state.view.head.records().iter();
+    let pairs = stream::iter(records.map(|record| Ok(to_pair(record))));
+    let reached = verify(&etcd, pairs.boxed(), HashSet::new(), KeyValue::eq).await?;
+
+    let Restored {
+        keys,
+        source_revision,
+        history,
+        revision,
+    } = options.founder.found(machine, Revision(reached)).await?;
+    Ok(writeln!(
+        stdout(),
+        "imported and verified {keys} keys and {} leases from revision {source_revision} as history {history:x}, at revision {revision}\n\
+         Now start this member, and every other with an empty data directory.",
+        state.leases.all().len()
+    )?)
+}
+
+async fn copy(etcd: &Remote) -> anyhow::Result<State> {
+    let extent = etcd.extent().await?;
+    let records = etcd.pairs(extent, "copying").map_ok(to_record);
+    let records: Vec<_> = records.try_collect().await?;
+    ensure!(
+        records.is_sorted_by(|one, next| one.key < next.key),
+        "it sent its keys out of order"
+    );
+    let mut ttls = etcd.leases().await?;
+    // A lease that has ended since the keys were read gets the shortest TTL, and so ends here too.
+    for record in records.iter().filter(|record| record.lease != 0) {
+        ttls.entry(record.lease).or_insert(0);
+    }
+    let head = Snapshot::from_sorted(Revision(extent.revision), records);
+    Ok(State::imported(head, &ttls).expect("every key's lease has a TTL"))
+}
+
+fn to_record(pair: KeyValue) -> Arc<Record> {
+    Arc::new(Record {
+        key: pair.key[..].into(),
+        value: Value::from(&pair.value[..]),
+        create_revision: Revision(pair.create_revision),
+        mod_revision: Revision(pair.mod_revision),
+        version: pair.version,
+        lease: pair.lease,
+        note: (),
+    })
+}
+
+fn to_pair(record: &Record) -> KeyValue {
+    KeyValue {
+        key: Bytes::copy_from_slice(&record.key),
+        value: record.value.to_bytes(),
+        create_revision: record.create_revision.0,
+        mod_revision: record.mod_revision.0,
+        version: record.version,
+        lease: record.lease,
+    }
+}

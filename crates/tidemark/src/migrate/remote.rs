@@ -1,0 +1,162 @@
+//! Reads all keys and leases of a server that speaks etcd v3: an etcd, or our own store.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use tidemark_net::{SecurityArgs, parse_url};
+use tidemark_proto::etcdserverpb::kv_client::KvClient;
+use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
+use tidemark_proto::etcdserverpb::{
+    LeaseLeasesRequest, LeaseTimeToLiveRequest, RangeRequest, RangeResponse,
+};
+use tidemark_proto::mvccpb::KeyValue;
+use tonic::transport::Channel;
+
+use crate::endpoints::{Cluster, explain};
+
+/// Even if every value has etcd's largest size, 1.5 MiB, a page stays under gRPC's 2 GiB.
+const PAGE_KEYS: i64 = 1_000;
+/// How many small calls are in flight at once.
+pub const CALLS_AT_ONCE: usize = 32;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// As a range's start this is the lowest key, and as its end it means "no end".
+const EVERYTHING: Bytes = Bytes::from_static(b"\0");
+
+/// How to reach the etcd. The names are kube-apiserver's, so its values can be pasted.
+#[derive(clap::Args)]
+#[command(next_help_heading = "etcd", about = None, long_about = None)]
+pub struct EtcdArgs {
+    /// The etcd's client addresses
+    #[arg(long, required = true, value_name = "URL,..", value_delimiter = ',', value_parser = parse_url)]
+    etcd_servers: Vec<String>,
+    /// PEM bundle of the authorities that sign the etcd's certificates
+    #[arg(long, value_name = "FILE")]
+    etcd_cafile: Option<PathBuf>,
+    /// PEM certificate to present to the etcd
+    #[arg(long, value_name = "FILE", requires_all = ["etcd_cafile", "etcd_keyfile"])]
+    etcd_certfile: Option<PathBuf>,
+    /// PEM private key of that certificate
+    #[arg(long, value_name = "FILE", requires = "etcd_certfile")]
+    etcd_keyfile: Option<PathBuf>,
+}
+
+impl EtcdArgs {
+    pub async fn connect(self) -> anyhow::Result<Remote> {
+        let security = SecurityArgs {
+            ca: self.etcd_cafile,
+            cert: self.etcd_certfile,
+            key: self.etcd_keyfile,
+            ..SecurityArgs::default()
+        };
+        let cluster = Cluster {
+            endpoints: self.etcd_servers,
+            caches: Vec::new(),
+            security: security.load()?,
+        };
+        Ok(Remote::new(cluster.connect().await?))
+    }
+}
+
+/// Keys with their values, in key order.
+pub type Pairs<'a> = BoxStream<'a, anyhow::Result<KeyValue>>;
+
+/// How much a server held at one moment.
+#[derive(Clone, Copy)]
+pub struct Extent {
+    pub revision: i64,
+    pub keys: i64,
+}
+
+pub struct Remote {
+    channel: Channel,
+}
+
+impl Remote {
+    pub fn new(channel: Channel) -> Self {
+        Self { channel }
+    }
+
+    pub fn kv(&self) -> KvClient<Channel> {
+        KvClient::new(self.channel.clone()).max_decoding_message_size(usize::MAX)
+    }
+
+    pub fn lease(&self) -> LeaseClient<Channel> {
+        LeaseClient::new(self.channel.clone()).max_decoding_message_size(usize::MAX)
+    }
+
+    async fn range(&self, request: RangeRequest) -> anyhow::Result<RangeResponse> {
+        let request = RangeRequest {
+            range_end: EVERYTHING,
+            ..request
+        };
+        Ok(self
+            .kv()
+            .range(request)
+            .await
+            .map_err(explain)?
+            .into_inner())
+    }
+
+    /// A consistent count, so it includes every acknowledged write.
+    pub async fn extent(&self) -> anyhow::Result<Extent> {
+        let request = RangeRequest {
+            key: EVERYTHING,
+            count_only: true,
+            ..Default::default()
+        };
+        let counted = self.range(request).await?;
+        Ok(Extent {
+            revision: counted.header.context("the answer has no header")?.revision,
+            keys: counted.count,
+        })
+    }
+
+    /// Every key of `extent`. Logs how far `activity` has got as they are taken.
+    pub fn pairs(&self, extent: Extent, activity: &'static str) -> Pairs<'_> {
+        let pages = stream::try_unfold(Some(EVERYTHING), move |start| async move {
+            let Some(key) = start else { return Ok(None) };
+            let request = RangeRequest {
+                key,
+                revision: extent.revision,
+                limit: PAGE_KEYS,
+                ..Default::default()
+            };
+            let page = self.range(request).await?;
+            let last = page.kvs.last().filter(|_| page.more);
+            let next = last.map(|last| [&last.key[..], b"\0"].concat().into());
+            anyhow::Ok(Some((stream::iter(page.kvs).map(Ok), next)))
+        });
+        let (mut done, mut reported) = (0, Instant::now());
+        let report = move |_: &KeyValue| {
+            done += 1;
+            if done == extent.keys || reported.elapsed() >= PROGRESS_INTERVAL {
+                tracing::info!("{activity}: {done} of {} keys", extent.keys);
+                reported = Instant::now();
+            }
+        };
+        pages.try_flatten().inspect_ok(report).boxed()
+    }
+
+    /// The TTL in seconds that each live lease was granted, by id.
+    pub async fn leases(&self) -> anyhow::Result<BTreeMap<i64, i64>> {
+        let listed = self.lease().lease_leases(LeaseLeasesRequest {}).await;
+        stream::iter(listed.map_err(explain)?.into_inner().leases)
+            .map(async |lease| Ok(self.granted_ttl(lease.id).await?.map(|ttl| (lease.id, ttl))))
+            .buffer_unordered(CALLS_AT_ONCE)
+            .try_filter_map(async |live| Ok(live))
+            .try_collect()
+            .await
+    }
+
+    /// `None` once the lease has ended.
+    pub async fn granted_ttl(&self, id: i64) -> anyhow::Result<Option<i64>> {
+        let request = LeaseTimeToLiveRequest { id, keys: false };
+        let answer = self.lease().lease_time_to_live(request).await;
+        Ok(Some(answer.map_err(explain)?.into_inner().granted_ttl).filter(|&ttl| ttl > 0))
+    }
+}

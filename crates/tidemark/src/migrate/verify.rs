@@ -1,0 +1,60 @@
+//! Compares a finished copy with what its source holds now.
+
+use std::cmp::Ordering;
+use std::collections::HashSet;
+
+use anyhow::{bail, ensure};
+use futures::TryStreamExt;
+use tidemark_proto::mvccpb::KeyValue;
+
+use super::remote::{Pairs, Remote};
+
+/// Checks that `copy` has exactly the keys that `source` has now, each `is_same` as the original,
+/// and returns the source's revision.
+///
+/// Leases go on ending while writers are stopped. So a key may be missing on one side if its lease
+/// has ended at the source, or is in `ended`, the leases known to have ended in the copy.
+pub async fn verify(
+    source: &Remote,
+    mut copy: Pairs<'_>,
+    mut ended: HashSet<i64>,
+    is_same: fn(&KeyValue, &KeyValue) -> bool,
+) -> anyhow::Result<i64> {
+    let extent = source.extent().await?;
+    let mut originals = source.pairs(extent, "verifying");
+    let (mut original, mut copied) = (originals.try_next().await?, copy.try_next().await?);
+    loop {
+        let order = match (&original, &copied) {
+            (None, None) => break,
+            (Some(original), Some(copied)) => original.key.cmp(&copied.key),
+            (Some(_), None) => Ordering::Less,
+            (None, Some(_)) => Ordering::Greater,
+        };
+        match (order, &original, &copied) {
+            (Ordering::Equal, Some(original), Some(copied)) if is_same(original, copied) => {}
+            (Ordering::Less, Some(original), _) if ended.contains(&original.lease) => {}
+            (Ordering::Greater, _, Some(copied)) if copied.lease != 0 => {
+                let has_ended = ended.contains(&copied.lease)
+                    || source.granted_ttl(copied.lease).await?.is_none();
+                ensure!(has_ended, changed(copied));
+                ended.insert(copied.lease);
+            }
+            (Ordering::Greater, _, Some(pair)) | (_, Some(pair), _) => bail!(changed(pair)),
+            _ => unreachable!("the side that sorts first has a key"),
+        }
+        if order.is_le() {
+            original = originals.try_next().await?;
+        }
+        if order.is_ge() {
+            copied = copy.try_next().await?;
+        }
+    }
+    Ok(extent.revision)
+}
+
+fn changed(pair: &KeyValue) -> String {
+    format!(
+        "{} changed during the copy: stop every writer, and start again",
+        pair.key.escape_ascii()
+    )
+}
