@@ -21,8 +21,8 @@ import (
 // onStoreAndCache runs the test against each of our servers of the etcd API.
 func onStoreAndCache(t *testing.T, test func(t *testing.T, endpoint string)) {
 	t.Parallel()
-	t.Run("store", func(t *testing.T) { t.Parallel(); test(t, harness.Up(t).Stores[0].Endpoint) })
-	t.Run("cache", func(t *testing.T) { t.Parallel(); test(t, harness.Up(t).Cache.Etcd) })
+	t.Run("store", func(t *testing.T) { t.Parallel(); test(t, harness.Up(t, "--first-revision=1").Stores[0].Endpoint) })
+	t.Run("cache", func(t *testing.T) { t.Parallel(); test(t, harness.Up(t, "--first-revision=1").Cache.Etcd) })
 }
 
 // These are the requests that the differential test does not draw, because we differ from etcd on purpose.
@@ -95,7 +95,7 @@ func TestEtcdsClientHandlesLargeValues(t *testing.T) {
 
 func TestEtcdsClientWatchesThroughCacheRestartsAndTooOld(t *testing.T) {
 	t.Parallel()
-	tidemark := harness.Up(t)
+	tidemark := harness.Up(t, "--first-revision=1")
 	ctx, store := harness.Context(t), podWriter{t, tidemark.Writer(t)}
 	watch := harness.PlainEtcdClient(t, tidemark.Cache.Etcd).Watch(ctx, podPrefix, clientv3.WithPrefix(), clientv3.WithRev(1), clientv3.WithPrevKV())
 	expect := func(want ...int64) {

@@ -81,7 +81,7 @@ func useEtcdctl(t *testing.T, program string, tidemark harness.Tidemark, endpoin
 
 func TestKeysGoWhenTheirLeaseExpires(t *testing.T) {
 	t.Parallel()
-	tidemark := harness.Up(t)
+	tidemark := harness.Up(t, "--first-revision=1")
 	ctx, client := harness.Context(t), harness.PlainEtcdClient(t, tidemark.Cache.Etcd)
 	events := client.Watch(ctx, "/registry/", clientv3.WithPrefix(), clientv3.WithRev(1), clientv3.WithFilterPut())
 	session, err := concurrency.NewSession(client, concurrency.WithTTL(5))

@@ -13,7 +13,7 @@ const COMMAND_COST_BYTES: u64 = 1 << 10;
 /// How much of a backlog is unpacked at once: enough to give every core a share.
 const REPLAY_STEP_BYTES: usize = 128 << 20;
 
-/// Applies an entry of `history`, which is zero only for the empty entries of first boot.
+/// Applies an entry of `history`, which is zero only for the first entries of a new cluster.
 ///
 /// Returns what replaying it would cost, which its compressed size says little about.
 pub fn apply_entry<R: Send + 'static>(

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use crate::Fatal;
 
 /// The election timeout, in ticks.
@@ -31,6 +33,12 @@ pub struct Config {
     ///
     /// Segment and cache sizes derive from it.
     pub snapshot_log_bytes: u64,
+    /// If this member is the first leader of a new cluster, it commits this command before any
+    /// member serves. It is applied before the history has an identity.
+    pub first_command: Option<Bytes>,
+    /// Rises whenever the state machine learns a new command. See
+    /// [`Status::lowest_version`](crate::Status::lowest_version).
+    pub version: u32,
 }
 
 impl Config {
@@ -43,6 +51,8 @@ impl Config {
             election_timeout: Duration::from_millis(840),
             request_timeout: Duration::from_secs(5),
             snapshot_log_bytes: 256 << 20,
+            first_command: None,
+            version: 0,
         }
     }
 

@@ -158,9 +158,13 @@ impl Machine {
         if view.identity == identity {
             return;
         }
-        let mut renamed = match view.revision() {
-            FIRST_REVISION => starting_at(identity, view.head.clone(), FIRST_REVISION),
-            _ => History::new(identity, view.head.clone(), ()),
+        let revision = view.revision();
+        // A new cluster is named at its first revision, from which a watch must be able to start.
+        let has_no_events = view.floor < revision && view.events(view.floor, revision).len() == 0;
+        let mut renamed = if has_no_events {
+            starting_at(identity, view.head.clone(), revision)
+        } else {
+            History::new(identity, view.head.clone(), ())
         };
         renamed.compact(self.compacted);
         self.switch_to(renamed);

@@ -22,6 +22,8 @@ pub struct Scenario {
     pub weather: Weather,
     pub sync_delay: Duration,
     pub snapshot_log_bytes: u64,
+    /// The revision of the empty store.
+    pub first_revision: i64,
     /// Without it, no history is ever dropped, so nobody may be told "too old".
     pub forgetting: Option<Forgetting>,
     pub stall_timeout: Duration,
@@ -111,6 +113,11 @@ impl Scenario {
             },
             sync_delay: millis(random, &[0, 1, 5, 15, 40]),
             snapshot_log_bytes: pick(random, &[8 << 10, 64 << 10, 256 << 20]),
+            first_revision: if stores == 5 {
+                1
+            } else {
+                1_800_000_000_000_000
+            },
             forgetting: random.random_bool(0.7).then(|| Forgetting {
                 history_age: millis(random, &[100, 2000, 600_000]),
                 history_bytes: pick(random, &[16 << 10, 1 << 30]),

@@ -18,7 +18,7 @@ use tidemark_kube::Catalog;
 use tidemark_net::{Identity, Peer, serve_stream};
 use tidemark_proto::etcdserverpb::StatusRequest;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
-use tidemark_store::Limits;
+use tidemark_store::{FirstRevision, Limits};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -63,6 +63,8 @@ impl Boot {
         let members = members.map(|host| (scenario.name(host), url(host, ETCD_PORT)));
         let mut config = Config::new(scenario.name(self.host), members.collect(), self.seed);
         config.snapshot_log_bytes = scenario.snapshot_log_bytes;
+        let first_revision = Some(scenario.first_revision);
+        config.first_command = FirstRevision { first_revision }.command()?;
         let Forgetting {
             history_age,
             history_bytes,

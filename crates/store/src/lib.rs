@@ -7,6 +7,7 @@ mod admission;
 mod assembly;
 pub mod backup;
 mod expiry;
+mod first_revision;
 mod member;
 mod metrics;
 mod operator;
@@ -17,5 +18,6 @@ mod retention;
 mod service;
 
 pub use assembly::{Limits, assemble};
+pub use first_revision::FirstRevision;
 pub use operator::NewHistory;
 pub use process::{Options, run};

@@ -16,7 +16,7 @@ use tonic::{Request, Response, Status};
 use crate::member::Member;
 
 /// Leaves a million writes a second room for a hundred thousand years.
-const HIGHEST_START: Revision = Revision(1 << 62);
+pub(crate) const HIGHEST_START: Revision = Revision(1 << 62);
 
 /// Where a new history starts.
 ///
@@ -33,11 +33,18 @@ pub struct NewHistory {
 impl NewHistory {
     /// The revision to start at.
     pub fn revision(self) -> anyhow::Result<Revision> {
-        let now = SystemTime::UNIX_EPOCH
-            .elapsed()
-            .context("the clock is set before 1970")?;
-        Ok(Revision(self.revision.unwrap_or(now.as_micros() as i64)))
+        self.revision
+            .map(Revision)
+            .map_or_else(revision_from_clock, Ok)
     }
+}
+
+/// Microseconds since 1970. That stays below 2^53, which JSON tools hold exactly, until 2255.
+pub(crate) fn revision_from_clock() -> anyhow::Result<Revision> {
+    let now = SystemTime::UNIX_EPOCH
+        .elapsed()
+        .context("the clock is set before 1970")?;
+    Ok(Revision(now.as_micros() as i64))
 }
 
 /// The command that starts a new history at `revision`, from a state that has reached `reached`.

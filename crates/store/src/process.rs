@@ -14,7 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Limits, assemble};
+use crate::{FirstRevision, Limits, assemble};
 
 /// The flags of `tidemark store`.
 #[derive(Clone, Debug, clap::Args)]
@@ -42,6 +42,8 @@ pub struct Options {
     /// Threads for connections, small requests and Raft. More slow writes down, by waking each other
     #[arg(long, value_name = "COUNT", default_value = "3")]
     pub threads: NonZeroUsize,
+    #[command(flatten)]
+    first_revision: FirstRevision,
     #[command(flatten)]
     security: SecurityArgs,
 }
@@ -109,6 +111,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     let mut config = options.seat.config(Some(own_url))?;
     config.snapshot_log_bytes = options.snapshot_log_bytes.as_u64();
     config.election_timeout = options.election_timeout.unwrap_or(config.election_timeout);
+    config.first_command = options.first_revision.command()?;
     let limits = Limits {
         history_age: options.history_age,
         history_bytes: options.history_bytes.as_u64() as usize,

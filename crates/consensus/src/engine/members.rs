@@ -190,12 +190,14 @@ impl<R: Send + 'static> Engine<R> {
     fn propose_charter(&mut self, mut charter: Charter) -> Charter {
         charter.index = self.raft.raft_log.last_index() + 1;
         charter.seats.sort_by_key(|seat| seat.id);
-        assert!(
-            self.raft
-                .append_entry(&mut [Entry::with_charter(&charter).into()]),
-            "the library has no limit set"
-        );
+        self.append(Entry::with_charter(&charter));
         charter
+    }
+
+    /// Adds an entry of the leader's own to its log.
+    pub(super) fn append(&mut self, entry: Entry) {
+        let is_appended = self.raft.append_entry(&mut [entry.into()]);
+        assert!(is_appended, "the library has no limit set");
     }
 
     pub(super) fn flush_changes(&mut self) {
@@ -208,6 +210,10 @@ impl<R: Send + 'static> Engine<R> {
             return;
         }
         if self.charter.history == 0 && self.may_change() {
+            // No member serves before the history has an identity, so this comes before all writes.
+            if let Some(command) = self.shared.config.first_command.clone() {
+                self.append(Entry::with_commands(0, 0, vec![command]));
+            }
             let history = random_id(&mut self.random);
             self.propose_charter(Charter {
                 history,

@@ -375,6 +375,7 @@ impl<R: Send + 'static> Engine<R> {
             status.members = self.charter.seats.iter().map(Member::from).collect();
         });
         self.link_members();
+        self.publish_lowest_version();
     }
 
     fn is_leader(&self) -> bool {

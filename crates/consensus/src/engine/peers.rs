@@ -198,7 +198,19 @@ impl<R: Send + 'static> Engine<R> {
             fetching_snapshot: self.snapshots.fetching,
             voucher: None,
             saved_charter_index: self.changes.saved_charter_index,
+            version: self.shared.config.version,
         }
+    }
+
+    pub(super) fn publish_lowest_version(&self) {
+        let version_of = |id| Some(self.peers.get(&id)?.report.as_ref()?.version);
+        let others = self.charter.seats.iter().filter(|seat| seat.id != self.id);
+        let lowest = others
+            .map(|seat| version_of(seat.id).unwrap_or(0))
+            .fold(self.shared.config.version, u32::min);
+        self.shared.status.send_if_modified(|status| {
+            std::mem::replace(&mut status.lowest_version, lowest) != lowest
+        });
     }
 
     fn is_blank(&self) -> bool {
@@ -290,6 +302,7 @@ impl<R: Send + 'static> Engine<R> {
         peer.report = Some(report);
         if has_restarted {
             self.forget_progress(from);
+            self.publish_lowest_version();
             self.reports_due = true;
         }
 

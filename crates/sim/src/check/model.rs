@@ -6,9 +6,6 @@ use anyhow::ensure;
 
 pub type Revision = i64;
 
-/// An empty store's revision.
-const FIRST: Revision = 1;
-
 /// A value, reduced to what selectors and comparisons need.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Object {
@@ -38,6 +35,8 @@ pub struct Write {
 
 /// What the store says at the end.
 pub struct Ledger {
+    /// The revision of the empty store.
+    pub first_revision: Revision,
     pub revision: Revision,
     /// For each write that took effect, its number.
     pub writes: BTreeMap<Revision, usize>,
@@ -121,11 +120,11 @@ impl Model {
             }
         }
         let mut model = Self {
-            head: FIRST,
+            head: ledger.first_revision,
             events: Vec::new(),
             by_key: BTreeMap::new(),
         };
-        for revision in FIRST + 1..=ledger.revision {
+        for revision in ledger.first_revision + 1..=ledger.revision {
             let Some(&number) = ledger.writes.get(&revision) else {
                 ensure!(
                     model.expire_lease(),

@@ -153,7 +153,7 @@ impl Actor {
     /// A revision that the store has reached, not long ago.
     fn recent_revision(&mut self) -> Revision {
         let distance = spread(&mut self.random, 1..256).as_millis() as Revision - 1;
-        (self.log.start().floor - distance).max(1)
+        (self.log.start().floor - distance).max(self.scenario.first_revision)
     }
 
     /// What a read may demand that does not ask to be consistent.

@@ -239,6 +239,7 @@ pub async fn read_ledger(
         )
     });
     Ledger {
+        first_revision: scenario.first_revision,
         revision: response.header.unwrap_or_default().revision,
         writes: writes.collect(),
     }

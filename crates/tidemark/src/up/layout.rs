@@ -64,6 +64,9 @@ pub fn plan(options: &Options, logging: &Logging) -> anyhow::Result<Manifest> {
         .iter()
         .map(|(name, address)| format!("{name}={}", url(address)))
         .collect();
+    let first_revision = options.first_revision.first_revision;
+    let mut store_flags = options.store_arg.clone();
+    store_flags.extend(first_revision.map(|revision| format!("--first-revision={revision}")));
     for (name, address) in &stores {
         let data_dir = options.data_dir.join(name);
         let arguments = [
@@ -77,7 +80,7 @@ pub fn plan(options: &Options, logging: &Logging) -> anyhow::Result<Manifest> {
             "--data-dir",
             &data_dir.display().to_string(),
         ];
-        let process = process(Subject::store(name, &hosts), &arguments, &options.store_arg)?;
+        let process = process(Subject::store(name, &hosts), &arguments, &store_flags)?;
         manifest.stores.push(Store {
             endpoint: url(address),
             data_dir,

@@ -44,6 +44,8 @@ pub struct Options {
     /// Load a small fleet and keep changing it
     #[arg(long)]
     demo: bool,
+    #[command(flatten)]
+    first_revision: tidemark_store::FirstRevision,
     /// An argument to pass on to every store; may be repeated
     #[arg(long, value_name = "ARG", allow_hyphen_values = true)]
     store_arg: Vec<String>,

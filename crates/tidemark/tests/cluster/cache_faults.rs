@@ -169,7 +169,7 @@ async fn a_cache_returns_to_its_own_member_so_that_caches_stay_spread() {
 /// client-go#374. Over HTTP/1.1 the kernel notices instead, which a proxy cannot show.
 #[tokio::test]
 async fn the_watch_of_an_agent_that_went_silent_is_freed() {
-    let cluster = Cluster::start(1, 1).await;
+    let cluster = Cluster::builder().counting_from_one().start().await;
     let cache = &cluster.caches[0];
     let agent = Http::new(&Default::default(), &cache.proxied_url).http2();
     let _watch = agent.watch(&resume("", 1)).await;
@@ -466,7 +466,7 @@ async fn a_starting_cache_holds_requests_until_it_has_filled() {
 
 #[tokio::test]
 async fn a_watch_warns_that_its_connection_will_not_be_used_again() {
-    let cluster = Cluster::start(1, 1).await;
+    let cluster = Cluster::builder().counting_from_one().start().await;
     let (http, path) = (cluster.caches[0].http(), resume("", 1));
     let response = http.try_send("GET", &path).await.unwrap();
     assert_eq!(response.headers()["connection"], "close");

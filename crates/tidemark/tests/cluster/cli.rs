@@ -4,7 +4,11 @@ use crate::harness::*;
 
 #[tokio::test]
 async fn a_newcomer_writes_reads_watches_and_deletes() {
-    let cluster = Cluster::builder().stores(3).start().await;
+    let cluster = Cluster::builder()
+        .counting_from_one()
+        .stores(3)
+        .start()
+        .await;
     let (key, object) = (pod_key("web"), pod("web", "n1").to_string());
     assert_eq!(
         cluster.cli(&["put", &key, &object]).await.success(),

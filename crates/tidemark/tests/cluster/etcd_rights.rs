@@ -159,7 +159,11 @@ async fn a_reader_changes_nothing_not_even_inside_a_transaction() {
         assert_eq!(etcd.list("/registry/pods/").await.0.len(), 1);
         assert_eq!(etcd.get("/outside").await, None);
         assert_eq!(
-            etcd.watch("/registry/pods/", 1).await.events(1).await.len(),
+            etcd.watch("/registry/pods/", revision)
+                .await
+                .events(1)
+                .await
+                .len(),
             1
         );
 

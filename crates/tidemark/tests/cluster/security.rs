@@ -17,7 +17,7 @@ fn client(cluster: &Cluster, subject: Subject) -> Http {
 
 /// Pods `mine-1` and `mine-2` on n1, `theirs` on n2 and `unassigned` on no node.
 async fn fleet() -> Cluster {
-    let cluster = Cluster::builder().tls().start().await;
+    let cluster = Cluster::builder().counting_from_one().tls().start().await;
     for (name, node) in [
         ("mine-1", "n1"),
         ("mine-2", "n1"),

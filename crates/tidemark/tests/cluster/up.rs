@@ -105,7 +105,7 @@ fn signal(node: &Value, signal: Signal) {
 
 #[tokio::test]
 async fn it_starts_an_empty_cluster_and_stops_every_node_on_a_signal() {
-    let mut up = Up::start(&[]).await;
+    let mut up = Up::start(&["--first-revision", "1"]).await;
     let plain = Security::default();
     assert_eq!(up.nodes().count(), 5);
     assert_eq!(

@@ -43,12 +43,15 @@ impl Builder {
         Self { tls: true, ..self }
     }
 
-    /// Sets further flags of every store.
-    pub fn store_args(self, arguments: &[&str]) -> Self {
-        Self {
-            store_arguments: owned(arguments),
-            ..self
-        }
+    /// Adds further flags to every store.
+    pub fn store_args(mut self, arguments: &[&str]) -> Self {
+        self.store_arguments.extend(owned(arguments));
+        self
+    }
+
+    /// Starts the store at revision 1 as etcd does, for a test that names revisions.
+    pub fn counting_from_one(self) -> Self {
+        self.store_args(&["--first-revision=1"])
     }
 
     /// Sets further flags of every cache.

@@ -66,7 +66,7 @@ async fn each_resource_version_option_gives_the_snapshot_it_asks_for() {
 
 #[tokio::test]
 async fn a_revision_the_store_has_not_reached_is_too_large() {
-    let cluster = Cluster::start(1, 1).await;
+    let cluster = Cluster::builder().counting_from_one().start().await;
     let http = cluster.caches[0].http();
     let asks = [
         format!("{PODS}?resourceVersion=1000"),

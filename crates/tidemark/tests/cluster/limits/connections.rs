@@ -147,7 +147,7 @@ async fn out_of_descriptors_new_clients_are_told_to_retry_and_the_node_goes_on_w
 
 #[tokio::test]
 async fn one_identity_cannot_take_every_connection() {
-    let cluster = Cluster::builder().tls().build();
+    let cluster = Cluster::builder().counting_from_one().tls().build();
     cluster.caches[0]
         .limits
         .lock()

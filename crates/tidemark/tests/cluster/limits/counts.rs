@@ -13,6 +13,7 @@ use crate::harness::*;
 #[tokio::test]
 async fn watches_over_the_limit_get_spread_out_hints_and_the_others_go_on() {
     let cluster = Cluster::builder()
+        .counting_from_one()
         .cache_args(&["--max-watches=50"])
         .start()
         .await;
@@ -48,7 +49,7 @@ async fn watches_over_the_limit_get_spread_out_hints_and_the_others_go_on() {
 
 #[tokio::test]
 async fn watches_over_the_limit_of_one_stream_are_cancelled_with_the_reason() {
-    let cluster = Cluster::start(1, 1).await;
+    let cluster = Cluster::builder().counting_from_one().start().await;
     let mut watch = cluster.caches[0].etcd().try_watch_stream().await.unwrap();
     let mut accepted = 0;
     for batch in 0..100 {
@@ -73,7 +74,7 @@ async fn watches_over_the_limit_of_one_stream_are_cancelled_with_the_reason() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn streams_over_the_limit_of_one_connection_wait_in_the_client() {
-    let cluster = Cluster::start(1, 1).await;
+    let cluster = Cluster::builder().counting_from_one().start().await;
     let cache = &cluster.caches[0];
     let channel = Etcd::new(&Security::default(), &cache.url).channel;
     let watch = |_| {

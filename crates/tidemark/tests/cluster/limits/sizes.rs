@@ -41,7 +41,7 @@ fn puts(count: usize, value_bytes: usize) -> TxnRequest {
 
 #[tokio::test]
 async fn oversized_values_keys_and_transactions_are_refused() {
-    let cluster = Cluster::start(1, 1).await;
+    let cluster = Cluster::builder().counting_from_one().start().await;
     for node in cluster.nodes() {
         let etcd = node.etcd();
         for bytes in [3 * MIB / 2 + 1, 15 * MIB] {
@@ -84,7 +84,7 @@ async fn the_largest_value_and_transaction_pass_through_a_cache() {
 
 #[tokio::test]
 async fn oversized_selectors_tokens_and_headers_are_refused() {
-    let cluster = Cluster::start(1, 1).await;
+    let cluster = Cluster::builder().counting_from_one().start().await;
     let http = cluster.caches[0].http();
     for (query, cause) in [
         (
@@ -185,7 +185,7 @@ async fn a_write_that_reads_too_many_keys_is_refused() {
 
 #[tokio::test]
 async fn a_write_passes_through_eight_caches_and_no_more() {
-    let mut cluster = Cluster::start(1, 1).await;
+    let mut cluster = Cluster::builder().counting_from_one().start().await;
     for level in 1..9 {
         let upstream = cluster.caches[level - 1].etcd_url.clone();
         cluster.add_cache(&upstream, &[]).start();

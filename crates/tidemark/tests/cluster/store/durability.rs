@@ -81,6 +81,7 @@ async fn a_crash_while_compacting_away_deletions_keeps_the_revision() {
 #[tokio::test]
 async fn concurrent_writes_get_consecutive_revisions_that_match_their_events() {
     let cluster = stores(3, &[]).await;
+    let first = cluster.stores[0].etcd().revision().await + 1;
     let client = async |number: usize| {
         let (etcd, key) = (cluster.stores[number % 3].etcd(), format!("/{number}"));
         let mut written = Vec::new();
@@ -95,10 +96,10 @@ async fn concurrent_writes_get_consecutive_revisions_that_match_their_events() {
     };
     let mut written = join_all((0..6).map(client)).await.concat();
     written.sort();
-    assert!(written.iter().map(|write| write.0).eq(2..6002));
+    assert!(written.iter().map(|write| write.0).eq(first..first + 6000));
     let events = cluster.stores[0]
         .etcd()
-        .watch("/", 2)
+        .watch("/", first)
         .await
         .events(6000)
         .await;

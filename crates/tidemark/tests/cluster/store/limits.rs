@@ -69,7 +69,7 @@ async fn old_history_is_compacted_without_cancelling_a_live_watch() {
 
 #[tokio::test]
 async fn a_full_store_refuses_growth_but_takes_updates_and_deletes() {
-    let cluster = stores(1, &["--quota-bytes", "1MB"]).await;
+    let cluster = stores(1, &["--quota-bytes", "1MB", "--first-revision=1"]).await;
     let (etcd, value) = (cluster.stores[0].etcd(), noise(300_000));
     for key in ["/a", "/b", "/c"] {
         etcd.put(key, &value).await;

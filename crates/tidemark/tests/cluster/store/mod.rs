@@ -88,10 +88,12 @@ async fn loses_no_write(cluster: &Cluster, survivors: &[&Node], faults: impl Fut
     let acknowledged = acknowledged.concat();
     let last = acknowledged.iter().map(|write| write.0).max().unwrap();
     for store in survivors {
-        let mut watch = store.etcd().watch("/", 2).await;
-        let events = watch.events(last as usize - 1).await;
+        // Nothing has been compacted since the cluster was founded.
+        let first = too_old(&store.etcd(), 1).await + 1;
+        let mut watch = store.etcd().watch("/", first).await;
+        let events = watch.events((last + 1 - first) as usize).await;
         for (revision, key, attempt) in &acknowledged {
-            let kv = events[*revision as usize - 2].kv.as_ref().unwrap();
+            let kv = events[(revision - first) as usize].kv.as_ref().unwrap();
             assert_eq!((kv.mod_revision, &kv.key[..]), (*revision, key.as_bytes()));
             assert_eq!(kv.value.trim_ascii_end(), attempt.to_string().as_bytes());
         }

@@ -149,7 +149,7 @@ async fn a_backup_under_load_holds_exactly_one_revision() {
 
 #[tokio::test]
 async fn a_restore_refuses_damage_a_used_directory_and_a_low_revision() {
-    let cluster = stores(1, &[]).await;
+    let cluster = stores(1, &["--first-revision=1"]).await;
     let store = &cluster.stores[0];
     store.etcd().put("/a", noise(10_000)).await;
     let file = back_up(&cluster).await;
@@ -240,4 +240,37 @@ async fn an_overrule_lets_a_waiting_member_go_on_and_the_others_rejoin() {
     c.start();
     assert_eq!(agreed_keys(&cluster.stores).await, ["/kept", "/new"]);
     assert_new_history(b, old).await;
+}
+
+#[tokio::test]
+async fn a_cluster_that_replaces_a_wiped_one_reuses_none_of_its_revisions() {
+    let cluster = stores(3, &[]).await;
+    let store = &cluster.stores[0];
+    store.etcd().put("/old", "").await;
+    let old = header(store).await;
+    assert!(old.revision < 1 << 53, "JSON tools would round it");
+
+    cluster.stores.iter().for_each(Node::wipe);
+    cluster.stores.iter().for_each(Node::start);
+    cluster.ready().await;
+    let first = header(store).await.revision;
+    for _ in 0..5 {
+        store.etcd().put("/new", "").await;
+    }
+    for store in &cluster.stores {
+        assert_new_history(store, old).await;
+        let events = store.etcd().watch("/", first).await.events(5).await;
+        assert_eq!(events[0].kv.as_ref().unwrap().mod_revision, first + 1);
+    }
+}
+
+#[tokio::test]
+async fn the_first_revision_can_be_chosen_and_counts_only_at_first_boot() {
+    for first in [1, 500] {
+        let cluster = stores(1, &["--first-revision", &first.to_string()]).await;
+        let store = &cluster.stores[0];
+        assert_eq!(store.etcd().put("/a", "").await, first + 1);
+        store.restart().await;
+        assert_eq!(store.etcd().put("/b", "").await, first + 2);
+    }
 }
