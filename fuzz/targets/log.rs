@@ -9,7 +9,9 @@ use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_consensus::{Chunks, Config, Disk, Fatal, MemoryDisk, Node, Phase, StateMachine};
+use tidemark_consensus::{
+    Chunks, Config, Digester, Disk, Fatal, MemoryDisk, Node, Phase, StateMachine,
+};
 use tidemark_net::Dialer;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -37,6 +39,10 @@ impl StateMachine for Recorder {
 
     fn freeze(&mut self) -> Chunks {
         Box::new(self.0.lock().unwrap().clone().into_iter())
+    }
+
+    fn digest(&mut self, _round: u64) -> Digester {
+        Box::new(|| 0)
     }
 
     fn restore(&mut self, chunks: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {

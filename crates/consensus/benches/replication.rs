@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::join_all;
 use rand::RngExt;
-use tidemark_consensus::{Chunks, Config, Directory, Node, Phase, StateMachine};
+use tidemark_consensus::{Chunks, Config, Digester, Directory, Node, Phase, StateMachine};
 use tidemark_net::{Dialer, Security};
 use tokio_util::sync::CancellationToken;
 
@@ -28,6 +28,10 @@ impl StateMachine for Nothing {
 
     fn freeze(&mut self) -> Chunks {
         Box::new(std::iter::empty())
+    }
+
+    fn digest(&mut self, _round: u64) -> Digester {
+        Box::new(|| 0)
     }
 
     fn restore(&mut self, chunks: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {

@@ -33,7 +33,7 @@ pub async fn discover(shared: &Shared) -> Identity {
     }
 }
 
-async fn describe(shared: &Shared, url: &str) -> Result<Description, String> {
+pub async fn describe(shared: &Shared, url: &str) -> Result<Description, String> {
     let call = async { shared.dial(url)?.describe(DescribeRequest {}).await };
     match tokio::time::timeout(shared.config.silence_limit(), call).await {
         Ok(Ok(description)) => Ok(description.into_inner()),

@@ -67,6 +67,12 @@ pub enum Fatal {
          hold the data, or else restore a backup"
     )]
     Damaged(String),
+    /// This member's state is not the cluster's. Its data has been set aside.
+    #[error(
+        "this member has diverged from the cluster: {0}; its data is now in aside-*; start it \
+         again to refill it from the other members, and restart the caches"
+    )]
+    Diverged(String),
     /// The cluster no longer has this member.
     #[error(
         "this member was removed from the cluster; to join again, add it and start it with every member in --members"

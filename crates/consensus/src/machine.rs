@@ -10,6 +10,9 @@ use bytes::Bytes;
 /// 4 MiB a chunk; the limit is [`MAX_CHUNK_BYTES`].
 pub type Chunks = Box<dyn Iterator<Item = Bytes> + Send>;
 
+/// Computes the digest of a frozen state, on a background thread.
+pub type Digester = Box<dyn FnOnce() -> u64 + Send>;
+
 /// The largest chunk that a snapshot can hold.
 pub const MAX_CHUNK_BYTES: usize = 64 << 20;
 
@@ -45,6 +48,12 @@ pub trait StateMachine: Send + 'static {
 
     /// Captures the current state in O(1).
     fn freeze(&mut self) -> Chunks;
+
+    /// Captures the current state in O(1), for comparing it with the other members'.
+    ///
+    /// Equal states must give equal digests for the same `round`, in every version of the program.
+    /// A digest may cover only a part of a large state, if consecutive rounds cover all of it.
+    fn digest(&mut self, round: u64) -> Digester;
 
     /// Replaces the state with a frozen one. Must read `chunks` to its end, and must leave the
     /// state as it was if it returns an error.

@@ -15,6 +15,8 @@ pub struct Metrics {
     pub snapshot_seconds: Histogram,
     pub snapshot_failures: Counter,
     pub snapshots_installed: Counter,
+    pub state_digests: Counter,
+    pub state_mismatches: Counter,
     pub leader_changes: Counter,
     pub term: Gauge,
     pub has_leader: Gauge,
@@ -36,6 +38,8 @@ impl Default for Metrics {
             snapshot_seconds: Histogram::new(exponential_buckets(0.125, 2.0, 13)),
             snapshot_failures: Counter::default(),
             snapshots_installed: Counter::default(),
+            state_digests: Counter::default(),
+            state_mismatches: Counter::default(),
             leader_changes: Counter::default(),
             term: Gauge::default(),
             has_leader: Gauge::default(),
@@ -92,6 +96,16 @@ impl Metrics {
             "leader_changes",
             "Elections whose winner this member saw",
             self.leader_changes,
+        );
+        raft.register(
+            "state_digests",
+            "Digests of its state that this member offered for comparison",
+            self.state_digests,
+        );
+        raft.register(
+            "state_mismatches",
+            "Comparisons in which a voter's state differed from this member's",
+            self.state_mismatches,
         );
         raft.register("term", "The current term", self.term);
         raft.register(

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use crate::MemberId;
 use crate::wire::{Charter, Position, Promises, Report};
 
-const OVERRULE_HINT: &str = "if they are gone for good, see `tidemark overrule --help`";
+pub const OVERRULE_HINT: &str = "if they are gone for good, see `tidemark overrule --help`";
 
 /// How far a member has come in proving its disk.
 #[derive(Clone, Debug, PartialEq)]

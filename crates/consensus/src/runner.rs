@@ -84,6 +84,7 @@ impl<R: Send + 'static> Runner<R> {
         let mut random = StdRng::seed_from_u64(shared.config.seed);
         let workers = Workers::new(disk.clone());
         let (mut held_index, mut has_founded) = (0, false);
+        let empty_state: Vec<_> = machine.freeze().collect();
 
         // Each turn is one incarnation. Only a change of history or identity starts another.
         loop {
@@ -122,6 +123,12 @@ impl<R: Send + 'static> Runner<R> {
             let restart = match exit {
                 Exit::Stopped => return Ok(()),
                 Exit::Failed(error) => return Err(error),
+                Exit::Diverged(finding) => {
+                    shared.set_phase(Phase::Stopped);
+                    let set_aside = async move { storage::set_aside(&*disk).await };
+                    workers.run("set-aside", set_aside).await?;
+                    return Err(Fatal::Diverged(finding));
+                }
                 Exit::Restart(restart) => restart,
             };
             shared.set_phase(Phase::Loading);
@@ -138,11 +145,21 @@ impl<R: Send + 'static> Runner<R> {
                         charter: Some(charter),
                         ..identity
                     };
-                    let rejoin = async move {
-                        storage::set_aside(&*disk).await?;
-                        storage::write_identity(&*disk, &identity).await
+                    workers.run("rejoin", start_over(disk, identity)).await?;
+                }
+                Restart::LeftBehind { id, charter } => {
+                    tracing::warn!(
+                        "this member's disk is an old copy from its time as the only voter; \
+                         setting its data aside"
+                    );
+                    let identity = Identity {
+                        id,
+                        charter: Some(charter),
+                        ..identity
                     };
-                    workers.run("rejoin", rejoin).await?;
+                    workers.run("rejoin", start_over(disk, identity)).await?;
+                    // The leader may send its log from the beginning, in place of a snapshot.
+                    machine.restore(&mut empty_state.iter().cloned().map(Ok))?;
                 }
                 Restart::Reseated { id, charter, held } => {
                     tracing::warn!("this member was removed and added again; taking its new id");
@@ -173,6 +190,12 @@ impl<R: Send + 'static> Runner<R> {
             }
         }
     }
+}
+
+/// The data goes first: under the new identity, a crash would let it pass for the cluster's.
+async fn start_over(disk: Arc<dyn Disk>, identity: Identity) -> io::Result<()> {
+    storage::set_aside(&*disk).await?;
+    storage::write_identity(&*disk, &identity).await
 }
 
 /// Answers requests while no engine runs.

@@ -37,6 +37,9 @@ impl PartialOrd for Position {
 }
 
 const CHARTER_TAG: &[u8] = b"charter";
+/// Followed by the round. The whole tag is shorter than that of commands, so neither passes for
+/// the other. To a member that predates it, such an entry is an empty list of commands.
+const COMPARISON_TAG: &[u8] = b"digest";
 
 impl Entry {
     /// Commands, tagged so that the process that proposed them recognises them once committed.
@@ -58,6 +61,19 @@ impl Entry {
             tag,
             ..Self::default()
         }
+    }
+
+    /// Asks every member for the digest of its state at this place in the log.
+    pub fn with_comparison(round: u64) -> Self {
+        Self {
+            tag: [COMPARISON_TAG, &round.to_le_bytes()].concat().into(),
+            ..Self::default()
+        }
+    }
+
+    pub fn comparison_round(&self) -> Option<u64> {
+        let round = self.tag.strip_prefix(COMPARISON_TAG)?;
+        Some(u64::from_le_bytes(round.try_into().ok()?))
     }
 
     /// The sequence number, if `incarnation` proposed this entry.

@@ -6,6 +6,7 @@
 //! command like any other.
 
 mod command;
+mod digest;
 mod imported;
 mod leases;
 mod machine;

@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use tidemark_consensus::{Chunks, StateMachine};
+use tidemark_consensus::{Chunks, Digester, StateMachine};
 use tidemark_etcd::Error;
 use tidemark_history::{HistoryId, Runway};
 use tidemark_mvcc::{Command, Machine, Outcome};
@@ -43,6 +43,11 @@ impl StateMachine for Replica {
 
     fn freeze(&mut self) -> Chunks {
         Box::new(self.0.state().chunks())
+    }
+
+    fn digest(&mut self, round: u64) -> Digester {
+        let state = self.0.state();
+        Box::new(move || state.digest(round))
     }
 
     fn restore(&mut self, chunks: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {

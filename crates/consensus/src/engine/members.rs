@@ -180,7 +180,7 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     /// Two changes under way at once, even from different terms, could make disjoint majorities.
-    fn may_change(&self) -> bool {
+    pub(super) fn may_change(&self) -> bool {
         self.is_leader()
             && self.raft.lead_transferee.is_none()
             && self.raft.apply_to_current_term()

@@ -4,6 +4,7 @@
 //! member adds no delay. Each submodule adds one concern to [`Engine`].
 
 mod cached_log;
+mod comparison;
 mod election;
 mod link;
 mod members;
@@ -12,6 +13,7 @@ mod proposals;
 mod reads;
 mod replication;
 mod snapshots;
+mod sole_voter;
 mod standing;
 
 use std::collections::BTreeMap;
@@ -27,6 +29,7 @@ use tokio::time::MissedTickBehavior;
 use tokio_util::sync::CancellationToken;
 
 use self::cached_log::CachedLog;
+use self::comparison::Comparison;
 use self::election::Election;
 use self::members::Changes;
 use self::peers::Peer;
@@ -34,6 +37,7 @@ use self::proposals::Proposals;
 use self::reads::Reads;
 use self::replication::Writes;
 use self::snapshots::Snapshots;
+use self::sole_voter::Outsiders;
 use self::standing::Readiness;
 use crate::applier::Job;
 use crate::charter::random_id;
@@ -43,7 +47,7 @@ use crate::recovery::Trust;
 use crate::storage::segments::Segments;
 use crate::storage::snapshot::Snapshot;
 use crate::storage::{Loaded, fatal};
-use crate::wire::{Charter, Entry, Position, SnapshotHeader, frame};
+use crate::wire::{Charter, Entry, Position, SnapshotHeader, StateDigest, frame};
 use crate::workers::Workers;
 use crate::{Disk, Fatal, Member, MemberId, Phase};
 
@@ -58,6 +62,8 @@ const APPENDS_IN_FLIGHT: usize = 128;
 pub enum Exit {
     Stopped,
     Failed(Fatal),
+    /// This member has served a state that is not the cluster's, as the text explains.
+    Diverged(String),
     Restart(Restart),
 }
 
@@ -65,6 +71,12 @@ pub enum Exit {
 pub enum Restart {
     /// An overrule elsewhere ended this history, in favour of the charter's, which seats it as `id`.
     Superseded {
+        id: MemberId,
+        charter: Charter,
+    },
+    /// This member's disk is from a time as the only voter, and the cluster has moved on to
+    /// `charter`, which lists it as `id`. It has served nothing since it started.
+    LeftBehind {
         id: MemberId,
         charter: Charter,
     },
@@ -107,6 +119,10 @@ enum Event {
     CharterSaved(u64),
     /// The state machine has published a lap of catching up.
     LapApplied,
+    /// The member of this name on the command line knows this charter.
+    Described(String, Charter),
+    /// `None` if the applier has failed.
+    Digested(Option<StateDigest>),
     DiskFailed(io::Error),
 }
 
@@ -132,6 +148,9 @@ pub struct Engine<R> {
     readiness: Readiness,
     peers: BTreeMap<MemberId, Peer>,
     reports_due: bool,
+    outsiders: Outsiders,
+    /// Set once a peer has shown that this sole voter's disk is old. It never leads on it again.
+    is_left_behind: bool,
 
     election: Election,
     writes: Writes,
@@ -139,6 +158,7 @@ pub struct Engine<R> {
     reads: Reads,
     snapshots: Snapshots,
     changes: Changes,
+    comparison: Comparison,
     /// Set on shutdown: the tick by which to stop even without a successor.
     stop_by: Option<u64>,
     exit: Option<Exit>,
@@ -199,6 +219,9 @@ impl<R: Send + 'static> Engine<R> {
             readiness: Readiness::Behind { laps: 0 },
             peers: BTreeMap::new(),
             reports_due: false,
+            outsiders: Outsiders::default(),
+            is_left_behind: false,
+            comparison: Comparison::default(),
             election: Election::default(),
             writes,
             proposals: Proposals::default(),
@@ -288,6 +311,8 @@ impl<R: Send + 'static> Engine<R> {
                 self.reports_due = true;
             }
             Event::LapApplied => self.finish_lap(),
+            Event::Described(name, charter) => drop(self.outsiders.answers.insert(name, charter)),
+            Event::Digested(digest) => self.handle_digest(digest),
             Event::DiskFailed(error) => self.exit = Some(Exit::Failed(fatal(error))),
         }
     }
@@ -318,6 +343,7 @@ impl<R: Send + 'static> Engine<R> {
         self.tick_reads();
         self.tick_snapshots();
         self.tick_members();
+        self.tick_comparison();
     }
 
     /// Acts on the turn's inputs. Whatever readers and writers wait for goes first.

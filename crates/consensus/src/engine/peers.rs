@@ -199,6 +199,7 @@ impl<R: Send + 'static> Engine<R> {
             voucher: None,
             saved_charter_index: self.changes.saved_charter_index,
             version: self.shared.config.version,
+            digests: self.comparison.digests.iter().copied().collect(),
         }
     }
 
@@ -275,6 +276,10 @@ impl<R: Send + 'static> Engine<R> {
     fn handle_report(&mut self, report: Report) {
         let (from, needs_term) = (report.id, report.needs_term);
         let charter = report.charter.clone().unwrap_or_default();
+        let last = report.last.unwrap_or_default();
+        let is_left_behind =
+            charter.history == self.charter.history && self.is_left_behind_by(&charter);
+        let is_compatible = self.charter.is_compatible(&charter) && !self.contradicts_log(&charter);
         let peer = self
             .peers
             .get_mut(&from)
@@ -292,7 +297,6 @@ impl<R: Send + 'static> Engine<R> {
                 ..farewell
             });
         }
-        let is_compatible = self.charter.is_compatible(&charter);
         if std::mem::replace(&mut peer.is_compatible, is_compatible) && !is_compatible {
             tracing::warn!(
                 member = report.name,
@@ -311,6 +315,8 @@ impl<R: Send + 'static> Engine<R> {
                 Some(id) => Exit::Restart(Restart::Superseded { id, charter }),
                 None => Exit::Failed(Fatal::Removed),
             });
+        } else if is_left_behind {
+            self.abandon_fork(charter, last);
         } else if is_compatible {
             let is_newer = charter.index > self.charter.index;
             if charter.index >= self.charter.index && charter.seat(self.id).is_none() {
@@ -324,11 +330,12 @@ impl<R: Send + 'static> Engine<R> {
                 self.renew_term();
             }
             self.reconsider_trust();
+            self.compare_digests();
         }
     }
 
     /// This member's id under `charter`: a new one, if it was removed and added again.
-    fn seat_in(&self, charter: &Charter) -> Option<MemberId> {
+    pub(super) fn seat_in(&self, charter: &Charter) -> Option<MemberId> {
         let Config { name, members, .. } = &self.shared.config;
         // The URL must match too, or a retired machine could take its replacement's seat.
         let is_ours = |seat: &&Seat| seat.url == members[name] && ["", name].contains(&&*seat.name);

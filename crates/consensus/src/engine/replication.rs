@@ -176,6 +176,7 @@ impl<R: Send + 'static> Engine<R> {
                 self.commit_charter(charter);
             }
             let repliers = self.settle_proposals(&entry);
+            let (index, comparison_round) = (entry.index, entry.comparison_round());
             self.shared
                 .unapplied_bytes
                 .fetch_add(entry.weight(), Ordering::Relaxed);
@@ -188,6 +189,7 @@ impl<R: Send + 'static> Engine<R> {
             } else {
                 backlog.push(entry);
             }
+            self.take_digest_if_asked(index, comparison_round);
         }
         self.replay(backlog);
         let log = &mut self.raft.raft_log;

@@ -55,9 +55,10 @@ impl<R: Send + 'static> Engine<R> {
         }
         let is_early_for_sole_voter =
             self.charter.seats.len() == 1 && self.now < SOLE_VOTER_GRACE_TICKS;
-        if self.trust.is_trusted() || is_early_for_sole_voter {
+        if self.trust.is_trusted() || is_early_for_sole_voter || self.is_left_behind {
             return;
         }
+        let outsiders = self.hear_outsiders();
         let own = self.report();
         let peers = self
             .peers
@@ -71,14 +72,14 @@ impl<R: Send + 'static> Engine<R> {
             .map(|report| (report.id, report))
             .collect();
         let waited = self.now >= ELECTION_TICKS;
+        let poll = Poll {
+            me: self.id,
+            charter: &self.charter,
+            reports,
+            waited,
+        };
         match (
-            Poll {
-                me: self.id,
-                charter: &self.charter,
-                reports,
-                waited,
-            }
-            .conclude(),
+            outsiders.and_then(|()| poll.conclude()),
             self.trust.promises(),
         ) {
             // Each conclusion is safe by itself. The log that an earlier one named may be gone.

@@ -47,6 +47,7 @@ async fn a_leader_that_removes_itself_stays_until_the_other_knows() {
     cluster.network.heal();
     assert!(matches!(cluster.exit_of(leader).await, Err(Fatal::Removed)));
     cluster.cut_power(stays).await;
+    cluster.list_only(stays, [stays]);
     cluster.boot(stays);
     cluster.assert_holds_all_writes().await;
 }

@@ -1,6 +1,7 @@
 //! Whole clusters on one thread, with simulated time, disks and network.
 
 mod disks;
+mod divergence;
 mod forgetful_changes;
 mod harness;
 mod leaving;

@@ -36,8 +36,6 @@ struct Seen {
     removed: BTreeSet<MemberId>,
     /// Removals that were asked for and not refused, which may take effect at any time.
     leaving: BTreeMap<MemberId, usize>,
-    /// Machines that have lately been listed as the only voter.
-    alone: BTreeSet<usize>,
 }
 
 /// What one member has shown, over all its starts.
@@ -60,9 +58,6 @@ impl Seen {
             self.added.insert(member.id, machine_of(member));
             self.voters
                 .extend((!member.is_learner).then_some(member.id));
-            if !member.is_learner && voters_in(status) == 1 {
-                self.alone.insert(machine_of(member));
-            }
         }
         if let Some(leader) = status.leader {
             let first = *self.leaders.entry(term).or_insert(leader);
@@ -211,10 +206,12 @@ impl Run {
     }
 
     fn boot(&mut self, machine: usize) {
+        self.retired.remove(&machine);
         if !self.cluster.is_running(machine) {
+            let in_service = (0..MACHINES).filter(|other| !self.retired.contains(other));
+            self.cluster.list_only(machine, in_service);
             self.cluster.boot(machine);
         }
-        self.retired.remove(&machine);
         let (client, seen) = (self.cluster.client(machine), &self.seen);
         let tasks = [
             tokio::spawn(write(client.clone(), seen.clone())),
@@ -235,11 +232,12 @@ impl Run {
                 self.retired.insert(machine);
             } else if status.phase == Phase::Serving {
                 self.forgetful.remove(&machine);
+            } else if self.waits_for_retired(&status.phase) {
+                // The operator does as the message says.
+                self.cluster.kill(machine).await;
+                self.boot(machine);
             }
         }
-        // Nobody can vouch for what a member did while it was the only voter.
-        let alone = std::mem::take(&mut self.seen.lock().alone);
-        self.copies.retain(|machine, _| !alone.contains(machine));
         let seats = self.seen.lock().seats();
         for machine in self.retired.clone() {
             if seats.contains_key(&machine) {
@@ -247,6 +245,12 @@ impl Run {
             }
         }
         assert_eq!(self.seen.lock().told.violation, None);
+    }
+
+    fn waits_for_retired(&self, phase: &Phase) -> bool {
+        let reason = phase.to_string();
+        let is_named = |machine: &usize| reason.contains(&name(*machine));
+        reason.contains("take them out of --members") && self.retired.iter().any(is_named)
     }
 
     fn leader(&self) -> Option<usize> {
@@ -424,7 +428,7 @@ impl Run {
             12 | 13 => {
                 let status = self.cluster.status(machine);
                 let copy = self.cluster.members[machine].disk.copy();
-                if status.phase == Phase::Serving && voters_in(&status) > 1 {
+                if status.phase == Phase::Serving {
                     self.copies.insert(machine, (copy, voters_in(&status)));
                 }
             }

@@ -1,11 +1,13 @@
 //! A state machine that remembers the number at the start of every command.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
-use tidemark_consensus::{Chunks, StateMachine};
+use tidemark_consensus::{Chunks, Digester, StateMachine};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Page {
@@ -17,6 +19,8 @@ pub struct Page {
 pub struct Ledger {
     draft: Page,
     pub published: Arc<Mutex<Page>>,
+    /// Stands for a bug or damaged memory: it is added to the next value.
+    pub error: Arc<AtomicU64>,
 }
 
 pub fn command(value: u64, bytes: usize) -> Bytes {
@@ -50,7 +54,8 @@ impl StateMachine for Ledger {
             self.draft.history, 0,
             "a command came before the history's identity"
         );
-        self.draft.values.push(command.get_u64());
+        let error = self.error.swap(0, Ordering::Relaxed);
+        self.draft.values.push(command.get_u64() + error);
         self.draft.values.len() - 1
     }
 
@@ -64,6 +69,11 @@ impl StateMachine for Ledger {
 
     fn freeze(&mut self) -> Chunks {
         chunks(self.draft.values.clone())
+    }
+
+    fn digest(&mut self, _round: u64) -> Digester {
+        let digest = BuildHasherDefault::<DefaultHasher>::new().hash_one(&self.draft.values);
+        Box::new(move || digest)
     }
 
     fn restore(&mut self, chunks: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {

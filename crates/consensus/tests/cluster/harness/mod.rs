@@ -6,6 +6,7 @@ pub mod seeded;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -56,6 +57,7 @@ struct Process {
 pub struct Client {
     pub node: Node<usize>,
     pub published: Arc<Mutex<Page>>,
+    pub error: Arc<AtomicU64>,
 }
 
 impl Client {
@@ -126,6 +128,12 @@ impl Cluster {
         }
     }
 
+    /// Puts only `listed` on the command line of `member`, from its next start.
+    pub fn list_only(&mut self, member: usize, listed: impl IntoIterator<Item = usize>) {
+        let listed = listed.into_iter().map(|other| (name(other), url(other)));
+        self.members[member].listed = listed.collect();
+    }
+
     /// Gives `to` the name of `from`, on every command line but that of `from`.
     pub fn pass_name(&mut self, from: usize, to: usize) {
         self.members[to].name = name(from);
@@ -162,7 +170,7 @@ impl Cluster {
     pub fn boot_serving(&mut self, member: usize, identity: Identity) {
         assert!(!self.is_running(member));
         let ledger = Ledger::default();
-        let published = ledger.published.clone();
+        let (published, error) = (ledger.published.clone(), ledger.error.clone());
         let disk = Arc::new(self.members[member].disk.clone());
         let (node, runner) = Node::new(
             self.config(member),
@@ -178,7 +186,11 @@ impl Cluster {
             running.instrument(tracing::info_span!("m", member)),
         ));
         self.members[member].process = Some(Process {
-            client: Client { node, published },
+            client: Client {
+                node,
+                published,
+                error,
+            },
             shutdown,
             frozen,
             runner,

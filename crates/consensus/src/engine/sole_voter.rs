@@ -1,0 +1,131 @@
+//! What protects a cluster from a member whose disk dates from a time as the only voter.
+//!
+//! With two or more voters, every change of members leaves a witness among the previous voters. A
+//! sole voter has none: by its disk it needs nobody, although the cluster may have grown since.
+//! So before it leads, it asks everyone else on its command line. If it has led anyway, because
+//! its command line is as old as its disk, its log has forked and must never be merged.
+
+use std::collections::BTreeMap;
+
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{Engine, Event, Exit, Readiness, Restart};
+use crate::discovery::describe;
+use crate::recovery::Trust;
+use crate::wire::{Charter, Position, Seat};
+
+/// The members on the command line that the charter lacks, by name.
+#[derive(Default)]
+pub struct Outsiders {
+    questions: BTreeMap<String, AbortOnDropHandle<()>>,
+    /// The latest answer of each. An empty member's charter is the default one.
+    pub answers: BTreeMap<String, Charter>,
+}
+
+impl<R: Send + 'static> Engine<R> {
+    fn is_sole_voter(&self, charter: &Charter) -> bool {
+        charter.voters().eq([self.id])
+    }
+
+    /// Fails, with the reason, while this member might lead alone and someone on its command line
+    /// might know better.
+    pub(super) fn hear_outsiders(&mut self) -> Result<(), String> {
+        let mut charters = self.proposed_charters();
+        charters.push(self.charter.clone());
+        if !charters.iter().any(|charter| self.is_sole_voter(charter)) {
+            self.outsiders.questions.clear();
+            return Ok(());
+        }
+        let mut awaited = Vec::new();
+        for (name, url) in self.shared.config.members.clone() {
+            let is_theirs = |seat: &Seat| seat.name == name || seat.url == url;
+            if name == self.shared.config.name || self.charter.seats.iter().any(is_theirs) {
+                continue;
+            }
+            self.keep_asking(&name, url);
+            match self.outsiders.answers.get(&name) {
+                None => awaited.push(name),
+                Some(its) if !its.is_compatible(&self.charter) => {
+                    // A history that an overrule has ended says nothing about this one.
+                    if !self.charter.superseded.contains(&its.history) {
+                        awaited.push(format!("{name} (which keeps another history)"));
+                    }
+                }
+                Some(its) if its.index > self.charter.index => {
+                    awaited.push(format!("{name} (which knows a later list of members)"));
+                }
+                Some(_) => {}
+            }
+        }
+        if awaited.is_empty() {
+            self.outsiders.questions.clear();
+            return Ok(());
+        }
+        Err(format!(
+            "waiting for {}: this member's disk says that it is the only voter, but it could be an \
+             old copy; if it is, empty it, and if they are no members, take them out of --members",
+            awaited.join(", ")
+        ))
+    }
+
+    fn keep_asking(&mut self, name: &str, url: String) {
+        if self.outsiders.questions.contains_key(name) {
+            return;
+        }
+        let (shared, events, asked) = (self.shared.clone(), self.events.clone(), name.to_owned());
+        let question = tokio::spawn(async move {
+            loop {
+                if let Ok(answer) = describe(&shared, &url).await {
+                    let charter = answer.charter.unwrap_or_default();
+                    drop(events.send(Event::Described(asked.clone(), charter)));
+                }
+                tokio::time::sleep(shared.config.tick()).await;
+            }
+        });
+        let question = AbortOnDropHandle::new(question);
+        self.outsiders.questions.insert(name.to_owned(), question);
+    }
+
+    /// Whether a peer's committed `charter` shows that the cluster went on without this disk.
+    ///
+    /// A sole voter logs every charter before anyone else learns of it. If its log lacks one, the
+    /// disk is old. Whatever it has logged since it was put back may have the same terms and indexes
+    /// as the cluster's entries, so Raft could not tell the two apart.
+    pub(super) fn is_left_behind_by(&self, charter: &Charter) -> bool {
+        self.is_sole_voter(&self.charter)
+            && self.charter.history != 0
+            && self.raft.raft_log.last_index() > 0
+            && charter.index > self.charter.index
+            && !self.proposed_charters().contains(charter)
+    }
+
+    /// Gives up this member's log, because of a peer whose log ends at `peers_last`.
+    pub(super) fn abandon_fork(&mut self, charter: Charter, peers_last: Position) {
+        if self.readiness != (Readiness::Behind { laps: 0 }) {
+            // Clients may be following the fork, and only the end of the process reaches them all.
+            let finding = "it served alone from an old disk, and the writes that it took are not in the cluster's log";
+            self.exit = Some(Exit::Diverged(finding.to_owned()));
+        } else if peers_last.index >= charter.index {
+            self.exit = Some(match self.seat_in(&charter) {
+                Some(id) => Exit::Restart(Restart::LeftBehind { id, charter }),
+                None => Exit::Failed(crate::Fatal::Removed),
+            });
+        } else {
+            // The old disk may be the best that is left, so it stays until a peer has better.
+            self.is_left_behind = true;
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+            self.trust = Trust::Waiting(format!(
+                "waiting for lost data: this member's disk is an old copy, and no member in reach \
+                 holds the last change of members; {}",
+                crate::recovery::OVERRULE_HINT
+            ));
+        }
+    }
+
+    /// Whether a peer's committed `charter` cannot be in this member's committed log.
+    pub(super) fn contradicts_log(&self, charter: &Charter) -> bool {
+        let applied = self.raft.raft_log.applied;
+        charter.history == self.charter.history
+            && (self.charter.index + 1..=applied).contains(&charter.index)
+    }
+}
