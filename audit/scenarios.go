@@ -18,12 +18,16 @@ import (
 func faultsCommand(arguments []string) error {
 	flags := flag.NewFlagSet("faults", flag.ExitOnError)
 	binary := flags.String("tidemark", "target/release/tidemark", "the `binary` to check")
-	set := flags.String("set", "short", "short or long")
+	set := flags.String("set", "short", "short, long or upgrade")
+	from := flags.String("from", "", "the earlier `binary` that the upgrade set starts from")
 	only := flags.String("only", "", "run only this `scenario` of the set")
 	seed := flags.Uint64("seed", 1, "seed of the faults and of the clients' choices")
 	jobs := flags.Uint("jobs", 1, "scenarios to run at once")
 	out := flags.String("out", "target/audit", "`directory` for the records and logs")
 	_ = flags.Parse(arguments) // It exits on an error.
+	if (*set == "upgrade") != (*from != "") {
+		return errors.New("-set upgrade and -from go together")
+	}
 
 	var ran, failed atomic.Int32
 	var running sync.WaitGroup
@@ -32,6 +36,7 @@ func faultsCommand(arguments []string) error {
 		if *only != "" && *only != s.Name {
 			continue
 		}
+		s.From = *from
 		ran.Add(1)
 		slots <- struct{}{}
 		running.Go(func() {

@@ -173,7 +173,8 @@ func end(signal syscall.Signal, nodes ...*node) {
 }
 
 func (n *node) ready() bool {
-	response, err := (&http.Client{Timeout: time.Second}).Get("http://" + n.ip + etcdPort + "/readyz")
+	address := n.argv[slices.Index(n.argv, "--listen")+1]
+	response, err := (&http.Client{Timeout: time.Second}).Get("http://" + address + "/readyz")
 	if err != nil {
 		return false
 	}

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"log"
 	"math/rand/v2"
@@ -22,7 +23,9 @@ type Scenario struct {
 	CompactEvery           time.Duration
 	Length, LongestFault   time.Duration
 	WritesPerSecond        int
+	From                   string // The earlier build that an upgrade starts from.
 	lanes                  [][]fault
+	upgrade                *upgrade
 }
 
 var (
@@ -37,7 +40,7 @@ var (
 	smallWindow  = []string{"--window-age", "2s", "--window-bytes", "1MiB", "--stall-timeout", "3s", "--rebalance-period", "20s"}
 )
 
-// Sets holds the scenarios of the short set, for CI, and of the long one.
+// Sets holds the scenarios of the short set, for CI, of the long one, and of upgrades.
 var Sets = map[string][]Scenario{
 	"short": sized(35*time.Second, 200, []Scenario{
 		{Name: "processes", Members: 3, lanes: [][]fault{memberFaults, cacheFaults}},
@@ -56,6 +59,12 @@ var Sets = map[string][]Scenario{
 		{Name: "long-outages", Members: 3, CompactEvery: 20 * time.Second, LongestFault: 30 * time.Second, lanes: allFaults},
 		{Name: "everything", Members: 3, StoreFlags: smallLog, CompactEvery: 3 * time.Second, lanes: allFaults},
 		{Name: "tight-everything-five", Members: 5, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 300 * time.Millisecond, lanes: allFaults},
+	}),
+	// These end as soon as the upgrade has.
+	"upgrade": sized(5*time.Minute, 600, []Scenario{
+		{Name: "stores-first", Members: 3, upgrade: &upgrade{storesFirst, []fault{moveLeader}}},
+		{Name: "caches-first", Members: 3, upgrade: &upgrade{cachesFirst, []fault{moveLeader}}},
+		{Name: "with-faults", Members: 3, StoreFlags: smallLog, CompactEvery: 5 * time.Second, upgrade: &upgrade{anyOrder, []fault{moveLeader, wipeDisks, killCaches, killAllMembers}}},
 	}),
 }
 
@@ -78,7 +87,7 @@ func (s Scenario) Run(binary, directory string, seed uint64) (*record.Record, er
 	logger := log.New(journal, "", log.Lmicroseconds|log.LUTC)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	c := startCluster(ctx, binary, directory, s)
+	c := startCluster(ctx, cmp.Or(s.From, binary), directory, s)
 	logger.Println("the record begins, with", c.nodes(), "at", urls(c.nodes(), ""))
 	r, err := clients.Run(clients.Options{
 		Stores: urls(c.stores, etcdPort), CacheEtcd: urls(c.caches, etcdPort), CacheHTTP: urls(c.caches, httpPort),
@@ -86,10 +95,15 @@ func (s Scenario) Run(binary, directory string, seed uint64) (*record.Record, er
 	}, func() {
 		ctx, cancel := context.WithTimeout(ctx, s.Length)
 		defer cancel()
+		newLane := func(i int) *lane {
+			return &lane{c, rand.New(rand.NewPCG(seed, uint64(1<<32+i))), logger, ctx, s.LongestFault}
+		}
 		var lanes sync.WaitGroup
 		for i, faults := range s.lanes {
-			l := &lane{c, rand.New(rand.NewPCG(seed, uint64(1<<32+i))), logger, ctx, s.LongestFault}
-			lanes.Go(func() { l.play(faults) })
+			lanes.Go(func() { newLane(i).play(faults) })
+		}
+		if s.upgrade != nil {
+			s.upgrade.play(newLane(len(s.lanes)), binary)
 		}
 		lanes.Wait()
 		logger.Println("the faults are over")
