@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use tidemark_net::parse_url;
+use tidemark_net::parse_endpoint;
 
 /// What a mirror copies, from where, and how much of the past it keeps.
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "mirror")]
 pub struct Settings {
     /// The members of the store, or other caches' etcd ports
-    #[arg(long, value_name = "URL", required = true, value_delimiter = ',', value_parser = parse_url)]
+    #[arg(long, value_name = "URL", required = true, value_delimiter = ',', value_parser = parse_endpoint)]
     pub upstream: Vec<String>,
     /// The keys to cache. Collections lie under it, or under /registry/ if it is empty
     #[arg(long, default_value = "/registry/")]

@@ -23,6 +23,7 @@ pub struct Listener {
     address: SocketAddr,
     pub(crate) queues: Vec<std::net::TcpListener>,
     pub(crate) tls: Option<Arc<Tls>>,
+    pub(crate) is_open: bool,
 }
 
 pub(crate) struct Accepted {
@@ -45,7 +46,18 @@ impl Listener {
             address,
             queues,
             tls,
+            is_open: false,
         })
+    }
+
+    /// Passes every client to the service, which must then authenticate them itself, by
+    /// [`Peer::certificate`](crate::Peer::certificate) or otherwise. Without this, an untrusted
+    /// certificate fails its handshake, and a client with none gets only health checks.
+    pub fn open_to_all(self) -> Self {
+        Self {
+            is_open: true,
+            ..self
+        }
     }
 
     /// The bound address, with the port that the system chose if 0 was asked for.

@@ -5,14 +5,11 @@ use std::collections::HashMap;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use bytes::Bytes;
-use http::{Request, Response, StatusCode, header};
-use http_body_util::Full;
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::Identity;
+use crate::Caller;
 use crate::monitoring::COUNTERS;
 
 /// The most that Linux grants by default, and more than one process should carry.
@@ -21,8 +18,6 @@ const MOST_DESCRIPTORS: u64 = 1 << 20;
 const RESERVED: usize = 384;
 /// How long a connection over the limit waits for its turn to be told why.
 const REFUSAL_QUEUE_WAIT: Duration = Duration::from_millis(2);
-const REFUSAL_MESSAGE: &str =
-    "too many connections: the server has no more file descriptors for this client";
 
 /// Raises the soft limit on open files to the hard one, and grows the descriptor table to match.
 ///
@@ -47,7 +42,8 @@ pub(crate) struct Capacity {
     pub limit: usize,
     served: Semaphore,
     refused: Semaphore,
-    held: Mutex<HashMap<Identity, usize>>,
+    /// How many served connections each named caller has. No count is zero.
+    held: Mutex<HashMap<Caller, usize>>,
 }
 
 pub(crate) static CAPACITY: LazyLock<Capacity> = LazyLock::new(|| {
@@ -67,24 +63,26 @@ pub(crate) static CAPACITY: LazyLock<Capacity> = LazyLock::new(|| {
 /// The right to hold a descriptor, given back on drop.
 pub(crate) struct Slot {
     pub refused: bool,
-    holder: Option<Identity>,
+    /// Whom this slot is counted against in `held`. Never set on a refused slot.
+    holder: Option<Caller>,
     _permit: SemaphorePermit<'static>,
 }
 
 impl Slot {
     /// Counts the slot against a named client, and refuses one that would leave no room for others.
-    pub fn assign(&mut self, identity: &Identity) {
-        if self.refused || identity.is_anonymous() {
+    pub fn assign(&mut self, caller: &Caller) {
+        assert!(self.holder.is_none(), "a slot is counted only once");
+        if self.refused || caller.is_anonymous() {
             return;
         }
         let mut held = CAPACITY.held.lock();
-        let count = held.entry(identity.clone()).or_default();
-        self.refused = *count >= CAPACITY.limit / 4 * 3;
+        let count = held.get(caller).copied().unwrap_or(0);
+        self.refused = count >= CAPACITY.limit / 4 * 3;
         if self.refused {
             COUNTERS.refused.inc();
         } else {
-            *count += 1;
-            self.holder = Some(identity.clone());
+            held.insert(caller.clone(), count + 1);
+            self.holder = Some(caller.clone());
         }
     }
 }
@@ -122,21 +120,4 @@ impl Capacity {
             _permit: permit.ok()?.ok()?,
         })
     }
-}
-
-/// The answer on a connection over the limit, in the form that makes each kind of client retry.
-pub(crate) fn refusal<B>(request: &Request<B>, retry_after_seconds: u16) -> Response<Full<Bytes>> {
-    let content_type = request.headers().get(header::CONTENT_TYPE);
-    if content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc")) {
-        return tonic::Status::unavailable(REFUSAL_MESSAGE).into_http();
-    }
-    let status = format!(
-        r#"{{"kind":"Status","apiVersion":"v1","metadata":{{}},"status":"Failure","message":"{REFUSAL_MESSAGE}","reason":"TooManyRequests","details":{{"retryAfterSeconds":{retry_after_seconds}}},"code":429}}"#
-    );
-    Response::builder()
-        .status(StatusCode::TOO_MANY_REQUESTS)
-        .header(header::CONTENT_TYPE, "application/json")
-        .header(header::RETRY_AFTER, retry_after_seconds)
-        .body(Full::from(status))
-        .expect("the headers are valid")
 }

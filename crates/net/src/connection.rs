@@ -5,13 +5,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio_util::sync::CancellationToken;
 
-use crate::Identity;
+use crate::{Caller, Certificate};
 
 /// The other end of a connection. [`serve`](crate::serve) puts one in every request's extensions.
 #[derive(Clone, Debug)]
 pub struct Peer {
     /// Who the client certificate says it is.
-    pub identity: Identity,
+    pub identity: Caller,
+    /// The certificate itself, or why there is no trusted one.
+    pub certificate: Certificate,
     /// Where it connected from.
     pub address: SocketAddr,
     /// The connection that carried the request.
@@ -20,9 +22,10 @@ pub struct Peer {
 
 impl Peer {
     /// A peer with no socket behind it, for calling a service directly.
-    pub fn detached(identity: Identity) -> Self {
+    pub fn detached(identity: Caller) -> Self {
         Self {
             identity,
+            certificate: Certificate::Absent,
             address: SocketAddr::from(([127, 0, 0, 1], 0)),
             connection: Connection::new(&CancellationToken::new(), &CancellationToken::new()),
         }

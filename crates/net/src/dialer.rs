@@ -1,16 +1,15 @@
 //! Outgoing connections.
 
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
-use http::Uri;
+use anyhow::{Context, bail};
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
 use tokio::net::{TcpSocket, TcpStream};
 use tonic::transport::{Channel, Endpoint};
 
+use crate::address::Target;
 use crate::read_ahead::ReadAhead;
 use crate::server::FRAME_BYTES;
 use crate::socket::{Io, Socket};
@@ -57,19 +56,21 @@ impl Dialer {
 pub fn endpoint(url: &str) -> anyhow::Result<Endpoint> {
     let target = Target::parse(url)?;
     // The connector does the TLS, so tonic is shown a plain address.
-    Ok(Endpoint::from_shared(target.url("http"))?
-        .origin(target.url(target.scheme()).parse()?)
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .max_frame_size(FRAME_BYTES)
-        .http2_keep_alive_interval(PING_INTERVAL)
-        .keep_alive_timeout(PING_TIMEOUT))
+    let origin = target.clone().or_secure(false);
+    Ok(
+        Endpoint::from_shared(format!("http://{}", target.authority()))?
+            .origin(origin.to_string().parse()?)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_frame_size(FRAME_BYTES)
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .keep_alive_timeout(PING_TIMEOUT),
+    )
 }
 
 fn channel(security: &Security, url: &str) -> anyhow::Result<Channel> {
-    let target = Target::parse(url)?;
-    security.check(&target)?;
-    let endpoint = endpoint(url)?;
+    let target = security.target(url)?;
+    let endpoint = endpoint(&target.to_string())?;
     let security = security.clone();
     Ok(
         endpoint.connect_with_connector_lazy(tower::service_fn(move |_| {
@@ -88,19 +89,32 @@ fn channel(security: &Security, url: &str) -> anyhow::Result<Channel> {
 impl Security {
     /// Opens a byte stream to a URL's host, through TLS if it is `https`.
     pub async fn connect(&self, url: &str) -> anyhow::Result<Box<dyn Io>> {
-        let target = Target::parse(url)?;
-        self.check(&target)?;
+        self.connect_to(&self.target(url)?).await
+    }
+
+    /// Opens a plain TCP stream to a URL's host, whatever its scheme, for a caller with TLS of its own.
+    pub async fn connect_tcp(&self, url: &str) -> anyhow::Result<Box<dyn Io>> {
+        let mut target = Target::parse(url)?;
+        target.secure = None;
         self.connect_to(&target).await
     }
 
-    fn check(&self, target: &Target) -> anyhow::Result<()> {
-        let url = target.url(target.scheme());
+    /// The full URL of an endpoint, which may lack its scheme.
+    pub fn url(&self, endpoint: &str) -> anyhow::Result<String> {
+        Ok(self.target(endpoint)?.to_string())
+    }
+
+    /// Completes an endpoint's scheme, and checks that these credentials may dial it.
+    fn target(&self, endpoint: &str) -> anyhow::Result<Target> {
+        let target = Target::parse(endpoint)?.or_secure(self.tls.is_some());
         match (target.secure, &self.tls) {
-            (true, None) => bail!("{url} needs --ca, --cert and --key"),
-            (false, Some(_)) if !target.is_loopback() && !self.insecure => {
-                bail!("refusing plain text to {url} while TLS is on: use https, or give --insecure")
+            (Some(true), None) => bail!("{target} needs --ca, --cert and --key"),
+            (Some(false), Some(_)) if !target.is_loopback() && !self.insecure => {
+                bail!(
+                    "refusing plain text to {target} while TLS is on: use https, or give --insecure"
+                )
             }
-            _ => Ok(()),
+            _ => Ok(target),
         }
     }
 
@@ -128,7 +142,7 @@ impl Security {
             let stream = self.open(target).await?;
             let port = stream.local_addr()?.port();
             let socket = Socket::new(stream, port)?;
-            let Some(tls) = self.tls.as_ref().filter(|_| target.secure) else {
+            let Some(tls) = self.tls.as_ref().filter(|_| target.secure == Some(true)) else {
                 return anyhow::Ok(Box::new(socket) as Box<dyn Io>);
             };
             let name = ServerName::try_from(target.bare_host().to_owned())?;
@@ -141,96 +155,6 @@ impl Security {
         let connected = tokio::time::timeout(CONNECT_TIMEOUT, connecting).await;
         connected
             .unwrap_or_else(|elapsed| Err(elapsed.into()))
-            .with_context(|| format!("cannot connect to {}", target.url(target.scheme())))
-    }
-}
-
-/// Checks a server's URL and returns it as `scheme://host:port`. Suits clap's `value_parser`.
-pub fn parse_url(url: &str) -> anyhow::Result<String> {
-    Target::parse(url).map(|target| target.url(target.scheme()))
-}
-
-#[derive(Clone)]
-struct Target {
-    secure: bool,
-    host: String,
-    port: u16,
-}
-
-impl Target {
-    fn parse(url: &str) -> anyhow::Result<Self> {
-        let malformed =
-            || format!("{url:?} is not of the form http://HOST:PORT or https://HOST:PORT");
-        let uri: Uri = url.trim().parse().with_context(malformed)?;
-        ensure!(
-            matches!(uri.scheme_str(), Some("http" | "https")),
-            malformed()
-        );
-        ensure!(uri.path() == "/" && uri.query().is_none(), malformed());
-        Ok(Self {
-            secure: uri.scheme_str() == Some("https"),
-            host: uri
-                .host()
-                .filter(|host| !host.is_empty())
-                .with_context(malformed)?
-                .to_owned(),
-            port: uri.port_u16().with_context(malformed)?,
-        })
-    }
-
-    fn scheme(&self) -> &'static str {
-        if self.secure { "https" } else { "http" }
-    }
-
-    fn url(&self, scheme: &str) -> String {
-        format!("{scheme}://{}:{}", self.host, self.port)
-    }
-
-    /// The host without the brackets of an IPv6 address.
-    fn bare_host(&self) -> &str {
-        self.host.trim_matches(['[', ']'])
-    }
-
-    fn is_loopback(&self) -> bool {
-        self.host == "localhost"
-            || self
-                .bare_host()
-                .parse()
-                .is_ok_and(|ip: IpAddr| ip.is_loopback())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn urls_need_a_scheme_a_host_and_a_port() {
-        assert_eq!(parse_url("http://a:1/").unwrap(), "http://a:1");
-        assert_eq!(parse_url(" https://[::1]:2").unwrap(), "https://[::1]:2");
-        for bad in [
-            "",
-            "a:1",
-            "ftp://a:1",
-            "http://a",
-            "http://:1",
-            "http://a:99999",
-            "http://a:1/x",
-        ] {
-            assert!(parse_url(bad).is_err(), "{bad}");
-        }
-    }
-
-    #[test]
-    fn loopback_is_recognised_without_resolving_names() {
-        let is_loopback = |url| Target::parse(url).unwrap().is_loopback();
-        for url in [
-            "http://127.0.0.9:1",
-            "https://localhost:1",
-            "http://[::1]:1",
-        ] {
-            assert!(is_loopback(url), "{url}");
-        }
-        assert!(!is_loopback("http://localhost.example:1"));
+            .with_context(|| format!("cannot connect to {target}"))
     }
 }

@@ -1,4 +1,4 @@
-//! The `/metrics`, `/livez` and `/readyz` routes that both servers answer.
+//! The `/metrics`, `/livez`, `/readyz` and `/healthz` routes that both servers answer.
 
 use std::sync::{Arc, LazyLock};
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
@@ -10,12 +10,16 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::capacity::CAPACITY;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// What a client without a certificate may ask. `/health` is etcd's name for readiness.
+pub(crate) const HEALTH_PATHS: [&str; 4] = ["/livez", "/readyz", "/healthz", "/health"];
 
 static STARTED: LazyLock<(SystemTime, Instant)> =
     LazyLock::new(|| (SystemTime::now(), Instant::now()));
@@ -47,6 +51,8 @@ where
     F: Future<Output = Result<(), String>> + Send + 'static,
 {
     mark_process_start();
+    let build = Info::new([("version", env!("CARGO_PKG_VERSION"))]);
+    registry.register("tidemark_build", "The version of this process", build);
     registry.register_collector(Box::new(Process));
     let registry = Arc::new(registry);
     let metrics = move || async move {
@@ -67,7 +73,8 @@ where
     Router::new()
         .route("/metrics", get(metrics))
         .route("/livez", get(async || "ok\n"))
-        .route("/readyz", get(readiness))
+        .route("/readyz", get(readiness.clone()))
+        .route("/healthz", get(readiness))
 }
 
 #[derive(Debug)]

@@ -12,7 +12,8 @@ use rcgen::{
     Issuer, KeyPair, KeyUsagePurpose,
 };
 
-use crate::identity::NODE_PREFIX;
+use crate::caller::NODE_PREFIX;
+use crate::pem_file::PemFile;
 use crate::{Role, SecurityArgs};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -92,20 +93,33 @@ impl Authority {
             write_private(&key, &pair.serialize_pem())?;
             write_public(&cert, &params.self_signed(&pair)?.pem())?;
         }
-        let read = |path: &Path| {
-            fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
-        };
-        let (pem, pair) = (read(&cert)?, KeyPair::from_pem(&read(&key)?)?);
-        // While an authority is being replaced the file is a bundle, of which rcgen takes the first.
-        let (_, first) = x509_parser::pem::parse_x509_pem(pem.as_bytes())
-            .with_context(|| format!("bad PEM in {}", cert.display()))?;
+        let (certificates, private_key) = (
+            PemFile::read(&cert)?.certificates()?,
+            PemFile::read(&key)?.private_key()?,
+        );
+        let pair = KeyPair::try_from(&private_key)
+            .with_context(|| format!("cannot sign with the key in {}", key.display()))?;
+        // While an authority is being replaced the file is a bundle, and its first one signs.
+        let (_, first) = x509_parser::parse_x509_certificate(&certificates[0])?;
         ensure!(
-            first.parse_x509()?.public_key().subject_public_key.data == pair.public_key_raw(),
+            first.public_key().subject_public_key.data == pair.public_key_raw(),
             "{} is not the key of the first certificate in {}",
             key.display(),
             cert.display()
         );
-        let issuer = Issuer::from_ca_cert_pem(&pem, pair)?;
+        let issuer = Issuer::from_ca_cert_der(&certificates[0], pair)
+            .with_context(|| format!("cannot sign as the authority in {}", cert.display()))?;
+        // rcgen keeps one value of each attribute, and would name an issuer that nobody trusts.
+        let trial = parameters("trial", Vec::new(), 1)?.signed_by(&generate_key()?, &issuer)?;
+        ensure!(
+            x509_parser::parse_x509_certificate(trial.der())?
+                .1
+                .issuer()
+                .as_raw()
+                == first.subject().as_raw(),
+            "the subject in {} repeats an attribute, which this command cannot copy: issue certificates with the tool that made it",
+            cert.display()
+        );
         Ok(Self {
             directory: directory.to_owned(),
             issuer,

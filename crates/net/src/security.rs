@@ -1,20 +1,23 @@
 //! The rule that a port is on loopback, behind client certificates, or declared insecure.
 
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 
+use crate::address::Target;
 use crate::tls::{Files, Tls};
 use crate::{Dialer, Listener, accept, inherited};
+
+const NEEDS_ALL_THREE: &str = "TLS needs all three of --ca, --cert and --key";
 
 /// The flags that every server and client shares.
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Security", about = None, long_about = None)]
 pub struct SecurityArgs {
     /// PEM bundle of the authorities that sign both servers and clients
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, alias = "cacert", value_name = "FILE")]
     pub ca: Option<PathBuf>,
     /// PEM certificate to present; the three files are reloaded when they change
     #[arg(long, value_name = "FILE")]
@@ -44,12 +47,17 @@ impl SecurityArgs {
         given.flatten().collect()
     }
 
-    /// Reads the certificates, if any, and keeps following their files.
+    /// Reads the certificates, if any, and keeps following their files. With an authority alone,
+    /// the process can only dial, and presents no certificate.
     pub fn load(&self) -> anyhow::Result<Security> {
         let tls = match (self.ca.clone(), self.cert.clone(), self.key.clone()) {
             (None, None, None) => None,
-            (Some(ca), Some(cert), Some(key)) => Some(Tls::follow(Files { ca, cert, key })?),
-            _ => bail!("TLS needs all three of --ca, --cert and --key"),
+            (Some(ca), Some(cert), Some(key)) => Some(Tls::follow(Files {
+                ca,
+                own: Some([cert, key]),
+            })?),
+            (Some(ca), None, None) => Some(Tls::follow(Files { ca, own: None })?),
+            _ => bail!(NEEDS_ALL_THREE),
         };
         Ok(Security {
             tls,
@@ -70,13 +78,18 @@ pub struct Security {
 impl Security {
     /// Starts listening, on [inherited sockets](crate::inherit_sockets) if there are any for this
     /// address. Connections queue from now on. Bind every port before [serving](crate::serve) any.
-    pub fn bind(&self, address: impl ToSocketAddrs) -> anyhow::Result<Listener> {
-        let mut resolved = address
-            .to_socket_addrs()
-            .context("cannot resolve the address to listen on")?;
-        let address: SocketAddr = resolved
-            .next()
-            .context("the name to listen on has no address")?;
+    pub fn bind(&self, address: impl ToString) -> anyhow::Result<Listener> {
+        let target =
+            Target::parse_listen(&address.to_string()).context("bad address to listen on")?;
+        match (target.secure, &self.tls) {
+            (Some(true), None) => bail!("listening on {target} needs --ca, --cert and --key"),
+            (Some(false), Some(_)) => {
+                bail!("cannot listen on {target}: with certificates, every port uses TLS")
+            }
+            (_, Some(tls)) => ensure!(tls.serving().is_some(), NEEDS_ALL_THREE),
+            (_, None) => {}
+        }
+        let address = target.resolve()?;
         let mut queues = inherited::claim(address);
         for queue in &queues {
             self.check_exposure(queue.local_addr()?)?;

@@ -1,13 +1,16 @@
 //! Serves one port: the handshake, the choice of protocol, its limits, and the drain.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use bytes::Bytes;
 use futures::TryFutureExt;
 use http::{Request, Response};
+use http_body_util::{Either, Full};
 use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -19,12 +22,14 @@ use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 
 use crate::accept::{self, Accepted};
-use crate::monitoring::COUNTERS;
+use crate::handshake::{self, Greeted};
+use crate::monitoring::HEALTH_PATHS;
 use crate::preface::Sniffed;
-use crate::read_ahead::ReadAhead;
 use crate::socket::{Io, Socket};
 use crate::tls::Tls;
-use crate::{BoxError, Connection, Identity, Listener, Peer, Upgrade, capacity, inherited};
+use crate::{
+    BoxError, Caller, Certificate, Connection, Listener, Peer, Upgrade, inherited, refusal,
+};
 
 /// The time allowed for a handshake, and then for each HTTP/1.1 request's head.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -34,9 +39,6 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds a request's head, and what is queued for a reader beyond the body's current chunk.
 const BUFFER_BYTES: usize = 128 << 10;
-/// The most that is encrypted for one write. With rustls's 64 KiB, a bulk reader is woken four
-/// times as often. Only a connection that is behind holds any of it.
-const ENCRYPTED_BYTES: usize = 256 << 10;
 const STREAMS_PER_CONNECTION: u32 = 10_000;
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
@@ -52,7 +54,7 @@ const REQUEST_TIMEOUT: &[u8] =
 /// What [`serve`] can serve: an axum `Router`, tonic's `Routes`, or any tower service like them.
 pub trait Service: Clone + Send + Sync + 'static {
     /// The body of a response.
-    type Body: http_body::Body<Data: Send, Error: Into<BoxError>> + Send + 'static;
+    type Body: http_body::Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static;
 
     /// Answers one request.
     fn respond(
@@ -72,7 +74,7 @@ where
         + Send
         + Sync
         + 'static,
-    B: http_body::Body<Data: Send, Error: Into<BoxError>> + Send + 'static,
+    B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
 {
     type Body = B;
 
@@ -99,6 +101,7 @@ pub async fn serve(
     let port = Arc::new(Port {
         service,
         tls: listener.tls.clone(),
+        is_open: listener.is_open,
         stop: stop.clone(),
         cut_off: cut_off.clone(),
     });
@@ -139,6 +142,8 @@ pub async fn serve_stream(io: impl Io, service: impl Service, peer: Peer) -> any
 struct Port<S> {
     service: S,
     tls: Option<Arc<Tls>>,
+    /// See [`Listener::open_to_all`].
+    is_open: bool,
     stop: CancellationToken,
     cut_off: CancellationToken,
 }
@@ -171,52 +176,82 @@ impl<S: Service> Port<S> {
             } else {
                 HEAD_TIMEOUT
             },
-            self.greet(socket),
+            self.greet(socket, address),
         ));
-        let (io, is_http2, identity) = greeting.await.context("no request in time")??;
+        let (io, is_http2, identity, certificate) =
+            greeting.await.context("no request in time")??;
         slot.assign(&identity);
+        let is_trusted = self.tls.is_none() || matches!(certificate, Certificate::Trusted(_));
+        assert!(
+            is_trusted || identity == Caller::unauthenticated(),
+            "{identity:?} has no trusted certificate"
+        );
         let peer = Peer {
             identity,
+            certificate,
             address,
             connection: connection.clone(),
         };
         if slot.refused {
             let refuse = tower::service_fn(|request: Request<Incoming>| async move {
-                let peer: &Peer = request
-                    .extensions()
-                    .get()
-                    .expect("every request has a peer");
-                peer.connection.close_gracefully();
-                Ok::<_, Infallible>(capacity::refusal(&request, 1 + peer.address.port() % 5))
+                let port = close_after(&request).address.port();
+                // Clients are told different delays, so that they do not all return together.
+                Ok::<_, Infallible>(refusal::too_many_connections(&request, 1 + port % 5))
             });
             return Box::pin(timeout(REFUSAL_TIMEOUT, speak(io, is_http2, refuse, peer))).await?;
         }
-        speak(io, is_http2, self.service.clone(), peer).await
+        let service = self.service.clone();
+        if is_trusted || self.is_open {
+            return speak(io, is_http2, service, peer).await;
+        }
+        let checks = tower::service_fn(move |request| health_checks_only(service.clone(), request));
+        Box::pin(timeout(HEAD_TIMEOUT, speak(io, is_http2, checks, peer))).await?
     }
 
-    async fn greet(&self, socket: Socket) -> anyhow::Result<(Sniffed, bool, Identity)> {
-        let (io, identity) = match &self.tls {
-            None => (Box::new(socket) as Box<dyn Io>, Identity::anonymous()),
-            Some(tls) => handshake(tls, socket).await.inspect_err(|error| {
-                // Logged ever more rarely, so that a fleet with bad certificates cannot fill the disk.
-                let failures = COUNTERS.failed_handshakes.inc() + 1;
-                if failures.is_power_of_two() {
-                    tracing::warn!(%error, failures, "a TLS handshake failed");
-                }
-            })?,
+    async fn greet(
+        &self,
+        socket: Socket,
+        address: SocketAddr,
+    ) -> anyhow::Result<(Sniffed, bool, Caller, Certificate)> {
+        let Greeted {
+            io,
+            caller,
+            certificate,
+        } = match &self.tls {
+            Some(tls) => handshake::accept(tls, self.is_open, socket, address).await?,
+            None => Greeted {
+                io: Box::new(socket),
+                caller: Caller::anonymous(),
+                certificate: Certificate::Absent,
+            },
         };
         let mut io = Sniffed::new(io);
         let is_http2 = io.is_http2().await?;
-        Ok((io, is_http2, identity))
+        Ok((io, is_http2, caller, certificate))
     }
 }
 
-async fn handshake(tls: &Tls, socket: Socket) -> anyhow::Result<(Box<dyn Io>, Identity)> {
-    let mut stream = tls.acceptor().accept(ReadAhead::new(socket)).await?;
-    stream.get_mut().1.set_buffer_limit(Some(ENCRYPTED_BYTES));
-    let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-    let identity = Identity::from_certificate(chain.first().context("no client certificate")?)?;
-    Ok((Box::new(stream), identity))
+/// Makes `request` the last of its connection.
+fn close_after(request: &Request<Incoming>) -> &Peer {
+    let peer: &Peer = request
+        .extensions()
+        .get()
+        .expect("every request has a peer");
+    peer.connection.close_gracefully();
+    peer
+}
+
+/// Serves a client without a certificate, such as a kubelet's probe or a balancer's check.
+async fn health_checks_only<S: Service>(
+    service: S,
+    request: Request<Incoming>,
+) -> Result<Response<Either<S::Body, Full<Bytes>>>, BoxError> {
+    close_after(&request);
+    if HEALTH_PATHS.contains(&request.uri().path()) {
+        Ok(service.respond(request).await?.map(Either::Left))
+    } else {
+        Ok(refusal::no_certificate(&request).map(Either::Right))
+    }
 }
 
 async fn speak<S: Service>(

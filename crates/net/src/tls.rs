@@ -1,101 +1,137 @@
-//! Mutual TLS from three PEM files, which are followed so that rotation needs no restart.
+//! TLS settings from PEM files, which are followed so that rotation needs no restart.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use arc_swap::ArcSwap;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::server::NoServerSessionStorage;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::TlsConnector;
 
 use crate::monitoring::COUNTERS;
+use crate::pem_file::PemFile;
+use crate::verifier::Verifier;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Files {
     pub ca: PathBuf,
-    pub cert: PathBuf,
-    pub key: PathBuf,
+    /// Our own certificate and key. Without them, the process can dial but not listen.
+    pub own: Option<[PathBuf; 2]>,
+}
+
+#[derive(PartialEq)]
+struct Contents {
+    ca: PemFile,
+    own: Option<[PemFile; 2]>,
 }
 
 impl Files {
-    fn read(&self) -> anyhow::Result<[Vec<u8>; 3]> {
-        let read = |path: &Path| {
-            std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+    fn read(&self) -> anyhow::Result<Contents> {
+        let ca = PemFile::read(&self.ca)?;
+        let own = match &self.own {
+            Some([cert, key]) => Some([PemFile::read(cert)?, PemFile::read(key)?]),
+            None => None,
         };
-        Ok([read(&self.ca)?, read(&self.cert)?, read(&self.key)?])
-    }
-
-    fn parse(&self, [ca, cert, key]: &[Vec<u8>; 3]) -> anyhow::Result<Configs> {
-        let mut roots = RootCertStore::empty();
-        for authority in certificates(ca, &self.ca)? {
-            roots
-                .add(authority)
-                .with_context(|| format!("bad certificate in {}", self.ca.display()))?;
-        }
-        let chain = certificates(cert, &self.cert)?;
-        let (_, leaf) = x509_parser::parse_x509_certificate(&chain[0])
-            .with_context(|| format!("bad certificate in {}", self.cert.display()))?;
-        let expiry = leaf.validity().not_after;
-        let key = PrivateKeyDer::from_pem_slice(key)
-            .with_context(|| format!("no private key in {}", self.key.display()))?;
-        let configs = Configs::new(Arc::new(roots), chain, key).with_context(|| {
-            format!(
-                "cannot use {} with {}",
-                self.cert.display(),
-                self.key.display()
-            )
-        })?;
-        COUNTERS.certificate_expiry.set(expiry.timestamp());
-        Ok(configs)
+        Ok(Contents { ca, own })
     }
 }
 
-fn certificates(pem: &[u8], path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
-    let all: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem).collect();
-    let all = all.with_context(|| format!("bad PEM in {}", path.display()))?;
-    ensure!(!all.is_empty(), "no certificate in {}", path.display());
-    Ok(all)
+/// What the listening side needs.
+pub(crate) struct Serving {
+    /// Fails the handshake of a client whose certificate is not trusted.
+    pub strict: Arc<ServerConfig>,
+    /// Leaves the certificate for `verifier` to check after the handshake.
+    pub lenient: Arc<ServerConfig>,
+    pub verifier: Verifier,
 }
 
 struct Configs {
-    server: Arc<ServerConfig>,
     client: Arc<ClientConfig>,
+    serving: Option<Arc<Serving>>,
 }
 
 impl Configs {
-    fn new(
-        roots: Arc<RootCertStore>,
-        chain: Vec<CertificateDer<'static>>,
-        key: PrivateKeyDer<'static>,
-    ) -> anyhow::Result<Self> {
+    fn new(Contents { ca, own }: &Contents) -> anyhow::Result<Self> {
         let provider = Arc::new(cheap_provider());
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
-        let mut server = ServerConfig::builder_with_provider(provider.clone())
+        let (authorities, mut roots) = (ca.certificates()?, RootCertStore::empty());
+        for authority in &authorities {
+            roots
+                .add(authority.clone())
+                .with_context(|| format!("bad certificate in {}", ca.path.display()))?;
+        }
+        let roots = Arc::new(roots);
+        let client = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(verifier.build()?)
-            .with_single_cert(chain.clone(), key.clone_key())?;
-        server.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        server.ignore_client_order = true;
-        // The storm follows a restart, which no ticket survives, so tickets would only add work.
-        server.send_tls13_tickets = 0;
-        server.session_storage = Arc::new(NoServerSessionStorage {});
-
-        let mut client = ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots)
-            .with_client_auth_cert(chain, key)?;
-        client.alpn_protocols = vec![b"h2".to_vec()];
+            .with_root_certificates(roots.clone());
+        let Some([cert, key]) = own else {
+            return Ok(Self {
+                client: for_http2(client.with_no_client_auth()),
+                serving: None,
+            });
+        };
+        let own = Arc::new(SingleCertAndKey::from(certified_key(cert, key, &provider)?));
+        let verifier = Verifier::new(roots, authorities, provider.clone())?;
+        let server = |verifier| server_config(provider.clone(), verifier, own.clone());
         Ok(Self {
-            server: Arc::new(server),
-            client: Arc::new(client),
+            client: for_http2(client.with_client_cert_resolver(own.clone())),
+            serving: Some(Arc::new(Serving {
+                strict: server(verifier.clone())?,
+                lenient: server(verifier.deferred())?,
+                verifier,
+            })),
         })
     }
+}
+
+/// Matches the key to the certificate here, because rustls's own check refuses version 1.
+fn certified_key(
+    cert: &PemFile,
+    key: &PemFile,
+    provider: &CryptoProvider,
+) -> anyhow::Result<CertifiedKey> {
+    let (cert_path, key_path) = (cert.path.display(), key.path.display());
+    let chain = cert.certificates()?;
+    let signer = provider.key_provider.load_private_key(key.private_key()?).with_context(|| {
+        format!("the key in {key_path} is not RSA of 2048 bits or more, ECDSA P-256, P-384 or P-521, or Ed25519")
+    })?;
+    let (_, leaf) = x509_parser::parse_x509_certificate(&chain[0])?;
+    ensure!(
+        signer
+            .public_key()
+            .is_some_and(|public| *public == *leaf.public_key().raw),
+        "{key_path} is not the key of the first certificate in {cert_path}"
+    );
+    COUNTERS
+        .certificate_expiry
+        .set(leaf.validity().not_after.timestamp());
+    Ok(CertifiedKey::new(chain, signer))
+}
+
+fn for_http2(mut client: ClientConfig) -> Arc<ClientConfig> {
+    client.alpn_protocols = vec![b"h2".to_vec()];
+    Arc::new(client)
+}
+
+fn server_config(
+    provider: Arc<CryptoProvider>,
+    verifier: Verifier,
+    own: Arc<SingleCertAndKey>,
+) -> anyhow::Result<Arc<ServerConfig>> {
+    let mut server = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_client_cert_verifier(Arc::new(verifier))
+        .with_cert_resolver(own);
+    server.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    server.ignore_client_order = true;
+    // Most handshakes follow a restart, which no session ticket survives, so tickets only add work.
+    server.send_tls13_tickets = 0;
+    server.session_storage = Arc::new(NoServerSessionStorage {});
+    Ok(Arc::new(server))
 }
 
 /// The default algorithms with the cheapest first: a restart means thousands of handshakes at once.
@@ -116,7 +152,7 @@ pub(crate) struct Tls(ArcSwap<Configs>);
 impl Tls {
     pub fn follow(files: Files) -> anyhow::Result<Arc<Self>> {
         let contents = files.read()?;
-        let tls = Arc::new(Self(ArcSwap::from_pointee(files.parse(&contents)?)));
+        let tls = Arc::new(Self(ArcSwap::from_pointee(Configs::new(&contents)?)));
         let weak = Arc::downgrade(&tls);
         std::thread::Builder::new()
             .name("tls-reload".into())
@@ -124,8 +160,9 @@ impl Tls {
         Ok(tls)
     }
 
-    pub fn acceptor(&self) -> TlsAcceptor {
-        self.0.load().server.clone().into()
+    /// `None` if the process has no certificate of its own. No reload changes that.
+    pub fn serving(&self) -> Option<Arc<Serving>> {
+        self.0.load().serving.clone()
     }
 
     pub fn connector(&self) -> TlsConnector {
@@ -134,16 +171,16 @@ impl Tls {
 }
 
 /// Compares contents, not timestamps, because rotation often swaps a symbolic link.
-fn reload(tls: &Weak<Tls>, files: &Files, mut loaded: [Vec<u8>; 3]) {
+fn reload(tls: &Weak<Tls>, files: &Files, mut loaded: Contents) {
     let mut last_complaint = String::new();
     loop {
         std::thread::sleep(RELOAD_INTERVAL);
         let Some(tls) = tls.upgrade() else { return };
         let outcome = files.read().and_then(|contents| {
             if contents != loaded {
-                tls.0.store(Arc::new(files.parse(&contents)?));
+                tls.0.store(Arc::new(Configs::new(&contents)?));
                 loaded = contents;
-                tracing::info!(cert = %files.cert.display(), "reloaded the certificates");
+                tracing::info!(ca = %files.ca.display(), own = ?files.own, "reloaded the certificates");
             }
             Ok(())
         });

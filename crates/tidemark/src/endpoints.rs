@@ -10,7 +10,7 @@ use futures::future::select_ok;
 use http::{Request, StatusCode};
 use http_body_util::{BodyExt, Empty};
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use tidemark_net::{Security, SecurityArgs, parse_url};
+use tidemark_net::{Security, SecurityArgs, parse_endpoint};
 use tidemark_proto::etcdserverpb::RangeRequest;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -27,7 +27,7 @@ pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 #[command(next_help_heading = "Cluster")]
 pub struct Endpoints {
     /// Stores, or caches' etcd ports [default: those of --cluster, or http://127.0.0.1:7400]
-    #[arg(long, value_name = "URL,..", value_delimiter = ',', value_parser = parse_url)]
+    #[arg(long, value_name = "URL,..", value_delimiter = ',', value_parser = parse_endpoint)]
     endpoints: Vec<String>,
     /// Data directory of a `tidemark up`, for its addresses and certificates [default: ./tidemark-data]
     #[arg(long, value_name = "DIR")]
@@ -138,7 +138,7 @@ pub async fn fetch(
             hyper::client::conn::http2::handshake(TokioExecutor::new(), io).await?;
         tokio::spawn(connection);
         let response = sender
-            .send_request(Request::get(format!("{url}{path}")).body(Empty::<Bytes>::new())?)
+            .send_request(Request::get(security.url(url)? + path).body(Empty::<Bytes>::new())?)
             .await?;
         let status = response.status();
         let body = response.into_body().collect().await?.to_bytes();

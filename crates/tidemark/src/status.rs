@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use futures::future::join_all;
 use http::StatusCode;
 use tidemark_cache::Report;
-use tidemark_net::{Security, parse_url};
+use tidemark_net::{Security, parse_endpoint};
 use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
 use tidemark_proto::etcdserverpb::{Member, MemberListRequest, StatusRequest, StatusResponse};
@@ -22,7 +22,7 @@ const NO_READINESS: &str = "has no /readyz";
 #[derive(clap::Args)]
 pub struct Options {
     /// The caches' HTTP addresses [default: those of --cluster]
-    #[arg(long, value_name = "URL,..", value_delimiter = ',', value_parser = parse_url)]
+    #[arg(long, value_name = "URL,..", value_delimiter = ',', value_parser = parse_endpoint)]
     cache_urls: Vec<String>,
     #[command(flatten)]
     cluster: Endpoints,

@@ -8,7 +8,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use tidemark_net::{SecurityArgs, parse_url};
+use tidemark_net::{SecurityArgs, parse_endpoint};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
 use tidemark_proto::etcdserverpb::{
@@ -32,7 +32,7 @@ const EVERYTHING: Bytes = Bytes::from_static(b"\0");
 #[command(next_help_heading = "etcd", about = None, long_about = None)]
 pub struct EtcdArgs {
     /// The etcd's client addresses
-    #[arg(long, required = true, value_name = "URL,..", value_delimiter = ',', value_parser = parse_url)]
+    #[arg(long, required = true, value_name = "URL,..", value_delimiter = ',', value_parser = parse_endpoint)]
     etcd_servers: Vec<String>,
     /// PEM bundle of the authorities that sign the etcd's certificates
     #[arg(long, value_name = "FILE")]

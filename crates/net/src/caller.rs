@@ -3,10 +3,13 @@
 
 use std::sync::Arc;
 
-use anyhow::Context;
 use x509_parser::prelude::{FromDer, X509Certificate};
 
 pub(crate) const NODE_PREFIX: &str = "system:node:";
+/// What Kubernetes calls a client without credentials.
+const ANONYMOUS: &str = "system:anonymous";
+/// The name in the certificate that kubeadm issues to kube-apiserver for etcd. It lists no group.
+const KUBE_APISERVER: &str = "kube-apiserver-etcd-client";
 
 /// A grant that a certificate carries as one of its organizations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -50,13 +53,14 @@ impl Role {
 
 /// A caller's name and rights. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Identity {
+pub struct Caller {
     /// `None` without TLS, where nobody can be told apart.
     name: Option<Arc<str>>,
+    /// One bit for each [`Role`]. A node has none.
     roles: u8,
 }
 
-impl Identity {
+impl Caller {
     /// An authenticated caller. A node holds no role, whatever its certificate lists.
     pub fn new(name: &str, roles: impl IntoIterator<Item = Role>) -> Self {
         let granted = roles.into_iter().fold(0, |bits, role| bits | role.bit());
@@ -79,24 +83,32 @@ impl Identity {
         }
     }
 
+    /// A caller on a TLS port with no trusted certificate. It has no rights, and shares its
+    /// allowances with all others like it.
+    pub fn unauthenticated() -> Self {
+        Self::new(ANONYMOUS, [])
+    }
+
+    /// A certificate with no common name goes by its whole subject.
     pub(crate) fn from_certificate(der: &[u8]) -> anyhow::Result<Self> {
         let (_, certificate) = X509Certificate::from_der(der)?;
         let subject = certificate.subject();
-        let name = subject.iter_common_name().last();
-        let name = name
-            .context("the certificate has no common name")?
-            .as_str()?;
-        let granted = |role: &Role| {
-            subject
-                .iter_organization()
-                .any(|group| group.as_str().is_ok_and(|group| group == role.group()))
+        let common_name = subject.iter_common_name().last();
+        let name = match common_name {
+            Some(name) => name.as_str()?.to_owned(),
+            None => subject.to_string(),
         };
-        Ok(Self::new(name, Role::ALL.into_iter().filter(granted)))
+        let granted = |role: &Role| {
+            let mut groups = subject.iter_organization().flat_map(|group| group.as_str());
+            groups.any(|group| group == role.group())
+                || (name == KUBE_APISERVER && matches!(role, Role::Writer | Role::Secrets))
+        };
+        Ok(Self::new(&name, Role::ALL.into_iter().filter(granted)))
     }
 
     /// The certificate's common name, or `system:anonymous`.
     pub fn name(&self) -> &str {
-        self.name.as_deref().unwrap_or("system:anonymous")
+        self.name.as_deref().unwrap_or(ANONYMOUS)
     }
 
     /// Whether the port has no TLS, so that this name is shared by every caller.
@@ -146,7 +158,7 @@ impl Identity {
 mod tests {
     use super::*;
 
-    fn rights(who: &Identity) -> [bool; 5] {
+    fn rights(who: &Caller) -> [bool; 5] {
         [
             who.may_read(),
             who.may_write(),
@@ -158,7 +170,7 @@ mod tests {
 
     #[test]
     fn each_role_grants_only_what_it_names() {
-        let of = |roles: &[Role]| rights(&Identity::new("someone", roles.iter().copied()));
+        let of = |roles: &[Role]| rights(&Caller::new("someone", roles.iter().copied()));
         assert_eq!(of(&[]), [false; 5]);
         assert_eq!(of(&[Role::Secrets]), [false; 5]);
         assert_eq!(of(&[Role::Reader]), [true, false, false, false, false]);
@@ -173,14 +185,14 @@ mod tests {
 
     #[test]
     fn a_node_gains_nothing_from_its_groups() {
-        let node = Identity::new("system:node:n1", Role::ALL);
+        let node = Caller::new("system:node:n1", Role::ALL);
         assert_eq!(node.node(), Some("n1"));
         assert_eq!(rights(&node), [false; 5]);
     }
 
     #[test]
     fn a_node_without_a_name_is_nobody() {
-        let nameless = Identity::new("system:node:", Role::ALL);
+        let nameless = Caller::new("system:node:", Role::ALL);
         assert_eq!(nameless.node(), None);
         assert_eq!(rights(&nameless), [false; 5]);
     }

@@ -1,0 +1,56 @@
+//! The answers that a port gives by itself, each in the form that its client understands.
+
+use bytes::Bytes;
+use http::{Request, Response, StatusCode, header};
+use http_body_util::Full;
+
+/// For a connection over the limit. Both forms make a client try again.
+pub(crate) fn too_many_connections<B>(
+    request: &Request<B>,
+    retry_after_seconds: u16,
+) -> Response<Full<Bytes>> {
+    const MESSAGE: &str =
+        "too many connections: the server has no more file descriptors for this client";
+    if is_grpc(request) {
+        return tonic::Status::unavailable(MESSAGE).into_http();
+    }
+    let fields = format!(
+        r#""reason":"TooManyRequests","details":{{"retryAfterSeconds":{retry_after_seconds}}}"#
+    );
+    let mut response = status(StatusCode::TOO_MANY_REQUESTS, MESSAGE, &fields);
+    response
+        .headers_mut()
+        .insert(header::RETRY_AFTER, retry_after_seconds.into());
+    response
+}
+
+/// For a client without a certificate that asks for more than a health check.
+pub(crate) fn no_certificate<B>(request: &Request<B>) -> Response<Full<Bytes>> {
+    const MESSAGE: &str = "this request needs a client certificate, and none was presented";
+    if is_grpc(request) {
+        return tonic::Status::unauthenticated(MESSAGE).into_http();
+    }
+    status(
+        StatusCode::UNAUTHORIZED,
+        MESSAGE,
+        r#""reason":"Unauthorized""#,
+    )
+}
+
+fn is_grpc<B>(request: &Request<B>) -> bool {
+    let content_type = request.headers().get(header::CONTENT_TYPE);
+    content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"))
+}
+
+/// A Kubernetes `Status`. `message` must need no escaping, and `fields` are JSON members.
+fn status(code: StatusCode, message: &str, fields: &str) -> Response<Full<Bytes>> {
+    let body = format!(
+        r#"{{"kind":"Status","apiVersion":"v1","metadata":{{}},"status":"Failure","message":"{message}",{fields},"code":{}}}"#,
+        code.as_u16()
+    );
+    Response::builder()
+        .status(code)
+        .header(header::CONTENT_TYPE, "application/json")
+        .body(Full::from(body))
+        .expect("the headers are valid")
+}

@@ -1,0 +1,287 @@
+//! Certificates and keys as other tools make them, and clients that bring none.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::routing::get;
+use prometheus_client::registry::Registry;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::version::{TLS12, TLS13};
+use rustls::{ClientConfig, RootCertStore, SupportedProtocolVersion};
+use tidemark_net::pki::{Authority, Subject};
+use tidemark_net::{Certificate, Io, Listener, Peer, SecurityArgs, monitoring, serve};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio_util::sync::CancellationToken;
+
+fn fixture(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("tests/fixtures")
+        .join(name)
+}
+
+/// A server whose authority `openssl ecparam -genkey` made.
+struct Server {
+    address: String,
+    authority: Authority,
+    directory: tempfile::TempDir,
+}
+
+impl Server {
+    fn start(adjust: fn(Listener) -> Listener) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        for name in ["ca.crt", "ca.key"] {
+            std::fs::copy(fixture(name), directory.path().join(name)).unwrap();
+        }
+        let authority = Authority::open_or_create(directory.path()).unwrap();
+        let own = authority.issue(&Subject::store("server", &["127.0.0.1".to_owned()]));
+        let listener = adjust(own.unwrap().load().unwrap().bind("127.0.0.1:0").unwrap());
+        let address = listener.local_addr().to_string();
+        let who = async |Extension(Peer {
+                             identity,
+                             certificate,
+                             ..
+                         }): Extension<Peer>| {
+            let shown = match certificate {
+                Certificate::Absent => "absent".into(),
+                Certificate::Trusted(_) => "trusted".into(),
+                Certificate::Untrusted(reason) => reason,
+            };
+            format!(
+                "{} secrets={} {shown}",
+                identity.name(),
+                identity.may_read_secrets()
+            )
+        };
+        let routes =
+            monitoring::routes(Registry::default(), async || Ok(())).route("/who", get(who));
+        tokio::spawn(serve(listener, routes, CancellationToken::new()));
+        Self {
+            address,
+            authority,
+            directory,
+        }
+    }
+
+    /// Asks as our own client does, with no scheme in the address.
+    async fn ask(&self, client: SecurityArgs, path: &str) -> String {
+        exchange(
+            client.load().unwrap().connect(&self.address).await.unwrap(),
+            path,
+        )
+        .await
+    }
+
+    /// Asks `/who` with any certificate and any key, whether or not they belong together.
+    async fn who(
+        &self,
+        cert: &str,
+        key: &Path,
+        version: &'static SupportedProtocolVersion,
+    ) -> String {
+        let mut roots = RootCertStore::empty();
+        roots
+            .add(CertificateDer::from_pem_file(fixture("ca.crt")).unwrap())
+            .unwrap();
+        let builder = ClientConfig::builder_with_provider(Arc::new(
+            rustls::crypto::aws_lc_rs::default_provider(),
+        ))
+        .with_protocol_versions(&[version])
+        .unwrap();
+        let key = PrivateKeyDer::from_pem_file(key).unwrap();
+        let signer = builder
+            .crypto_provider()
+            .key_provider
+            .load_private_key(key)
+            .unwrap();
+        let chain = vec![CertificateDer::from_pem_file(fixture(cert)).unwrap()];
+        let own = SingleCertAndKey::from(CertifiedKey::new(chain, signer));
+        let config = builder
+            .with_root_certificates(roots)
+            .with_client_cert_resolver(Arc::new(own));
+        let socket = tokio::net::TcpStream::connect(&self.address).await.unwrap();
+        let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
+        match connector
+            .connect("127.0.0.1".try_into().unwrap(), socket)
+            .await
+        {
+            Ok(stream) => exchange(stream, "/who").await,
+            Err(error) => error.to_string(),
+        }
+    }
+}
+
+/// The answer, or the error in its place.
+async fn exchange(mut io: impl Io, path: &str) -> String {
+    let request = format!("GET {path} HTTP/1.1\r\nconnection: close\r\n\r\n");
+    io.write_all(request.as_bytes()).await.unwrap();
+    let mut answer = String::new();
+    let outcome = io.read_to_string(&mut answer).await;
+    outcome.map_or_else(|error| error.to_string(), |_| answer)
+}
+
+fn client(cert: &str) -> SecurityArgs {
+    SecurityArgs {
+        cert: Some(fixture(cert)),
+        key: Some(fixture("client.key")),
+        ..without_certificate()
+    }
+}
+
+fn without_certificate() -> SecurityArgs {
+    SecurityArgs {
+        ca: Some(fixture("ca.crt")),
+        ..Default::default()
+    }
+}
+
+#[tokio::test]
+async fn certificates_that_etcd_accepts_are_accepted_from_the_holder_of_the_key() {
+    let server = Server::start(|listener| listener);
+    for (cert, name) in [
+        ("version-1.crt", "old"),
+        ("authority.crt", "marked"),
+        ("nameless.crt", "O=system:masters"),
+    ] {
+        let expected = format!("\r\n{name} secrets=true trusted");
+        assert!(server.ask(client(cert), "/who").await.ends_with(&expected));
+        for version in [&TLS12, &TLS13] {
+            let answer = server.who(cert, &fixture("client.key"), version).await;
+            assert!(answer.ends_with(&expected), "{cert} {version:?}: {answer}");
+            let other_key = server.directory.path().join("server.key");
+            let answer = server.who(cert, &other_key, version).await;
+            assert!(answer.contains("alert"), "{cert} {version:?}: {answer}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_untrusted_certificate_gets_an_alert_or_on_an_open_port_no_rights() {
+    let (strict, open) = (
+        Server::start(|listener| listener),
+        Server::start(Listener::open_to_all),
+    );
+    for (cert, alert, reason) in [
+        ("version-1-expired.crt", "CertificateExpired", "Expired"),
+        (
+            "version-1-forged.crt",
+            "UnknownCA",
+            "no authority in --ca signed it",
+        ),
+        (
+            "authority-for-servers.crt",
+            "UnsupportedCertificate",
+            "InvalidPurpose",
+        ),
+    ] {
+        for version in [&TLS12, &TLS13] {
+            let answer = strict.who(cert, &fixture("client.key"), version).await;
+            assert!(answer.contains(alert), "{cert}: {answer}");
+            let answer = open.who(cert, &fixture("client.key"), version).await;
+            assert!(
+                answer.contains("system:anonymous secrets=false") && answer.contains(reason),
+                "{cert}: {answer}"
+            );
+        }
+    }
+    assert!(
+        open.ask(client("version-1.crt"), "/who")
+            .await
+            .ends_with("old secrets=true trusted")
+    );
+    assert!(
+        open.ask(without_certificate(), "/who")
+            .await
+            .ends_with("system:anonymous secrets=false absent")
+    );
+}
+
+#[tokio::test]
+async fn a_client_without_a_certificate_gets_health_checks_and_nothing_else() {
+    let server = Server::start(|listener| listener);
+    for path in ["/livez", "/readyz", "/healthz", "/readyz?verbose"] {
+        let answer = server.ask(without_certificate(), path).await;
+        assert!(answer.starts_with("HTTP/1.1 200"), "{path}: {answer}");
+    }
+    for path in ["/who", "/metrics", "/readyz/../who", "/"] {
+        let answer = server.ask(without_certificate(), path).await;
+        assert!(
+            answer.starts_with("HTTP/1.1 401") && answer.contains("client certificate"),
+            "{path}: {answer}"
+        );
+    }
+    let error = without_certificate()
+        .load()
+        .unwrap()
+        .bind("127.0.0.1:0")
+        .err()
+        .unwrap();
+    assert!(error.to_string().contains("all three"), "{error}");
+}
+
+#[tokio::test]
+async fn the_certificate_that_kubeadm_gives_kube_apiserver_may_read_secrets() {
+    let server = Server::start(|listener| listener);
+    for (name, secrets) in [
+        ("kube-apiserver-etcd-client", true),
+        ("kube-etcd-healthcheck-client", false),
+    ] {
+        let client = server.authority.issue(&Subject::client(name, &[])).unwrap();
+        assert!(
+            server
+                .ask(client, "/who")
+                .await
+                .contains(&format!("{name} secrets={secrets}"))
+        );
+    }
+}
+
+#[tokio::test]
+async fn pem_is_read_however_it_was_saved_or_pasted() {
+    let server = Server::start(|listener| listener);
+    let text = |name| std::fs::read_to_string(fixture(name)).unwrap();
+    let (cert, key) = (text("version-1.crt"), text("client.key"));
+    for (form, pem) in [
+        ("key first", format!("{key}{cert}")),
+        ("byte order mark", format!("\u{feff}{cert}{key}")),
+        ("Windows", format!("{cert}{key}").replace('\n', "\r\n")),
+        ("indented", format!("{cert}{key}").replace('\n', "\n    ")),
+        ("no last newlines", format!("{}{}", cert.trim(), key.trim())),
+        (
+            "text between",
+            format!("Bag Attributes\n    localKeyID: 01\n{cert}subject=x\n{key}"),
+        ),
+    ] {
+        let path = server.directory.path().join("both.pem");
+        std::fs::write(&path, pem).unwrap();
+        let both = SecurityArgs {
+            cert: Some(path.clone()),
+            key: Some(path),
+            ..without_certificate()
+        };
+        assert!(
+            server.ask(both, "/who").await.ends_with("trusted"),
+            "{form}"
+        );
+    }
+}
+
+#[test]
+fn an_unusable_key_is_refused_by_file_and_cause() {
+    for (name, cause) in [
+        ("encrypted.key", "passphrase"),
+        ("ca.key", "is not the key of"),
+        ("ca.crt", "no private key"),
+        ("make", "holds no PEM"),
+        ("missing.key", "cannot read"),
+    ] {
+        let flags = SecurityArgs {
+            key: Some(fixture(name)),
+            ..client("version-1.crt")
+        };
+        let error = flags.load().err().unwrap().to_string();
+        assert!(error.contains(name) && error.contains(cause), "{error}");
+    }
+}
