@@ -47,9 +47,14 @@ impl SecurityArgs {
         given.flatten().collect()
     }
 
-    /// Reads the certificates, if any, and keeps following their files. With an authority alone,
-    /// the process can only dial, and presents no certificate.
+    /// Reads the certificates, if any, and keeps following their files.
     pub fn load(&self) -> anyhow::Result<Security> {
+        ensure!(self.ca.is_some() == self.cert.is_some(), NEEDS_ALL_THREE);
+        self.load_for_dialing()
+    }
+
+    /// As [`Self::load`], but an authority alone will do: the process then presents no certificate.
+    pub fn load_for_dialing(&self) -> anyhow::Result<Security> {
         let tls = match (self.ca.clone(), self.cert.clone(), self.key.clone()) {
             (None, None, None) => None,
             (Some(ca), Some(cert), Some(key)) => Some(Tls::follow(Files {

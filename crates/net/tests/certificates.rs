@@ -68,7 +68,12 @@ impl Server {
     /// Asks as our own client does, with no scheme in the address.
     async fn ask(&self, client: SecurityArgs, path: &str) -> String {
         exchange(
-            client.load().unwrap().connect(&self.address).await.unwrap(),
+            client
+                .load_for_dialing()
+                .unwrap()
+                .connect(&self.address)
+                .await
+                .unwrap(),
             path,
         )
         .await
@@ -213,7 +218,7 @@ async fn a_client_without_a_certificate_gets_health_checks_and_nothing_else() {
         );
     }
     let error = without_certificate()
-        .load()
+        .load_for_dialing()
         .unwrap()
         .bind("127.0.0.1:0")
         .err()

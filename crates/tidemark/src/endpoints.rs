@@ -71,7 +71,7 @@ impl Endpoints {
                 .into_iter()
                 .map(|cache| cache.http)
                 .collect(),
-            security: security.load()?,
+            security: security.load_for_dialing()?,
         })
     }
 }

@@ -56,7 +56,7 @@ impl EtcdArgs {
         let cluster = Cluster {
             endpoints: self.etcd_servers,
             caches: Vec::new(),
-            security: security.load()?,
+            security: security.load_for_dialing()?,
         };
         Ok(Remote::new(cluster.connect().await?))
     }
