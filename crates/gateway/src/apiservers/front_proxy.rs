@@ -1,0 +1,162 @@
+//! The headers in which a front proxy tells kube-apiserver who is calling.
+
+use anyhow::{Context, ensure};
+use axum::body::Body;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
+use hyper::client::conn::http2::SendRequest;
+use serde_json::{Value, json};
+
+use super::server::{JSON, Query, Server, exchange};
+use crate::caller::User;
+
+/// Where kube-apiserver publishes its `--requestheader-*` flags.
+const SETTINGS: &str =
+    "/api/v1/namespaces/kube-system/configmaps/extension-apiserver-authentication";
+/// Every header that kubeadm and the documentation use starts with this.
+pub const USUAL_PREFIX: &str = "x-remote-";
+const NOBODY: &str = "tidemark:front-proxy-check";
+
+/// The names that one kube-apiserver reads, in lower case. The first of each list is written, and
+/// all are removed from what the caller sent.
+#[derive(Debug)]
+pub struct IdentityHeaders {
+    users: Vec<String>,
+    groups: Vec<String>,
+    uids: Vec<String>,
+    extra_prefixes: Vec<String>,
+}
+
+impl IdentityHeaders {
+    /// Learns the names, and checks that they are honoured on this connection. If they were not,
+    /// every caller would run as whoever the certificate names.
+    pub(super) fn confirm<'a>(
+        server: &'a Server,
+        sender: &'a SendRequest<Body>,
+    ) -> BoxFuture<'a, anyhow::Result<Self>> {
+        let confirming = async move {
+            let settings = server.ask(Query::get(SETTINGS, JSON)).await?.json();
+            let settings: Value =
+                settings.context("cannot read kube-apiserver's front proxy settings")?;
+            let names = Self::from_settings(&settings["data"])?;
+
+            let review =
+                json!({"apiVersion": "authentication.k8s.io/v1", "kind": "SelfSubjectReview"});
+            let path = "/apis/authentication.k8s.io/v1/selfsubjectreviews";
+            let mut request = server.request(&Query::write(Method::POST, path, &review))?;
+            let nobody = User {
+                name: NOBODY.into(),
+                ..User::default()
+            };
+            names.write(&nobody, request.headers_mut())?;
+            let answer = exchange(sender, request).await?;
+            // A refusal names the user too.
+            let is_named = matches!(answer.status, StatusCode::CREATED | StatusCode::FORBIDDEN)
+                && String::from_utf8_lossy(&answer.body).contains(NOBODY);
+            ensure!(
+                is_named,
+                "{} does not take --proxy-client-cert for a front proxy's ({}): it must come from \
+                 --requestheader-client-ca-file, with a name in --requestheader-allowed-names",
+                server.url,
+                answer.complaint()
+            );
+            Ok(names)
+        };
+        confirming.boxed()
+    }
+
+    fn from_settings(data: &Value) -> anyhow::Result<Self> {
+        let list = |key: &str| {
+            let text = data[key].as_str().unwrap_or("[]").to_lowercase();
+            let names: Option<Vec<String>> = serde_json::from_str(&text)?;
+            let mut names = names.unwrap_or_default();
+            names.sort_by_key(|name| !name.starts_with(USUAL_PREFIX));
+            anyhow::Ok(names)
+        };
+        let names = Self {
+            users: list("requestheader-username-headers")?,
+            groups: list("requestheader-group-headers")?,
+            uids: list("requestheader-uid-headers")?,
+            extra_prefixes: list("requestheader-extra-headers-prefix")?,
+        };
+        ensure!(
+            !names.users.is_empty() && !names.groups.is_empty(),
+            "kube-apiserver needs --requestheader-client-ca-file, --requestheader-username-headers \
+             and --requestheader-group-headers"
+        );
+        Ok(names)
+    }
+
+    /// Makes `headers` name this user, and nobody else.
+    pub fn write(&self, user: &User, headers: &mut HeaderMap) -> anyhow::Result<()> {
+        remove_headers(headers, |name| {
+            let mut exact = self.users.iter().chain(&self.groups).chain(&self.uids);
+            let mut prefixes = self.extra_prefixes.iter();
+            exact.any(|known| known == name) || prefixes.any(|prefix| name.starts_with(prefix))
+        });
+        let mut append = |name: &str, value: &str| {
+            let value = HeaderValue::from_bytes(value.as_bytes())?;
+            headers.append(HeaderName::try_from(name)?, value);
+            anyhow::Ok(())
+        };
+        append(&self.users[0], &user.name)?;
+        for group in &user.groups {
+            append(&self.groups[0], group)?;
+        }
+        if let Some(name) = self.uids.first().filter(|_| !user.uid.is_empty()) {
+            append(name, &user.uid)?;
+        }
+        let Some(prefix) = self.extra_prefixes.first() else {
+            return Ok(());
+        };
+        for (key, values) in &user.extra {
+            let key: String = form_urlencoded::byte_serialize(key.as_bytes()).collect();
+            for value in values {
+                append(&format!("{prefix}{key}"), value)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn remove_headers(headers: &mut HeaderMap, is_unwanted: impl Fn(&str) -> bool) {
+    let unwanted = headers.keys().filter(|name| is_unwanted(name.as_str()));
+    for name in Vec::from_iter(unwanted.cloned()) {
+        headers.remove(name);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_caller_cannot_add_to_its_identity_under_any_name_that_the_server_reads() {
+        let names = IdentityHeaders::from_settings(&json!({
+            "requestheader-username-headers": r#"["Who","X-Remote-User"]"#,
+            "requestheader-group-headers": r#"["Teams"]"#,
+            "requestheader-extra-headers-prefix": r#"["More-"]"#,
+        }));
+        let mut headers = HeaderMap::new();
+        for name in ["who", "teams", "more-scopes", "accept"] {
+            headers.insert(name, HeaderValue::from_static("forged"));
+        }
+        let user = User {
+            name: "ann".into(),
+            groups: vec!["dev".into()],
+            extra: [("a/b".into(), vec!["c".into()])].into(),
+            ..User::default()
+        };
+        names.unwrap().write(&user, &mut headers).unwrap();
+        let lines = headers
+            .iter()
+            .map(|(name, value)| format!("{name}={value:?}"));
+        let mut lines = Vec::from_iter(lines);
+        lines.sort();
+        assert_eq!(
+            lines.join(" "),
+            r#"accept="forged" more-a%2fb="c" teams="dev" x-remote-user="ann""#
+        );
+    }
+}

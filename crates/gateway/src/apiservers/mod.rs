@@ -1,0 +1,188 @@
+//! The kube-apiservers behind the gateway: which are up, and which release each runs.
+
+mod credentials;
+mod front_proxy;
+mod kubeconfig;
+mod server;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use arc_swap::ArcSwap;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde_json::Value;
+use tidemark_net::Security;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+pub use self::credentials::Lane;
+use self::credentials::{Credentials, Files};
+pub use self::front_proxy::{USUAL_PREFIX, remove_headers};
+pub use self::server::{Answer, Connection, JSON, Query, Server};
+use crate::Options;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Nothing can be served until some server is ready, so that is noticed sooner.
+const CHECK_INTERVAL_WHILE_DOWN: Duration = Duration::from_millis(200);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// One kube-apiserver's condition.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct ServerReport {
+    /// Its address.
+    pub url: String,
+    /// Its release. Empty unless it is ready.
+    pub version: String,
+    /// Why it is not ready, or will not take callers with certificates from us.
+    pub problem: Option<String>,
+}
+
+pub struct ApiServers {
+    servers: Vec<Server>,
+    /// The latest check of each server, in the same order. Empty before the first.
+    pub reports: watch::Sender<Vec<ServerReport>>,
+    turn: AtomicUsize,
+    files: Files,
+    credentials: Arc<ArcSwap<Credentials>>,
+    reload_failure: Mutex<Option<String>>,
+}
+
+impl ApiServers {
+    pub fn new(options: &Options, security: &Security) -> anyhow::Result<Self> {
+        let required = |path: &Option<_>, flag| {
+            Option::clone(path).with_context(|| format!("{flag} is missing"))
+        };
+        let files = Files {
+            kubeconfig: required(&options.kubeconfig, "--kubeconfig")?,
+            proxy_cert: required(&options.proxy_client_cert, "--proxy-client-cert")?,
+            proxy_key: required(&options.proxy_client_key, "--proxy-client-key")?,
+        };
+        let credentials = Credentials::new(files.read()?)?;
+        let mut urls = options.apiservers.clone();
+        if urls.is_empty() {
+            urls.push(credentials.contents.kubeconfig.server.clone());
+        }
+        let credentials = Arc::new(ArcSwap::from_pointee(credentials));
+        let server = |url: &String| Server::new(url, security.clone(), credentials.clone());
+        Ok(Self {
+            servers: urls.iter().map(server).collect::<Result<_, _>>()?,
+            reports: watch::Sender::default(),
+            turn: AtomicUsize::new(0),
+            files,
+            credentials,
+            reload_failure: Mutex::default(),
+        })
+    }
+
+    /// All servers, in the order in which one request should try them. The ready ones take turns
+    /// at being first. The others come last, since an unready server may still answer.
+    pub fn in_turn(&self) -> impl Iterator<Item = &Server> {
+        let (mut ready, unready): (Vec<_>, Vec<_>) =
+            (self.servers.iter()).partition(|server| server.is_ready.load(Relaxed));
+        let first = self.turn.fetch_add(1, Relaxed) % ready.len().max(1);
+        ready.rotate_left(first);
+        ready.into_iter().chain(unready)
+    }
+
+    /// Makes a request as the cache itself, at the first server that answers. It may be repeated.
+    pub async fn ask(&self, query: Query<'_>) -> anyhow::Result<Answer> {
+        let mut failure = None;
+        for server in self.in_turn() {
+            match server.ask(query.clone()).await {
+                Ok(answer) => return Ok(answer),
+                Err(why) => failure = Some(why),
+            }
+        }
+        Err(failure.expect("there is at least one server"))
+    }
+
+    /// One ready server of each release, by release.
+    pub fn by_version(&self) -> BTreeMap<String, &Server> {
+        let reports = self.reports.borrow();
+        let versions = reports.iter().map(|report| report.version.clone());
+        let all = versions.zip(&self.servers);
+        all.filter(|(version, _)| !version.is_empty()).collect()
+    }
+
+    pub fn is_any_ready(&self) -> bool {
+        !self.by_version().is_empty()
+    }
+
+    /// Keeps checking the servers, and following the files that hold our credentials.
+    pub async fn keep_checking(&self) {
+        loop {
+            let reports = join_all(self.servers.iter().map(check)).await;
+            self.reports.send_if_modified(|known| {
+                for report in reports.iter().filter(|report| !known.contains(report)) {
+                    let ServerReport { url, version, .. } = report;
+                    match &report.problem {
+                        Some(problem) => tracing::warn!(url, problem, "cannot use kube-apiserver"),
+                        None => tracing::info!(url, version, "kube-apiserver is ready"),
+                    }
+                }
+                std::mem::replace(known, reports.clone()) != reports
+            });
+            sleep(match self.is_any_ready() {
+                true => CHECK_INTERVAL,
+                false => CHECK_INTERVAL_WHILE_DOWN,
+            })
+            .await;
+            self.reload();
+        }
+    }
+
+    fn reload(&self) {
+        let reloaded = self.files.read().and_then(|contents| {
+            if contents != self.credentials.load().contents {
+                self.credentials.store(Credentials::new(contents)?.into());
+                tracing::info!("reloaded the credentials for kube-apiserver");
+            }
+            Ok(())
+        });
+        let failure = reloaded.err().map(|error| format!("{error:#}"));
+        let earlier = std::mem::replace(&mut *self.reload_failure.lock(), failure.clone());
+        if failure.is_some() && failure != earlier {
+            tracing::warn!(
+                error = failure,
+                "keeping the previous credentials for kube-apiserver"
+            );
+        }
+    }
+}
+
+async fn check(server: &Server) -> ServerReport {
+    let asking = async {
+        let (version, readiness) = tokio::try_join!(
+            server.ask(Query::get("/version", JSON)),
+            server.ask(Query::get("/readyz", "*/*"))
+        )?;
+        let version: Value = version.json()?;
+        ensure!(readiness.status.is_success(), "its /readyz fails");
+        // A server that emulates an earlier release applies that release's defaults.
+        let parts = ["gitVersion", "emulationMajor", "emulationMinor"];
+        let [release, major, minor] = parts.map(|part| version[part].as_str().unwrap_or_default());
+        ensure!(!release.is_empty(), "its /version names no release");
+        let is_itself = minor.is_empty() || release.starts_with(&format!("v{major}.{minor}"));
+        Ok(match is_itself {
+            true => release.to_owned(),
+            false => format!("{release}-as-{major}.{minor}"),
+        })
+    };
+    let (version, front_proxy) = tokio::join!(
+        timeout(CHECK_TIMEOUT, asking),
+        timeout(CHECK_TIMEOUT, server.connection(Lane::FrontProxy))
+    );
+    let version = version.context("it does not answer").flatten();
+    let front_proxy = front_proxy.context("it does not answer").flatten();
+    server.is_ready.store(version.is_ok(), Relaxed);
+    let problem = version.as_ref().err().or(front_proxy.as_ref().err());
+    ServerReport {
+        url: server.url.clone(),
+        problem: problem.map(|problem| format!("{problem:#}")),
+        version: version.unwrap_or_default(),
+    }
+}

@@ -1,0 +1,285 @@
+//! One kube-apiserver, and our connections to it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use arc_swap::ArcSwap;
+use axum::body::Body;
+use bytes::Bytes;
+use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, USER_AGENT};
+use http::uri::{Authority, PathAndQuery, Scheme};
+use http::{Method, Request, StatusCode, Uri};
+use http_body_util::BodyExt;
+use hyper::client::conn::{http1, http2};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use parking_lot::Mutex;
+use rustls::pki_types::ServerName;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use tidemark_net::{Io, Security};
+use tokio::time::{Instant, timeout};
+use tokio_rustls::TlsConnector;
+
+use super::credentials::{Credentials, Lane};
+use super::front_proxy::IdentityHeaders;
+
+pub const JSON: &str = "application/json";
+/// kube-apiserver takes 100 by default. One more would wait behind watches that never end.
+const STREAMS_PER_CONNECTION: usize = 90;
+/// The most that is held here for a caller who does not read.
+const STREAM_WINDOW_BYTES: u32 = 1 << 20;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// For each of the cache's own requests.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+const PING_INTERVAL: Duration = Duration::from_secs(5);
+const PING_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Server {
+    /// `https://HOST:PORT`.
+    pub url: String,
+    pub authority: Authority,
+    /// Whether it passed its latest check, and has not failed a connection since.
+    pub is_ready: AtomicBool,
+    security: Security,
+    credentials: Arc<ArcSwap<Credentials>>,
+    /// By lane.
+    pools: [Pool; 3],
+}
+
+#[derive(Default)]
+struct Pool {
+    connections: Mutex<Vec<Arc<Connection>>>,
+    /// Held while dialing, so that a burst of requests opens one connection and not one each. It
+    /// holds the latest failure, which those who were waiting for that attempt share.
+    dialing: tokio::sync::Mutex<Option<(Instant, String)>>,
+}
+
+/// An HTTP/2 connection. Each reference beyond the pool's own stands for one stream in use.
+pub struct Connection {
+    pub sender: http2::SendRequest<Body>,
+    /// On the front proxy's lane, the headers that this server was seen to honour.
+    pub identity_headers: Option<IdentityHeaders>,
+    credentials: Arc<Credentials>,
+}
+
+/// One of the cache's own requests.
+#[derive(Clone)]
+pub struct Query<'a> {
+    pub method: Method,
+    pub path: &'a str,
+    pub accept: &'a str,
+    pub body: Option<&'a Value>,
+}
+
+impl<'a> Query<'a> {
+    pub fn get(path: &'a str, accept: &'a str) -> Self {
+        Self {
+            method: Method::GET,
+            path,
+            accept,
+            body: None,
+        }
+    }
+
+    pub fn write(method: Method, path: &'a str, body: &'a Value) -> Self {
+        Self {
+            method,
+            body: Some(body),
+            ..Self::get(path, JSON)
+        }
+    }
+}
+
+/// A whole response.
+pub struct Answer {
+    pub status: StatusCode,
+    pub body: Bytes,
+}
+
+impl Answer {
+    pub fn json<T: DeserializeOwned>(&self) -> anyhow::Result<T> {
+        ensure!(self.status.is_success(), "{}", self.complaint());
+        Ok(serde_json::from_slice(&self.body)?)
+    }
+
+    /// What a failure says, for people.
+    pub fn complaint(&self) -> String {
+        let in_protobuf = crate::protobuf::unwrap_envelope(&self.body);
+        let in_protobuf = in_protobuf.map(|status| crate::protobuf::text(status, &[3]));
+        let status: Value = serde_json::from_slice(&self.body).unwrap_or_default();
+        match in_protobuf.as_deref().or(status["message"].as_str()) {
+            Some(message) => format!("{}: {message}", self.status),
+            None => self.status.to_string(),
+        }
+    }
+}
+
+impl Server {
+    pub fn new(
+        url: &str,
+        security: Security,
+        credentials: Arc<ArcSwap<Credentials>>,
+    ) -> anyhow::Result<Self> {
+        let malformed = || format!("kube-apiserver's address {url:?} is not https://HOST[:PORT]");
+        let uri: Uri = url.trim().parse().with_context(malformed)?;
+        let is_plain = uri.path() == "/" && uri.query().is_none();
+        ensure!(uri.scheme_str() == Some("https") && is_plain, malformed());
+        let host = uri.host().with_context(malformed)?;
+        let authority = format!("{host}:{}", uri.port_u16().unwrap_or(443));
+        Ok(Self {
+            url: format!("https://{authority}"),
+            authority: authority.parse()?,
+            is_ready: AtomicBool::new(false),
+            security,
+            credentials,
+            pools: Default::default(),
+        })
+    }
+
+    pub fn uri(&self, path: PathAndQuery) -> Uri {
+        let uri = Uri::builder().scheme(Scheme::HTTPS);
+        let uri = uri.authority(self.authority.clone()).path_and_query(path);
+        uri.build().expect("it has all three parts")
+    }
+
+    /// Makes a request as the cache itself.
+    pub async fn ask(&self, query: Query<'_>) -> anyhow::Result<Answer> {
+        let connection = self.connection(Lane::Own).await?;
+        let mut request = self.request(&query)?;
+        if let Some(token) = &connection.credentials.authorization {
+            request.headers_mut().insert(AUTHORIZATION, token.clone());
+        }
+        exchange(&connection.sender, request).await
+    }
+
+    pub(super) fn request(&self, query: &Query<'_>) -> anyhow::Result<Request<Body>> {
+        let content_type = match query.method {
+            Method::PATCH => "application/merge-patch+json",
+            _ => JSON,
+        };
+        let request = Request::builder()
+            .method(&query.method)
+            .uri(self.uri(query.path.parse()?))
+            .header(USER_AGENT, concat!("tidemark/", env!("CARGO_PKG_VERSION")))
+            .header(ACCEPT, query.accept);
+        Ok(match query.body {
+            Some(body) => request
+                .header(CONTENT_TYPE, content_type)
+                .body(body.to_string().into()),
+            None => request.body(Body::empty()),
+        }?)
+    }
+
+    /// A connection with room for one more stream, which is taken for as long as the result is held.
+    pub async fn connection(&self, lane: Lane) -> anyhow::Result<Arc<Connection>> {
+        let pool = &self.pools[lane as usize];
+        if let Some(connection) = self.spare_connection(pool) {
+            return Ok(connection);
+        }
+        let asked = Instant::now();
+        let mut failure = pool.dialing.lock().await;
+        if let Some(connection) = self.spare_connection(pool) {
+            return Ok(connection);
+        }
+        if let Some((_, why)) = failure.as_ref().filter(|(when, _)| *when >= asked) {
+            return Err(anyhow!("{why}"));
+        }
+        let dialed = timeout(CONNECT_TIMEOUT, Box::pin(self.dial(lane))).await;
+        let dialed = dialed.unwrap_or_else(|_| Err(anyhow!("{} does not answer", self.url)));
+        let connection = dialed.inspect_err(|why| {
+            *failure = Some((Instant::now(), format!("{why:#}")));
+            self.is_ready.store(false, Relaxed);
+        })?;
+        pool.connections.lock().push(connection.clone());
+        Ok(connection)
+    }
+
+    fn spare_connection(&self, pool: &Pool) -> Option<Arc<Connection>> {
+        let credentials = self.credentials.load();
+        let mut connections = pool.connections.lock();
+        // kube-apiserver checks a certificate's expiry at every request, not only in the handshake.
+        connections.retain(|connection| {
+            !connection.sender.is_closed() && Arc::ptr_eq(&connection.credentials, &credentials)
+        });
+        let has_room = |one: &&Arc<Connection>| Arc::strong_count(one) <= STREAMS_PER_CONNECTION;
+        connections.iter().rev().find(has_room).cloned()
+    }
+
+    /// Lets no new request use a connection on which one has failed.
+    pub fn retire(&self, lane: Lane, failed: &Arc<Connection>) {
+        let mut connections = self.pools[lane as usize].connections.lock();
+        connections.retain(|connection| !Arc::ptr_eq(connection, failed));
+    }
+
+    async fn dial(&self, lane: Lane) -> anyhow::Result<Arc<Connection>> {
+        let credentials = self.credentials.load_full();
+        let stream = self.open(&credentials, lane, b"h2").await?;
+        let (sender, driver) = http2::Builder::new(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            // Room for every stream's window, so that callers who do not read stop nobody else.
+            .initial_connection_window_size(STREAM_WINDOW_BYTES * 128)
+            .max_header_list_size(1 << 20)
+            .keep_alive_interval(PING_INTERVAL)
+            .keep_alive_timeout(PING_TIMEOUT)
+            .keep_alive_while_idle(true)
+            .handshake(TokioIo::new(stream))
+            .await?;
+        tokio::spawn(driver);
+        let identity_headers = match lane {
+            Lane::FrontProxy => Some(IdentityHeaders::confirm(self, &sender).await?),
+            Lane::Own | Lane::Bare => None,
+        };
+        Ok(Arc::new(Connection {
+            sender,
+            identity_headers,
+            credentials,
+        }))
+    }
+
+    /// An HTTP/1.1 connection for one request that may switch protocols. It shows the same
+    /// certificate as `like`, whose identity headers therefore hold for it.
+    pub async fn dial_for_upgrade(
+        &self,
+        lane: Lane,
+        like: &Connection,
+    ) -> anyhow::Result<http1::SendRequest<Body>> {
+        let opening = self.open(&like.credentials, lane, b"http/1.1");
+        let stream = timeout(CONNECT_TIMEOUT, opening).await??;
+        let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
+        tokio::spawn(driver.with_upgrades());
+        Ok(sender)
+    }
+
+    async fn open(
+        &self,
+        credentials: &Credentials,
+        lane: Lane,
+        protocol: &[u8],
+    ) -> anyhow::Result<impl Io + use<>> {
+        let host = self.authority.host().trim_matches(['[', ']']);
+        let name = credentials.contents.kubeconfig.server_name.as_deref();
+        let name = ServerName::try_from(name.unwrap_or(host).to_owned())?;
+        let socket = self.security.connect_tcp(&self.url).await?;
+        let connector = TlsConnector::from(credentials.tls(lane, protocol));
+        let stream = connector.connect(name, socket).await;
+        stream.with_context(|| format!("the TLS handshake with {} failed", self.url))
+    }
+}
+
+pub(super) async fn exchange(
+    sender: &http2::SendRequest<Body>,
+    request: Request<Body>,
+) -> anyhow::Result<Answer> {
+    let answering = async {
+        let response = sender.clone().send_request(request).await?;
+        Ok(Answer {
+            status: response.status(),
+            body: response.into_body().collect().await?.to_bytes(),
+        })
+    };
+    let answer = timeout(ANSWER_TIMEOUT, answering).await;
+    answer.context("kube-apiserver did not answer in time")?
+}

@@ -1,0 +1,229 @@
+//! Recognises the reads that memory may answer, and names them as kube-apiserver's authorizers do.
+//!
+//! The rights that are checked must be those of the objects that the cache then sends. So anything
+//! that the two servers might parse differently is not recognised, and goes to kube-apiserver.
+
+use http::header::{ACCEPT, UPGRADE};
+use http::request::Parts;
+use http::{HeaderName, Method};
+
+use crate::memory::resource_name;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Verb {
+    #[default]
+    Get,
+    List,
+    Watch,
+}
+
+impl Verb {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Get => "get",
+            Self::List => "list",
+            Self::Watch => "watch",
+        }
+    }
+}
+
+/// A get, list or watch. Whatever the request does not name is empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Attributes {
+    pub verb: Verb,
+    pub group: String,
+    pub version: String,
+    pub plural: String,
+    /// The namespace in the path. A namespace that is got by name counts as lying in itself.
+    pub namespace: String,
+    /// The name in the path, or the one that the field selector demands.
+    pub name: String,
+    pub field_selector: String,
+    pub label_selector: String,
+}
+
+impl Attributes {
+    pub fn of(request: &Parts) -> Option<Self> {
+        let is_special =
+            |name: &HeaderName| name == UPGRADE || name.as_str().starts_with("impersonate-");
+        if request.method != Method::GET || request.headers.keys().any(is_special) {
+            return None;
+        }
+        let mut attributes = Self::from_path(request.uri.path())?;
+        attributes.read_query(request.uri.query().unwrap_or_default())?;
+        Some(attributes)
+    }
+
+    fn from_path(path: &str) -> Option<Self> {
+        let segments: Vec<&str> = path.split('/').skip(1).collect();
+        let is_odd = |segment: &&str| matches!(*segment, "" | "." | "..") || segment.contains('%');
+        if segments.iter().any(is_odd) {
+            return None;
+        }
+        let (group, version, rest) = match &segments[..] {
+            ["api", version, rest @ ..] => ("", *version, rest),
+            ["apis", group, version, rest @ ..] => (*group, *version, rest),
+            _ => return None,
+        };
+        let (namespace, plural, name) = match *rest {
+            ["watch" | "proxy", ..] | ["namespaces", _, "status" | "finalize", ..] => return None,
+            ["namespaces", name] => (name, "namespaces", name),
+            ["namespaces", namespace, plural] => (namespace, plural, ""),
+            ["namespaces", namespace, plural, name] => (namespace, plural, name),
+            [plural] => ("", plural, ""),
+            [plural, name] => ("", plural, name),
+            _ => return None,
+        };
+        // With a dot, "leases.coordination.k8s.io" in the core group would name the real leases.
+        (!plural.contains('.')).then(|| Self {
+            verb: if name.is_empty() {
+                Verb::List
+            } else {
+                Verb::Get
+            },
+            group: group.into(),
+            version: version.into(),
+            plural: plural.into(),
+            namespace: namespace.into(),
+            name: name.into(),
+            ..Self::default()
+        })
+    }
+
+    fn read_query(&mut self, query: &str) -> Option<()> {
+        // Go drops a pair that holds a semicolon or a broken escape.
+        let is_escape = |rest: &str| {
+            rest.len() >= 2 && rest.bytes().take(2).all(|byte| byte.is_ascii_hexdigit())
+        };
+        if query.contains(';') || !query.split('%').skip(1).all(is_escape) {
+            return None;
+        }
+        let mut seen = Vec::new();
+        for (option, value) in form_urlencoded::parse(query.as_bytes()) {
+            match &*option {
+                _ if seen.contains(&option) => return None,
+                "watch" | "fieldSelector" | "labelSelector" if self.verb == Verb::Get => {
+                    return None;
+                }
+                "watch" if value != "0" && !value.eq_ignore_ascii_case("false") => {
+                    self.verb = Verb::Watch;
+                }
+                "fieldSelector" => self.field_selector = value.into_owned(),
+                "labelSelector" => self.label_selector = value.into_owned(),
+                "pretty" => return None,
+                _ => {}
+            }
+            seen.push(option);
+        }
+        let is_plain = |byte: u8| byte.is_ascii_graphic() && !b"\\%".contains(&byte);
+        if !self.field_selector.bytes().all(is_plain) {
+            return None;
+        }
+        if self.verb != Verb::Get {
+            let names: Vec<_> = self.required("metadata.name").collect();
+            match names[..] {
+                [] => {}
+                [name] if !matches!(name, "." | "..") && !name.contains(['/', '=']) => {
+                    self.name = name.to_owned();
+                }
+                _ => return None,
+            }
+        }
+        Some(())
+    }
+
+    /// The values that the field selector demands of `field`.
+    pub fn required<'a>(&'a self, field: &'a str) -> impl Iterator<Item = &'a str> {
+        self.field_selector.split(',').filter_map(move |term| {
+            let value = term.strip_prefix(field)?.strip_prefix('=')?;
+            Some(value.strip_prefix('=').unwrap_or(value))
+        })
+    }
+
+    pub fn resource(&self) -> String {
+        resource_name(&self.group, &self.plural)
+    }
+
+    /// Whether kube-apiserver has this path for a kind of that scope.
+    pub fn fits_scope(&self, namespaced: bool) -> bool {
+        match (namespaced, self.verb) {
+            (true, Verb::Get) => !self.namespace.is_empty(),
+            (true, _) => true,
+            (false, Verb::Get) if self.plural == "namespaces" => self.namespace == self.name,
+            (false, _) => self.namespace.is_empty(),
+        }
+    }
+}
+
+/// Whether the request accepts a table, whose columns are up to kube-apiserver's release.
+pub fn wants_table(request: &Parts) -> bool {
+    let mut accepted = request.headers.get_all(ACCEPT).iter();
+    accepted.any(|value| {
+        value
+            .to_str()
+            .map_or(true, |text| text.contains("as=Table"))
+    })
+}
+
+pub fn continue_token(request: &Parts) -> Option<String> {
+    let mut options = form_urlencoded::parse(request.uri.query()?.as_bytes());
+    let (_, token) = options.find(|(option, _)| option == "continue")?;
+    Some(token.into_owned())
+}
+
+#[cfg(test)]
+pub mod tests {
+    use super::*;
+
+    pub fn of(uri: &str) -> Option<Attributes> {
+        Attributes::of(&http::Request::get(uri).body(()).unwrap().into_parts().0)
+    }
+
+    #[test]
+    fn reads_are_named_as_kube_apiserver_names_them() {
+        for (uri, expected) in [
+            ("/api/v1/pods?watch=false", "list pods /"),
+            ("/api/v1/namespaces/a/pods/b", "get pods a/b"),
+            ("/api/v1/namespaces/a", "get namespaces a/a"),
+            (
+                "/apis/apps/v1/namespaces/a/deployments?watch",
+                "watch deployments.apps a/",
+            ),
+            (
+                "/api/v1/nodes?fieldSelector=a%3Db,metadata.name%3D%3Dn",
+                "list nodes /n",
+            ),
+            (
+                "/api/v1/nodes?fieldSelector=metadata.name!%3Dn",
+                "list nodes /",
+            ),
+        ] {
+            let read = of(uri).unwrap();
+            let (verb, resource) = (read.verb.as_str(), read.resource());
+            let named = format!("{verb} {resource} {}/{}", read.namespace, read.name);
+            assert_eq!(named, expected);
+        }
+    }
+
+    #[test]
+    fn whatever_two_servers_might_read_differently_is_not_recognised() {
+        for uri in [
+            "/apis",
+            "/api/v1/watch/pods",
+            "/api/v1/pods/",
+            "/api/v1/leases.coordination.k8s.io",
+            "/api/v1/namespaces/a/pods/b/log",
+            "/api/v1/namespaces/a/status",
+            "/api/v1/namespaces/a%2Fb/secrets",
+            "/api/v1/namespaces/a/secrets/b?watch=1",
+            "/api/v1/secrets?watch=0&watch=1",
+            "/api/v1/secrets?fieldSelector=metadata.name=a;",
+            "/api/v1/secrets?fieldSelector=metadata.name=a%zz",
+            "/api/v1/secrets?fieldSelector=metadata.name=+a",
+            "/api/v1/secrets?fieldSelector=type=x%5C,metadata.name=a",
+            "/api/v1/secrets?fieldSelector=metadata.name=a,metadata.name=b",
+        ] {
+            assert_eq!(of(uri), None, "{uri}");
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! An audit log of what is answered from memory, as kube-apiserver writes one at level Metadata.
+
+use std::fs::{File, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::time::SystemTime;
+
+use anyhow::Context;
+use axum::body::Body;
+use http::header::USER_AGENT;
+use http::request::Parts;
+use http::{HeaderValue, Response};
+use prometheus_client::metrics::counter::Counter;
+use serde_json::{Map, Value, json};
+use tidemark_net::Peer;
+
+use crate::attributes::{Attributes, Verb};
+use crate::caller::User;
+
+const AUDIT_ID: &str = "audit-id";
+/// Twice the watches of a large fleet that comes back at once: about 100 MB.
+const MAX_QUEUED_EVENTS: usize = 100_000;
+const MAX_EVENTS_PER_WRITE: usize = 1024;
+
+#[derive(Clone)]
+pub struct AuditLog {
+    queue: SyncSender<String>,
+    lost: Counter,
+}
+
+/// A request whose response has begun. Dropping it logs that the response is complete.
+pub struct Audited {
+    log: AuditLog,
+    /// The event as a JSON object, without its stage.
+    event: String,
+}
+
+impl AuditLog {
+    pub fn open(path: &Path, lost: Counter) -> anyhow::Result<Self> {
+        let path = match path.to_str() {
+            Some("-") => None,
+            _ => Some(path.to_owned()),
+        };
+        if let Some(path) = &path {
+            append_to(path)
+                .with_context(|| format!("cannot use --audit-log-path {}", path.display()))?;
+        }
+        let (queue, events) = sync_channel(MAX_QUEUED_EVENTS);
+        let counter = lost.clone();
+        std::thread::Builder::new()
+            .name("audit-log".into())
+            .spawn(move || keep_writing(path, &events, &counter))?;
+        Ok(Self { queue, lost })
+    }
+
+    /// Notes an allowed read, and gives its response the event's ID.
+    pub fn begin(
+        &self,
+        (peer, request, arrived): (&Peer, &Parts, SystemTime),
+        user: &User,
+        read: &Attributes,
+        response: &mut Response<Body>,
+    ) -> Audited {
+        let header = |name| {
+            request
+                .headers
+                .get(name)
+                .and_then(|value| value.to_str().ok())
+        };
+        let fresh_id = || {
+            uuid::Builder::from_random_bytes(rand::random())
+                .into_uuid()
+                .to_string()
+        };
+        let id = header(AUDIT_ID).map_or_else(fresh_id, str::to_owned);
+        let id_header = HeaderValue::from_str(&id).expect("it was a header, or is a UUID");
+        response.headers_mut().insert(AUDIT_ID, id_header);
+
+        let address = peer.address.ip().to_canonical().to_string();
+        let proxies = header("x-forwarded-for")
+            .into_iter()
+            .flat_map(|list| list.split(','));
+        let object = [
+            ("resource", &read.plural),
+            ("namespace", &read.namespace),
+            ("name", &read.name),
+            ("apiGroup", &read.group),
+            ("apiVersion", &read.version),
+        ];
+        let object = object.into_iter().filter(|(_, value)| !value.is_empty());
+        let event = json!({
+            "kind": "Event", "apiVersion": "audit.k8s.io/v1", "level": "Metadata", "auditID": id,
+            "requestURI": request.uri.path_and_query().map(|uri| uri.as_str()),
+            "verb": read.verb.as_str(),
+            "user": user,
+            "sourceIPs": Vec::from_iter(proxies.map(str::trim).chain([&*address])),
+            "userAgent": header(USER_AGENT.as_str()).unwrap_or_default(),
+            "objectRef": Map::from_iter(object.map(|(key, value)| (key.into(), Value::from(&**value)))),
+            "responseStatus": {"metadata": {}, "code": response.status().as_u16()},
+            "requestReceivedTimestamp": humantime::format_rfc3339_micros(arrived).to_string(),
+            "annotations": {"authorization.k8s.io/decision": "allow"},
+        });
+        let audited = Audited {
+            log: self.clone(),
+            event: event.to_string(),
+        };
+        if read.verb == Verb::Watch {
+            audited.log_stage("ResponseStarted");
+        }
+        audited
+    }
+}
+
+impl Audited {
+    fn log_stage(&self, stage: &str) {
+        let now = humantime::format_rfc3339_micros(SystemTime::now());
+        let members = self.event.strip_suffix('}').expect("it is an object");
+        let line = format!("{members},\"stage\":\"{stage}\",\"stageTimestamp\":\"{now}\"}}\n");
+        if self.log.queue.try_send(line).is_err() {
+            self.log.lost.inc();
+        }
+    }
+}
+
+impl Drop for Audited {
+    fn drop(&mut self) {
+        self.log_stage("ResponseComplete");
+    }
+}
+
+fn append_to(path: &Path) -> std::io::Result<File> {
+    OpenOptions::new()
+        .append(true)
+        .create(true)
+        .mode(0o600)
+        .open(path)
+}
+
+/// The file is opened for each write, so that it can be rotated by moving it away.
+fn keep_writing(path: Option<PathBuf>, events: &Receiver<String>, lost: &Counter) {
+    let mut is_failing = false;
+    while let Ok(first) = events.recv() {
+        let waiting = events.try_iter().take(MAX_EVENTS_PER_WRITE);
+        let lines = Vec::from_iter(std::iter::once(first).chain(waiting));
+        let written = match &path {
+            Some(path) => {
+                append_to(path).and_then(|mut file| file.write_all(lines.concat().as_bytes()))
+            }
+            None => std::io::stdout().write_all(lines.concat().as_bytes()),
+        };
+        if let Err(error) = &written {
+            lost.inc_by(lines.len() as u64);
+            if !is_failing {
+                tracing::warn!(%error, "cannot write the audit log");
+            }
+        }
+        is_failing = written.is_err();
+    }
+}

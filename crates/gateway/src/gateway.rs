@@ -1,0 +1,260 @@
+//! Chooses the way of each request: from memory, on to kube-apiserver, or refused.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use axum::body::Body;
+use futures::FutureExt;
+use http::request::Parts;
+use http::{Request, Response, StatusCode};
+use prometheus_client::registry::Registry;
+use tidemark_net::{Peer, Security};
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use crate::apiservers::{ApiServers, ServerReport};
+use crate::attributes::{Attributes, Verb, continue_token, wants_table};
+use crate::audit::AuditLog;
+use crate::body::Followed;
+use crate::caller::Credential;
+use crate::forward::forward;
+use crate::kinds::{KindReport, Route, Routes, Way};
+use crate::memory::SharedMemory;
+use crate::metrics::{Exporter, Metrics};
+use crate::refusal::Refusal;
+use crate::rights::Rights;
+use crate::{Memory, Options};
+
+/// A cache's front towards Kubernetes' clients.
+pub struct Gateway {
+    pub(crate) metrics: Metrics,
+    memory: SharedMemory,
+    servers: Arc<ApiServers>,
+    routes: Arc<Routes>,
+    rights: Rights,
+    audit: Option<AuditLog>,
+    /// Dropping it stops the checks of kube-apiserver and of the kinds.
+    _upkeep: JoinSet<()>,
+}
+
+/// The gateway's condition, for `tidemark status`.
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct Report {
+    /// Each kube-apiserver.
+    pub apiservers: Vec<ServerReport>,
+    /// Each kind that can be listed.
+    pub kinds: Vec<KindReport>,
+}
+
+enum Outcome {
+    Answered(Response<Body>),
+    PassOn {
+        /// A label for the metrics.
+        why: &'static str,
+        /// Cancelled when the same request would be answered from memory.
+        until: Option<CancellationToken>,
+    },
+}
+
+impl Outcome {
+    fn pass_on(why: &'static str) -> Self {
+        Self::PassOn { why, until: None }
+    }
+}
+
+impl Gateway {
+    /// Reads the credentials, and starts following kube-apiserver and its kinds.
+    pub fn start(
+        options: &Options,
+        security: &Security,
+        memory: Arc<dyn Memory>,
+    ) -> anyhow::Result<Arc<Self>> {
+        let metrics = Metrics::default();
+        let servers = Arc::new(ApiServers::new(options, security)?);
+        let open_log = |path| AuditLog::open(path, metrics.audit_events_lost.clone());
+        let audit = options
+            .audit_log_path
+            .as_deref()
+            .map(open_log)
+            .transpose()?;
+        let routes = Arc::new(Routes::new(memory.clone()));
+        let authorizers = options.authorization_mode.clone();
+        let rights = Rights::new(
+            authorizers,
+            &servers,
+            memory.clone(),
+            routes.clone(),
+            &metrics,
+        );
+        let mut upkeep = JoinSet::new();
+        let checked = servers.clone();
+        upkeep.spawn(async move { checked.keep_checking().await });
+        upkeep.spawn(crate::kinds::follow(
+            servers.clone(),
+            memory.clone(),
+            routes.clone(),
+        ));
+        Ok(Arc::new(Self {
+            metrics,
+            memory,
+            servers,
+            routes,
+            rights,
+            audit,
+            _upkeep: upkeep,
+        }))
+    }
+
+    /// Adds the gateway's metrics to `registry`.
+    pub fn register(self: &Arc<Self>, registry: &mut Registry) {
+        registry.register_collector(Box::new(Exporter(self.clone())));
+    }
+
+    /// The present condition.
+    pub fn report(&self) -> Report {
+        Report {
+            apiservers: self.servers.reports.borrow().clone(),
+            kinds: self.routes.report(),
+        }
+    }
+
+    /// Ready means that callers can be passed on, and that no read waits for a comparison.
+    pub fn check_ready(&self) -> Result<(), String> {
+        let servers = self.servers.reports.borrow();
+        if servers.iter().all(|server| server.problem.is_some()) {
+            let problem = servers.first().and_then(|server| server.problem.as_deref());
+            return Err(format!(
+                "cannot use kube-apiserver: {}",
+                problem.unwrap_or("it has not answered yet")
+            ));
+        }
+        self.routes.check_started()
+    }
+
+    /// Answers any request of the Kubernetes API.
+    pub async fn respond(&self, peer: &Peer, request: Request<Body>) -> Response<Body> {
+        let (request, body) = request.into_parts();
+        let answer = self.try_respond(peer, &request, body).await;
+        answer.unwrap_or_else(|refusal| {
+            let response = Response::from(refusal);
+            let why = response.status().canonical_reason().unwrap_or_default();
+            self.metrics.count_request("refused", why);
+            response
+        })
+    }
+
+    /// The refusal of a caller who may not see the cache's own metrics and status. As on a cache
+    /// that stands alone, any trusted certificate will do.
+    pub async fn guard_monitoring(&self, peer: &Peer, request: &Parts) -> Option<Response<Body>> {
+        let checking = async {
+            let caller = Credential::of(&peer.certificate, &request.headers)?;
+            let is_allowed = match (&caller, self.rights.authenticate(&caller).await?) {
+                (Credential::Certified(_), _) => true,
+                (_, Some(user)) => self.rights.reviews.may_get_path(&user, "/metrics").await?,
+                (Credential::Bearer(_), None) => return Err(Refusal::Unauthorized),
+                (Credential::Anonymous, None) => false,
+            };
+            is_allowed.then_some(()).ok_or(Refusal::Forbidden)
+        };
+        checking.await.err().map(Response::from)
+    }
+
+    async fn try_respond(
+        &self,
+        peer: &Peer,
+        request: &Parts,
+        body: Body,
+    ) -> Result<Response<Body>, Refusal> {
+        let caller = Credential::of(&peer.certificate, &request.headers)?;
+        let read = Attributes::of(request);
+        let outcome = match &read {
+            Some(_) if wants_table(request) => Outcome::pass_on("table"),
+            Some(read) => self.try_memory(peer, &caller, request, read).await?,
+            None => Outcome::pass_on("not a plain read"),
+        };
+        let (why, until) = match outcome {
+            Outcome::Answered(response) => return Ok(response),
+            Outcome::PassOn { why, until } => (why, until),
+        };
+        let passing = forward(&self.servers, peer, &caller, request, body);
+        let (response, stream) = Box::pin(passing).await?;
+        self.metrics.count_request(Way::PassedOn.as_str(), why);
+        let verb = read.map_or(Verb::Get, |read| read.verb);
+        let connection = peer.connection.clone();
+        let end_of_watch = async move {
+            let moved = until.map(|until| until.child_token()).unwrap_or_default();
+            moved.run_until_cancelled(connection.closing()).await;
+        };
+        let is_watch = verb == Verb::Watch && response.status().is_success();
+        Ok(response.map(|body| {
+            Body::new(Followed {
+                body,
+                bytes: (verb != Verb::Get).then(|| self.metrics.read_bytes(Way::PassedOn.as_str())),
+                end_of_watch: is_watch.then(|| end_of_watch.boxed()),
+                _held: stream,
+            })
+        }))
+    }
+
+    async fn try_memory(
+        &self,
+        peer: &Peer,
+        caller: &Credential,
+        request: &Parts,
+        read: &Attributes,
+    ) -> Result<Outcome, Refusal> {
+        let arrived = SystemTime::now();
+        // A kind that is known to go to kube-apiserver needs no review.
+        let user = match self.routes.find_now(read) {
+            Some(Route::PassOn { until }) => return self.pass_kind_on(request, until),
+            _ => self.rights.authenticate(caller).await?,
+        };
+        let Some(user) = user else {
+            return Ok(Outcome::pass_on("not authenticated"));
+        };
+        let until = match self.routes.find(read).await? {
+            Route::Memory { until } => until,
+            Route::PassOn { until } => return self.pass_kind_on(request, until),
+        };
+        if !self.rights.may_read(&user, read).await? {
+            return Ok(Outcome::pass_on("not allowed"));
+        }
+        let mut response = self.memory.read(peer, &user.name, request).await;
+        if !is_final(response.status()) {
+            return Ok(Outcome::pass_on("not supported"));
+        }
+        self.metrics
+            .count_request(Way::Memory.as_str(), read.verb.as_str());
+        let audit =
+            |log: &AuditLog| log.begin((peer, request, arrived), &user, read, &mut response);
+        let audited = self.audit.as_ref().map(audit);
+        let is_watch = read.verb == Verb::Watch && response.status().is_success();
+        Ok(Outcome::Answered(response.map(|body| {
+            Body::new(Followed {
+                body,
+                bytes: (read.verb != Verb::Get)
+                    .then(|| self.metrics.read_bytes(Way::Memory.as_str())),
+                // A child, so that the watchers of a kind do not contend for one lock at each event.
+                end_of_watch: is_watch.then(|| until.child_token().cancelled_owned().boxed()),
+                _held: audited,
+            })
+        })))
+    }
+
+    fn pass_kind_on(
+        &self,
+        request: &Parts,
+        until: Option<CancellationToken>,
+    ) -> Result<Outcome, Refusal> {
+        match continue_token(request) {
+            Some(token) if self.memory.is_own_token(&token) => Err(Refusal::ContinueExpired),
+            _ => Ok(Outcome::PassOn { why: "kind", until }),
+        }
+    }
+}
+
+/// Any other status means that the cache does not understand an option, a format or a stored
+/// value, which kube-apiserver may.
+fn is_final(status: StatusCode) -> bool {
+    matches!(status.as_u16(), 200 | 404 | 410 | 429 | 504)
+}

@@ -1,0 +1,26 @@
+//! Stands in front of kube-apiserver: answers what the cache can prove, and passes on the rest.
+//!
+//! [`Gateway::respond`] takes every request. It answers a get, list or watch from a [`Memory`] only
+//! if the kind has been shown equal to kube-apiserver's and the caller is known to be allowed.
+//! Everything else goes to kube-apiserver as the caller, so that each refusal is kube-apiserver's own.
+
+mod apiservers;
+mod attributes;
+mod audit;
+mod body;
+mod caller;
+mod forward;
+mod gateway;
+mod kinds;
+mod memory;
+mod metrics;
+mod options;
+mod protobuf;
+mod refusal;
+mod rights;
+
+pub use apiservers::ServerReport;
+pub use gateway::{Gateway, Report};
+pub use kinds::{KindReport, Way};
+pub use memory::{Kind, Memory, Position, State};
+pub use options::{Authorizer, Options};

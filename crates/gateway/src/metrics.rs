@@ -1,0 +1,113 @@
+//! What the gateway counts.
+
+use std::fmt;
+use std::sync::Arc;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+
+use crate::Gateway;
+
+type ByOneLabel = Family<[(&'static str, &'static str); 1], Counter>;
+
+#[derive(Default)]
+pub struct Metrics {
+    pub requests: Family<[(&'static str, &'static str); 2], Counter>,
+    pub read_bytes: ByOneLabel,
+    pub reviews: ByOneLabel,
+    pub local_decisions: Counter,
+    pub audit_events_lost: Counter,
+}
+
+impl Metrics {
+    pub fn count_request(&self, way: &'static str, why: &'static str) {
+        self.requests
+            .get_or_create(&[("way", way), ("why", why)])
+            .inc();
+    }
+
+    pub fn read_bytes(&self, way: &'static str) -> Counter {
+        self.read_bytes.get_or_create(&[("way", way)]).clone()
+    }
+
+    pub fn reviews(&self, sort: &'static str) -> Counter {
+        self.reviews.get_or_create(&[("review", sort)]).clone()
+    }
+}
+
+/// Writes the counters out, with the way of each kind and the condition of each kube-apiserver.
+pub struct Exporter(pub Arc<Gateway>);
+
+impl fmt::Debug for Exporter {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Exporter")
+    }
+}
+
+impl Collector for Exporter {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let (metrics, report) = (&self.0.metrics, self.0.report());
+        let kinds = Family::<[(&str, String); 4], Gauge>::default();
+        for kind in report.kinds {
+            let labels = [
+                ("resource", kind.resource),
+                ("version", kind.version),
+                ("way", kind.way.as_str().to_owned()),
+                ("reason", kind.reason),
+            ];
+            kinds.get_or_create(&labels).set(1);
+        }
+        let servers = Family::<[(&str, String); 1], Gauge>::default();
+        for server in report.apiservers {
+            let is_usable = server.problem.is_none();
+            servers
+                .get_or_create(&[("url", server.url)])
+                .set(is_usable.into());
+        }
+        let all: [(&str, &str, &dyn EncodeMetric); 7] = [
+            (
+                "kind",
+                "One for each kind, with the way that its reads go and the reason.",
+                &kinds,
+            ),
+            (
+                "apiserver_up",
+                "Whether a kube-apiserver is ready and takes our credentials.",
+                &servers,
+            ),
+            (
+                "requests",
+                "Requests, by the way that they went and why.",
+                &metrics.requests,
+            ),
+            (
+                "read_bytes",
+                "Bytes of lists and watches, by the way that they went.",
+                &metrics.read_bytes,
+            ),
+            (
+                "reviews",
+                "Reviews sent to kube-apiserver.",
+                &metrics.reviews,
+            ),
+            (
+                "local_decisions",
+                "Reads allowed by the cache's own copy of the rules.",
+                &metrics.local_decisions,
+            ),
+            (
+                "audit_events_lost",
+                "Audit events that could not be written.",
+                &metrics.audit_events_lost,
+            ),
+        ];
+        for (name, help, metric) in all {
+            let name = format!("tidemark_gateway_{name}");
+            metric.encode(encoder.encode_descriptor(&name, help, None, metric.metric_type())?)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,52 @@
+//! The flags that put a cache in front of kube-apiserver.
+
+use std::path::PathBuf;
+
+/// Without `--kubeconfig`, a cache stands on its own.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[group(id = "gateway")]
+#[command(next_help_heading = "In front of kube-apiserver", about = None, long_about = None)]
+pub struct Options {
+    /// Where kube-apiserver is, and who the cache itself is there
+    #[arg(long, value_name = "FILE", requires_all = ["proxy_client_cert", "proxy_client_key"])]
+    pub kubeconfig: Option<PathBuf>,
+    /// A certificate from kube-apiserver's --requestheader-client-ca-file, with which the cache
+    /// speaks for callers that have certificates
+    #[arg(long, value_name = "FILE", requires = "kubeconfig")]
+    pub proxy_client_cert: Option<PathBuf>,
+    /// The key of that certificate
+    #[arg(long, value_name = "FILE", requires = "kubeconfig")]
+    pub proxy_client_key: Option<PathBuf>,
+    /// The kube-apiservers to spread over [default: the kubeconfig's server]
+    #[arg(
+        long,
+        value_name = "URL,..",
+        value_delimiter = ',',
+        requires = "kubeconfig"
+    )]
+    pub apiservers: Vec<String>,
+    /// kube-apiserver's flag of this name, if it lists no other authorizers. The cache then applies
+    /// their rules itself, which spares kube-apiserver a review for each read
+    #[arg(
+        long,
+        value_name = "MODE,..",
+        value_delimiter = ',',
+        ignore_case = true,
+        requires = "kubeconfig"
+    )]
+    pub authorization_mode: Vec<Authorizer>,
+    /// Where to append an audit event for each request that the cache answers itself; - is standard output
+    #[arg(long, value_name = "FILE", requires = "kubeconfig")]
+    pub audit_log_path: Option<PathBuf>,
+}
+
+/// An authorizer of kube-apiserver whose rules the cache can apply itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Authorizer {
+    /// Lets each kubelet read what its pods need
+    #[value(name = "Node")]
+    Node,
+    /// Roles and their bindings
+    #[value(name = "RBAC")]
+    Rbac,
+}

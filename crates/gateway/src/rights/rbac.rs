@@ -1,0 +1,159 @@
+//! The reads that RBAC allows, from an index of the stored roles and bindings.
+
+use std::collections::{BTreeMap, HashMap};
+
+use crate::attributes::Attributes;
+use crate::caller::User;
+use crate::protobuf::{contains, fields, text, unwrap_envelope};
+use crate::{Position, State};
+
+pub const GROUP: &str = "rbac.authorization.k8s.io";
+/// Each is also the directory of its keys.
+pub const PLURALS: [&str; 4] = [
+    "roles",
+    "clusterroles",
+    "rolebindings",
+    "clusterrolebindings",
+];
+
+// Field numbers of a role, of each of its rules, of a binding, and of each of its subjects.
+const RULES: u32 = 2;
+const RULE_VERBS: u32 = 1;
+const RULE_GROUPS: u32 = 2;
+const RULE_RESOURCES: u32 = 3;
+const RULE_NAMES: u32 = 4;
+const SUBJECTS: u32 = 2;
+const ROLE_KIND: &[u32] = &[3, 2];
+const ROLE_NAME: &[u32] = &[3, 3];
+const SUBJECT_KIND: &[u32] = &[1];
+const SUBJECT_NAME: &[u32] = &[3];
+const SUBJECT_NAMESPACE: &[u32] = &[4];
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Subject {
+    User(String),
+    Group(String),
+}
+
+/// A subject, and the namespace in which it is granted a role. An empty one means everywhere.
+type Grantee = (Subject, String);
+
+/// Who is bound to which role. The roles themselves are read from the state when they are needed.
+#[derive(Default)]
+pub struct Bindings {
+    /// The state that the index describes.
+    position: Position,
+    /// For each grantee, the key of each of its bindings and of that binding's role.
+    grants: HashMap<Grantee, BTreeMap<String, String>>,
+    /// The reverse, by the binding's key.
+    grantees: HashMap<String, Vec<Grantee>>,
+}
+
+impl Bindings {
+    /// Whether the index describes exactly this state.
+    pub fn is_at(&self, state: &dyn State) -> bool {
+        state.position() == self.position
+    }
+
+    /// Moves the index to `state`, which is not older than the one that it is at.
+    pub fn catch_up(&mut self, state: &dyn State) {
+        const PREFIXES: [&str; 2] = ["rolebindings/", "clusterrolebindings/"];
+        let changed = PREFIXES.map(|prefix| state.changed_keys(prefix, self.position));
+        let keys = match changed {
+            [Some(namespaced), Some(others)] => [namespaced, others],
+            _ => {
+                *self = Self::default();
+                PREFIXES.map(|prefix| state.keys(prefix))
+            }
+        };
+        for key in keys.iter().flatten() {
+            self.remove(key);
+            if let Some(binding) = state.value(key).as_deref().and_then(unwrap_envelope) {
+                self.insert(key, binding);
+            }
+        }
+        self.position = state.position();
+    }
+
+    fn remove(&mut self, key: &str) {
+        for grantee in self.grantees.remove(key).unwrap_or_default() {
+            let is_last = self.grants.get_mut(&grantee).is_some_and(|grants| {
+                grants.remove(key);
+                grants.is_empty()
+            });
+            if is_last {
+                self.grants.remove(&grantee);
+            }
+        }
+    }
+
+    fn insert(&mut self, key: &str, binding: &[u8]) {
+        let namespaced = key
+            .strip_prefix("rolebindings/")
+            .and_then(|rest| rest.split_once('/'));
+        let (namespace, _) = namespaced.unwrap_or_default();
+        let name = text(binding, ROLE_NAME);
+        let role = match &*text(binding, ROLE_KIND) {
+            "ClusterRole" => format!("clusterroles/{name}"),
+            "Role" => format!("roles/{namespace}/{name}"),
+            _ => return,
+        };
+        let subjects = fields(binding, SUBJECTS).filter_map(|found| subject(found, namespace));
+        let grantees: Vec<_> = subjects
+            .map(|found| (found, namespace.to_owned()))
+            .collect();
+        for grantee in &grantees {
+            let grants = self.grants.entry(grantee.clone()).or_default();
+            grants.insert(key.to_owned(), role.clone());
+        }
+        self.grantees.insert(key.to_owned(), grantees);
+    }
+
+    /// `state` is the one that the index is at, so that bindings and roles existed together.
+    pub fn allows(&self, state: &dyn State, user: &User, read: &Attributes) -> bool {
+        let groups = user.groups.iter().cloned().map(Subject::Group);
+        let subjects = groups.chain([Subject::User(user.name.clone())]);
+        let mut roles = subjects
+            .flat_map(|subject| {
+                [
+                    (subject.clone(), String::new()),
+                    (subject, read.namespace.clone()),
+                ]
+            })
+            .filter_map(|grantee| self.grants.get(&grantee))
+            .flat_map(BTreeMap::values);
+        roles.any(|key| {
+            let role = state.value(key).unwrap_or_default();
+            let mut rules = fields(unwrap_envelope(&role).unwrap_or_default(), RULES);
+            rules.any(|rule| rule_allows(rule, read))
+        })
+    }
+}
+
+fn subject(subject: &[u8], binding_namespace: &str) -> Option<Subject> {
+    let (name, namespace) = (
+        text(subject, SUBJECT_NAME),
+        text(subject, SUBJECT_NAMESPACE),
+    );
+    match &*text(subject, SUBJECT_KIND) {
+        "User" => Some(Subject::User(name)),
+        "Group" => Some(Subject::Group(name)),
+        "ServiceAccount" => {
+            let mut namespaces = [&*namespace, binding_namespace].into_iter();
+            let namespace = namespaces.find(|namespace| !namespace.is_empty())?;
+            Some(Subject::User(format!(
+                "system:serviceaccount:{namespace}:{name}"
+            )))
+        }
+        _ => None,
+    }
+}
+
+fn rule_allows(rule: &[u8], read: &Attributes) -> bool {
+    let lists = |field, value| contains(rule, &[field], value) || contains(rule, &[field], "*");
+    let is_for_any_name = fields(rule, RULE_NAMES).next().is_none();
+    lists(RULE_VERBS, read.verb.as_str())
+        && lists(RULE_GROUPS, &read.group)
+        && lists(RULE_RESOURCES, &read.plural)
+        && (is_for_any_name || contains(rule, &[RULE_NAMES], &read.name))
+}

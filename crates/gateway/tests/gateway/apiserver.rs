@@ -1,0 +1,161 @@
+//! A kube-apiserver with one built-in kind, which notes every request that it gets.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::Request;
+use http::request::Parts;
+use http::{HeaderMap, Response, StatusCode};
+use http_body_util::BodyExt;
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tidemark_net::{Certificate, Peer, Security, Upgrade, serve};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::memory::{REVISION, page};
+
+pub const PODS: &str = "/api/v1/pods";
+pub const REVIEWS: &str = "/apis/authorization.k8s.io/v1/subjectaccessreviews";
+
+/// What a test can change. The defaults give a healthy server that allows everything.
+#[derive(Default)]
+pub struct Script {
+    pub release: String,
+    pub pods: Vec<Value>,
+    /// Added to the revision of lists, as if they came from another etcd.
+    pub revision_offset: i64,
+    pub denies: bool,
+    pub reviews_fail: bool,
+    pub ignores_identity_headers: bool,
+    pub ledger: Value,
+    pub seen: Vec<Seen>,
+}
+
+#[derive(Clone)]
+pub struct Seen {
+    pub uri: String,
+    /// The name in the connection's certificate.
+    pub certificate: Option<String>,
+    pub headers: HeaderMap,
+}
+
+pub struct ApiServer {
+    pub url: String,
+    _stop: DropGuard,
+}
+
+impl ApiServer {
+    pub fn start(security: &Security, script: Arc<Mutex<Script>>) -> Self {
+        let listener = security.bind("127.0.0.1:0").unwrap().open_to_all();
+        let url = format!("https://{}", listener.local_addr());
+        let own_url = url.clone();
+        let routes = axum::Router::new().fallback(async move |request: Request| {
+            let mut response = answer(&script, request).await;
+            response
+                .headers_mut()
+                .insert("served-by", own_url.parse().unwrap());
+            response
+        });
+        let stop = CancellationToken::new();
+        tokio::spawn(stop.clone().run_until_cancelled_owned(serve(
+            listener,
+            routes,
+            CancellationToken::new(),
+        )));
+        Self {
+            url,
+            _stop: stop.drop_guard(),
+        }
+    }
+}
+
+async fn answer(script: &Mutex<Script>, request: Request) -> Response<Body> {
+    let (request, body) = request.into_parts();
+    let peer: &Peer = request.extensions.get().unwrap();
+    let has_certificate = matches!(peer.certificate, Certificate::Trusted(_));
+    script.lock().seen.push(Seen {
+        uri: request.uri.path_and_query().unwrap().to_string(),
+        certificate: has_certificate.then(|| peer.identity.name().to_owned()),
+        headers: request.headers.clone(),
+    });
+    match request.uri.path() {
+        "/echo" => return Response::new(body),
+        "/exec" => return switch_to_echo(),
+        _ => {}
+    }
+    let body = body.collect().await.unwrap().to_bytes();
+    let (status, document) = document(
+        &mut script.lock(),
+        &request,
+        serde_json::from_slice(&body).unwrap_or_default(),
+    );
+    Response::builder()
+        .status(status)
+        .body(document.to_string().into())
+        .unwrap()
+}
+
+fn switch_to_echo() -> Response<Body> {
+    let echo = Upgrade::new(async |io| {
+        let (mut reader, mut writer) = tokio::io::split(io);
+        _ = tokio::io::copy(&mut reader, &mut writer).await;
+    });
+    let response = Response::builder().status(StatusCode::SWITCHING_PROTOCOLS);
+    let response = response
+        .header("connection", "Upgrade")
+        .header("upgrade", "SPDY/3.1");
+    response.extension(echo).body(Body::empty()).unwrap()
+}
+
+fn document(script: &mut Script, request: &Parts, body: Value) -> (u16, Value) {
+    let path = request.uri.path();
+    match path.rsplit('/').next().unwrap() {
+        "version" => (200, json!({"gitVersion": script.release})),
+        "readyz" | "api" | "apis" | "customresourcedefinitions" => (200, json!({})),
+        "v1" => (
+            200,
+            json!({"resources": [{"name": "pods", "storageVersionHash": "xPOwRZ+Yhw8="}]}),
+        ),
+        "extension-apiserver-authentication" => {
+            let data = json!({
+                "requestheader-username-headers": r#"["X-Remote-User"]"#,
+                "requestheader-group-headers": r#"["X-Remote-Group","X-Teams"]"#,
+            });
+            (200, json!({"data": data}))
+        }
+        "tidemark-compared-kinds" => {
+            if let Some(change) = body["data"].get("pods") {
+                script.ledger = change.clone();
+            }
+            (200, json!({"data": {"pods": script.ledger}}))
+        }
+        "selfsubjectreviews" if script.ignores_identity_headers => {
+            (201, json!({"username": "front-proxy"}))
+        }
+        "selfsubjectreviews" => (
+            201,
+            json!({"username": request.headers["x-remote-user"].to_str().unwrap()}),
+        ),
+        "tokenreviews" => {
+            let is_good = body["spec"]["token"] == "good";
+            (
+                201,
+                json!({"status": {"authenticated": is_good, "user": {"username": "robot"}}}),
+            )
+        }
+        "subjectaccessreviews" if script.reviews_fail => (500, json!({})),
+        "subjectaccessreviews" => (201, json!({"status": {"allowed": !script.denies}})),
+        "pods" => (
+            200,
+            page(&script.pods, REVISION + script.revision_offset, request),
+        ),
+        name => match script
+            .pods
+            .iter()
+            .find(|pod| pod["metadata"]["name"] == name)
+        {
+            Some(pod) => (200, pod.clone()),
+            None => (404, json!({})),
+        },
+    }
+}

@@ -1,0 +1,121 @@
+//! A kind comes from memory only while it is shown to be equal.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use http_body_util::BodyExt;
+use tidemark_gateway::{Gateway, Way};
+use tokio::time::timeout;
+
+use crate::apiserver::PODS;
+use crate::world::{World, eventually, get, source};
+
+const FULL_COMPARISON: &str = "/api/v1/pods?limit=500";
+
+fn verdict(gateway: &Gateway) -> (Way, String) {
+    let pods = gateway.report().kinds.remove(0);
+    (pods.way, pods.explanation)
+}
+
+#[tokio::test]
+async fn a_read_is_held_while_the_cache_fills_and_never_passed_on() {
+    let world = World::new(1);
+    world.memory.0.lock().is_filling = true;
+    let (gateway, ann) = (world.start(), world.certified("ann"));
+    let mut read = pin!(get(&gateway, &ann, PODS, &[]));
+    assert!(
+        timeout(Duration::from_millis(500), &mut read)
+            .await
+            .is_err()
+    );
+    assert!(gateway.check_ready().is_err());
+    world.memory.0.lock().is_filling = false;
+    assert_eq!(source(&read.await), "memory");
+    assert!(world.seen(PODS).is_empty());
+}
+
+#[tokio::test]
+async fn one_object_that_differs_on_a_later_page_is_named_and_its_kind_is_passed_on() {
+    let world = World::new(1);
+    world.memory.0.lock().pods = crate::memory::pods(600);
+    world.script.lock().pods = crate::memory::pods(600);
+    world.script.lock().pods[555]["spec"] = "a new default".into();
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    let (way, why) = verdict(&gateway);
+    assert!(way == Way::PassedOn && why.starts_with("a/p555 "), "{why}");
+    assert_eq!(
+        source(&get(&gateway, &ann, PODS, &[]).await),
+        world.servers[0].url
+    );
+    assert_eq!(
+        source(&get(&gateway, &ann, "/api/v1/pods?continue=ours", &[]).await),
+        "410"
+    );
+}
+
+#[tokio::test]
+async fn an_empty_kind_in_another_etcd_is_passed_on() {
+    let world = World::new(1);
+    world.memory.0.lock().pods.clear();
+    world.script.lock().pods.clear();
+    world.script.lock().revision_offset = -90;
+    assert_eq!(
+        world.ready_gateway().await.report().kinds[0].reason,
+        "elsewhere"
+    );
+}
+
+#[tokio::test]
+async fn a_restart_compares_in_full_only_if_the_release_has_changed() {
+    let world = World::new(1);
+    let first = world.ready_gateway().await;
+    eventually("the comparison is recorded", || {
+        !world.script.lock().ledger.is_null()
+    })
+    .await;
+    drop(first);
+    assert_eq!(verdict(&*world.ready_gateway().await).0, Way::Memory);
+    assert_eq!(world.seen(FULL_COMPARISON).len(), 1);
+
+    world.script.lock().release = "v1.2.0".into();
+    world.script.lock().pods[29]["spec"] = "a new default".into();
+    assert_eq!(verdict(&*world.ready_gateway().await).0, Way::PassedOn);
+}
+
+#[tokio::test]
+async fn a_new_release_with_a_new_default_ends_the_watches_until_the_objects_are_rewritten() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    let watch = get(&gateway, &ann, "/api/v1/pods?watch=1", &[]).await;
+    assert_eq!(source(&watch), "memory");
+    world.script.lock().pods[29]["spec"] = "a new default".into();
+    world.script.lock().release = "v1.2.0".into();
+    let ended = timeout(Duration::from_secs(30), watch.into_body().collect()).await;
+    ended
+        .expect("the watch goes on")
+        .expect("the watch was reset");
+    assert_eq!(verdict(&gateway).0, Way::PassedOn);
+
+    world.memory.0.lock().pods[29]["spec"] = "a new default".into();
+    eventually("it comes from memory again", || {
+        verdict(&gateway).0 == Way::Memory
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_newly_written_object_that_differs_is_noticed() {
+    let world = World::new(1);
+    let gateway = world.ready_gateway().await;
+    world.script.lock().pods[3]["status"] = "set on read".into();
+    world.memory.0.lock().written.push("pods/a/p3".into());
+    eventually("it is passed on", || verdict(&gateway).0 == Way::PassedOn).await;
+}
+
+#[tokio::test]
+async fn an_option_that_the_cache_refuses_is_passed_on() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    let response = get(&gateway, &ann, "/api/v1/pods?unknownOption=1", &[]).await;
+    assert_eq!(source(&response), world.servers[0].url);
+}

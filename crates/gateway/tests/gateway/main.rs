@@ -1,0 +1,9 @@
+//! The gateway between a scripted cache and a scripted kube-apiserver. The compatibility suite
+//! tests it with real ones.
+
+mod apiserver;
+mod kinds;
+mod memory;
+mod passing;
+mod rights;
+mod world;

@@ -1,0 +1,122 @@
+//! A cache with one built-in kind.
+
+use std::convert::Infallible;
+
+use axum::body::Body;
+use http::Response;
+use http::request::Parts;
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tidemark_gateway::{Kind, Memory, Position, State};
+use tidemark_net::Peer;
+
+pub const REVISION: i64 = 100;
+
+#[derive(Clone, Default)]
+pub struct Contents {
+    pub is_filling: bool,
+    pub pods: Vec<Value>,
+    /// The keys that count as newly written.
+    pub written: Vec<String>,
+}
+
+#[derive(Default)]
+pub struct FakeMemory(pub Mutex<Contents>);
+
+pub fn pods(count: usize) -> Vec<Value> {
+    let pod = |index| json!({"metadata": {"namespace": "a", "name": format!("p{index}"), "resourceVersion": "7"}});
+    (0..count).map(pod).collect()
+}
+
+/// The page of a list that a request asks for. A continue token is a position.
+pub fn page(items: &[Value], revision: i64, request: &Parts) -> Value {
+    let number = |name: &str| {
+        let mut options = request.uri.query()?.split('&');
+        options.find_map(|option| option.strip_prefix(name)?.parse::<usize>().ok())
+    };
+    let start = number("continue=").unwrap_or(0);
+    let end = number("limit=").map_or(items.len(), |limit| items.len().min(start + limit));
+    let next = (end < items.len()).then(|| end.to_string());
+    json!({"metadata": {"resourceVersion": revision.to_string(), "continue": next}, "items": items[start..end]})
+}
+
+#[async_trait::async_trait]
+impl Memory for FakeMemory {
+    async fn read(&self, _: &Peer, _: &str, request: &Parts) -> Response<Body> {
+        let pods = self.0.lock().pods.clone();
+        let name = request.uri.path().rsplit('/').next().unwrap();
+        let response = Response::builder().header("served-by", "memory");
+        let response = match (
+            request.uri.query(),
+            pods.iter().find(|pod| pod["metadata"]["name"] == name),
+        ) {
+            (Some("unknownOption=1"), _) => response.status(400).body(Body::empty()),
+            (Some("watch=1"), _) => {
+                let silence = futures::stream::pending::<Result<Vec<u8>, Infallible>>();
+                response.body(Body::from_stream(silence))
+            }
+            (_, Some(pod)) => response.body(pod.to_string().into()),
+            (_, None) => response.body(page(&pods, REVISION, request).to_string().into()),
+        };
+        response.unwrap()
+    }
+
+    fn built_in_kinds(&self) -> Vec<Kind> {
+        vec![Kind {
+            version: "v1".into(),
+            kind: "Pod".into(),
+            plural: "pods".into(),
+            namespaced: true,
+            prefix: "pods/".into(),
+            ..Kind::default()
+        }]
+    }
+
+    async fn set_custom_kinds(&self, _: &[Kind]) -> anyhow::Result<()> {
+        anyhow::bail!("the scripted kube-apiserver has no custom kinds")
+    }
+
+    fn state(&self) -> Option<Box<dyn State>> {
+        let contents = self.0.lock().clone();
+        (!contents.is_filling).then(|| Box::new(contents) as _)
+    }
+
+    fn is_own_token(&self, token: &str) -> bool {
+        token == "ours"
+    }
+}
+
+impl State for Contents {
+    fn position(&self) -> Position {
+        Position {
+            history: 1,
+            revision: REVISION,
+        }
+    }
+
+    fn revision_of(&self, key: &str) -> Option<i64> {
+        (key == "namespaces/default" || key.starts_with("pods/")).then_some(7)
+    }
+
+    fn value(&self, _: &str) -> Option<Vec<u8>> {
+        None
+    }
+
+    fn keys(&self, _: &str) -> Vec<String> {
+        Vec::new()
+    }
+
+    fn changed_keys(&self, prefix: &str, _: Position) -> Option<Vec<String>> {
+        Some(
+            self.written
+                .iter()
+                .filter(|key| key.starts_with(prefix))
+                .cloned()
+                .collect(),
+        )
+    }
+
+    fn any_pod(&self, _: &str, _: &str, _: &dyn Fn(&[u8]) -> bool) -> bool {
+        false
+    }
+}

@@ -1,0 +1,155 @@
+//! Requests reach kube-apiserver as their callers, and as nobody else.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+
+use axum::body::Body;
+use futures::StreamExt;
+use http::Request;
+use tidemark_net::{Peer, Security, serve};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio_util::sync::CancellationToken;
+
+use crate::world::{World, eventually, get, source, uncertified};
+
+const FORGED: [(&str, &str); 4] = [
+    ("authorization", "Bearer good"),
+    ("x-remote-user", "admin"),
+    ("x-remote-group", "system:masters"),
+    ("x-teams", "system:masters"),
+];
+
+#[tokio::test]
+async fn a_certificate_is_passed_on_as_its_user_with_no_forged_header() {
+    let world = World::new(1);
+    get(&world.start(), &world.certified("ann"), "/other", &FORGED).await;
+    let [seen] = &world.seen("/other")[..] else {
+        panic!("it was not passed on once")
+    };
+    let values = |name| Vec::from_iter(seen.headers.get_all(name));
+    assert_eq!(seen.certificate.as_deref(), Some("front-proxy"));
+    assert_eq!(values("x-remote-user"), ["ann"]);
+    assert_eq!(values("x-remote-group"), ["system:authenticated"]);
+    assert!(values("x-teams").is_empty() && values("authorization").is_empty());
+}
+
+#[tokio::test]
+async fn tokens_and_anonymous_callers_never_travel_with_a_certificate_of_ours() {
+    let world = World::new(1);
+    let gateway = world.ready_gateway().await;
+    get(&gateway, &uncertified(), "/other", &FORGED).await;
+    get(&gateway, &uncertified(), "/other", &FORGED[1..]).await;
+    let [bearer, anonymous] = &world.seen("/other")[..] else {
+        panic!("they were not passed on once each")
+    };
+    assert_eq!(bearer.headers["authorization"], "Bearer good");
+    assert!(!anonymous.headers.contains_key("authorization"));
+    for seen in [bearer, anonymous] {
+        assert_eq!(seen.certificate, None);
+        assert!(!seen.headers.contains_key("x-remote-user"));
+    }
+}
+
+#[tokio::test]
+async fn nobody_is_passed_on_to_a_server_that_would_take_them_for_the_proxy() {
+    let world = World::new(1);
+    world.script.lock().ignores_identity_headers = true;
+    let gateway = world.start();
+    assert_eq!(
+        source(&get(&gateway, &world.certified("ann"), "/other", &[]).await),
+        "429"
+    );
+    assert!(world.seen("/other").is_empty());
+    let names_the_flag = || {
+        gateway
+            .check_ready()
+            .unwrap_err()
+            .contains("--proxy-client-cert")
+    };
+    eventually("readiness names the cause", names_the_flag).await;
+}
+
+#[tokio::test]
+async fn a_name_that_a_header_would_change_is_refused() {
+    let world = World::new(1);
+    assert_eq!(
+        source(&get(&world.start(), &world.certified("admin "), "/other", &[]).await),
+        "401"
+    );
+}
+
+#[tokio::test]
+async fn requests_spread_over_the_servers_and_leave_a_dead_one() {
+    let mut world = World::new(2);
+    let gateway = world.ready_gateway().await;
+    let sources = async || {
+        let mut sources = BTreeSet::new();
+        for _ in 0..20 {
+            sources.insert(source(&get(&gateway, &uncertified(), "/other", &[]).await));
+        }
+        sources
+    };
+    assert_eq!(
+        sources().await,
+        BTreeSet::from_iter(world.options.apiservers.clone())
+    );
+    world.servers.pop();
+    eventually("it is seen to be down", || {
+        gateway.report().apiservers[1].problem.is_some()
+    })
+    .await;
+    assert_eq!(
+        sources().await,
+        BTreeSet::from([world.servers[0].url.clone()])
+    );
+}
+
+#[tokio::test]
+async fn bodies_are_streamed_both_ways_on_more_streams_than_one_connection_takes() {
+    let world = World::new(1);
+    let gateway = world.start();
+    let mut open = Vec::new();
+    for _ in 0..200 {
+        let endless =
+            futures::stream::iter([Ok::<_, Infallible>("first")]).chain(futures::stream::pending());
+        let request = Request::post("/echo")
+            .body(Body::from_stream(endless))
+            .unwrap();
+        let mut echo = gateway
+            .respond(&uncertified(), request)
+            .await
+            .into_body()
+            .into_data_stream();
+        assert_eq!(echo.next().await.unwrap().unwrap(), "first");
+        open.push(echo);
+    }
+}
+
+#[tokio::test]
+async fn an_upgraded_connection_carries_bytes_both_ways() {
+    let world = World::new(1);
+    let gateway = world.start();
+    let listener = Security::default().bind("127.0.0.1:0").unwrap();
+    let mut client = tokio::net::TcpStream::connect(listener.local_addr())
+        .await
+        .unwrap();
+    let routes = axum::Router::new().fallback(async move |request: Request<Body>| {
+        let peer = request.extensions().get::<Peer>().unwrap().clone();
+        gateway.respond(&peer, request).await
+    });
+    tokio::spawn(serve(listener, routes, CancellationToken::new()));
+
+    let request =
+        "POST /exec HTTP/1.1\r\nhost: x\r\nconnection: Upgrade\r\nupgrade: SPDY/3.1\r\n\r\n";
+    client.write_all(request.as_bytes()).await.unwrap();
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        head.push(client.read_u8().await.unwrap().into());
+    }
+    assert!(
+        head.starts_with("HTTP/1.1 101") && head.contains("SPDY/3.1"),
+        "{head}"
+    );
+    client.write_u64(42).await.unwrap();
+    assert_eq!(client.read_u64().await.unwrap(), 42);
+}

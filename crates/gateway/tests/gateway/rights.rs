@@ -1,0 +1,98 @@
+//! Memory answers only those whom kube-apiserver allows.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde_json::Value;
+
+use crate::apiserver::{PODS, REVIEWS};
+use crate::world::{World, eventually, get, source, uncertified};
+
+#[tokio::test]
+async fn only_a_known_and_allowed_caller_is_answered_from_memory() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    let apiserver = &*world.servers[0].url;
+    for (peer, header, expected) in [
+        (&ann, ("accept", "*/*"), "memory"),
+        (&ann, ("impersonate-user", "bob"), apiserver),
+        (
+            &ann,
+            ("accept", "application/json;as=Table;g=meta.k8s.io;v=v1"),
+            apiserver,
+        ),
+        (&uncertified(), ("authorization", "Bearer good"), "memory"),
+        (&uncertified(), ("authorization", "Bearer bad"), apiserver),
+        (&uncertified(), ("accept", "*/*"), apiserver),
+    ] {
+        assert_eq!(
+            source(&get(&gateway, peer, PODS, &[header]).await),
+            expected,
+            "{header:?}"
+        );
+    }
+    world.script.lock().denies = true;
+    assert_eq!(
+        source(&get(&gateway, &world.certified("bob"), PODS, &[]).await),
+        apiserver
+    );
+}
+
+#[tokio::test]
+async fn equal_reads_share_a_review_whose_yes_lasts_five_seconds() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    let answers = join_all((0..50).map(|_| get(&gateway, &ann, PODS, &[]))).await;
+    assert!(answers.iter().all(|answer| source(answer) == "memory"));
+    assert_eq!(world.seen(REVIEWS).len(), 1);
+
+    world.script.lock().denies = true;
+    let other_selector = format!("{PODS}?labelSelector=a");
+    assert_ne!(
+        source(&get(&gateway, &ann, &other_selector, &[]).await),
+        "memory"
+    );
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert_ne!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+}
+
+#[tokio::test]
+async fn a_read_that_cannot_be_reviewed_is_refused() {
+    let world = World::new(1);
+    world.script.lock().reviews_fail = true;
+    let response = get(
+        &*world.ready_gateway().await,
+        &world.certified("ann"),
+        PODS,
+        &[],
+    )
+    .await;
+    assert_eq!(source(&response), "429");
+    assert!(response.headers().contains_key("retry-after"));
+}
+
+#[tokio::test]
+async fn what_memory_answers_is_audited_at_each_stage() {
+    let mut world = World::new(1);
+    let path = world.directory.path().join("audit.log");
+    world.options.audit_log_path = Some(path.clone());
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    get(&gateway, &ann, "/other", &[]).await;
+    let watch = get(&gateway, &ann, "/api/v1/namespaces/a/pods?watch=1", &[]).await;
+    let id = watch.headers()["audit-id"].clone();
+    drop(watch);
+
+    let log = || std::fs::read_to_string(&path).unwrap();
+    eventually("two events are written", || {
+        log().matches('\n').count() == 2
+    })
+    .await;
+    for (line, stage) in log().lines().zip(["ResponseStarted", "ResponseComplete"]) {
+        let event: Value = serde_json::from_str(line).unwrap();
+        assert_eq!(event["stage"], stage);
+        assert_eq!(event["auditID"], id.to_str().unwrap());
+        assert_eq!(event["verb"], "watch");
+        assert_eq!(event["user"]["username"], "ann");
+        assert_eq!(event["objectRef"]["namespace"], "a");
+    }
+}

@@ -1,0 +1,137 @@
+//! Sets up a gateway with its certificates, its cache and its kube-apiservers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use http::{Request, Response};
+use parking_lot::Mutex;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use tempfile::TempDir;
+use tidemark_gateway::{Gateway, Options};
+use tidemark_net::pki::{Authority, Subject};
+use tidemark_net::{Caller, Certificate, Peer, Security};
+
+use crate::apiserver::{ApiServer, Script, Seen};
+use crate::memory::{FakeMemory, pods};
+
+pub struct World {
+    pub directory: TempDir,
+    pub script: Arc<Mutex<Script>>,
+    pub memory: Arc<FakeMemory>,
+    pub servers: Vec<ApiServer>,
+    pub options: Options,
+    authority: Authority,
+}
+
+impl World {
+    /// Both sides hold the same 30 pods, which is more than a sample.
+    pub fn new(servers: usize) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let authority = Authority::open_or_create(directory.path()).unwrap();
+        let issue = |subject| authority.issue(&subject).unwrap();
+        let serving = issue(Subject::cache("apiserver", &["127.0.0.1".into()]))
+            .load()
+            .unwrap();
+        let proxy = issue(Subject::client("front-proxy", &[]));
+        issue(Subject::client("tidemark", &[]));
+        let script = Arc::new(Mutex::new(Script {
+            release: "v1.1.0".into(),
+            pods: pods(30),
+            ..Script::default()
+        }));
+        let memory = Arc::new(FakeMemory::default());
+        memory.0.lock().pods = pods(30);
+        let servers =
+            Vec::from_iter((0..servers).map(|_| ApiServer::start(&serving, script.clone())));
+        let kubeconfig = directory.path().join("kubeconfig");
+        let text = "current-context: c
+contexts: [{name: c, context: {cluster: c, user: u}}]
+clusters: [{name: c, cluster: {server: 'https://127.0.0.1:1', certificate-authority: ca.crt}}]
+users: [{name: u, user: {client-certificate: tidemark.crt, client-key: tidemark.key}}]";
+        std::fs::write(&kubeconfig, text).unwrap();
+        let options = Options {
+            kubeconfig: Some(kubeconfig),
+            proxy_client_cert: proxy.cert,
+            proxy_client_key: proxy.key,
+            apiservers: servers.iter().map(|server| server.url.clone()).collect(),
+            ..Options::default()
+        };
+        Self {
+            directory,
+            script,
+            memory,
+            servers,
+            options,
+            authority,
+        }
+    }
+
+    pub fn start(&self) -> Arc<Gateway> {
+        Gateway::start(&self.options, &Security::default(), self.memory.clone()).unwrap()
+    }
+
+    pub async fn ready_gateway(&self) -> Arc<Gateway> {
+        let gateway = self.start();
+        eventually("the gateway is ready", || gateway.check_ready().is_ok()).await;
+        gateway
+    }
+
+    pub fn certified(&self, name: &str) -> Peer {
+        let files = self.authority.issue(&Subject::client(name, &[])).unwrap();
+        let der = CertificateDer::from_pem_file(files.cert.unwrap()).unwrap();
+        Peer {
+            certificate: Certificate::Trusted(der.to_vec().into()),
+            ..uncertified()
+        }
+    }
+
+    /// The requests that kube-apiserver has had for exactly this path and query.
+    pub fn seen(&self, uri: &str) -> Vec<Seen> {
+        let script = self.script.lock();
+        script
+            .seen
+            .iter()
+            .filter(|seen| seen.uri == uri)
+            .cloned()
+            .collect()
+    }
+}
+
+pub fn uncertified() -> Peer {
+    Peer::detached(Caller::new("nobody", []))
+}
+
+pub async fn get(
+    gateway: &Gateway,
+    peer: &Peer,
+    uri: &str,
+    headers: &[(&str, &str)],
+) -> Response<Body> {
+    let add = |request: http::request::Builder, (name, value): &(&str, &str)| {
+        request.header(*name, *value)
+    };
+    let request = headers.iter().fold(Request::get(uri), add);
+    gateway
+        .respond(peer, request.body(Body::empty()).unwrap())
+        .await
+}
+
+/// `memory`, a kube-apiserver's URL, or the status of the gateway's own refusal.
+pub fn source(response: &Response<Body>) -> String {
+    match response.headers().get("served-by") {
+        Some(source) => source.to_str().unwrap().to_owned(),
+        None => response.status().as_str().to_owned(),
+    }
+}
+
+pub async fn eventually(what: &str, holds: impl Fn() -> bool) {
+    let waiting = async {
+        while !holds() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let outcome = tokio::time::timeout(Duration::from_secs(30), waiting).await;
+    outcome.unwrap_or_else(|_| panic!("it never came true that {what}"));
+}
