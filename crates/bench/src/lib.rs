@@ -104,9 +104,6 @@ struct RunOptions {
     /// A JSON file with any of ca, cert, key and token [default: the cluster file].
     #[arg(long, value_name = "FILE", help_heading = OTHER_CLUSTER)]
     credentials: Option<PathBuf>,
-    /// A program that turns each JSON object into the value to store.
-    #[arg(long, value_name = "PROGRAM", help_heading = OTHER_CLUSTER)]
-    encoder: Option<PathBuf>,
 
     /// Expect this many workers to connect, and start none here.
     #[arg(long, value_name = "N", help_heading = MANY_MACHINES, requires = "listen")]

@@ -5,14 +5,15 @@ use std::rc::Rc;
 
 use crate::clock::Micros;
 use crate::objects::{
-    Catalog, Contents, Filter, Fingerprint, KeyId, Placement, Revision, Selector,
+    Catalog, Contents, Filter, Fingerprint, KeyId, Placement, Revision, SHARDS, Selector,
 };
 use crate::observation::Event;
 
 /// What a put stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Version {
-    pub digest: u64,
+    /// By encoding. It is zero for one that is neither stored nor read.
+    pub digests: [u64; 2],
     pub placement: Placement,
 }
 
@@ -82,7 +83,8 @@ pub struct Model {
     acknowledged: Vec<Micros>,
     by_key: Vec<Vec<u32>>,
     /// The changes into, out of or within each node and each shard.
-    by_placement: HashMap<Filter, Vec<u32>>,
+    by_node: Vec<Vec<u32>>,
+    by_shard: Vec<Vec<u32>>,
     timelines: HashMap<Selector, Timeline>,
 }
 
@@ -90,7 +92,8 @@ impl Model {
     pub fn new(catalog: Catalog, mut changes: Vec<Change>) -> Self {
         changes.sort_unstable_by_key(|change| (change.revision, change.key));
         let mut by_key = vec![Vec::<u32>::new(); catalog.key_count()];
-        let mut by_placement = HashMap::<Filter, Vec<u32>>::new();
+        let mut by_node = vec![Vec::<u32>::new(); catalog.nodes as usize];
+        let mut by_shard = vec![Vec::<u32>::new(); SHARDS.into()];
         let mut replaced = Vec::with_capacity(changes.len());
         for (position, change) in (0..).zip(&changes) {
             let history = &mut by_key[change.key as usize];
@@ -102,11 +105,10 @@ impl Model {
             replaced.push(previous);
             let old = previous.and_then(|previous| changes[previous as usize].version);
             for Version { placement, .. } in old.into_iter().chain(change.version) {
-                for filter in [
-                    Filter::Node(placement.node),
-                    Filter::ShardEquals(placement.shard),
+                for positions in [
+                    &mut by_node[placement.node as usize],
+                    &mut by_shard[usize::from(placement.shard)],
                 ] {
-                    let positions = by_placement.entry(filter).or_default();
                     if positions.last() != Some(&position) {
                         positions.push(position);
                     }
@@ -130,7 +132,8 @@ impl Model {
             changes,
             replaced,
             by_key,
-            by_placement,
+            by_node,
+            by_shard,
             timelines: HashMap::new(),
         }
     }
@@ -146,15 +149,24 @@ impl Model {
 
     fn build(&self, selector: Selector) -> Timeline {
         let keys = self.catalog.collection(selector).keys_for(selector.filter);
-        let mut candidates = match selector.filter {
-            Filter::Node(_) | Filter::ShardEquals(_) => self
-                .by_placement
-                .get(&selector.filter)
-                .cloned()
-                .unwrap_or_default(),
-            _ => self.by_key[keys.start as usize..keys.end as usize].concat(),
+        let candidates: Box<dyn Iterator<Item = u32>> = match selector.filter {
+            Filter::Node(node) => Box::new(self.by_node[node as usize].iter().copied()),
+            Filter::ShardEquals(shard) => {
+                Box::new(self.by_shard[usize::from(shard)].iter().copied())
+            }
+            // A key's uid never changes, so a change is in the range if either of its versions is.
+            Filter::UidHash { .. } => {
+                Box::new((0..).zip(&self.changes).filter_map(|(position, change)| {
+                    let admitted = |version: Version| selector.filter.admits(version.placement);
+                    change.version.is_none_or(admitted).then_some(position)
+                }))
+            }
+            _ => {
+                let mut positions = self.by_key[keys.start as usize..keys.end as usize].concat();
+                positions.sort_unstable();
+                Box::new(positions.into_iter())
+            }
         };
-        candidates.sort_unstable();
         let selected = |position: u32| {
             let Change {
                 revision,
@@ -168,11 +180,11 @@ impl Model {
             Some(Fingerprint {
                 key,
                 revision,
-                digest: version.digest,
+                digest: version.digests[selector.encoding as usize],
             })
         };
         let mut contents = Contents::default();
-        let steps = candidates.into_iter().filter_map(|position| {
+        let steps = candidates.filter_map(|position| {
             let Change { revision, sent, .. } = self.changes[position as usize];
             let (old, new) = (
                 self.replaced[position as usize].and_then(selected),

@@ -3,7 +3,7 @@
 use super::*;
 use crate::objects::{Catalog, Contents, Filter, Fingerprint, KeyId, Placement};
 use crate::observation::{Event, EventKind};
-use crate::workload;
+use crate::workload::{self, Encoding};
 use EventKind::{Added, Deleted, Modified};
 use Violation::*;
 
@@ -11,6 +11,7 @@ const READER: ReaderId = ReaderId { class: 0, index: 0 };
 const NODE_1: Selector = Selector {
     collection: 0,
     filter: Filter::Node(1),
+    encoding: Encoding::Json,
 };
 
 fn put(key: KeyId, node: u32, digest: u64) -> Effect {
@@ -18,8 +19,11 @@ fn put(key: KeyId, node: u32, digest: u64) -> Effect {
         key,
         put: Some((
             Version {
-                digest,
-                placement: Placement { node, shard: 0 },
+                digests: [digest, 0],
+                placement: Placement {
+                    node,
+                    ..Placement::default()
+                },
             },
             digest,
         )),
@@ -130,8 +134,8 @@ fn a_stale_answer_is_caught_even_though_it_is_a_true_snapshot() {
 fn a_stale_get_is_caught_without_a_stated_revision() {
     let get = |revision, digest| {
         let selector = Selector {
-            collection: 0,
             filter: Filter::Name(0),
+            ..NODE_1
         };
         let answer = Answer {
             selector,

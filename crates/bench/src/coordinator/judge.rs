@@ -51,12 +51,8 @@ impl Run<'_> {
                 break;
             }
         }
-        // Values in the encoder's form cannot be fingerprinted.
-        if self.options.encoder.is_none() {
-            self.read_store()
-                .await?
-                .iter()
-                .for_each(|answer| checker.audit(answer));
+        for answer in self.read_store().await? {
+            checker.audit(&answer);
         }
         Ok(checker.finish(
             measurer
@@ -79,6 +75,7 @@ impl Run<'_> {
             selectors.extend(namespaces.map(|namespace| Selector {
                 collection,
                 filter: Filter::Namespace(namespace),
+                encoding: each.stored,
             }));
         }
         let read = |(turn, selector): (usize, Selector)| {

@@ -24,7 +24,7 @@ use crate::link::Setup;
 use crate::objects::Catalog;
 use crate::report::{Consumption, Measurer, Outcome, Process, Sort};
 use crate::workload::Workload;
-use crate::writer::{Encoder, Store, Writers};
+use crate::writer::{Store, Writers};
 use crate::{RunOptions, clock, usage};
 use faults::Faults;
 use fleet::Fleet;
@@ -78,13 +78,7 @@ pub async fn run(
             .iter()
             .map(|store| store.target.clone())
             .collect();
-        let encoder = options.encoder.clone().map(Encoder::new);
-        let writers = Writers::new(
-            catalog,
-            &workload.writes,
-            Store::new(&dialer, &members),
-            encoder,
-        )?;
+        let writers = Writers::new(catalog, &workload.writes, Store::new(&dialer, &members))?;
         Run {
             options,
             workload,

@@ -1,16 +1,20 @@
 //! The simulated fleet's objects: which keys exist, what they hold, and how readers select them.
 
 mod fingerprint;
-mod render;
+pub mod json;
+mod object;
+pub mod protobuf;
+pub mod wire;
 
+use std::hash::Hasher;
 use std::ops::Range;
 
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 
-use crate::workload::{Class, Kind, Select, Workload};
+use crate::workload::{Class, Encoding, Kind, Select, Workload};
 pub use fingerprint::{Contents, Fingerprint, fingerprint, placement};
-pub use render::{ending, render};
+pub use object::{Object, uid};
 
 /// Numbers every key of every collection. Within a collection, this is also the store's key order.
 pub type KeyId = u32;
@@ -27,10 +31,19 @@ const OBJECTS_PER_APP: u32 = 20;
 const CUSTOM_GROUP: &str = "bench.tidemark.dev";
 
 /// What selectors can see of an object, besides its key.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
     pub node: u32,
+    /// The value of the label `shard`.
     pub shard: u16,
+    pub uid_hash: u32,
+}
+
+/// The upper half of the hash that Kubernetes' `shardSelector` goes by.
+pub fn uid_hash(uid: &[u8]) -> u32 {
+    let mut hasher = fnv::FnvHasher::default();
+    hasher.write(uid);
+    (hasher.finish() >> 32) as u32
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,6 +51,8 @@ pub struct Selector {
     /// The collection's position in the catalog.
     pub collection: u16,
     pub filter: Filter,
+    /// The encoding in which the objects arrive.
+    pub encoding: Encoding,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,6 +64,11 @@ pub enum Filter {
     ShardEquals(u16),
     ShardBelow(u16),
     ShardDiffers(u16),
+    /// Both ends are included.
+    UidHash {
+        first: u32,
+        last: u32,
+    },
 }
 
 impl Filter {
@@ -60,6 +80,7 @@ impl Filter {
             Self::ShardEquals(shard) => placement.shard == shard,
             Self::ShardBelow(shard) => placement.shard < shard,
             Self::ShardDiffers(shard) => placement.shard != shard,
+            Self::UidHash { first, last } => (first..=last).contains(&placement.uid_hash),
         }
     }
 }
@@ -72,6 +93,9 @@ pub struct Collection {
     pub kind_name: String,
     pub group: String,
     pub plural: String,
+    pub stored: Encoding,
+    /// Whether some reader asks for the other encoding.
+    pub converted: bool,
     /// Includes some spare keys, for creations.
     pub keys: Range<KeyId>,
     pub objects: u32,
@@ -156,7 +180,7 @@ pub fn node_name(node: u32) -> String {
     format!("node-{node:06}")
 }
 
-fn decimal<T: std::str::FromStr>(digits: &[u8]) -> Option<T> {
+pub fn decimal<T: std::str::FromStr>(digits: &[u8]) -> Option<T> {
     std::str::from_utf8(digits).ok()?.parse().ok()
 }
 
@@ -191,7 +215,13 @@ impl Catalog {
                 let objects = spec.objects.div_ceil(spec.copies);
                 let keys = next_key..next_key + objects + objects.div_ceil(100);
                 next_key = keys.end;
+                let stored = workload.encoding.for_kind(spec.kind);
+                let converted = workload.phases[0].readers.values().any(|class| {
+                    class.collection == *name && class.encoding.for_kind(spec.kind) != stored
+                });
                 collections.push(Collection {
+                    stored,
+                    converted,
                     name: name.clone(),
                     kind: spec.kind,
                     kind_name,
@@ -253,10 +283,19 @@ impl Catalog {
             Select::LabelEquals => Filter::ShardEquals(shard),
             Select::LabelBelow => Filter::ShardBelow(1 + shard % 2),
             Select::LabelDiffers => Filter::ShardDiffers(shard % 4),
+            Select::UidRange => {
+                let start = |part: u32| (u64::from(part) << 32) / u64::from(class.shards);
+                let part = index % class.shards;
+                Filter::UidHash {
+                    first: start(part) as u32,
+                    last: (start(part + 1) - 1) as u32,
+                }
+            }
         };
         Selector {
             collection: position as u16,
             filter,
+            encoding: class.encoding.for_kind(collection.kind),
         }
     }
 

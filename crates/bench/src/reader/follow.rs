@@ -53,6 +53,7 @@ impl Position {
 impl Reader {
     pub(super) async fn follow(&mut self) -> Infallible {
         let selector = self.context.catalog.selector(&self.class, self.id.index);
+        let selector = self.source.adapt(&self.context.catalog, selector);
         self.log.record(Observation::Started(selector));
         let mut position = None;
         loop {

@@ -19,7 +19,7 @@ use super::parse::failure;
 use super::route::{Attempt, Route};
 use crate::dial::{CONNECTION_WINDOW, Dialer, SMALL_READ_BYTES, STREAM_WINDOW, Target};
 use crate::observation::Interruption;
-use crate::workload::{Action, Class};
+use crate::workload::{Action, Class, Encoding};
 
 /// Fits a core's cache, so a chunk is hashed without going back to memory.
 const BULK_READ_BYTES: usize = 256 << 10;
@@ -27,6 +27,7 @@ const BULK_READ_BYTES: usize = 256 << 10;
 const FEW_READERS: u32 = 1000;
 /// Only guards against a server that never answers: holding a request is allowed.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
+const PROTOBUF: HeaderValue = HeaderValue::from_static("application/vnd.kubernetes.protobuf");
 
 /// An agent's HTTP/2 connection, which all its readers use.
 pub type SharedConnection =
@@ -150,10 +151,17 @@ impl Client {
     }
 
     /// Any status but 200 and 404 is an interruption.
-    pub async fn get(&mut self, path: &str) -> Outcome<(StatusCode, HeaderMap, Body)> {
+    pub async fn get(
+        &mut self,
+        path: &str,
+        encoding: Encoding,
+    ) -> Outcome<(StatusCode, HeaderMap, Body)> {
         self.connect().await?;
         let (target, sender) = self.connection.as_mut().ok_or(Interruption::Unreachable)?;
         let mut request = self.dialer.request(target, path, self.shared.is_some());
+        if encoding == Encoding::Protobuf {
+            request.headers_mut().insert(header::ACCEPT, PROTOBUF);
+        }
         if self.class.gzip {
             request
                 .headers_mut()

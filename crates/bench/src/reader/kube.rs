@@ -3,13 +3,13 @@
 use http::StatusCode;
 
 use super::http::{Body, Client, number};
-use super::parse::{ListParser, Objects, WatchParser, malformed};
+use super::parse::{self, ListParser, Page, WatchParser, malformed};
 use super::{Item, Outcome};
 use crate::objects::{
-    Collection, Contents, Filter, Revision, namespace_name, node_name, object_name,
+    Collection, Contents, Filter, Revision, Selector, namespace_name, node_name, object_name,
 };
 use crate::observation::{Demand, Interruption};
-use crate::workload::Kind;
+use crate::workload::{Encoding, Kind};
 
 /// Where Tidemark states the revision of the snapshot that a get was answered from.
 const REVISION_HEADER: &str = "tidemark-revision";
@@ -44,12 +44,21 @@ pub fn selection_path(collection: &Collection, filter: Filter) -> String {
         Filter::ShardEquals(shard) => format!("labelSelector=shard%3D{shard}&"),
         Filter::ShardBelow(shard) => format!("labelSelector=shard%3C{shard}&"),
         Filter::ShardDiffers(shard) => format!("labelSelector=shard%21%3D{shard}&"),
+        Filter::UidHash { first, last } => {
+            let (start, end) = (u128::from(first) << 32, (u128::from(last) + 1) << 32);
+            format!(
+                "shardSelector=shardRange(object.metadata.uid,%27{start:#018x}%27,%27{end:#018x}%27)&"
+            )
+        }
     };
     format!("{}?{query}", collection_path(collection, filter))
 }
 
-async fn found(client: &mut Client, path: &str) -> Outcome<Body> {
-    match client.get(path.trim_end_matches(['&', '?'])).await? {
+async fn found(client: &mut Client, path: &str, encoding: Encoding) -> Outcome<Body> {
+    match client
+        .get(path.trim_end_matches(['&', '?']), encoding)
+        .await?
+    {
         (StatusCode::OK, _, body) => Ok(body),
         (status, ..) => Err(Interruption::Failed(format!("{status} for {path}"))),
     }
@@ -58,7 +67,9 @@ async fn found(client: &mut Client, path: &str) -> Outcome<Body> {
 pub async fn list(
     client: &mut Client,
     collection: &Collection,
-    filter: Filter,
+    Selector {
+        filter, encoding, ..
+    }: Selector,
     demand: Demand,
     page: u32,
 ) -> Outcome<(Revision, Contents)> {
@@ -74,17 +85,17 @@ pub async fn list(
             format!("resourceVersion={revision}&resourceVersionMatch=Exact")
         }
     };
-    let mut parser = ListParser::new(collection);
+    let mut parser = ListParser::new(collection, encoding);
     let mut first_revision = None;
     loop {
-        let mut body = found(client, &format!("{path}{position}")).await?;
+        let mut body = found(client, &format!("{path}{position}"), encoding).await?;
         while body.read(|chunk| parser.feed(chunk)).await? {}
-        let (revision, token) = parser.end_page()?;
+        let Page { revision, token } = parser.end_page()?;
         if *first_revision.get_or_insert(revision) != revision {
             return Err(malformed("pages differ in revision", path.as_bytes()));
         }
         if token.is_empty() {
-            return Ok((revision, parser.contents));
+            return Ok((revision, parser.contents()));
         }
         position = format!(
             "continue={}",
@@ -96,16 +107,21 @@ pub async fn list(
 pub async fn get(
     client: &mut Client,
     collection: &Collection,
-    filter: Filter,
+    Selector {
+        filter, encoding, ..
+    }: Selector,
 ) -> Outcome<(Option<Revision>, Contents)> {
     let name = object_name(collection.keys_for(filter).start);
     let (status, headers, mut body) = client
-        .get(&format!("{}/{name}", collection_path(collection, filter)))
+        .get(
+            &format!("{}/{name}", collection_path(collection, filter)),
+            encoding,
+        )
         .await?;
     let text = body.whole().await?;
     let mut contents = Contents::default();
     if status == StatusCode::OK {
-        contents.add(Objects::new(collection).whole(text.trim_ascii_end())?);
+        contents.add(parse::object(collection, encoding, &text)?);
     }
     Ok((number(&headers, REVISION_HEADER), contents))
 }
@@ -120,7 +136,9 @@ impl Watch {
     pub async fn open(
         client: &mut Client,
         collection: &Collection,
-        filter: Filter,
+        Selector {
+            filter, encoding, ..
+        }: Selector,
         after: Option<Revision>,
     ) -> Outcome<Self> {
         let start = match after {
@@ -132,8 +150,8 @@ impl Watch {
             selection_path(collection, filter)
         );
         Ok(Self {
-            body: found(client, &path).await?,
-            parser: WatchParser::new(collection),
+            body: found(client, &path, encoding).await?,
+            parser: WatchParser::new(collection, encoding),
         })
     }
 
@@ -144,7 +162,7 @@ impl Watch {
             .await?
         {
             true => Ok(()),
-            false if self.parser.is_between_lines() => Err(Interruption::Closed),
+            false if self.parser.is_between_frames() => Err(Interruption::Closed),
             false => Err(Interruption::Broken),
         }
     }

@@ -38,7 +38,7 @@ type Outcome<T> = Result<T, Interruption>;
 /// Source addresses set aside for each class.
 const ADDRESSES_PER_CLASS: u32 = 1 << 20;
 
-/// One line of a watch.
+/// One frame of a watch.
 #[derive(Clone, Copy, Debug)]
 pub enum Item {
     Event(Event),
@@ -153,6 +153,7 @@ impl Reader {
                 .context
                 .catalog
                 .random_selector(&class, &mut self.random);
+            let selector = self.source.adapt(&self.context.catalog, selector);
             let (answer, waited) = loop {
                 match self.read(selector).await {
                     Ok(read) => break read,

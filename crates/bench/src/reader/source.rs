@@ -22,6 +22,14 @@ impl Source {
         }
     }
 
+    /// The selector as this source answers it: etcd gives objects as they are stored.
+    pub fn adapt(&self, catalog: &Catalog, mut selector: Selector) -> Selector {
+        if let Self::Etcd(_) = self {
+            selector.encoding = catalog.collection(selector).stored;
+        }
+        selector
+    }
+
     pub fn was_reset(&self) -> bool {
         matches!(self, Self::Kube(client) if client.was_reset())
     }
@@ -35,7 +43,7 @@ impl Source {
     ) -> Outcome<Answer> {
         let (collection, filter) = (catalog.collection(selector), selector.filter);
         let (revision, contents) = match self {
-            Self::Kube(client) => kube::list(client, collection, filter, demand, page).await?,
+            Self::Kube(client) => kube::list(client, collection, selector, demand, page).await?,
             Self::Etcd(client) => client.list(collection, filter, demand, page).await?,
         };
         Ok(Answer {
@@ -56,7 +64,7 @@ impl Source {
             return self.list(catalog, selector, demand, 1).await;
         };
         let (revision, contents) =
-            kube::get(client, catalog.collection(selector), selector.filter).await?;
+            kube::get(client, catalog.collection(selector), selector).await?;
         Ok(Answer {
             selector,
             demand,
@@ -74,8 +82,7 @@ impl Source {
         let Self::Kube(client) = self else {
             return Ok(None);
         };
-        let watch =
-            kube::Watch::open(client, catalog.collection(selector), selector.filter, None).await?;
+        let watch = kube::Watch::open(client, catalog.collection(selector), selector, None).await?;
         Ok(Some(Watch::Kube(Box::new(watch))))
     }
 
@@ -88,7 +95,7 @@ impl Source {
         let (collection, filter) = (catalog.collection(selector), selector.filter);
         Ok(match self {
             Self::Kube(client) => Watch::Kube(Box::new(
-                kube::Watch::open(client, collection, filter, Some(after)).await?,
+                kube::Watch::open(client, collection, selector, Some(after)).await?,
             )),
             Self::Etcd(client) => Watch::Etcd(client.watch(collection, filter, after).await?),
         })

@@ -143,6 +143,7 @@ mod tests {
             selector: Selector {
                 collection: 0,
                 filter: Filter::All,
+                encoding: crate::workload::Encoding::Json,
             },
             after: 1,
             asked: 10,

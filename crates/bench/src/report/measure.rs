@@ -307,6 +307,7 @@ mod tests {
     const SELECTOR: Selector = Selector {
         collection: 0,
         filter: Filter::All,
+        encoding: crate::workload::Encoding::Json,
     };
 
     fn synced() -> Observation {

@@ -143,7 +143,10 @@ fn take_table(table: &mut Table, key: &str) -> Result<Table> {
 
 /// Gives each phase every class in full: `clients`, then `readers.NAME`, then the phase's changes.
 fn spell_out_readers(root: &mut Table) -> Result<()> {
-    let clients = take_table(root, "clients")?;
+    let mut clients = take_table(root, "clients")?;
+    clients
+        .entry("encoding")
+        .or_insert(root["encoding"].clone());
     let declared = take_table(root, "readers")?;
     let mut classes: Table = declared
         .keys()
@@ -234,6 +237,10 @@ fn validate_class(workload: &Workload, class: &Class) -> Result<()> {
     ensure!(
         class.select != Select::Node || collection.kind == Kind::Pod,
         "only pods have a node"
+    );
+    ensure!(
+        class.select != Select::UidRange || class.shards > 0,
+        "select = \"uid-range\" needs shards"
     );
     ensure!(
         class.action != Action::Get || class.select == Select::Name,

@@ -18,6 +18,8 @@ pub struct Workload {
     pub stores: u32,
     pub caches: u32,
     pub nodes: u32,
+    /// How objects are stored, and read by every class that does not say otherwise.
+    pub encoding: Encoding,
     /// Keeps the caches down while loading, for a peer that ingests slowly.
     pub load_without_caches: bool,
     /// How long readers get, once writes stop, to receive the last of them.
@@ -48,6 +50,27 @@ pub enum Kind {
     Lease,
     /// A kind that the caches must be told about.
     Custom,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Encoding {
+    #[default]
+    Json,
+    Protobuf,
+}
+
+impl Encoding {
+    pub const ALL: [Self; 2] = [Self::Json, Self::Protobuf];
+
+    /// Custom kinds have no protobuf.
+    pub fn for_kind(self, kind: Kind) -> Self {
+        if kind == Kind::Custom {
+            Self::Json
+        } else {
+            self
+        }
+    }
 }
 
 /// The weight of each kind of write.
@@ -121,7 +144,11 @@ pub struct Class {
     pub bulk: bool,
     pub collection: String,
     pub select: Select,
+    /// Into how many ranges `Select::UidRange` cuts the collection.
+    pub shards: u32,
     pub action: Action,
+    /// What it asks for over HTTP.
+    pub encoding: Encoding,
     pub protocol: Protocol,
     pub gzip: bool,
     /// Keeps to the first cache.
@@ -172,6 +199,8 @@ pub enum Select {
     LabelEquals,
     LabelBelow,
     LabelDiffers,
+    /// One of `shards` equal ranges of Kubernetes' `shardSelector`.
+    UidRange,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

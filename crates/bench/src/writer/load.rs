@@ -50,7 +50,7 @@ impl Writers {
         let send = |batch: Vec<_>| {
             let writers = self.clone();
             tokio::spawn(async move {
-                anyhow::Ok(writers.commit(writers.prepare(&batch)?, LOADING).await?)
+                anyhow::Ok(writers.commit(writers.prepare(&batch), LOADING).await?)
             })
         };
         let sent = futures::stream::iter(batches)

@@ -1,6 +1,5 @@
 //! The writers. They keep to their schedule however slow the store is, and record every answer.
 
-mod encoder;
 mod load;
 mod plan;
 mod settle;
@@ -30,9 +29,8 @@ use twox_hash::XxHash3_64;
 
 use crate::check::{Effect, Ledger, Version, Write};
 use crate::clock::{self, Micros};
-use crate::objects::{Catalog, Revision, fingerprint, render};
-use crate::workload::{Phase, WriteMix};
-pub use encoder::Encoder;
+use crate::objects::{Catalog, Object, Revision, fingerprint};
+use crate::workload::{Encoding, Phase, WriteMix};
 use plan::{Operation, Planner};
 use store::RETRY_PAUSE;
 pub use store::{REQUEST_TIMEOUT, Store};
@@ -84,7 +82,6 @@ pub struct Writers {
     pub samples: Mutex<Vec<Sample>>,
     /// When each new term was first seen.
     pub elections: Mutex<Vec<Micros>>,
-    encoder: Option<Encoder>,
     planner: Mutex<Planner>,
     pace: Mutex<Pace>,
     in_flight: TaskTracker,
@@ -95,17 +92,11 @@ pub struct Writers {
 }
 
 impl Writers {
-    pub fn new(
-        catalog: Catalog,
-        mix: &WriteMix,
-        store: Store,
-        encoder: Option<Encoder>,
-    ) -> Result<Arc<Self>> {
+    pub fn new(catalog: Catalog, mix: &WriteMix, store: Store) -> Result<Arc<Self>> {
         Ok(Arc::new(Self {
             planner: Mutex::new(Planner::new(&catalog, mix)?),
             catalog,
             store,
-            encoder,
             ledger: Mutex::default(),
             samples: Mutex::default(),
             elections: Mutex::default(),
@@ -206,8 +197,10 @@ impl Writers {
         };
         if self.in_flight.len() < MAX_IN_FLIGHT {
             let operations = self.planner.lock().next();
-            if let Ok(prepared) = self.prepare(&operations)
-                && self.commit(prepared, OFFERED).await.is_ok()
+            if self
+                .commit(self.prepare(&operations), OFFERED)
+                .await
+                .is_ok()
             {
                 sample.latency = Some(clock::local() - due);
             }
@@ -216,7 +209,7 @@ impl Writers {
         self.samples.lock().push(sample);
     }
 
-    fn prepare(&self, operations: &[Operation]) -> Result<Prepared> {
+    fn prepare(&self, operations: &[Operation]) -> Prepared {
         let prepare = |&(id, placement): &Operation| {
             let collection = self
                 .catalog
@@ -228,40 +221,33 @@ impl Writers {
                     key,
                     ..Default::default()
                 };
-                return Ok((
+                return (
                     Request::RequestDeleteRange(delete),
                     Effect { key: id, put: None },
-                ));
+                );
             };
-            let json = render(
-                collection,
-                self.catalog.seed,
-                id,
-                placement,
-                self.serial.fetch_add(1, Ordering::Relaxed),
-            );
-            let digest = fingerprint(json.as_bytes())
-                .expect("rendered objects have names")
-                .digest;
-            let value = match &self.encoder {
-                Some(encoder) => Bytes::from(encoder.encode(&json)?),
-                None => Bytes::from(json),
-            };
+            let serial = self.serial.fetch_add(1, Ordering::Relaxed);
+            let object = Object::new(collection, self.catalog.seed, id, placement, serial);
+            let value = Bytes::from(object.encode(collection.stored));
+            let digest = |value: &[u8]| fingerprint(value).expect("objects have names").digest;
+            let digests = Encoding::ALL.map(|encoding| match encoding == collection.stored {
+                true => digest(&value),
+                false if collection.converted => digest(&object.encode(encoding)),
+                false => 0,
+            });
             let effect = Effect {
                 key: id,
-                put: Some((Version { digest, placement }, XxHash3_64::oneshot(&value))),
+                put: Some((Version { digests, placement }, XxHash3_64::oneshot(&value))),
             };
-            anyhow::Ok((
-                Request::RequestPut(PutRequest {
-                    key,
-                    value,
-                    ..Default::default()
-                }),
-                effect,
-            ))
+            let put = PutRequest {
+                key,
+                value,
+                ..Default::default()
+            };
+            (Request::RequestPut(put), effect)
         };
-        let (requests, effects) = operations.iter().map(prepare).collect::<Result<_>>()?;
-        Ok(Prepared { requests, effects })
+        let (requests, effects) = operations.iter().map(prepare).collect();
+        Prepared { requests, effects }
     }
 
     /// Each failed attempt may still be applied, so each goes in the ledger.

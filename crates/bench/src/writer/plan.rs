@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Distribution, LogNormal, Zipf};
 
-use crate::objects::{Catalog, KeyId, Placement, SHARDS};
+use crate::objects::{Catalog, KeyId, Placement, SHARDS, uid, uid_hash};
 use crate::workload::WriteMix;
 
 /// With this, one node in a hundred has about three times the mean number of pods.
@@ -39,6 +39,7 @@ struct Keys {
 /// Tracks what the writers intend, which shapes the load. The checker never sees this: it goes by
 /// what the store acknowledged.
 pub struct Planner {
+    seed: u64,
     random: SmallRng,
     collections: Vec<Keys>,
     /// `None` if no collection is written to.
@@ -71,6 +72,7 @@ impl Planner {
             (Choice::Transaction, mix.transaction),
         ];
         Ok(Self {
+            seed: catalog.seed,
             random,
             collections: catalog
                 .collections
@@ -147,6 +149,10 @@ impl Planner {
     }
 
     fn set(&mut self, key: KeyId, placement: Option<Placement>) -> Operation {
+        let placement = placement.map(|placement| Placement {
+            uid_hash: uid_hash(uid(self.seed, key).as_bytes()),
+            ..placement
+        });
         self.placements[key as usize] = placement;
         (key, placement)
     }
@@ -155,6 +161,7 @@ impl Planner {
         Placement {
             node: self.nodes.sample(&mut self.random) as u32,
             shard: self.random.random_range(0..SHARDS),
+            ..Placement::default()
         }
     }
 
