@@ -16,6 +16,8 @@ use crate::socket::{Io, Socket};
 use crate::tls::Tls;
 use crate::verifier::{Verifier, explain};
 
+/// The first byte that a TLS client sends. No HTTP request starts with it.
+const TLS_HANDSHAKE_RECORD: u8 = 22;
 /// The most that is encrypted for one write. With rustls's 64 KiB, a bulk reader is woken four
 /// times as often. Only a connection that is behind holds any of it.
 const ENCRYPTED_BYTES: usize = 256 << 10;
@@ -35,12 +37,31 @@ pub enum Certificate {
     Untrusted(Arc<str>),
 }
 
-/// A connection that is ready for HTTP.
-pub(crate) struct Greeted {
-    pub io: Box<dyn Io>,
+/// Why a client of a TLS port gets only health checks.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Lack {
+    /// It speaks plain text. HAProxy's check does, since it gives a handshake too little time.
+    Tls,
+    Certificate,
+}
+
+/// Who is at the other end of a new connection.
+pub(crate) struct Client {
     /// On a TLS port, it has rights only if `certificate` is trusted.
     pub caller: Caller,
     pub certificate: Certificate,
+    /// `None` if all its requests go to the service.
+    pub lack: Option<Lack>,
+}
+
+impl Client {
+    pub fn on_plain_port() -> Self {
+        Self {
+            caller: Caller::anonymous(),
+            certificate: Certificate::Absent,
+            lack: None,
+        }
+    }
 }
 
 pub(crate) async fn accept(
@@ -48,7 +69,15 @@ pub(crate) async fn accept(
     is_open: bool,
     socket: Socket,
     address: SocketAddr,
-) -> anyhow::Result<Greeted> {
+) -> anyhow::Result<(Box<dyn Io>, Client)> {
+    if socket.peek().await? != Some(TLS_HANDSHAKE_RECORD) {
+        let client = Client {
+            caller: Caller::unauthenticated(),
+            certificate: Certificate::Absent,
+            lack: Some(Lack::Tls),
+        };
+        return Ok((Box::new(socket), client));
+    }
     let serving = tls.serving().expect("binding needs a certificate");
     let config = if is_open {
         &serving.lenient
@@ -74,11 +103,16 @@ pub(crate) async fn accept(
         Certificate::Trusted(der) => Caller::from_certificate(der)?,
         Certificate::Absent | Certificate::Untrusted(_) => Caller::unauthenticated(),
     };
-    Ok(Greeted {
-        io: Box::new(stream),
-        caller,
-        certificate,
-    })
+    let is_trusted = matches!(certificate, Certificate::Trusted(_));
+    let lack = (!is_trusted && !is_open).then_some(Lack::Certificate);
+    Ok((
+        Box::new(stream),
+        Client {
+            caller,
+            certificate,
+            lack,
+        },
+    ))
 }
 
 /// `unchecked_by` is the verifier that has yet to see the chain, if the handshake did not check it.
@@ -95,7 +129,7 @@ fn judge(chain: &[CertificateDer], unchecked_by: Option<&Verifier>) -> Certifica
 fn complain(error: &io::Error, address: SocketAddr) {
     static LAST_COMPLAINT: Mutex<Option<Instant>> = Mutex::new(None);
     let failures = COUNTERS.failed_handshakes.inc() + 1;
-    // Any other failure is a client that hung up, as a balancer's TCP check does.
+    // Any other failure is a client that hung up.
     let Some(error) = error.get_ref().and_then(|inner| inner.downcast_ref()) else {
         return;
     };

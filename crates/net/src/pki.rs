@@ -52,7 +52,10 @@ impl Subject {
 
     /// The agent of one node.
     pub fn node(name: &str) -> Self {
-        Self::client(&format!("{NODE_PREFIX}{name}"), &[])
+        Self::client(
+            &format!("{NODE_PREFIX}{}", name.trim_start_matches(NODE_PREFIX)),
+            &[],
+        )
     }
 
     /// A member of the store.

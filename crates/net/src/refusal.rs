@@ -4,6 +4,8 @@ use bytes::Bytes;
 use http::{Request, Response, StatusCode, header};
 use http_body_util::Full;
 
+use crate::handshake::Lack;
+
 /// For a connection over the limit. Both forms make a client try again.
 pub(crate) fn too_many_connections<B>(
     request: &Request<B>,
@@ -24,15 +26,18 @@ pub(crate) fn too_many_connections<B>(
     response
 }
 
-/// For a client without a certificate that asks for more than a health check.
-pub(crate) fn no_certificate<B>(request: &Request<B>) -> Response<Full<Bytes>> {
-    const MESSAGE: &str = "this request needs a client certificate, and none was presented";
+/// For a client without credentials that asks for more than a health check.
+pub(crate) fn unauthenticated<B>(request: &Request<B>, lack: Lack) -> Response<Full<Bytes>> {
+    let message = match lack {
+        Lack::Tls => "this port speaks TLS: use https",
+        Lack::Certificate => "this request needs a client certificate, and none was presented",
+    };
     if is_grpc(request) {
-        return tonic::Status::unauthenticated(MESSAGE).into_http();
+        return tonic::Status::unauthenticated(message).into_http();
     }
     status(
         StatusCode::UNAUTHORIZED,
-        MESSAGE,
+        message,
         r#""reason":"Unauthorized""#,
     )
 }

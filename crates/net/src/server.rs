@@ -22,14 +22,12 @@ use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 
 use crate::accept::{self, Accepted};
-use crate::handshake::{self, Greeted};
+use crate::handshake::{self, Client, Lack};
 use crate::monitoring::HEALTH_PATHS;
 use crate::preface::Sniffed;
 use crate::socket::{Io, Socket};
 use crate::tls::Tls;
-use crate::{
-    BoxError, Caller, Certificate, Connection, Listener, Peer, Upgrade, inherited, refusal,
-};
+use crate::{BoxError, Caller, Connection, Listener, Peer, Upgrade, inherited, refusal};
 
 /// The time allowed for a handshake, and then for each HTTP/1.1 request's head.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -169,26 +167,18 @@ impl<S: Service> Port<S> {
             mut slot,
         } = accepted;
         let socket = Socket::new(stream, address.port())?.reset_when(connection.aborted.clone());
-        // Each phase is boxed apart, so that an idle watcher holds only the one that it is in.
-        let greeting = Box::pin(timeout(
-            if slot.refused {
-                REFUSAL_TIMEOUT
-            } else {
-                HEAD_TIMEOUT
-            },
-            self.greet(socket, address),
-        ));
-        let (io, is_http2, identity, certificate) =
-            greeting.await.context("no request in time")??;
-        slot.assign(&identity);
-        let is_trusted = self.tls.is_none() || matches!(certificate, Certificate::Trusted(_));
-        assert!(
-            is_trusted || identity == Caller::unauthenticated(),
-            "{identity:?} has no trusted certificate"
-        );
+        // Each phase is boxed apart, so that an idle watcher holds memory only for the one it is in.
+        let patience = if slot.refused {
+            REFUSAL_TIMEOUT
+        } else {
+            HEAD_TIMEOUT
+        };
+        let greeting = Box::pin(timeout(patience, self.greet(socket, address)));
+        let (io, is_http2, client) = greeting.await.context("no request in time")??;
+        slot.assign(&client.caller);
         let peer = Peer {
-            identity,
-            certificate,
+            identity: client.caller,
+            certificate: client.certificate,
             address,
             connection: connection.clone(),
         };
@@ -201,33 +191,28 @@ impl<S: Service> Port<S> {
             return Box::pin(timeout(REFUSAL_TIMEOUT, speak(io, is_http2, refuse, peer))).await?;
         }
         let service = self.service.clone();
-        if is_trusted || self.is_open {
+        let Some(lack) = client.lack else {
             return speak(io, is_http2, service, peer).await;
-        }
-        let checks = tower::service_fn(move |request| health_checks_only(service.clone(), request));
+        };
+        assert_eq!(peer.identity, Caller::unauthenticated(), "despite {lack:?}");
+        let checks =
+            tower::service_fn(move |request| health_checks_only(service.clone(), request, lack));
         Box::pin(timeout(HEAD_TIMEOUT, speak(io, is_http2, checks, peer))).await?
     }
 
+    /// Does the handshake, if any, and finds out whether the client speaks HTTP/2.
     async fn greet(
         &self,
         socket: Socket,
         address: SocketAddr,
-    ) -> anyhow::Result<(Sniffed, bool, Caller, Certificate)> {
-        let Greeted {
-            io,
-            caller,
-            certificate,
-        } = match &self.tls {
+    ) -> anyhow::Result<(Sniffed, bool, Client)> {
+        let (io, client) = match &self.tls {
             Some(tls) => handshake::accept(tls, self.is_open, socket, address).await?,
-            None => Greeted {
-                io: Box::new(socket),
-                caller: Caller::anonymous(),
-                certificate: Certificate::Absent,
-            },
+            None => (Box::new(socket) as Box<dyn Io>, Client::on_plain_port()),
         };
         let mut io = Sniffed::new(io);
         let is_http2 = io.is_http2().await?;
-        Ok((io, is_http2, caller, certificate))
+        Ok((io, is_http2, client))
     }
 }
 
@@ -241,16 +226,17 @@ fn close_after(request: &Request<Incoming>) -> &Peer {
     peer
 }
 
-/// Serves a client without a certificate, such as a kubelet's probe or a balancer's check.
+/// Serves a client without credentials, such as a kubelet's probe or a balancer's check.
 async fn health_checks_only<S: Service>(
     service: S,
     request: Request<Incoming>,
+    lack: Lack,
 ) -> Result<Response<Either<S::Body, Full<Bytes>>>, BoxError> {
     close_after(&request);
     if HEALTH_PATHS.contains(&request.uri().path()) {
         Ok(service.respond(request).await?.map(Either::Left))
     } else {
-        Ok(refusal::no_certificate(&request).map(Either::Right))
+        Ok(refusal::unauthenticated(&request, lack).map(Either::Right))
     }
 }
 

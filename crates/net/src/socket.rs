@@ -85,6 +85,13 @@ impl Socket {
         self
     }
 
+    /// The next byte, which stays unread. `None` if the peer has closed.
+    pub async fn peek(&self) -> io::Result<Option<u8>> {
+        let mut first = [0];
+        let count = self.stream.peek(&mut first).await?;
+        Ok((count > 0).then_some(first[0]))
+    }
+
     /// Turns waiting on a dead peer into an error.
     fn unless_dead<T>(
         &mut self,

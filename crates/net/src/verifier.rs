@@ -191,7 +191,6 @@ pub(crate) fn explain(error: &Error) -> String {
         Error::InvalidCertificate(CertificateError::BadSignature) => {
             ": another authority of the same name signed it, or it uses SHA-1 or an RSA key under 2048 bits"
         }
-        Error::InvalidMessage(_) => ": the client may be speaking plain text",
         _ => "",
     };
     format!("{error}{advice}")

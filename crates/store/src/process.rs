@@ -96,6 +96,7 @@ impl Seat {
 fn parse_member(text: &str) -> anyhow::Result<(String, String)> {
     let (name, url) = text
         .split_once('=')
+        .map(|(name, url)| (name.trim(), url))
         .filter(|(name, _)| !name.is_empty())
         .context("expected NAME=URL")?;
     Ok((name.to_owned(), parse_url(url)?))

@@ -19,17 +19,20 @@ pub struct Options {
     #[arg(long, value_name = "NAME=HOST,..", value_parser = server)]
     cache: Vec<Server>,
     /// A client that may do everything
-    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = name)]
     admin: Vec<String>,
     /// A client that may read and write
-    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = name)]
     writer: Vec<String>,
     /// A client that may read
-    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = name)]
     reader: Vec<String>,
     /// A node's agent, which may read its own objects and the shared collections
-    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = name)]
     node: Vec<String>,
+    /// A client that may read /metrics and no object, such as Prometheus
+    #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = name)]
+    monitor: Vec<String>,
     /// Grant secrets to this command's readers and writers
     #[arg(long, help_heading = crate::config::REQUEST)]
     secrets: bool,
@@ -44,13 +47,18 @@ struct Server {
     hosts: Vec<String>,
 }
 
+fn name(text: &str) -> anyhow::Result<String> {
+    ensure!(!text.trim().is_empty(), "a name is empty");
+    Ok(text.trim().to_owned())
+}
+
 fn server(text: &str) -> anyhow::Result<Server> {
-    let (name, hosts) = text
+    let (server, hosts) = text
         .split_once('=')
         .context("expected NAME=HOST[,HOST..]")?;
     let hosts: Vec<_> = hosts
         .split(',')
-        .map(|host| host.trim().to_owned())
+        .map(|host| host.trim().trim_matches(['[', ']']).to_owned())
         .collect();
     for host in &hosts {
         let is_name = !host.is_empty() && !host.contains([':', '/', ' ']);
@@ -60,7 +68,7 @@ fn server(text: &str) -> anyhow::Result<Server> {
         );
     }
     Ok(Server {
-        name: name.to_owned(),
+        name: name(server)?,
         hosts,
     })
 }
@@ -90,6 +98,12 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         .chain(options.admin.iter().map(client(Role::Admin)))
         .chain(options.writer.iter().map(client(Role::Writer)))
         .chain(options.reader.iter().map(client(Role::Reader)))
+        .chain(
+            options
+                .monitor
+                .iter()
+                .map(|name| Subject::client(name, &[])),
+        )
         .chain(options.node.iter().map(|name| Subject::node(name)));
     let subjects: Vec<_> = subjects
         .map(|subject| Subject {

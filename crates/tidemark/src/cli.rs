@@ -68,14 +68,17 @@ pub enum Command {
     )]
     Get(client::Get),
     /// Delete a key, or every key under a prefix
-    #[command(after_help = "Example:\n  tidemark delete /registry/configmaps/default/hello")]
+    #[command(
+        alias = "del",
+        after_help = "Example:\n  tidemark delete /registry/configmaps/default/hello"
+    )]
     Delete(client::Delete),
     /// Print each change to a key, or under a prefix, until interrupted
     #[command(after_help = "Example:\n  tidemark watch --prefix /registry/pods/")]
     Watch(client::Watch),
     /// Issue certificates, creating the authority first if there is none
     #[command(
-        after_help = "Example:\n  tidemark certs --dir pki --store store-1=10.0.0.1 --cache cache-1=10.0.0.4,cache.example \\\n      --admin admin --writer scheduler --reader dashboard --node worker-17"
+        after_help = "Example:\n  tidemark certs --dir pki --store store-1=10.0.0.1 --cache cache-1=10.0.0.4,cache.example \\\n      --admin admin --writer scheduler --reader dashboard --monitor prometheus --node worker-17"
     )]
     Certs(certs::Options),
     /// List, add, promote, remove or replace members of the store

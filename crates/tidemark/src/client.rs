@@ -19,6 +19,8 @@ use crate::config::REQUEST;
 use crate::endpoints::{Endpoints, explain};
 
 const PAGE_KEYS: i64 = 500;
+/// As a range's start this is the lowest key, and as its end it means "no end".
+pub const EVERYTHING: Bytes = Bytes::from_static(b"\0");
 
 #[derive(clap::Args)]
 pub struct Put {
@@ -39,7 +41,7 @@ pub struct Get {
     #[arg(long, help_heading = REQUEST)]
     keys_only: bool,
     /// Read as of this past revision
-    #[arg(long, help_heading = REQUEST, value_parser = clap::value_parser!(i64).range(1..))]
+    #[arg(long, alias = "rev", help_heading = REQUEST, value_parser = clap::value_parser!(i64).range(1..))]
     revision: Option<i64>,
     #[command(flatten)]
     cluster: Endpoints,
@@ -58,7 +60,7 @@ pub struct Watch {
     #[command(flatten)]
     keys: Keys,
     /// Start with the changes of this revision [default: the next one]
-    #[arg(long, help_heading = REQUEST, value_parser = clap::value_parser!(i64).range(1..))]
+    #[arg(long, alias = "rev", help_heading = REQUEST, value_parser = clap::value_parser!(i64).range(1..))]
     revision: Option<i64>,
     #[command(flatten)]
     cluster: Endpoints,
@@ -67,7 +69,7 @@ pub struct Watch {
 #[derive(clap::Args)]
 struct Keys {
     /// The key, or with --prefix the start of the keys
-    #[arg(id = "name", value_name = "KEY", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(id = "name", value_name = "KEY")]
     key: String,
     /// Take every key that starts with KEY
     #[arg(long, help_heading = REQUEST)]
@@ -76,7 +78,11 @@ struct Keys {
 
 impl Keys {
     /// etcd's `key` and `range_end`.
-    fn range(&self) -> (Bytes, Bytes) {
+    fn range(&self) -> anyhow::Result<(Bytes, Bytes)> {
+        if self.key.is_empty() {
+            ensure!(self.prefix, "KEY is empty: add --prefix to take every key");
+            return Ok((EVERYTHING, EVERYTHING));
+        }
         let mut end = if self.prefix {
             self.key.clone().into_bytes()
         } else {
@@ -86,7 +92,7 @@ impl Keys {
         if let Some(last) = end.last_mut() {
             *last += 1;
         }
-        (self.key.clone().into(), end.into())
+        Ok((self.key.clone().into(), end.into()))
     }
 }
 
@@ -137,7 +143,7 @@ pub async fn put(options: Put) -> anyhow::Result<()> {
 
 pub async fn get(options: Get) -> anyhow::Result<()> {
     let mut client = kv(options.cluster).await?;
-    let (key, range_end) = options.keys.range();
+    let (key, range_end) = options.keys.range()?;
     let revision = options.revision.unwrap_or(0);
     let mut request = RangeRequest {
         key,
@@ -173,7 +179,9 @@ pub async fn get(options: Get) -> anyhow::Result<()> {
 }
 
 pub async fn delete(options: Delete) -> anyhow::Result<()> {
-    let (key, range_end) = options.keys.range();
+    // An unset variable in a script must not delete everything.
+    ensure!(!options.keys.key.is_empty(), "KEY is empty");
+    let (key, range_end) = options.keys.range()?;
     let request = DeleteRangeRequest {
         key,
         range_end,
@@ -195,7 +203,7 @@ pub async fn delete(options: Delete) -> anyhow::Result<()> {
 
 pub async fn watch(options: Watch) -> anyhow::Result<()> {
     let channel = options.cluster.locate()?.connect().await?;
-    let (key, range_end) = options.keys.range();
+    let (key, range_end) = options.keys.range()?;
     let mut next = options.revision.unwrap_or(0);
     let create = WatchCreateRequest {
         key,

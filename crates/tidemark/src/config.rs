@@ -8,6 +8,7 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
+use clap::builder::{BoolishValueParser, TypedValueParser};
 use clap::parser::ValueSource;
 use clap::{Arg, Command};
 use toml::{Table, Value};
@@ -28,7 +29,8 @@ pub fn environment() -> BTreeMap<String, String> {
                 .strip_prefix(ENVIRONMENT_PREFIX)?
                 .to_lowercase(),
         );
-        (!value.is_empty()).then(|| (flag, value.to_string_lossy().into_owned()))
+        let value = value.to_string_lossy().trim().to_owned();
+        (!value.is_empty()).then_some((flag, value))
     };
     std::env::vars_os().filter_map(setting).collect()
 }
@@ -36,18 +38,16 @@ pub fn environment() -> BTreeMap<String, String> {
 /// Adds to `arguments` a flag for each setting that they leave out.
 pub fn complete(
     mut root: Command,
-    mut arguments: Vec<OsString>,
+    arguments: Vec<OsString>,
     environment: &BTreeMap<String, String>,
 ) -> anyhow::Result<Vec<OsString>> {
+    let lenient = root.clone().ignore_errors(true);
+    root.build();
+    let (mut arguments, turned_off) = take_switch_values(&root, arguments)?;
     // What cannot be parsed even leniently, such as --help, is left for the real parse to report.
-    let Ok(matches) = root
-        .clone()
-        .ignore_errors(true)
-        .try_get_matches_from(&arguments)
-    else {
+    let Ok(matches) = lenient.try_get_matches_from(&arguments) else {
         return Ok(arguments);
     };
-    root.build();
     let path = matches.get_one::<PathBuf>("config").cloned();
     let path = path.or_else(|| environment.get("config").map(PathBuf::from));
     let file =
@@ -74,7 +74,9 @@ pub fn complete(
 
     let mut added = Vec::new();
     for (flag, argument) in settings(command) {
-        if matches.value_source(argument.get_id().as_str()) == Some(ValueSource::CommandLine) {
+        if matches.value_source(argument.get_id().as_str()) == Some(ValueSource::CommandLine)
+            || turned_off.iter().any(|off| off == flag)
+        {
             continue;
         }
         let mut entries = tables.iter().rev().flatten();
@@ -87,13 +89,10 @@ pub fn complete(
             (None, None) => continue,
         };
         for value in values {
-            match value.to_lowercase().as_str() {
-                _ if argument.get_action().takes_values() => {
-                    added.push(format!("--{flag}={value}"))
-                }
-                "true" | "1" => added.push(format!("--{flag}")),
-                "false" | "0" => {}
-                _ => bail!("the setting {flag} must be true or false, not {value:?}"),
+            if argument.get_action().takes_values() {
+                added.push(format!("--{flag}={value}"));
+            } else if is_on(flag, &value)? {
+                added.push(format!("--{flag}"));
             }
         }
     }
@@ -103,6 +102,53 @@ pub fn complete(
         .unwrap_or(arguments.len());
     arguments.splice(end..end, added.into_iter().map(OsString::from));
     Ok(arguments)
+}
+
+/// Go programs write a switch as `--tls=true` or `--tls=false`, which clap refuses. Returns the
+/// arguments with the first as `--tls` and without the second, and the switches that are off.
+fn take_switch_values(
+    root: &Command,
+    arguments: Vec<OsString>,
+) -> anyhow::Result<(Vec<OsString>, Vec<String>)> {
+    let (mut kept, mut turned_off) = (Vec::new(), Vec::new());
+    let (mut command, mut arguments) = (root, arguments.into_iter());
+    while let Some(argument) = arguments.next() {
+        let text = argument.to_str().and_then(|text| text.strip_prefix("--"));
+        match text.map(|text| (text, text.split_once('='))) {
+            Some(("", _)) => kept.extend(std::iter::once(argument).chain(arguments.by_ref())),
+            Some((_, Some((flag, value)))) if takes_values(command, flag) == Some(false) => {
+                if is_on(flag, value)? {
+                    kept.push(format!("--{flag}").into());
+                } else {
+                    turned_off.push(flag.to_owned());
+                }
+            }
+            // The next argument is this flag's value, even if it looks like a switch.
+            Some((flag, None)) if takes_values(command, flag) == Some(true) => {
+                kept.extend(std::iter::once(argument).chain(arguments.next()))
+            }
+            _ => {
+                command = command.find_subcommand(&argument).unwrap_or(command);
+                kept.push(argument);
+            }
+        }
+    }
+    Ok((kept, turned_off))
+}
+
+/// `None` if the command has no such flag.
+fn takes_values(command: &Command, flag: &str) -> Option<bool> {
+    let argument = command
+        .get_arguments()
+        .find(|argument| argument.get_long() == Some(flag))?;
+    Some(argument.get_action().takes_values())
+}
+
+fn is_on(flag: &str, value: &str) -> anyhow::Result<bool> {
+    let parsed = BoolishValueParser::new().parse_ref(&Command::new(""), None, value.as_ref());
+    parsed
+        .ok()
+        .with_context(|| format!("the setting {flag} must be true or false, not {value:?}"))
 }
 
 /// The variables that no subcommand would read, which are probably misspelt.
@@ -254,6 +300,18 @@ mod tests {
         assert_eq!(
             added("tidemark delete /a", "", &[("prefix", "true")]).unwrap(),
             ""
+        );
+    }
+
+    #[test]
+    fn a_switch_takes_a_value_as_in_go_and_still_wins_over_the_environment() {
+        let line = "tidemark up --tls=false --demo=True --store-arg --insecure=false";
+        let environment = [("tls".to_owned(), "yes".to_owned())].into();
+        let arguments = line.split(' ').map(Into::into).collect();
+        let completed = complete(Cli::command(), arguments, &environment).unwrap();
+        assert_eq!(
+            completed.join(" ".as_ref()),
+            "tidemark up --demo --store-arg --insecure=false"
         );
     }
 

@@ -33,6 +33,8 @@ pub struct Logging {
 
 /// `Targets` would take a misspelt level for a target, and then log nothing at all.
 fn filter(text: &str) -> anyhow::Result<Targets> {
+    // A space would become part of a target's name, which then matches nothing.
+    let text: String = text.split_whitespace().collect();
     for part in text.split(',') {
         ensure!(
             part.contains('=') || part.parse::<LevelFilter>().is_ok(),

@@ -192,10 +192,10 @@ impl Existing {
     async fn find(self) -> anyhow::Result<(Members, u64)> {
         let members = Members::of(self.cluster).await?;
         let wanted = self.member;
+        let url = parse_url(&wanted).unwrap_or_default();
+        let id = u64::from_str_radix(wanted.trim_start_matches("0x"), 16).ok();
         let matches = |member: &&pb::Member| {
-            member.name == wanted
-                || member.peer_ur_ls.contains(&wanted)
-                || format!("{:x}", member.id) == wanted
+            member.name == wanted || member.peer_ur_ls.contains(&url) || Some(member.id) == id
         };
         let found = members.list.iter().find(matches);
         let id = found

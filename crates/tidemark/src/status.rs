@@ -1,5 +1,7 @@
 //! `tidemark status`: what each node says about itself.
 
+use std::collections::BTreeMap;
+use std::fmt;
 use std::io::{Write, stdout};
 
 use anyhow::{Context, ensure};
@@ -14,10 +16,6 @@ use tidemark_proto::etcdserverpb::{Member, MemberListRequest, StatusRequest, Sta
 use tokio::time::timeout;
 
 use crate::endpoints::{ANSWER_TIMEOUT, Endpoints, explain, fetch};
-
-const READY: &str = "ready";
-/// The state of a port without `/readyz`, which is a cache's etcd port.
-const NO_READINESS: &str = "has no /readyz";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -40,13 +38,13 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         store_rows(&cluster.security, &cluster.endpoints),
         join_all(caches.iter().map(|url| cache_row(&cluster.security, url))),
     );
-    stores.sort();
+    stores.sort_by(|one, other| one.cells.cmp(&other.cells));
     // A closed pipe ends the command as a success, so it must not hide the verdict.
     let printed = print_tables(&stores, &caches);
     let unready = stores
         .iter()
         .chain(&caches)
-        .filter(|[.., state]| state != READY)
+        .filter(|row| row.health.state != State::Ready)
         .count();
     ensure!(
         unready == 0,
@@ -59,7 +57,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
 fn print_tables(stores: &[Row], caches: &[Row]) -> std::io::Result<()> {
     print(
         ["STORE", "URL", "ROLE", "TERM", "REVISION", "DATA", "STATE"],
-        stores,
+        &Vec::from_iter(stores.iter().map(Row::texts)),
     )?;
     if !caches.is_empty() {
         writeln!(stdout())?;
@@ -67,19 +65,75 @@ fn print_tables(stores: &[Row], caches: &[Row]) -> std::io::Result<()> {
             [
                 "CACHE", "REVISION", "LAG", "OBJECTS", "WINDOW", "WATCHERS", "STATE",
             ],
-            caches,
+            &Vec::from_iter(caches.iter().map(Row::texts)),
         )?;
+    }
+    let mut names_by_version = BTreeMap::<_, Vec<_>>::new();
+    for Row { cells, health } in stores.iter().chain(caches) {
+        if let Some(version) = &health.version {
+            names_by_version
+                .entry(version)
+                .or_default()
+                .push(cells[0].as_str());
+        }
+    }
+    writeln!(stdout())?;
+    for (version, names) in names_by_version {
+        writeln!(stdout(), "version {version}: {}", names.join(", "))?;
     }
     Ok(())
 }
 
-/// Its last cell is the node's state.
-type Row = [String; 7];
+/// What a port answers to `/readyz`.
+#[derive(PartialEq)]
+enum State {
+    Ready,
+    /// With the node's own words.
+    NotReady(String),
+    /// The port has no `/readyz`, as a cache's etcd port has not.
+    NoReadiness,
+    /// With the cause.
+    Unreachable(String),
+}
+
+impl fmt::Display for State {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Ready => write!(formatter, "ready"),
+            Self::NotReady(reason) => write!(formatter, "{reason}"),
+            Self::NoReadiness => write!(formatter, "has no /readyz"),
+            Self::Unreachable(cause) => write!(formatter, "unreachable: {cause}"),
+        }
+    }
+}
+
+struct Health {
+    state: State,
+    /// `None` if its metrics cannot be read, or are not Tidemark's.
+    version: Option<String>,
+}
+
+/// One node. Its state is printed after the cells, of which the first names it.
+struct Row {
+    cells: [String; 6],
+    health: Health,
+}
+
+impl Row {
+    fn texts(&self) -> [String; 7] {
+        let mut cells = self.cells.iter().cloned();
+        std::array::from_fn(|_| {
+            cells
+                .next()
+                .unwrap_or_else(|| self.health.state.to_string())
+        })
+    }
+}
 
 struct Answer {
     status: StatusResponse,
     members: Vec<Member>,
-    state: String,
+    health: Health,
 }
 
 impl Answer {
@@ -103,7 +157,8 @@ async fn store_rows(security: &Security, endpoints: &[String]) -> Vec<Row> {
         .map(|answer| answer.members.clone())
         .unwrap_or_default();
     // A cache only passes on what some member says, so that member is asked too.
-    let is_cache = |answer: &Answer| answer.state == NO_READINESS && !members.is_empty();
+    let is_cache =
+        |answer: &Answer| answer.health.state == State::NoReadiness && !members.is_empty();
     answers.retain(|(answer, _)| !answer.as_ref().is_ok_and(is_cache));
     let unseen = members
         .iter()
@@ -138,12 +193,12 @@ async fn ask(security: &Security, url: &str) -> anyhow::Result<Answer> {
             .await?;
         Ok((status.into_inner(), listed.into_inner().members))
     };
-    let (answer, state) = tokio::join!(timeout(ANSWER_TIMEOUT, asking), state(security, url));
+    let (answer, health) = tokio::join!(timeout(ANSWER_TIMEOUT, asking), health(security, url));
     let (status, members) = answer.ok().context("no answer")?.map_err(explain)?;
     Ok(Answer {
         status,
         members,
-        state,
+        health,
     })
 }
 
@@ -153,7 +208,7 @@ fn store_row(url: String, answer: anyhow::Result<Answer>, members: &[Member]) ->
         .iter()
         .find(|member| Some(member.id) == id || member.peer_ur_ls.contains(&url));
     let name = member.map_or("-", |member| &member.name).to_owned();
-    let Answer { status, state, .. } = match answer {
+    let Answer { status, health, .. } = match answer {
         Ok(answer) => answer,
         Err(error) => return unreachable_row([name, url], &error),
     };
@@ -164,15 +219,15 @@ fn store_row(url: String, answer: anyhow::Result<Answer>, members: &[Member]) ->
     };
     let revision = status.header.unwrap_or_default().revision;
     let data = ByteSize(status.db_size_in_use as u64);
-    [
+    let cells = [
         name,
         url,
         role.to_owned(),
         status.raft_term.to_string(),
         revision.to_string(),
         data.to_string(),
-        state,
-    ]
+    ];
+    Row { cells, health }
 }
 
 async fn cache_row(security: &Security, url: &str) -> Row {
@@ -181,54 +236,85 @@ async fn cache_row(security: &Security, url: &str) -> Row {
             &fetch(security, url, "/tidemark/status").await?.1,
         )?)
     };
-    match tokio::join!(report, state(security, url)) {
+    match tokio::join!(report, health(security, url)) {
         (Err(error), _) => unreachable_row([url.to_owned()], &error),
-        (Ok(report), state) => [
-            url.to_owned(),
-            report.revision.to_string(),
-            format!(
-                "{} ({:.1}s)",
-                report.lag_revisions, report.staleness_seconds
-            ),
-            format!(
-                "{} ({})",
-                report.objects,
-                ByteSize(report.live_bytes as u64)
-            ),
-            format!(
-                "from {} ({})",
-                report.window_floor,
-                ByteSize(report.window_bytes as u64)
-            ),
-            report.watchers.to_string(),
-            state,
-        ],
+        (Ok(report), health) => Row {
+            health,
+            cells: [
+                url.to_owned(),
+                report.revision.to_string(),
+                format!(
+                    "{} ({:.1}s)",
+                    report.lag_revisions, report.staleness_seconds
+                ),
+                format!(
+                    "{} ({})",
+                    report.objects,
+                    ByteSize(report.live_bytes as u64)
+                ),
+                format!(
+                    "from {} ({})",
+                    report.window_floor,
+                    ByteSize(report.window_bytes as u64)
+                ),
+                report.watchers.to_string(),
+            ],
+        },
     }
 }
 
-async fn state(security: &Security, url: &str) -> String {
-    match fetch(security, url, "/readyz").await {
-        Ok((status, _)) if status.is_success() => READY.to_owned(),
-        Ok((StatusCode::NOT_FOUND, _)) => NO_READINESS.to_owned(),
-        Ok((_, reason)) => reason,
-        Err(error) => format!("unreachable: {}", error.root_cause()),
+async fn health(security: &Security, url: &str) -> Health {
+    let (readiness, metrics) = tokio::join!(
+        fetch(security, url, "/readyz"),
+        fetch(security, url, "/metrics")
+    );
+    let state = match readiness {
+        Ok((status, _)) if status.is_success() => State::Ready,
+        Ok((StatusCode::NOT_FOUND, _)) => State::NoReadiness,
+        Ok((_, reason)) => State::NotReady(reason),
+        Err(error) => State::Unreachable(error.root_cause().to_string()),
+    };
+    let version = metrics
+        .ok()
+        .and_then(|(_, page)| version_in(&page).map(str::to_owned));
+    Health { state, version }
+}
+
+fn version_in(metrics: &str) -> Option<&str> {
+    match metrics.split_once("tidemark_build_info{version=\"") {
+        Some((_, rest)) => rest.split('"').next(),
+        // Only the first release has no such metric.
+        None => metrics
+            .contains("tidemark_uptime_seconds")
+            .then_some("0.1.0"),
     }
 }
 
 fn unreachable_row(known: impl IntoIterator<Item = String>, error: &anyhow::Error) -> Row {
     let mut known = known.into_iter();
-    let mut row: Row = std::array::from_fn(|_| known.next().unwrap_or_else(|| "-".to_owned()));
-    let [.., state] = &mut row;
-    *state = format!("unreachable: {}", error.root_cause());
-    row
+    Row {
+        cells: std::array::from_fn(|_| known.next().unwrap_or_else(|| "-".to_owned())),
+        health: Health {
+            state: State::Unreachable(error.root_cause().to_string()),
+            version: None,
+        },
+    }
 }
 
-fn print(titles: [&str; 7], rows: &[Row]) -> std::io::Result<()> {
-    let titles = titles.map(str::to_owned);
-    let all = || std::iter::once(&titles).chain(rows);
-    let width = |column: usize| all().map(|row| row[column].len()).max().unwrap_or(0);
-    for row in all() {
-        let cells = row
+pub fn print<const COLUMNS: usize>(
+    titles: [&str; COLUMNS],
+    rows: &[[String; COLUMNS]],
+) -> std::io::Result<()> {
+    let lines = [&[titles.map(str::to_owned)], rows].concat();
+    let width = |column: usize| {
+        lines
+            .iter()
+            .map(|line| line[column].len())
+            .max()
+            .unwrap_or(0)
+    };
+    for line in &lines {
+        let cells = line
             .iter()
             .enumerate()
             .map(|(column, cell)| format!("{cell:0$}  ", width(column)));

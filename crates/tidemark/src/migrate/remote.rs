@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tidemark_net::{SecurityArgs, parse_endpoint};
@@ -17,6 +16,7 @@ use tidemark_proto::etcdserverpb::{
 use tidemark_proto::mvccpb::KeyValue;
 use tonic::transport::Channel;
 
+use crate::client::EVERYTHING;
 use crate::endpoints::{Cluster, explain};
 
 /// Even if every value has etcd's largest size, 1.5 MiB, a page stays under gRPC's 2 GiB.
@@ -24,8 +24,6 @@ const PAGE_KEYS: i64 = 1_000;
 /// How many small calls are in flight at once.
 pub const CALLS_AT_ONCE: usize = 32;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
-/// As a range's start this is the lowest key, and as its end it means "no end".
-const EVERYTHING: Bytes = Bytes::from_static(b"\0");
 
 /// How to reach the etcd. The names are kube-apiserver's, so its values can be pasted.
 #[derive(clap::Args)]

@@ -12,6 +12,7 @@ mod deploy;
 mod etcd_api;
 mod etcd_rights;
 mod http_api;
+mod input;
 mod limits;
 mod odd_upstreams;
 mod overtaken;

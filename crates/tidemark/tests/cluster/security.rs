@@ -78,10 +78,10 @@ async fn every_port_refuses_plain_text_and_certificates_of_another_authority() {
         };
         assert!(reaches(&administrator, url).await, "{url}");
         assert!(!reaches(&stranger, url).await, "{url}");
-        assert!(
-            !reaches(&Security::default(), &url.replace("https", "http")).await,
-            "{url}"
-        );
+        let plain = Http::new(&Security::default(), &url.replace("https", "http"));
+        let refusal = plain.get("/metrics").await;
+        assert_eq!(refusal.status, 401, "{url}");
+        assert_eq!(refusal.json()["message"], "this port speaks TLS: use https");
     }
 }
 

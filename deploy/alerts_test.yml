@@ -1,0 +1,33 @@
+# Run with `promtool test rules deploy/alerts_test.yml`.
+rule_files: [alerts.yml]
+
+tests:
+  - name: RefillLoop tells a cache that keeps copying from one that copied once
+    interval: 1m
+    input_series:
+      # Refills every other minute in one process.
+      - {series: 'tidemark_cache_refills_total{instance="overtaken"}', values: "1 1 2 2 3 3 4 4 5 5 6"}
+      - {series: 'process_start_time_seconds{instance="overtaken"}', values: "100x10"}
+      # Restarts every minute, so every scrape shows its first refill.
+      - {series: 'tidemark_cache_refills_total{instance="crashing"}', values: "1x10"}
+      - {series: 'process_start_time_seconds{instance="crashing"}', values: "100+60x10"}
+      # Dies before any refill ends, and is down at the last scrape.
+      - {series: 'tidemark_cache_refills_total{instance="out-of-memory"}', values: "0x9 stale"}
+      - {series: 'process_start_time_seconds{instance="out-of-memory"}', values: "100+60x9 stale"}
+      # Is upgraded once.
+      - {series: 'tidemark_cache_refills_total{instance="healthy"}', values: "1x4 0 1x4"}
+      - {series: 'process_start_time_seconds{instance="healthy"}', values: "100x4 400x5"}
+      # A store, or any other program, that keeps restarting copies nothing.
+      - {series: 'process_start_time_seconds{instance="store"}', values: "100+60x10"}
+    alert_rule_test:
+      - {alertname: TidemarkRefillLoop, eval_time: 3m, exp_alerts: []}
+      - alertname: TidemarkRefillLoop
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: overtaken}
+            exp_annotations: {summary: overtaken keeps copying the whole store}
+          - exp_labels: {severity: ticket, instance: crashing}
+            exp_annotations: {summary: crashing keeps copying the whole store}
+          - exp_labels: {severity: ticket, instance: out-of-memory}
+            exp_annotations: {summary: out-of-memory keeps copying the whole store}
+      - {alertname: TidemarkRefillLoop, eval_time: 30m, exp_alerts: []}
