@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::Status;
 use tonic::transport::Channel;
 
+use crate::handoff::Resume;
 use crate::{Cache, Unproven};
 
 impl Cache {
@@ -74,11 +75,11 @@ impl Backend for EtcdSide {
     }
 
     async fn evacuated_since(&self, arrived: Instant) {
-        self.0.evacuation.wait_since(arrived).await;
+        self.0.hand_off.evacuated_since(arrived).await;
     }
 
     async fn refers(&self, after: Revision) -> bool {
-        let Some(pause) = self.0.referral(after) else {
+        let Resume::SendOn(pause) = self.0.hand_off.resume(after) else {
             return false;
         };
         sleep(pause).await;
@@ -96,7 +97,7 @@ impl Backend for EtcdSide {
 
 impl Upstream for EtcdSide {
     fn prefix(&self) -> &[u8] {
-        self.0.settings.mirror.prefix.as_bytes()
+        &self.0.mirror.keys().start
     }
 
     fn channel(&self) -> Channel {

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeLabelSet, EncodeMetric};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
+use tidemark_kube::Status;
 
 use crate::Cache;
 
@@ -19,7 +20,32 @@ pub struct Metrics {
     pub blocks_made: Counter,
     pub blocks_shared: Counter,
     pub requests: CounterBy,
-    pub refusals: CounterBy,
+    responses: Family<ResponseLabels, Counter>,
+    refusals: CounterBy,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct ResponseLabels {
+    verb: &'static str,
+    resource: String,
+    code: u16,
+}
+
+impl Metrics {
+    /// `verb` and `resource` are empty for a request that could not be understood.
+    pub fn count_response(&self, verb: &'static str, resource: String, code: u16) {
+        let labels = ResponseLabels {
+            verb,
+            resource,
+            code,
+        };
+        self.responses.get_or_create(&labels).inc();
+    }
+
+    pub fn count_refusal(&self, status: &Status) {
+        let labels = [("reason", status.reason)];
+        self.refusals.get_or_create(&labels).inc();
+    }
 }
 
 /// Reads a cache's figures at each scrape.
@@ -33,7 +59,7 @@ impl std::fmt::Debug for Exporter {
 
 impl Collector for Exporter {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
-        let (now, total) = (self.0.mirror.report(), &self.0.metrics);
+        let (now, total) = (self.0.mirror.report(), &self.0.http().metrics);
         let mirror = self.0.mirror.metrics();
         let gauge = |value: usize| ConstGauge::new(value as u64);
         let metrics: &[(&str, &str, &dyn EncodeMetric)] = &[
@@ -134,6 +160,11 @@ impl Collector for Exporter {
                 "requests",
                 "HTTP reads. A relist is a list or a streamed_list.",
                 &total.requests,
+            ),
+            (
+                "responses",
+                "HTTP answers begun, by verb, resource and status code.",
+                &total.responses,
             ),
             (
                 "refusals",

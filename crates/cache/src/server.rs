@@ -1,7 +1,6 @@
 //! Puts a cache on its sockets.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use axum::extract::Request;
@@ -14,10 +13,8 @@ use tidemark_net::{Peer, monitoring, serve};
 use tokio_util::sync::CancellationToken;
 
 use crate::metrics::Exporter;
+use crate::timing::READINESS_TIMEOUT;
 use crate::{Cache, Options, Unproven};
-
-/// A readiness check must answer within its prober's timeout, which is commonly one second.
-const READINESS_PATIENCE: Duration = Duration::from_millis(900);
 
 /// Runs one cache until `shutdown`.
 pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Result<()> {
@@ -55,7 +52,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
                 .extensions
                 .get::<Peer>()
                 .expect("the server adds it");
-            cache.respond(peer, &request).await
+            cache.http().respond(peer, &request).await
         });
     tokio::select! {
         biased;
@@ -77,16 +74,13 @@ fn read_catalog(options: &Options) -> anyhow::Result<Catalog> {
 
 /// Ready means able to prove freshness, so the check is a proof.
 async fn check_ready(cache: Arc<Cache>) -> Result<(), String> {
-    if cache.evacuation.pause().is_some() {
+    if cache.hand_off.is_evacuating() {
         return Err("the cache is sending its watchers to others".to_owned());
     }
     let proof = match cache.mirror.is_filled() {
-        true => tokio::time::timeout(
-            READINESS_PATIENCE,
-            cache.mirror.fresh_view(Need::Everything),
-        )
-        .await
-        .unwrap_or(Err(Unproven::Stale)),
+        true => tokio::time::timeout(READINESS_TIMEOUT, cache.mirror.fresh_view(Need::Everything))
+            .await
+            .unwrap_or(Err(Unproven::Stale)),
         false => Err(Unproven::Filling),
     };
     proof.map(drop).map_err(|why| why.to_string())

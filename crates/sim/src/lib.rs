@@ -9,6 +9,7 @@
 mod check;
 mod clients;
 mod faults;
+mod ledger;
 mod machine;
 mod network;
 mod process;

@@ -24,6 +24,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 
+use crate::ledger;
 use crate::network::{Host, Network, url};
 use crate::scenario::{Forgetting, Scenario};
 
@@ -84,6 +85,7 @@ impl Boot {
             self.shutdown.clone(),
         );
         tokio::spawn(show_signs(routes.clone(), self.signs.clone()));
+        let routes = ledger::entering_advances(routes, self.seed);
         let stopped = CancellationToken::new();
         let member = async {
             let _stop_serving = stopped.drop_guard_ref();
@@ -111,6 +113,7 @@ impl Boot {
         let http_side = Router::new().fallback(async move |request: Request<Body>| {
             let (request, _) = request.into_parts();
             cache
+                .http()
                 .respond(
                     request.extensions.get().expect("the server adds it"),
                     &request,

@@ -19,7 +19,7 @@ use tidemark_mirror::ticks::{Ticks, seconds};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::objects::Framing;
-use crate::Cache;
+use crate::http::HttpApi;
 
 /// Four of deflate's windows: longer blocks compress little better, and are spoilt more often.
 const AVERAGE_BLOCK_BYTES: usize = 128 << 10;
@@ -137,7 +137,7 @@ impl Kept {
 
 /// The matches of `selection`, in blocks.
 pub fn of(
-    cache: &Cache,
+    api: &HttpApi,
     selection: Selection,
     renderer: Renderer,
     style: Style,
@@ -154,7 +154,7 @@ pub fn of(
                 !is_complete
             });
             if is_complete || (tested == selection.candidates() && !records.is_empty()) {
-                yield find_or_make(cache, &records, &renderer, style);
+                yield find_or_make(api, &records, &renderer, style);
                 records.clear();
                 bytes = 0;
             } else {
@@ -174,14 +174,14 @@ fn ends_block(record: &Record) -> bool {
 
 /// The block of exactly these records.
 pub fn find_or_make(
-    cache: &Cache,
+    api: &HttpApi,
     records: &[&Arc<Record>],
     renderer: &Renderer,
     style: Style,
 ) -> FutureBlock {
     let (kept, share) = match style.is_deflated {
-        true => (&cache.blocks.deflated, DEFLATED_PER_LIVE_BYTE),
-        false => (&cache.blocks.plain, PLAIN_PER_LIVE_BYTE),
+        true => (&api.blocks.deflated, DEFLATED_PER_LIVE_BYTE),
+        false => (&api.blocks.plain, PLAIN_PER_LIVE_BYTE),
     };
     let addresses = records.iter().map(|record| Arc::as_ptr(record).addr());
     let name = BlockName {
@@ -190,10 +190,10 @@ pub fn find_or_make(
     };
     let mut kept = kept.lock();
     if let Some(block) = kept.blocks.get(&name) {
-        cache.metrics.blocks_shared.inc();
+        api.metrics.blocks_shared.inc();
         return block.clone();
     }
-    cache.metrics.blocks_made.inc();
+    api.metrics.blocks_made.inc();
     let made = Made {
         at: kept.now,
         name: Arc::new(name),
@@ -206,7 +206,7 @@ pub fn find_or_make(
     kept.value_bytes += made.value_bytes;
     kept.blocks.insert(made.name.clone(), block.clone());
     kept.oldest_first.push_back(made);
-    let room = (cache.mirror.history().view().head.bytes() as f64 * share) as usize;
+    let room = (api.mirror.history().view().head.bytes() as f64 * share) as usize;
     kept.forget_while(|_, value_bytes| value_bytes > room.max(MIN_KEPT_BYTES));
     block
 }

@@ -1,40 +1,39 @@
 //! One read, and its waits for a view that is fresh enough, or old enough, to answer it from.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::TryFutureExt;
 use tidemark_history::Revision;
-use tidemark_kube::{Decoded, Freshness, Read, Status};
+use tidemark_kube::{Decoded, Freshness, Read, Status, Verb};
 use tidemark_mirror::selection::unreadable;
 use tidemark_mirror::{Need, Record, Snapshot, View};
 use tokio::time::{Instant, timeout};
 
-use crate::outflow::Outflow;
-use crate::{Cache, Unproven};
-
-/// How long a read waits for a revision that the store has not reached, as in kube-apiserver.
-const FUTURE_PATIENCE: Duration = Duration::from_secs(3);
-/// How long a resuming client is held while the window is extended back to it.
-const BACKFILL_PATIENCE: Duration = Duration::from_secs(10);
+use super::HttpApi;
+use super::rights::Rights;
+use crate::Unproven;
+use crate::http::transfers::Transfer;
+use crate::timing::{BACKFILL_TIMEOUT, CLOSING_GRACE, FUTURE_REVISION_TIMEOUT, RETRY_AFTER};
 
 /// One read that is being answered.
 pub struct Call {
-    pub cache: Arc<Cache>,
+    pub api: Arc<HttpApi>,
     pub read: Read,
-    pub outflow: Arc<Outflow>,
+    pub transfer: Arc<Transfer>,
     pub arrived: Instant,
     pub may_gzip: bool,
-    /// A node is not told the names of objects that it may not read.
-    pub may_name_others: bool,
+    pub rights: Rights,
 }
 
 impl Call {
+    /// A node is not told the names of objects that it may not read.
+    pub fn may_name_others(&self) -> bool {
+        matches!(self.rights, Rights::Collection)
+    }
+
     /// A refusal that makes clients ask again, each at its own time, and not list again.
     pub fn retry_later(&self, why: impl ToString) -> Status {
-        let wait = self
-            .cache
-            .jitter(Duration::from_secs(1)..Duration::from_secs(4));
+        let wait = self.api.jitter(RETRY_AFTER);
         Status::too_many_requests(why.to_string(), wait.as_secs() as u32)
     }
 
@@ -42,7 +41,7 @@ impl Call {
     /// who select it or held it, but a foreign one may be anybody's.
     pub fn unreadable(&self, record: &Record) -> Status {
         match record.note {
-            Some(Decoded::Foreign(encoding)) if !self.may_name_others => {
+            Some(Decoded::Foreign(encoding)) if !self.may_name_others() => {
                 Status::unreadable_collection(self.read.collection(), encoding)
             }
             _ => unreadable(record),
@@ -63,22 +62,22 @@ impl Call {
 
     /// A connection that is only being rebalanced should still get its prompt answers.
     async fn drained(&self) {
-        self.outflow.connection.closing().await;
-        tokio::time::sleep(Duration::from_secs(1)).await;
+        self.transfer.connection.closing().await;
+        tokio::time::sleep(CLOSING_GRACE).await;
     }
 
     pub async fn fresh_view(&self, need: Need<'_>) -> Result<Arc<View>, Status> {
-        let proof = self.cache.mirror.fresh_view(need).inspect_err(|why| {
+        let proof = self.api.mirror.fresh_view(need).inspect_err(|why| {
             // The client's next attempt should get the chance of another cache.
             if *why == Unproven::Stale {
-                self.outflow.connection.close_gracefully();
+                self.transfer.connection.close_gracefully();
             }
         });
         self.hold(proof).await
     }
 
     pub async fn any_view(&self, need: Need<'_>) -> Result<Arc<View>, Status> {
-        self.hold(self.cache.mirror.any_view(need)).await
+        self.hold(self.api.mirror.any_view(need)).await
     }
 
     /// `view`, or a later one if that has not reached `revision`.
@@ -95,17 +94,17 @@ impl Call {
         // The barrier tells a cache that lags from a revision that does not exist yet.
         let current = self.fresh_view(Need::Changes).await?.revision();
         let reached = self
-            .cache
+            .api
             .mirror
             .history()
             .wait_until(|view| view.revision() >= revision);
-        timeout(FUTURE_PATIENCE, reached)
+        timeout(FUTURE_REVISION_TIMEOUT, reached)
             .await
             .map_err(|_| Status::too_large_revision(revision.0, current.0))?;
         self.fresh_view(need).await
     }
 
-    /// `view`, or a later one if its window can be extended back to `revision`.
+    /// `view`, or a later one whose window has been extended towards `revision` as far as it can be.
     pub async fn view_back_to(
         &self,
         view: Arc<View>,
@@ -115,19 +114,9 @@ impl Call {
             return Ok(view);
         }
         drop(view);
-        let extended = timeout(BACKFILL_PATIENCE, self.cache.mirror.reach_back(revision));
-        let view = self
-            .hold(async {
-                extended
-                    .await
-                    .or(Err("the cache is still fetching older events"))
-            })
-            .await?;
-        if view.floor <= revision {
-            Ok(view)
-        } else {
-            Err(Status::too_old(revision.0, view.floor.0))
-        }
+        let extended = timeout(BACKFILL_TIMEOUT, self.api.mirror.reach_back(revision));
+        let why = "the cache is still fetching older events";
+        self.hold(async { extended.await.or(Err(why)) }).await
     }
 
     /// The state that a get or a list is answered from, and the view that it belongs to.
@@ -145,7 +134,10 @@ impl Call {
             }
         };
         let Freshness::Exact(revision) = freshness else {
-            return Ok((view.clone(), view.head.clone()));
+            return Ok(match self.read.verb {
+                Verb::List { .. } => self.resumable_state(view).await,
+                _ => (view.clone(), view.head.clone()),
+            });
         };
         let view = self.view_back_to(view, Revision(revision)).await?;
         let snapshot = view

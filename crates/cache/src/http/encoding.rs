@@ -12,7 +12,7 @@ use http::{HeaderMap, HeaderValue, Response};
 
 use super::blocks::Block;
 use super::json;
-use crate::outflow::Registered;
+use crate::http::transfers::OpenTransfer;
 
 /// Deflate, with no name, time or operating system.
 const GZIP_HEADER: &[u8] = &[0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
@@ -53,17 +53,17 @@ pub fn accepts_gzip(headers: &HeaderMap) -> bool {
 
 /// A response that sends `pieces` as fast as its client reads them.
 pub fn streamed(
-    outflow: Registered,
+    transfer: OpenTransfer,
     is_gzipped: bool,
     pieces: impl Stream<Item = Piece> + Send + 'static,
 ) -> Response<Body> {
     if !is_gzipped {
-        return json(outflow.body(pieces.map(|piece| match piece {
+        return json(transfer.body(pieces.map(|piece| match piece {
             Piece::Own(bytes) | Piece::Live(bytes) => bytes.into(),
             Piece::Shared(block) => block.bytes.clone(),
         })));
     }
-    let mut response = json(outflow.body(gzip_member(pieces)));
+    let mut response = json(transfer.body(gzip_member(pieces)));
     response
         .headers_mut()
         .insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));

@@ -8,23 +8,19 @@ use tidemark_history::HistoryId;
 use tidemark_kube::{Continue, Freshness, ListMeta, Renderer, Status};
 use tidemark_mirror::selection::{SCAN_STEP, Selection, Unreadable};
 use tidemark_mirror::{Need, Record, View};
-use tidemark_net::Identity;
 
 use super::objects::{self, CHUNK_BYTES, Framing, Objects, stored, unix_time};
+use super::rights::Rights;
 use super::{Call, describe, encoding, json};
-use crate::outflow::Registered;
+use crate::http::transfers::OpenTransfer;
 
-pub async fn get(
-    call: &Call,
-    freshness: Freshness,
-    caller: &Identity,
-) -> Result<Response<Body>, Status> {
+pub async fn get(call: &Call, freshness: Freshness) -> Result<Response<Body>, Status> {
     let (view, snapshot) = call.snapshot(freshness).await?;
     let (collection, key) = (call.read.collection(), &call.read.keys.start);
     let found = snapshot.get(key);
     // A node learns nothing of an object that is not its own, not even whether it exists.
-    if let Some(node) = caller.node()
-        && !(collection.shared || call.read.selector.pins_owner(node))
+    if let Rights::ObjectOf(caller) = &call.rights
+        && let Some(node) = caller.node()
         && !found
             .and_then(|record| record.note.as_ref())
             .is_some_and(|object| object.is_owned_by(collection, key, node))
@@ -41,8 +37,8 @@ pub async fn get(
     let mut response = match &found {
         Some(record) if record.value.len() > CHUNK_BYTES => {
             let pieces = objects::large_object(call, record).await?;
-            let outflow = Registered::new(&call.cache, call.outflow.clone());
-            encoding::streamed(outflow, false, pieces)
+            let transfer = OpenTransfer::new(&call.api, call.transfer.clone());
+            encoding::streamed(transfer, false, pieces)
         }
         Some(record) => {
             let mut body = Vec::with_capacity(record.value.len() + 128);
@@ -53,7 +49,7 @@ pub async fn get(
             )?;
             json(body)
         }
-        None => call.cache.refuse(&Status::not_found(collection, key)),
+        None => call.api.refuse(&Status::not_found(collection, key)),
     };
     describe(&mut response, revision, None);
     Ok(response)
@@ -102,7 +98,9 @@ pub async fn list(
     describe(
         &mut response,
         revision,
-        bad.passed_over.as_deref().filter(|_| call.may_name_others),
+        bad.passed_over
+            .as_deref()
+            .filter(|_| call.may_name_others()),
     );
     Ok(response)
 }
@@ -118,7 +116,7 @@ fn at_once(call: &Call, meta: &ListMeta, records: &[Arc<Record>]) -> Response<Bo
         std::mem::replace(&mut framing, Framing::Item).write(&mut body, &mut renderer, record);
     }
     body.extend_from_slice(Renderer::LIST_TAIL);
-    call.cache.metrics.sent_bytes.inc_by(body.len() as u64);
+    call.api.metrics.sent_bytes.inc_by(body.len() as u64);
     json(body)
 }
 
@@ -149,8 +147,8 @@ async fn in_turn(
     let is_gzipped = objects.is_gzipped;
     let tail = Renderer::LIST_TAIL.to_vec();
     let pieces = objects.pieces(call, renderer, Framing::Item, head, tail);
-    let outflow = Registered::new(&call.cache, call.outflow.clone());
-    Ok(encoding::streamed(outflow, is_gzipped, pieces))
+    let transfer = OpenTransfer::new(&call.api, call.transfer.clone());
+    Ok(encoding::streamed(transfer, is_gzipped, pieces))
 }
 
 /// Cuts `selection` down to `limit` matches. If that leaves any out, returns the page's last

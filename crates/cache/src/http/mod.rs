@@ -1,157 +1,111 @@
-//! The Kubernetes read API: parses and authorizes a request, and hands it to its verb.
+//! The Kubernetes read API, and what it keeps for its clients. A request starts in [`stages`].
 
+mod admission;
+mod advance;
 mod blocks;
 mod call;
 mod encoding;
 mod list;
 mod objects;
+mod resume_point;
+mod rights;
+mod stages;
+mod transfers;
 mod watch;
+mod websocket;
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
-use futures::FutureExt;
-use http::header::{ACCEPT, CONNECTION, CONTENT_TYPE, RETRY_AFTER, USER_AGENT, WARNING};
-use http::request::Parts;
-use http::{HeaderName, HeaderValue, Response, StatusCode, Version};
+use http::header::{CONTENT_TYPE, WARNING};
+use http::{HeaderName, HeaderValue, Response};
+use parking_lot::Mutex;
+use rand::RngExt;
+use rand::rngs::SmallRng;
 use tidemark_history::Revision;
-use tidemark_kube::{Read, Renderer, Request, Status, Verb, WatchStart};
-use tidemark_mirror::Record;
+use tidemark_kube::Renderer;
 use tidemark_mirror::selection::unreadable;
-use tidemark_net::{Identity, Peer};
-use tokio::time::Instant;
+use tidemark_mirror::ticks::Ticks;
+use tidemark_mirror::{Mirror, Record};
 
-pub use self::blocks::SharedBlocks;
+use self::admission::Admission;
+use self::advance::Advancer;
+use self::blocks::SharedBlocks;
 use self::call::Call;
-use crate::outflow::{Client, Outflow};
-use crate::{Cache, Gzip};
+use self::transfers::Transfers;
+use crate::Settings;
+use crate::handoff::HandOff;
+use crate::metrics::Metrics;
 
 /// States the revision of the snapshot behind a get, a 404 or a list.
 const REVISION_HEADER: HeaderName = HeaderName::from_static("tidemark-revision");
-/// Marks the response of a watch, whose connection may be told to close long after its head left.
-#[derive(Clone)]
-struct LongLived;
+/// With little data, slow readers may still keep this much of it alive beyond the window.
+const MIN_SNAPSHOT_ALLOWANCE: usize = 64 << 20;
 
-impl Cache {
-    /// Answers one request of the Kubernetes API.
-    pub async fn respond(self: &Arc<Self>, peer: &Peer, request: &Parts) -> Response<Body> {
-        let answer = self.try_respond(peer, request).await;
-        let mut response = answer.unwrap_or_else(|status| self.refuse(&status));
-        let is_closing = peer.connection.closing().now_or_never().is_some();
-        // Or the client would send its next request into a connection that is about to close.
-        if request.version < Version::HTTP_2
-            && (is_closing || response.extensions().get::<LongLived>().is_some())
-        {
-            response
-                .headers_mut()
-                .insert(CONNECTION, HeaderValue::from_static("close"));
-        }
-        response
-    }
-
-    async fn try_respond(
-        self: &Arc<Self>,
-        peer: &Peer,
-        request: &Parts,
-    ) -> Result<Response<Body>, Status> {
-        let header = |name| {
-            request
-                .headers
-                .get(name)
-                .and_then(|value| value.to_str().ok())
-                .unwrap_or("")
-        };
-        let (method, uri) = (request.method.as_str(), &request.uri);
-        let read = match Request::parse(
-            &self.mirror.catalog(),
-            method,
-            uri.path(),
-            uri.query().unwrap_or(""),
-            header(ACCEPT),
-        )? {
-            Request::Document(document) => return Ok(json(document)),
-            Request::Read(read) => read,
-        };
-        authorize(&peer.identity, &read)?;
-        let call = Call {
-            cache: self.clone(),
-            outflow: Outflow::new(
-                Client::of(peer, header(USER_AGENT)),
-                peer.connection.clone(),
-            ),
-            may_gzip: encoding::accepts_gzip(&request.headers)
-                && match self.settings.gzip {
-                    Gzip::Always => true,
-                    Gzip::Remote => !peer.address.ip().to_canonical().is_loopback(),
-                    Gzip::Never => false,
-                },
-            arrived: Instant::now(),
-            may_name_others: peer.identity.node().is_none() || read.collection().shared,
-            read,
-        };
-        let count = |verb| _ = self.metrics.requests.get_or_create(&[("verb", verb)]).inc();
-        match call.read.verb {
-            Verb::Get(freshness) => {
-                count("get");
-                list::get(&call, freshness, &peer.identity).await
-            }
-            Verb::List {
-                freshness,
-                limit,
-                identity,
-            } => {
-                count("list");
-                list::list(call, freshness, limit, identity).await
-            }
-            Verb::Watch { start, bookmarks } => {
-                count(if matches!(start, WatchStart::State { .. }) {
-                    "streamed_list"
-                } else {
-                    "watch"
-                });
-                watch::watch(call, start, bookmarks).await
-            }
-        }
-    }
-
-    fn refuse(&self, status: &Status) -> Response<Body> {
-        self.count_refusal(status);
-        let mut response = json(status.body());
-        *response.status_mut() = StatusCode::from_u16(status.code).expect("it is an HTTP status");
-        if let Some(seconds) = status.retry_after_seconds() {
-            response.headers_mut().insert(RETRY_AFTER, seconds.into());
-        }
-        response
-    }
-
-    fn count_refusal(&self, status: &Status) {
-        self.metrics
-            .refusals
-            .get_or_create(&[("reason", status.reason)])
-            .inc();
-    }
+/// Answers gets, lists and watches from a mirror.
+pub struct HttpApi {
+    settings: Settings,
+    mirror: Arc<Mirror>,
+    hand_off: Arc<HandOff>,
+    admission: Admission,
+    transfers: Transfers,
+    blocks: SharedBlocks,
+    advancer: Advancer,
+    random: Mutex<SmallRng>,
+    pub(crate) metrics: Metrics,
 }
 
-fn authorize(identity: &Identity, read: &Read) -> Result<(), Status> {
-    let collection = read.collection();
-    let why = match identity.node() {
-        _ if collection.secret && !identity.may_read_secrets() => {
-            "lacks the grant for secrets".into()
+impl HttpApi {
+    pub(crate) fn new(
+        settings: Settings,
+        mirror: Arc<Mirror>,
+        hand_off: Arc<HandOff>,
+        random: SmallRng,
+    ) -> Self {
+        Self {
+            transfers: Transfers::new(&settings, mirror.metrics().replaced_bytes.clone()),
+            settings,
+            mirror,
+            hand_off,
+            admission: Admission::default(),
+            blocks: SharedBlocks::default(),
+            advancer: Advancer::default(),
+            random: Mutex::new(random),
+            metrics: Metrics::default(),
         }
-        None if identity.may_read() => return Ok(()),
-        None => "is not a reader".into(),
-        Some(node) if collection.shared || read.selector.pins_owner(node) => return Ok(()),
-        Some(node) => match collection.owner_field() {
-            // Whose the object is shows only once it is read.
-            Some(_) if matches!(read.verb, Verb::Get(_)) => return Ok(()),
-            Some(owner) => format!("may read only with fieldSelector={owner}={node}"),
-            None => "is a node, and this collection is neither owned nor shared".into(),
-        },
-    };
-    Err(Status::forbidden(
-        collection,
-        &format!("{} {why}", identity.name()),
-    ))
+    }
+
+    /// Asks every connection that carries an answer to close after it, which ends its watches.
+    pub(crate) fn close_connections(&self) {
+        self.transfers.close_all();
+    }
+
+    /// Call once in each tick.
+    pub(crate) fn tick(&self, now: Ticks) {
+        let dropped = self.transfers.tick(now, self.snapshot_allowance());
+        self.metrics.stalled_dropped.inc_by(dropped);
+        self.admission.tick(now);
+        self.blocks.tick(now);
+    }
+
+    /// A snapshot keeps alive whatever writes have replaced since it was taken. This is the most
+    /// memory that all old snapshots may hold between them.
+    fn snapshot_allowance(&self) -> usize {
+        let live = self.mirror.history().view().head.bytes();
+        self.settings.mirror.window_limit(live) + (live / 2).max(MIN_SNAPSHOT_ALLOWANCE)
+    }
+
+    /// A random time in `range`, to keep a fleet from acting in step.
+    fn jitter(&self, range: Range<Duration>) -> Duration {
+        range.start + (range.end - range.start).mul_f64(self.random_share())
+    }
+
+    /// At least zero, and less than one.
+    fn random_share(&self) -> f64 {
+        self.random.lock().random()
+    }
 }
 
 fn json(body: impl Into<Body>) -> Response<Body> {

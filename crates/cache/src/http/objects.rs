@@ -11,7 +11,7 @@ use tidemark_mirror::selection::{SCAN_STEP, Selection};
 use super::Call;
 use super::blocks::{self, Style};
 use super::encoding::Piece;
-use crate::admission::{Overloaded, Permit};
+use crate::http::admission::{Overloaded, Permit};
 
 /// A chunk is closed at this length. Few enough bytes for a socket to take at once, so that its
 /// buffer serves the next answer while still in the core's cache.
@@ -49,7 +49,7 @@ pub struct Objects {
 }
 
 async fn wait_for_turn(call: &Call, bytes: usize) -> Result<Permit, Status> {
-    let admitted = call.cache.admission.admit(&call.outflow, bytes);
+    let admitted = call.api.admission.admit(&call.transfer, bytes);
     let why = "the cache is sending too many answers of this size";
     call.hold(async { admitted.await.map_err(|Overloaded| why) })
         .await
@@ -77,7 +77,7 @@ impl Objects {
     /// Waits until the answer may be sent.
     pub async fn admit(call: &Call, selection: Selection, limit: usize) -> Result<Self, Status> {
         let bytes = selection.cost_bytes(limit);
-        call.cache.outflows.hold_snapshot(&call.outflow);
+        call.api.transfers.hold_snapshot(&call.transfer);
         let permit = wait_for_turn(call, bytes).await?;
         // A table's ages depend on the time, so its blocks cannot be shared.
         let is_table = matches!(call.read.format, Format::Table(_));
@@ -108,7 +108,7 @@ impl Objects {
             mut permit,
         } = self;
         let capacity = (bytes * 9 / 8 + tail.len()).min(CHUNK_CAPACITY);
-        let (cache, outflow, format) = (call.cache.clone(), call.outflow.clone(), call.read.format);
+        let (api, transfer, format) = (call.api.clone(), call.transfer.clone(), call.read.format);
         async_stream::stream! {
             let mut out = head;
             let first = selection.take_one().await;
@@ -117,10 +117,10 @@ impl Objects {
                 let style = Style { framing, format, is_deflated: is_gzipped };
                 let first = first.map(|first| {
                     let style = Style { framing: framing.first(), ..style };
-                    blocks::find_or_make(&cache, &[&first], &renderer, style)
+                    blocks::find_or_make(&api, &[&first], &renderer, style)
                 });
                 let first = futures::stream::iter(first).buffered(1);
-                for await block in first.chain(blocks::of(&cache, selection, renderer, style)) {
+                for await block in first.chain(blocks::of(&api, selection, renderer, style)) {
                     permit.pay(block.bytes.len()).await;
                     yield Piece::Shared(block);
                     tokio::task::coop::consume_budget().await;
@@ -153,7 +153,7 @@ impl Objects {
                 }
                 drop(selection);
             }
-            outflow.release_snapshot();
+            transfer.release_snapshot();
             out.extend(tail);
             yield Piece::Own(out);
             drop(permit);

@@ -4,14 +4,20 @@ use anyhow::{Context, bail, ensure};
 
 use super::log::{Answer, Record};
 use super::model::Model;
-use super::{Demand, Ledger, Message, Page, Query, Revision, Tally};
+use super::{Demand, Ledger, Message, Page, Query, Revision, Source, Tally};
 
 pub fn judge(record: &Record, ledger: &Ledger) -> anyhow::Result<Tally> {
     let model = Model::replay(&record.writes, ledger)?;
     for (who, query, answer) in &record.answers {
         let verdict = match answer {
             Answer::State(demand, page) => judge_state(&model, query, *demand, page),
-            Answer::Changes { after, messages } => judge_changes(&model, query, *after, messages),
+            Answer::Changes {
+                after,
+                source,
+                messages,
+            } => judge_resume(&model, query, *after, *source, messages)
+                .and_then(|()| judge_changes(&model, query, *after, messages)),
+            Answer::Refused(after, source) => judge_refusal(&model, query, *after, *source),
         };
         if let Err(error) = verdict {
             bail!("{error:#} ({who}, for {query:?})");
@@ -80,6 +86,51 @@ fn judge_state(model: &Model, query: &Query, demand: Demand, page: &Page) -> any
         total.is_none_or(|total| total == expected.len()),
         "wrong count: at {revision}, {total:?} in place of {}",
         expected.len()
+    );
+    Ok(())
+}
+
+/// How many events a watcher of `query` is due at exactly `revision`.
+fn events_at(model: &Model, query: &Query, revision: Revision) -> usize {
+    let changes = model.changes(query, revision - 1);
+    changes
+        .take_while(|change| change.item.revision == revision)
+        .count()
+}
+
+/// A watch may take a client past a revision only if the client has all of that revision.
+fn judge_resume(
+    model: &Model,
+    query: &Query,
+    after: Revision,
+    source: Source,
+    messages: &[Message],
+) -> anyhow::Result<()> {
+    let goes_on = messages.iter().any(|message| match message {
+        Message::Change(_) => true,
+        Message::Mark(revision) => *revision > after,
+        Message::Boundary => false,
+    });
+    if let (true, Source::Events(held)) = (goes_on, source) {
+        let due = events_at(model, query, after);
+        ensure!(
+            held == due,
+            "gap: a client with {held} of the {due} events of revision {after} was resumed after it"
+        );
+    }
+    Ok(())
+}
+
+/// With all history kept, only a revision of several events may be refused, and no bookmark names one.
+fn judge_refusal(
+    model: &Model,
+    query: &Query,
+    after: Revision,
+    source: Source,
+) -> anyhow::Result<()> {
+    ensure!(
+        source != Source::Bookmark && events_at(model, query, after) > 1,
+        "needless relist: \"too old\" for revision {after}, from {source:?}, though all history is kept"
     );
     Ok(())
 }

@@ -33,8 +33,21 @@ pub(super) enum Answer {
     State(Demand, Page),
     Changes {
         after: Revision,
+        source: Source,
         messages: Vec<Message>,
     },
+    /// A watch from this revision was "too old", although all history is kept.
+    Refused(Revision, Source),
+}
+
+/// How a watcher came by the revision that it resumes from.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Source {
+    /// From a list or an initial state, or in some other way that leaves no part of it out.
+    State,
+    Bookmark,
+    /// From this many of its events, which may not be all of them.
+    Events(usize),
 }
 
 /// The revision that a read has a right to.
@@ -232,7 +245,7 @@ impl Client {
         });
     }
 
-    pub fn begin_watch(&mut self, query: &Query, after: Revision) {
+    pub fn begin_watch(&mut self, query: &Query, after: Revision, source: Source) {
         tracing::debug!(
             client = self.number,
             server = self.server,
@@ -243,8 +256,18 @@ impl Client {
         self.note(|record| {
             let answer = Answer::Changes {
                 after,
+                source,
                 messages: Vec::new(),
             };
+            record
+                .answers
+                .push((record.describe(self), query.clone(), answer));
+        });
+    }
+
+    pub fn refused(&self, query: &Query, after: Revision, source: Source) {
+        self.note(|record| {
+            let answer = Answer::Refused(after, source);
             record
                 .answers
                 .push((record.describe(self), query.clone(), answer));

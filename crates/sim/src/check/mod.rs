@@ -10,7 +10,7 @@ mod model;
 mod tally;
 
 pub use judge::judge;
-pub use log::{Client, Demand, Log, Message, Page};
+pub use log::{Client, Demand, Log, Message, Page, Source};
 pub use model::{
     Change, ChangeKind, Item, Ledger, Object, Operation, Protocol, Query, Revision, Write,
 };

@@ -1,6 +1,6 @@
 //! The store's true history, worked out from the writes alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
 
@@ -40,6 +40,8 @@ pub struct Ledger {
     pub revision: Revision,
     /// For each write that took effect, its number.
     pub writes: BTreeMap<Revision, usize>,
+    /// The revisions of the caches' own writes, which change no object.
+    pub advances: BTreeSet<Revision>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -125,6 +127,10 @@ impl Model {
             by_key: BTreeMap::new(),
         };
         for revision in ledger.first_revision + 1..=ledger.revision {
+            if ledger.advances.contains(&revision) {
+                model.head += 1;
+                continue;
+            }
             let Some(&number) = ledger.writes.get(&revision) else {
                 ensure!(
                     model.expire_lease(),

@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::etcd::{item, range_of};
 use super::{Actor, SLOW_WINDOW_BYTES, Setback, patiently};
-use crate::check::{Change, ChangeKind, Client, Count, Demand, Message, Query, Revision};
+use crate::check::{Change, ChangeKind, Client, Count, Demand, Message, Query, Revision, Source};
 use crate::scenario::spread;
 
 /// The id of a response that is about every watch on its stream.
@@ -109,7 +109,7 @@ impl Watch {
     fn open(&mut self, after: Revision) -> WatchCreateRequest {
         self.is_created = false;
         self.advance(after);
-        self.log.begin_watch(&self.query, after);
+        self.log.begin_watch(&self.query, after, Source::State);
         let RangeRequest { key, range_end, .. } = range_of(&self.query);
         WatchCreateRequest {
             key,

@@ -6,7 +6,7 @@ use serde_json::Value;
 use super::http::Lines;
 use super::{APPS, Actor, CONFIG_MAPS, NODES, PODS, Setback, patiently};
 use crate::check::{
-    Change, ChangeKind, Count, Demand, Item, Message, Page, Protocol, Query, Revision,
+    Change, ChangeKind, Count, Demand, Item, Message, Page, Protocol, Query, Revision, Source,
 };
 use crate::network::Host;
 use crate::scenario::pick;
@@ -16,6 +16,14 @@ struct Selection {
     query: Query,
     /// A path and a query string, to which more parameters can be appended.
     target: String,
+}
+
+/// Where a watcher resumes. As in a stock informer, it is the last revision that it was shown.
+#[derive(Clone, Copy)]
+struct Position {
+    revision: Revision,
+    /// For the checker alone: the client itself makes no use of it.
+    source: Source,
 }
 
 impl Actor {
@@ -204,8 +212,14 @@ impl Actor {
         loop {
             self.choose_server(self.scenario.caches.clone());
             if let Err(setback) = self.follow_http(&selection, &mut position).await {
-                position.take_if(|_| matches!(setback, Setback::TooOld));
-                self.suffer(&setback).await;
+                match position.take_if(|_| matches!(setback, Setback::TooOld)) {
+                    // Whether this relist is needless depends on what that revision holds.
+                    Some(Position { revision, source }) if self.scenario.forgetting.is_none() => {
+                        self.log.refused(&selection.query, revision, source);
+                        self.suffer(&Setback::Retry).await;
+                    }
+                    _ => self.suffer(&setback).await,
+                }
             }
             // Now and then the agent itself restarts.
             position.take_if(|_| self.random.random_bool(0.15));
@@ -216,14 +230,16 @@ impl Actor {
     async fn follow_http(
         &mut self,
         selection: &Selection,
-        position: &mut Option<Revision>,
+        position: &mut Option<Position>,
     ) -> Result<(), Setback> {
         let Selection { query, target } = selection;
         if position.is_none() && self.random.random_bool(0.3) {
-            *position = Some(
-                self.list(selection, "", Demand::AtLeast(self.log.start().floor))
-                    .await?,
-            );
+            let start = self.log.start();
+            let revision = self
+                .list(selection, "", Demand::AtLeast(start.floor))
+                .await?;
+            let source = Source::State;
+            *position = Some(Position { revision, source });
             self.choose_server(self.scenario.caches.clone());
         }
         let (is_slow, seconds) = (
@@ -232,21 +248,25 @@ impl Actor {
         );
         let target = format!("{target}&watch=true&timeoutSeconds={seconds}");
         let mut has_begun = position.is_none();
-        let (mut lines, after) = match *position {
-            Some(after) => {
+        let (mut lines, from) = match *position {
+            Some(from) => {
+                let after = from.revision;
                 let bookmarks = self.random.random_bool(0.9);
                 let target =
                     format!("{target}&resourceVersion={after}&allowWatchBookmarks={bookmarks}");
                 let lines = self.open(&target, is_slow).await?;
                 self.log.count(Count::Resumes);
-                (lines, after)
+                (lines, from)
             }
-            None => self.stream_state(query, &target, is_slow).await?,
+            None => {
+                let (lines, revision) = self.stream_state(query, &target, is_slow).await?;
+                let source = Source::State;
+                (lines, Position { revision, source })
+            }
         };
-        self.log.begin_watch(query, after);
-        // A connection may break inside a revision, so an event proves only those before it complete.
-        let (complete, mut latest, mut beyond) = (position.insert(after), after, 0);
-        self.log.complete_through(query, after, 0);
+        self.log.begin_watch(query, from.revision, from.source);
+        let position = position.insert(from);
+        self.note_position(query, from);
         // Not even when compaction makes the cache fill again, since another may have kept up.
         let may_be_overtaken = self
             .scenario
@@ -265,30 +285,37 @@ impl Actor {
                 Err(setback) => return Err(setback),
             };
             has_begun = true;
-            match &message {
-                Message::Change(change) => {
-                    beyond = if latest == change.item.revision {
-                        beyond + 1
-                    } else {
-                        1
-                    };
-                    latest = change.item.revision;
-                    *complete = (*complete).max(latest - 1);
+            *position = match (&message, position.source) {
+                (Message::Change(change), source) => {
                     self.log.count(Count::Events);
+                    let revision = change.item.revision;
+                    let earlier = match source {
+                        Source::Events(count) if revision == position.revision => count,
+                        _ => 0,
+                    };
+                    let source = Source::Events(earlier + 1);
+                    Position { revision, source }
                 }
-                Message::Mark(revision) => {
-                    (*complete, latest, beyond) = (*revision, *revision, 0);
+                // A cache that sends a client on repeats the client's revision, and vouches for nothing.
+                (&Message::Mark(revision), _) if revision != position.revision => {
                     self.log.count(Count::Bookmarks);
+                    let source = Source::Bookmark;
+                    Position { revision, source }
                 }
-                Message::Boundary => {}
-            }
+                _ => *position,
+            };
             self.log.receive(message);
-            self.log.complete_through(query, *complete, beyond);
+            self.note_position(query, *position);
         }
         self.log.receive(Message::Boundary);
-        *complete = latest;
-        self.log.complete_through(query, latest, 0);
         Ok(())
+    }
+
+    fn note_position(&self, query: &Query, Position { revision, source }: Position) {
+        match source {
+            Source::Events(count) => self.log.complete_through(query, revision - 1, count),
+            Source::State | Source::Bookmark => self.log.complete_through(query, revision, 0),
+        }
     }
 
     /// Reads a streamed initial state up to its bookmark, which must be fresh whatever was asked for.

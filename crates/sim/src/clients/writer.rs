@@ -9,18 +9,18 @@ use tidemark_proto::etcdserverpb::compare::{CompareTarget, TargetUnion};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
-    CompactionRequest, Compare, DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest,
+    CompactionRequest, Compare, DeleteRangeRequest, RangeRequest, RequestOp, TxnRequest,
 };
 use tokio::time::sleep;
 
 use super::lease::LEASE;
 use super::{APPS, Actor, CONFIG_MAPS, NODES, OUTSIDE, PODS, Setback, Stage, patiently};
 use crate::check::{Count, Ledger, Object, Operation, Protocol, Query, Revision, Write};
+use crate::ledger::{ADVANCES, LEDGER, put};
 use crate::network::url;
 use crate::process::now;
 use crate::servers::ETCD_PORT;
 
-const LEDGER: &str = "/ledger/";
 /// For the last part of each such period nothing that is cached changes.
 const QUIET_PERIOD_MS: u128 = 3700;
 const QUIET_MS: u128 = 700;
@@ -198,18 +198,6 @@ impl Draft {
     }
 }
 
-fn put(key: &str, value: Vec<u8>, lease: i64) -> RequestOp {
-    let request = PutRequest {
-        key: key.to_owned().into(),
-        value: value.into(),
-        lease,
-        ..PutRequest::default()
-    };
-    RequestOp {
-        request: Some(Request::RequestPut(request)),
-    }
-}
-
 /// Asks the store which writes it has.
 pub async fn read_ledger(
     Stage {
@@ -232,7 +220,9 @@ pub async fn read_ledger(
         }
     };
     let number = |key: &[u8]| str::from_utf8(&key[LEDGER.len()..]).ok()?.parse().ok();
-    let writes = response.kvs.iter().map(|kv| {
+    let (advances, writes): (Vec<_>, Vec<_>) =
+        (response.kvs.iter()).partition(|kv| kv.key.starts_with(ADVANCES.as_bytes()));
+    let writes = writes.iter().map(|kv| {
         (
             kv.mod_revision,
             number(&kv.key).expect("a writer made the key"),
@@ -242,5 +232,6 @@ pub async fn read_ledger(
         first_revision: scenario.first_revision,
         revision: response.header.unwrap_or_default().revision,
         writes: writes.collect(),
+        advances: advances.iter().map(|kv| kv.mod_revision).collect(),
     }
 }

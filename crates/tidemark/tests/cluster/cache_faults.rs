@@ -407,10 +407,10 @@ async fn a_revision_of_several_events_is_closed_by_a_bookmark_and_can_be_read_ag
         let closing = watch.next().await;
         assert_eq!(
             (&closing["type"], revision_of(&closing["object"])),
-            (&"BOOKMARK".into(), revision)
+            (&"BOOKMARK".into(), revision + 1)
         );
     }
-    let mut after = cache.http().watch(&resume("", revision)).await;
+    let mut after = cache.http().watch(&resume("", revision + 1)).await;
     let next = store.put_pod("next", "n1").await;
     assert_eq!(
         summary(&after.next_change().await),

@@ -85,7 +85,8 @@ async fn stalled_readers_are_dropped_and_hold_up_nobody() {
         .await;
     let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
     load(&store, 800, 50_000).await;
-    let (start, http) = (store.revision().await, cache.http());
+    // No watch can start from the load's last revision, which holds several events.
+    let (start, http) = (store.put("/elsewhere", "").await, cache.http());
     let (from_now, with_state) = (
         format!("{PODS}?watch=true&resourceVersion={start}"),
         format!("{PODS}?watch=true"),
@@ -188,7 +189,7 @@ async fn stalled_watchers_share_a_huge_revision_and_can_finish_it_after_it_left_
         }
         let bookmark = watch.next().await;
         assert_eq!(bookmark["type"], "BOOKMARK");
-        assert_eq!(revision_of(&bookmark["object"]), start + 1);
+        assert_eq!(revision_of(&bookmark["object"]), start + 2);
     }
 }
 

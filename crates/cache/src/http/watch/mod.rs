@@ -1,132 +1,135 @@
 //! Watches: an initial state if one was asked for, then every later change.
 
+mod change;
+mod follower;
+mod lifecycle;
 mod live;
 mod output;
-mod referral;
 
-use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use futures::StreamExt;
 use http::Response;
-use tidemark_history::Revision;
-use tidemark_kube::{EventType, Format, Status, WatchStart};
+use tidemark_history::{Cursor, Revision};
+use tidemark_kube::WatchStart;
+use tidemark_kube::{EventType, Format, Status};
 use tidemark_mirror::selection::{Selection, Unreadable, watch_topic};
-use tidemark_mirror::{Need, View};
+use tidemark_mirror::{Index, Need, Unproven, View};
+use tokio::time::sleep;
 
-use self::live::Watcher;
+pub use self::change::concerns;
+use self::follower::{Follower, Start};
 use self::output::Output;
 use super::objects::{Framing, Objects, stored, unix_time};
-use super::{Call, LongLived, describe, encoding, json};
-use crate::outflow::Registered;
+use super::resume_point::{FIRST_REVISION, is_resume_point};
+use super::transfers::OpenTransfer;
+use super::{Call, describe, encoding, json};
+use crate::handoff::Resume;
+use crate::timing::MIN_SILENT_LIFETIME;
 
 pub async fn watch(
     call: Call,
     start: WatchStart,
     bookmarks: bool,
 ) -> Result<Response<Body>, Status> {
-    let cache = call.cache.clone();
-    if let WatchStart::After(revision) = start
-        && let Some(pause) = cache.referral(Revision(revision))
-    {
-        return Ok(referral::send_off(call, Revision(revision), bookmarks, pause).await);
-    }
-    match begin(call, start, bookmarks).await {
+    let api = call.api.clone();
+    let outcome = match start {
+        WatchStart::State {
+            not_older_than,
+            end_bookmark,
+        } => with_state(call, Revision(not_older_than), end_bookmark, bookmarks).await,
+        WatchStart::Now => from_now(call, bookmarks).await,
+        WatchStart::After(revision) => resume(call, Revision(revision), bookmarks).await,
+    };
+    match outcome {
         // Clients act on these only as events: kube-rs retries an HTTP 410 for ever.
         Err(status) if matches!(status.code, 410 | 504) => {
-            cache.count_refusal(&status);
+            api.metrics.count_refusal(&status);
             let mut event = Vec::new();
             status.event(&mut event);
-            Ok(json(event))
+            let mut response = json(event);
+            response.extensions_mut().insert(status);
+            Ok(response)
         }
         outcome => outcome,
     }
 }
 
-async fn begin(call: Call, start: WatchStart, bookmarks: bool) -> Result<Response<Body>, Status> {
-    let objects = Need::ObjectsOf(&call.read);
-    let (view, after) = match start {
-        WatchStart::State { not_older_than, .. } => (
-            call.view_from(
-                call.fresh_view(objects).await?,
-                Revision(not_older_than),
-                objects,
-            )
-            .await?,
-            None,
-        ),
-        WatchStart::Now => (call.fresh_view(Need::Changes).await?, None),
-        WatchStart::After(revision) => (
-            resume(&call, Revision(revision)).await?,
-            Some(Revision(revision)),
-        ),
-    };
-    if !call.cache.outflows.has_room_for_watch(call.outflow.client) {
-        return Err(
-            call.retry_later("too many watches are open; the limit is set by --max-watches")
-        );
+/// A consistent state as ADDED events, and then the changes after it.
+async fn with_state(
+    call: Call,
+    not_older_than: Revision,
+    end_bookmark: bool,
+    bookmarks: bool,
+) -> Result<Response<Body>, Status> {
+    let need = Need::ObjectsOf(&call.read);
+    let view = call.fresh_view(need).await?;
+    let view = call.view_from(view, not_older_than, need).await?;
+    let (view, state) = call.resumable_state(view).await;
+    let (transfer, revision) = (open_transfer(&call)?, state.revision);
+    let bad = Unreadable::find(&view, &state, &call.read).map_err(|bad| call.unreadable(&bad))?;
+    if let Some(record) = bad.selected {
+        return Err(call.unreadable(&record));
     }
-    let outflow = Registered::new(&call.cache, call.outflow.clone());
-    let (identity, revision) = (view.identity, view.revision());
-    let bad =
-        Unreadable::find(&view, &view.head, &call.read).map_err(|bad| call.unreadable(&bad))?;
-    let after = after.unwrap_or(revision);
-    let topic = watch_topic(&view, &call.read, after);
-    let cursor = call.cache.mirror.history().watch(identity, topic, after);
-    let passed_over = bad.passed_over.filter(|_| call.may_name_others);
+    let start = start_at(&call, &view, revision);
+    let cursor = cursor(&call, &view, revision);
+    let selection = Selection::new(&view, state, &call.read);
+    drop(view);
+
+    let mut objects = Objects::admit(&call, selection, usize::MAX).await?;
     let mut renderer = call.read.renderer();
-    let mut response = if let WatchStart::State { end_bookmark, .. } = start {
-        if let Some(record) = bad.selected {
-            return Err(call.unreadable(&record));
-        }
-        let selection = Selection::new(&view, view.head.clone(), &call.read);
-        drop(view);
-        let mut objects = Objects::admit(&call, selection, usize::MAX).await?;
-        // The first event of a table names the columns, so the live renderer must be the one to
-        // write it.
-        let (mut head, mut tail) = (Vec::new(), Vec::new());
-        if let Format::Table(_) = call.read.format
-            && let Some(first) = objects.selection.take_one().await
-        {
-            renderer.event(
-                &mut head,
-                EventType::Added,
-                stored(&first, first.mod_revision),
-                unix_time(),
-            )?;
-        }
-        if end_bookmark {
-            renderer.initial_events_end(&mut tail, revision.0);
-        }
-        let is_gzipped = objects.is_gzipped;
-        // Boxed, so that its memory is freed for the long life of the watch.
-        let state = objects
-            .pieces(&call, renderer.clone(), Framing::Event, head, tail)
-            .boxed();
-        let output = Output::new(call, renderer, is_gzipped);
-        let changes = Watcher::new(cursor, output, bookmarks).after(Some(state));
-        encoding::streamed(outflow, is_gzipped, changes)
-    } else {
-        let output = Output::new(call, renderer, false);
-        let changes = Watcher::new(cursor, output, bookmarks).after(None);
-        encoding::streamed(outflow, false, changes)
-    };
-    describe(&mut response, after, passed_over.as_deref());
-    response.extensions_mut().insert(LongLived);
+    let (mut head, mut tail) = (Vec::new(), Vec::new());
+    // The first event of a table names the columns, so the live renderer must be the one to write it.
+    if let Format::Table(_) = call.read.format
+        && let Some(first) = objects.selection.take_one().await
+    {
+        let first = stored(&first, first.mod_revision);
+        renderer.event(&mut head, EventType::Added, first, unix_time())?;
+    }
+    if end_bookmark {
+        renderer.initial_events_end(&mut tail, revision.0);
+    }
+    let is_gzipped = objects.is_gzipped;
+    // Boxed, so that its memory is freed for the long life of the watch.
+    let state = objects.pieces(&call, renderer.clone(), Framing::Event, head, tail);
+    let passed_over = bad.passed_over.filter(|_| call.may_name_others());
+    let output = Output::new(call, renderer, is_gzipped);
+    let follower = Follower::new(cursor, output, revision, start);
+    let pieces = live::stream(Some(state.boxed()), follower, bookmarks);
+    let mut response = encoding::streamed(transfer, is_gzipped, pieces);
+    describe(&mut response, revision, passed_over.as_deref());
     Ok(response)
 }
 
-/// A view from which the changes after `revision` can be followed.
-async fn resume(call: &Call, revision: Revision) -> Result<Arc<View>, Status> {
-    let view = call.any_view(Need::Changes).await?;
-    if call.cache.mirror.is_cut_off() {
-        call.outflow.connection.close_gracefully();
-        return Err(call.retry_later(crate::Unproven::Stale));
+async fn from_now(call: Call, bookmarks: bool) -> Result<Response<Body>, Status> {
+    let view = call.fresh_view(Need::Changes).await?;
+    let start = start_at(&call, &view, view.revision());
+    changes_after(call, &view, view.revision(), start, bookmarks)
+}
+
+async fn resume(call: Call, revision: Revision, bookmarks: bool) -> Result<Response<Body>, Status> {
+    match call.api.hand_off.resume(revision) {
+        Resume::Serve => {}
+        Resume::SendOn(pause) => return Ok(send_on(call, revision, bookmarks, pause).await),
+        Resume::Refuse => {
+            call.transfer.connection.close_gracefully();
+            return Err(call.retry_later(Unproven::Stale));
+        }
     }
-    // First, because the history may be replaced while this waits.
-    let mut view = call.view_back_to(view, revision).await?;
+    let mut view = call.any_view(Need::Changes).await?;
+    let is_known_whole = revision <= FIRST_REVISION;
+    let (start, oldest_needed) = match is_known_whole {
+        true => (Start::Resumable, revision),
+        false => (Start::Unverified, revision - 1),
+    };
+    // This comes first, because the history may be replaced while it waits.
+    view = call.view_back_to(view, oldest_needed).await?;
+    if view.floor > oldest_needed {
+        return Err(Status::too_old(revision.0, view.floor.0 + 1));
+    }
     // Other caches may have followed a replaced history further than this one did.
-    if view.revision() < revision && call.cache.mirror.replacements() > 0 {
+    if view.revision() < revision && call.api.mirror.replacements() > 0 {
         view = call.fresh_view(Need::Changes).await?;
         if view.revision() < revision {
             return Err(Status::expired(format!(
@@ -134,6 +137,66 @@ async fn resume(call: &Call, revision: Revision) -> Result<Arc<View>, Status> {
             )));
         }
     }
-    call.cache.rebalancer.lock().note_resume();
-    Ok(view)
+    call.api.hand_off.note_resume();
+    changes_after(call, &view, revision, start, bookmarks)
+}
+
+fn changes_after(
+    call: Call,
+    view: &View,
+    revision: Revision,
+    start: Start,
+    bookmarks: bool,
+) -> Result<Response<Body>, Status> {
+    let transfer = open_transfer(&call)?;
+    let bad =
+        Unreadable::find(view, &view.head, &call.read).map_err(|bad| call.unreadable(&bad))?;
+    let passed_over = bad.passed_over.filter(|_| call.may_name_others());
+    let cursor = match start {
+        Start::Unverified => cursor(&call, view, revision - 1),
+        Start::Resumable | Start::Split => cursor(&call, view, revision),
+    };
+    let renderer = call.read.renderer();
+    let follower = Follower::new(cursor, Output::new(call, renderer, false), revision, start);
+    let mut response = encoding::streamed(transfer, false, live::stream(None, follower, bookmarks));
+    describe(&mut response, revision, passed_over.as_deref());
+    Ok(response)
+}
+
+/// Ends a watch before it began, and closes its connection. After a 429 client-go would back off
+/// for seconds, but after this it asks again at once.
+async fn send_on(call: Call, after: Revision, bookmarks: bool, pause: Duration) -> Response<Body> {
+    let mut body = Vec::new();
+    if bookmarks {
+        // It only repeats the client's own revision, which the next cache will judge.
+        call.read.renderer().bookmark(&mut body, after.0);
+        sleep(pause).await;
+    } else {
+        sleep(MIN_SILENT_LIFETIME).await;
+    }
+    call.transfer.connection.close_gracefully();
+    let mut response = json(body);
+    describe(&mut response, after, None);
+    response
+}
+
+fn open_transfer(call: &Call) -> Result<OpenTransfer, Status> {
+    if !call.api.transfers.has_room_for_watch(call.transfer.client) {
+        let why = "too many watches are open; the limit is set by --max-watches";
+        return Err(call.retry_later(why));
+    }
+    Ok(OpenTransfer::new(&call.api, call.transfer.clone()))
+}
+
+/// How a watch starts at a revision that the cache chose for it.
+fn start_at(call: &Call, view: &View, revision: Revision) -> Start {
+    match is_resume_point(view, &call.read, revision) {
+        true => Start::Resumable,
+        false => Start::Split,
+    }
+}
+
+fn cursor(call: &Call, view: &View, after: Revision) -> Cursor<Index> {
+    let topic = watch_topic(view, &call.read, after);
+    call.api.mirror.history().watch(view.identity, topic, after)
 }

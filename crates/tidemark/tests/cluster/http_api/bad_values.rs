@@ -84,6 +84,7 @@ async fn a_revision_that_holds_a_malformed_value_is_not_sent_in_part() {
     let (store, http) = (cluster.stores[0].etcd(), cluster.caches[0].http());
     // The second is more than a watcher renders at once.
     for padding in [0, 1 << 20] {
+        store.put_pod("start", "n1").await;
         let before = store.put_pod("before", "n1").await;
         let mut large = pod("a", "n1");
         large["padding"] = "x".repeat(padding).into();

@@ -4,8 +4,10 @@ mod bad_values;
 mod collections;
 mod lists;
 mod pages;
+mod split_revisions;
 mod transport;
 mod watches;
+mod websockets;
 
 use serde_json::{Value, json};
 

@@ -13,13 +13,14 @@ use tidemark_mirror::ticks::{TICK, Ticks, seconds};
 use tidemark_net::{Connection, Peer};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Cache, Settings};
+use super::HttpApi;
+use crate::Settings;
 
 const NOT_BLOCKED: Ticks = Ticks::MAX;
 /// A slow reader shows that it is alive by finishing a chunk, so none may be huge.
 const MAX_CHUNK_BYTES: usize = 256 << 10;
 
-/// Whom fairness is between: a certificate's name or, without TLS, an address and a user agent.
+/// The unit that shares are fair between: a user's name or, without one, an address and a user agent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Client {
     hash: u64,
@@ -29,37 +30,45 @@ pub struct Client {
 
 impl Client {
     pub fn of(peer: &Peer, user_agent: &str) -> Self {
-        let is_named = !peer.identity.is_anonymous();
-        let hash = match is_named {
-            true => xxh3_64(peer.identity.name().as_bytes()),
-            false => xxh3_64(format!("{} {user_agent}", peer.address.ip()).as_bytes()),
-        };
-        Self { hash, is_named }
+        if !peer.identity.is_anonymous() {
+            return Self::named(peer.identity.name());
+        }
+        Self {
+            hash: xxh3_64(format!("{} {user_agent}", peer.address.ip()).as_bytes()),
+            is_named: false,
+        }
+    }
+
+    pub fn named(user: &str) -> Self {
+        Self {
+            hash: xxh3_64(user.as_bytes()),
+            is_named: true,
+        }
     }
 }
 
 /// One streamed answer.
-pub struct Outflow {
+pub struct Transfer {
     pub client: Client,
     pub connection: Connection,
     /// When the connection was handed bytes that it has not finished with.
     blocked_since: AtomicU64,
     /// While it is written from a snapshot: the bytes that writes had replaced when that was taken.
-    snapshot_mark: AtomicU64,
+    replaced_before_snapshot: AtomicU64,
 }
 
-impl Outflow {
+impl Transfer {
     pub fn new(client: Client, connection: Connection) -> Arc<Self> {
         Arc::new(Self {
             client,
             connection,
             blocked_since: NOT_BLOCKED.into(),
-            snapshot_mark: u64::MAX.into(),
+            replaced_before_snapshot: u64::MAX.into(),
         })
     }
 
     pub fn release_snapshot(&self) {
-        self.snapshot_mark.store(u64::MAX, Relaxed);
+        self.replaced_before_snapshot.store(u64::MAX, Relaxed);
     }
 
     /// How long the reader has kept it waiting.
@@ -69,7 +78,7 @@ impl Outflow {
 }
 
 /// Every streamed answer of a cache.
-pub struct Outflows {
+pub struct Transfers {
     open: Mutex<Open>,
     now: AtomicU64,
     /// The memory of all the versions that writes have replaced.
@@ -80,19 +89,19 @@ pub struct Outflows {
 
 #[derive(Default)]
 struct Open {
-    by_serial: BTreeMap<u64, Arc<Outflow>>,
+    by_serial: BTreeMap<u64, Arc<Transfer>>,
     per_client: BTreeMap<Client, usize>,
     next_serial: u64,
 }
 
-/// An outflow's place among the open ones, until it is dropped.
-pub struct Registered {
-    cache: Arc<Cache>,
-    pub outflow: Arc<Outflow>,
+/// A transfer's place among the open ones, until it is dropped.
+pub struct OpenTransfer {
+    api: Arc<HttpApi>,
+    pub transfer: Arc<Transfer>,
     serial: u64,
 }
 
-impl Outflows {
+impl Transfers {
     pub fn new(settings: &Settings, replaced_bytes: Counter) -> Self {
         Self {
             open: Mutex::default(),
@@ -107,9 +116,11 @@ impl Outflows {
         self.replaced_bytes.get()
     }
 
-    /// From now on, `outflow` keeps alive whatever writes replace.
-    pub fn hold_snapshot(&self, outflow: &Outflow) {
-        outflow.snapshot_mark.store(self.replaced_bytes(), Relaxed);
+    /// From now on, `transfer` keeps alive whatever writes replace.
+    pub fn hold_snapshot(&self, transfer: &Transfer) {
+        transfer
+            .replaced_before_snapshot
+            .store(self.replaced_bytes(), Relaxed);
     }
 
     /// Whether `client` may open another watch.
@@ -124,7 +135,7 @@ impl Outflows {
     pub fn close_all(&self) {
         let open = Vec::from_iter(self.open.lock().by_serial.values().cloned());
         open.iter()
-            .for_each(|outflow| outflow.connection.close_gracefully());
+            .for_each(|transfer| transfer.connection.close_gracefully());
     }
 
     /// Disconnects and counts the readers that have stalled for too long, and those so slow that
@@ -134,28 +145,28 @@ impl Outflows {
         if !now.is_multiple_of(seconds(1)) {
             return 0;
         }
-        let oldest_mark = self.replaced_bytes().saturating_sub(allowance_bytes as u64);
+        let lowest_allowed = self.replaced_bytes().saturating_sub(allowance_bytes as u64);
         let open = self.open.lock();
-        let stalled = open.by_serial.values().filter(|outflow| {
-            outflow.blocked_for(now) > self.stall_limit
-                || outflow.snapshot_mark.load(Relaxed) < oldest_mark
+        let stalled = open.by_serial.values().filter(|transfer| {
+            transfer.blocked_for(now) > self.stall_limit
+                || transfer.replaced_before_snapshot.load(Relaxed) < lowest_allowed
         });
         stalled
-            .inspect(|outflow| outflow.connection.abort())
+            .inspect(|transfer| transfer.connection.abort())
             .count() as u64
     }
 }
 
-impl Registered {
-    pub fn new(cache: &Arc<Cache>, outflow: Arc<Outflow>) -> Self {
-        let mut open = cache.outflows.open.lock();
+impl OpenTransfer {
+    pub fn new(api: &Arc<HttpApi>, transfer: Arc<Transfer>) -> Self {
+        let mut open = api.transfers.open.lock();
         open.next_serial += 1;
         let serial = open.next_serial;
-        *open.per_client.entry(outflow.client).or_default() += 1;
-        open.by_serial.insert(serial, outflow.clone());
+        *open.per_client.entry(transfer.client).or_default() += 1;
+        open.by_serial.insert(serial, transfer.clone());
         Self {
-            cache: cache.clone(),
-            outflow,
+            api: api.clone(),
+            transfer,
             serial,
         }
     }
@@ -165,14 +176,14 @@ impl Registered {
     pub fn body(self, chunks: impl Stream<Item = Bytes> + Send + 'static) -> axum::body::Body {
         let mut chunks = Box::pin(chunks.flat_map(|chunk| futures::stream::iter(cut(chunk))));
         axum::body::Body::from_stream(futures::stream::poll_fn(move |cx| {
-            let Self { cache, outflow, .. } = &self;
-            outflow.blocked_since.store(NOT_BLOCKED, Relaxed);
+            let Self { api, transfer, .. } = &self;
+            transfer.blocked_since.store(NOT_BLOCKED, Relaxed);
             chunks.poll_next_unpin(cx).map(|chunk| {
-                outflow
+                transfer
                     .blocked_since
-                    .store(cache.outflows.now.load(Relaxed), Relaxed);
+                    .store(api.transfers.now.load(Relaxed), Relaxed);
                 chunk
-                    .inspect(|chunk| _ = cache.metrics.sent_bytes.inc_by(chunk.len() as u64))
+                    .inspect(|chunk| _ = api.metrics.sent_bytes.inc_by(chunk.len() as u64))
                     .map(Ok::<_, Infallible>)
             })
         }))
@@ -187,17 +198,17 @@ fn cut(mut bytes: Bytes) -> impl Iterator<Item = Bytes> {
     })
 }
 
-impl Drop for Registered {
+impl Drop for OpenTransfer {
     fn drop(&mut self) {
-        let mut open = self.cache.outflows.open.lock();
+        let mut open = self.api.transfers.open.lock();
         open.by_serial.remove(&self.serial);
         let held = open
             .per_client
-            .get_mut(&self.outflow.client)
+            .get_mut(&self.transfer.client)
             .expect("it was counted");
         *held -= 1;
         if *held == 0 {
-            open.per_client.remove(&self.outflow.client);
+            open.per_client.remove(&self.transfer.client);
         }
     }
 }
@@ -215,18 +226,20 @@ mod tests {
         const BYTES_PER_TICK: usize = 14_000 / seconds(1) as usize;
         let settings = Settings::parse_from(["cache", "--upstream", "http://127.0.0.1:1"]);
         let catalog = Catalog::new("/registry/", "").unwrap();
-        let (cache, _) = Cache::new(settings, catalog, Security::default().dialer(), 0).unwrap();
+        let (cache, _) =
+            crate::Cache::new(settings, catalog, Security::default().dialer(), 0).unwrap();
+        let api = cache.http();
         let peer = Peer::detached(Identity::new("slow", []));
-        let outflow = Outflow::new(Client::of(&peer, ""), peer.connection);
+        let transfer = Transfer::new(Client::of(&peer, ""), peer.connection);
         let object = Bytes::from_iter((0..3 << 19).map(|at| (at % 251) as u8));
         let chunks = futures::stream::iter([object.clone(), "end".into()]);
-        let body = Registered::new(&cache, outflow).body(chunks);
+        let body = OpenTransfer::new(api, transfer).body(chunks);
         let (mut body, mut read, mut now) = (body.into_data_stream(), Vec::new(), 0);
         while let Some(chunk) = body.next().await {
             for part in chunk.unwrap().chunks(BYTES_PER_TICK) {
                 read.extend_from_slice(part);
                 now += 1;
-                assert_eq!(cache.outflows.tick(now, 0), 0, "at byte {}", read.len());
+                assert_eq!(api.transfers.tick(now, 0), 0, "at byte {}", read.len());
             }
         }
         assert!(read == [&object[..], b"end"].concat());

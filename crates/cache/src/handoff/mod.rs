@@ -1,0 +1,85 @@
+//! Hands watchers over to other caches.
+//!
+//! A cache knows neither the other caches nor the balancer. All it can do is end a watch cleanly
+//! and close the connection, after which the client dials again. [`policy`] decides when, from
+//! plain facts. This module gathers those facts from the mirror and the clock.
+
+mod policy;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_history::Revision;
+use tidemark_mirror::Mirror;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use self::policy::{Condition, Policy};
+pub use self::policy::{Reason, Resume, Stay};
+
+/// What both front ends ask before they serve a resume, and while they serve a watch.
+pub struct HandOff {
+    mirror: Arc<Mirror>,
+    window_lost: watch::Receiver<Option<Instant>>,
+    policy: Mutex<Policy>,
+}
+
+impl HandOff {
+    pub fn new(mirror: Arc<Mirror>) -> Self {
+        Self {
+            window_lost: mirror.window_lost(),
+            mirror,
+            policy: Mutex::default(),
+        }
+    }
+
+    /// Whether to serve a watch that resumes from `revision`, or to send it on.
+    pub fn resume(&self, revision: Revision) -> Resume {
+        self.condition().resume(revision)
+    }
+
+    /// Why this watch should leave now, if it should.
+    pub fn reason_to_leave(&self, stay: &Stay) -> Option<Reason> {
+        let condition = self.condition();
+        self.policy.lock().reason_to_leave(&condition, stay)
+    }
+
+    /// The time over which the watchers leave when all their connections are told to close.
+    pub fn drain_time(&self) -> Duration {
+        self.policy.lock().drain_time()
+    }
+
+    /// Whether the cache has just lost its window, and is sending its watchers to others.
+    pub fn is_evacuating(&self) -> bool {
+        self.condition().evacuation_pause().is_some()
+    }
+
+    /// Completes once an evacuation concerns a watch that was asked for at `arrived`.
+    pub async fn evacuated_since(&self, arrived: Instant) {
+        let mut lost = self.window_lost.clone();
+        _ = lost.wait_for(|lost| *lost >= Some(arrived)).await;
+    }
+
+    /// Call for each resume that is served.
+    pub fn note_resume(&self) {
+        self.policy.lock().note_resume();
+    }
+
+    /// Call once in each tick.
+    pub fn tick(&self) {
+        let watchers = self.mirror.history().cursors();
+        self.policy.lock().tick(watchers);
+    }
+
+    fn condition(&self) -> Condition {
+        let (mirror, window_lost) = (&self.mirror, *self.window_lost.borrow());
+        Condition {
+            now: Instant::now(),
+            window_lost,
+            floor: mirror.is_filled().then(|| mirror.history().view().floor),
+            store_revision: mirror.probed_revision(),
+            is_cut_off: mirror.is_cut_off(),
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The only write that a cache makes by itself: one that gives the store a revision in which no
+//! object changed. Any watch can resume from such a revision.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidemark_history::Revision;
+use tidemark_mirror::{Mirror, Need};
+use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget, TargetUnion};
+use tidemark_proto::etcdserverpb::kv_client::KvClient;
+use tidemark_proto::etcdserverpb::request_op::Request::RequestPut;
+use tidemark_proto::etcdserverpb::{Compare, PutRequest, RequestOp, TxnRequest};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use super::HttpApi;
+use crate::timing::{ADVANCE_GRACE, ADVANCE_TIMEOUT};
+
+/// It has no slash, so it lies in no collection, whatever the prefix is.
+const KEY: Bytes = Bytes::from_static(b"tidemark_advance_key");
+
+/// Gathers all the readers' wishes for such a revision, so that one write serves them all.
+#[derive(Default)]
+pub struct Advancer {
+    /// The highest revision that a reader has asked to get past since the last write began.
+    wanted: Mutex<Option<Revision>>,
+    asked: Notify,
+}
+
+impl Advancer {
+    /// Asks for a revision after `revision` that any watch can resume from. If the attempt works,
+    /// that revision shows up in the mirror.
+    pub fn request_past(&self, revision: Revision) {
+        let mut wanted = self.wanted.lock();
+        *wanted = wanted.max(Some(revision));
+        self.asked.notify_one();
+    }
+}
+
+impl HttpApi {
+    /// Makes the writes that readers ask for, one at a time and with a pause after each.
+    pub(crate) async fn advance(self: Arc<Self>) {
+        let mut failures = 0_u64;
+        loop {
+            self.advancer.asked.notified().await;
+            let Some(revision) = self.advancer.wanted.lock().take() else {
+                continue;
+            };
+            let attempt = timeout(ADVANCE_TIMEOUT, get_past(&self.mirror, revision)).await;
+            if let Err(error) = attempt.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                failures += 1;
+                if failures.is_power_of_two() {
+                    tracing::warn!(%error, failures, key = ?KEY, "cannot write the key that ends a revision of several events; watches from that revision must list again");
+                }
+            }
+            sleep(ADVANCE_GRACE).await;
+        }
+    }
+}
+
+async fn get_past(mirror: &Mirror, revision: Revision) -> anyhow::Result<()> {
+    // The store may be further already, through writes that the mirror has not heard of. If there
+    // are fewer than two events for each later revision, one of those revisions has at most one.
+    let view = mirror.fresh_view(Need::Changes).await?;
+    let (after, head) = (revision.max(view.floor), view.revision());
+    if (view.events(after, head).len() as i64) < 2 * (head.0 - after.0) {
+        return Ok(());
+    }
+    drop(view);
+    // The comparison lets all caches make do with the first one's write.
+    let not_written_since = Compare {
+        key: KEY,
+        target: CompareTarget::Mod.into(),
+        result: CompareResult::Less.into(),
+        target_union: Some(TargetUnion::ModRevision(after.0 + 1)),
+        ..Compare::default()
+    };
+    let put = RequestPut(PutRequest {
+        key: KEY,
+        ..PutRequest::default()
+    });
+    let write = TxnRequest {
+        compare: vec![not_written_since],
+        success: vec![RequestOp { request: Some(put) }],
+        failure: Vec::new(),
+    };
+    KvClient::new(mirror.shared_channel()).txn(write).await?;
+    // A mirror hears of a write outside its keys only when it asks.
+    mirror.fresh_view(Need::Changes).await?;
+    Ok(())
+}

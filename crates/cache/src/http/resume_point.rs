@@ -1,0 +1,97 @@
+//! Resume points: the revisions that a watch may start from.
+//!
+//! A client resumes from the revision of the last event that it got. If that revision holds several
+//! events for it, the connection may have broken among them, and no cache can tell whether it did.
+//! So a watch from such a *split* revision is "too old", and so is one from a revision whose events
+//! the cache does not know. Lists and bookmarks in turn avoid naming such a revision.
+
+use std::sync::Arc;
+
+use tidemark_history::Revision;
+use tidemark_kube::{Read, Status};
+use tidemark_mirror::selection::watch_topic;
+use tidemark_mirror::{Need, Snapshot, View};
+use tokio::time::sleep;
+
+use super::Call;
+use super::watch::concerns;
+use crate::timing::{ADVANCE_GRACE, ADVANCE_TIMEOUT};
+
+/// No store has an event at this revision.
+pub const FIRST_REVISION: Revision = Revision(1);
+
+/// The error of a watch from a split revision.
+pub fn refusal(revision: Revision) -> Status {
+    Status::expired(format!(
+        "too old resource version: {revision} changed several of the watched objects at once, and the client may have only some of them"
+    ))
+}
+
+/// Whether `view`, which has reached `revision`, shows that it holds at most one event for `read`.
+pub fn is_resume_point(view: &View, read: &Read, revision: Revision) -> bool {
+    if revision <= view.floor {
+        return revision <= FIRST_REVISION;
+    }
+    let events = view.events(revision - 1, revision);
+    if events.len() <= 1 {
+        return true;
+    }
+    let topic = watch_topic(view, read, revision - 1);
+    let mut selected = events.filter(|event| event.may_concern(topic) && concerns(read, event));
+    selected.nth(1).is_none()
+}
+
+impl Call {
+    /// Waits for a resume point at or after `lowest`, and brings one about if none comes. Gives up
+    /// after [`ADVANCE_TIMEOUT`].
+    pub async fn resume_point_from(&self, lowest: Revision) -> Option<Revision> {
+        let mirror = &self.api.mirror;
+        let (mut found, mut next) = (None, lowest);
+        let search = mirror.history().wait_until(|view| {
+            let mut candidates = (next.max(view.floor).0..=view.revision().0).map(Revision);
+            found = candidates.find(|&revision| is_resume_point(view, &self.read, revision));
+            next = next.max(view.revision() + 1);
+            found.is_some()
+        });
+        let prompt = async {
+            sleep(ADVANCE_GRACE).await;
+            self.api.advancer.request_past(lowest);
+            sleep(ADVANCE_TIMEOUT - ADVANCE_GRACE).await;
+        };
+        tokio::select! {
+            biased;
+            _ = search => {}
+            () = prompt => {}
+        }
+        found
+    }
+
+    /// The state to list, so that a watch can follow the list: `view`'s own, or else a later one.
+    /// If no resume point comes in time it is `view`'s after all, and that watch will be "too old".
+    pub async fn resumable_state(&self, view: Arc<View>) -> (Arc<View>, Snapshot) {
+        if !is_resume_point(&view, &self.read, view.revision())
+            // Boxed, because few requests get here and all would pay for its size.
+            && let Some(later) = Box::pin(self.later_resumable_state(&view)).await
+        {
+            return later;
+        }
+        let state = view.head.clone();
+        (view, state)
+    }
+
+    async fn later_resumable_state(&self, first: &View) -> Option<(Arc<View>, Snapshot)> {
+        let mirror = &self.api.mirror;
+        let replacements = mirror.replacements();
+        let point = self.resume_point_from(first.revision()).await?;
+        let mut view = self.any_view(Need::ObjectsOf(&self.read)).await.ok()?;
+        let mut state = view.head.clone();
+        if !is_resume_point(&view, &self.read, view.revision()) {
+            view = self.any_view(Need::Everything).await.ok()?;
+            state = view.snapshot_at(point).ok()?;
+        }
+        // Only within one history is a later state at least as fresh as the first.
+        let is_same_history =
+            view.identity == first.identity && mirror.replacements() == replacements;
+        (is_same_history && state.revision >= first.revision()).then_some((view, state))
+    }
+}

@@ -1,0 +1,39 @@
+//! What a client certificate allows its holder to read.
+
+use tidemark_kube::{Read, Status, Verb};
+use tidemark_net::Identity;
+
+/// What is left to check, or to hide, while an authorized read is answered.
+pub enum Rights {
+    /// The caller may read every object of the collection.
+    Collection,
+    /// The caller is a node, and its selector takes only objects of its own. It is not told the
+    /// names of any others.
+    Selection,
+    /// The caller is a node that asks for one object, and whose that is shows only once it is read.
+    ObjectOf(Identity),
+}
+
+pub fn authorize(identity: &Identity, read: &Read) -> Result<Rights, Status> {
+    let collection = read.collection();
+    let why = match identity.node() {
+        _ if collection.secret && !identity.may_read_secrets() => {
+            "lacks the grant for secrets".into()
+        }
+        None if identity.may_read() => return Ok(Rights::Collection),
+        None => "is not a reader".into(),
+        Some(_) if collection.shared => return Ok(Rights::Collection),
+        Some(node) if read.selector.pins_owner(node) => return Ok(Rights::Selection),
+        Some(node) => match collection.owner_field() {
+            Some(_) if matches!(read.verb, Verb::Get(_)) => {
+                return Ok(Rights::ObjectOf(identity.clone()));
+            }
+            Some(owner) => format!("may read only with fieldSelector={owner}={node}"),
+            None => "is a node, and this collection is neither owned nor shared".into(),
+        },
+    };
+    Err(Status::forbidden(
+        collection,
+        &format!("{} {why}", identity.name()),
+    ))
+}

@@ -1,0 +1,185 @@
+//! The stages that a request runs through: authenticate, classify, authorize, serve and deliver.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use futures::FutureExt;
+use http::header::{ACCEPT, CONNECTION, RETRY_AFTER, USER_AGENT};
+use http::request::Parts;
+use http::{HeaderName, HeaderValue, Response, StatusCode, Version};
+use tidemark_kube::{Read, Request, Status, Verb, WatchStart};
+use tidemark_net::Peer;
+use tokio::time::Instant;
+
+use super::rights::{Rights, authorize};
+use super::transfers::{Client, Transfer};
+use super::websocket::Handshake;
+use super::{Call, HttpApi, encoding, json, list, watch};
+use crate::Gzip;
+
+/// Marks the response of a watch.
+#[derive(Clone)]
+struct Watching {
+    websocket: Option<Handshake>,
+}
+
+impl HttpApi {
+    /// Answers one request, with the rights that the peer's certificate gives it.
+    pub async fn respond(self: &Arc<Self>, peer: &Peer, request: &Parts) -> Response<Body> {
+        let outcome = match self.classify(request) {
+            Ok(Request::Document(document)) => Ok(json(document)),
+            Ok(Request::Read(read)) => {
+                // The TLS handshake has authenticated the peer already.
+                let client = Client::of(peer, header(request, USER_AGENT));
+                let rights = authorize(&peer.identity, &read);
+                self.serve(peer, client, rights, read, request).await
+            }
+            Err(refusal) => Err(refusal),
+        };
+        self.deliver(peer, request, outcome)
+    }
+
+    /// Answers a get, list or watch that somebody else has authenticated as `user`'s, and has
+    /// authorized. The outcome has yet to go through [`HttpApi::deliver`].
+    pub async fn serve_authorized(
+        self: &Arc<Self>,
+        peer: &Peer,
+        user: &str,
+        request: &Parts,
+    ) -> Result<Response<Body>, Status> {
+        let Request::Read(read) = self.classify(request)? else {
+            return Err(Status::unknown_path());
+        };
+        let (client, rights) = (Client::named(user), Ok(Rights::Collection));
+        self.serve(peer, client, rights, read, request).await
+    }
+
+    /// The last stage: writes out a refusal, and fits the response to the connection.
+    pub fn deliver(
+        &self,
+        peer: &Peer,
+        request: &Parts,
+        outcome: Result<Response<Body>, Status>,
+    ) -> Response<Body> {
+        let mut response = outcome.unwrap_or_else(|status| self.refuse(&status));
+        let is_last = match response.extensions_mut().remove::<Watching>() {
+            Some(Watching {
+                websocket: Some(handshake),
+            }) => return handshake.complete(response),
+            // A watch's connection may be told to close long after the response's head has left.
+            Some(_) => true,
+            None => peer.connection.closing().now_or_never().is_some(),
+        };
+        // Without this the client would send its next request into a connection that is closing.
+        if is_last && request.version < Version::HTTP_2 {
+            let headers = response.headers_mut();
+            headers.insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
+    }
+
+    fn classify(&self, request: &Parts) -> Result<Request, Status> {
+        let uri = &request.uri;
+        Request::parse(
+            &self.mirror.catalog(),
+            request.method.as_str(),
+            uri.path(),
+            uri.query().unwrap_or(""),
+            header(request, ACCEPT),
+        )
+        .inspect_err(|refusal| self.metrics.count_response("", String::new(), refusal.code))
+    }
+
+    /// Hands a read to its verb, unless `rights` is a refusal, and counts the outcome.
+    async fn serve(
+        self: &Arc<Self>,
+        peer: &Peer,
+        client: Client,
+        rights: Result<Rights, Status>,
+        read: Read,
+        request: &Parts,
+    ) -> Result<Response<Body>, Status> {
+        let (verb, collection) = (verb_name(read.verb), read.collection().clone());
+        let outcome = match rights {
+            Ok(rights) => {
+                self.metrics.requests.get_or_create(&[("verb", verb)]).inc();
+                let call = Call {
+                    api: self.clone(),
+                    read,
+                    rights,
+                    transfer: Transfer::new(client, peer.connection.clone()),
+                    arrived: Instant::now(),
+                    may_gzip: self.may_gzip(peer, request),
+                };
+                dispatch(call, request).await
+            }
+            Err(refusal) => Err(refusal),
+        };
+        let code = match &outcome {
+            Ok(response) => match response.extensions().get::<Status>() {
+                Some(only_event) => only_event.code,
+                None => response.status().as_u16(),
+            },
+            Err(refusal) => refusal.code,
+        };
+        self.metrics
+            .count_response(verb, collection.resource(), code);
+        outcome
+    }
+
+    fn may_gzip(&self, peer: &Peer, request: &Parts) -> bool {
+        let is_worthwhile = match self.settings.gzip {
+            Gzip::Always => true,
+            Gzip::Remote => !peer.address.ip().to_canonical().is_loopback(),
+            Gzip::Never => false,
+        };
+        is_worthwhile && encoding::accepts_gzip(&request.headers)
+    }
+
+    pub(super) fn refuse(&self, status: &Status) -> Response<Body> {
+        self.metrics.count_refusal(status);
+        let mut response = json(status.body());
+        *response.status_mut() = StatusCode::from_u16(status.code).expect("it is an HTTP status");
+        if let Some(seconds) = status.retry_after_seconds() {
+            response.headers_mut().insert(RETRY_AFTER, seconds.into());
+        }
+        response
+    }
+}
+
+async fn dispatch(mut call: Call, request: &Parts) -> Result<Response<Body>, Status> {
+    match call.read.verb {
+        Verb::Get(freshness) => list::get(&call, freshness).await,
+        Verb::List {
+            freshness,
+            limit,
+            identity,
+        } => list::list(call, freshness, limit, identity).await,
+        Verb::Watch { start, bookmarks } => {
+            let websocket = Handshake::of(request)?;
+            call.may_gzip &= websocket.is_none();
+            let mut response = watch::watch(call, start, bookmarks).await?;
+            response.extensions_mut().insert(Watching { websocket });
+            Ok(response)
+        }
+    }
+}
+
+/// The `verb` label of a request's metrics.
+fn verb_name(verb: Verb) -> &'static str {
+    match verb {
+        Verb::Get(_) => "get",
+        Verb::List { .. } => "list",
+        Verb::Watch {
+            start: WatchStart::State { .. },
+            ..
+        } => "streamed_list",
+        Verb::Watch { .. } => "watch",
+    }
+}
+
+/// Empty if the header is absent.
+fn header(request: &Parts, name: HeaderName) -> &str {
+    let value = request.headers.get(name);
+    value.and_then(|value| value.to_str().ok()).unwrap_or("")
+}

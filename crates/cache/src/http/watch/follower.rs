@@ -1,0 +1,193 @@
+//! Reads one watcher's events from the window, and knows whether it could resume from where it is.
+
+use tidemark_history::{Cursor, Flow, Revision};
+use tidemark_kube::Status;
+use tidemark_mirror::Index;
+use tidemark_mirror::selection::SCAN_STEP;
+
+use super::change::Change;
+use super::lifecycle::{Position, Progress};
+use super::output::Output;
+use crate::http::resume_point;
+
+/// How a watch comes to the revision that it starts after.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Start {
+    /// It is known to be a resume point.
+    Resumable,
+    /// The client has all of it from this very response, but could not resume from it.
+    Split,
+    /// The client named it. The cursor starts one revision earlier, to count its events.
+    Unverified,
+}
+
+/// Why a watch cannot go on.
+pub enum Failure {
+    /// Events that it has not been sent have left the window.
+    Overtaken(Status),
+    Other(Status),
+}
+
+pub struct Follower {
+    cursor: Cursor<Index>,
+    pub output: Output,
+    /// The events up to this revision are counted, and not sent.
+    start: Revision,
+    tally: Tally,
+}
+
+/// The revision that the client would resume from, and how many events it holds for the client.
+struct Tally {
+    revision: Revision,
+    events: usize,
+}
+
+impl Tally {
+    fn count(&mut self, revision: Revision) {
+        assert!(
+            revision >= self.revision,
+            "an event of revision {revision} follows revision {}",
+            self.revision
+        );
+        if revision > self.revision {
+            (self.revision, self.events) = (revision, 0);
+        }
+        self.events += 1;
+    }
+
+    fn is_split(&self) -> bool {
+        self.events > 1
+    }
+}
+
+impl Follower {
+    pub fn new(cursor: Cursor<Index>, output: Output, after: Revision, start: Start) -> Self {
+        Self {
+            cursor,
+            output,
+            start: after,
+            tally: Tally {
+                revision: after,
+                events: if start == Start::Split { 2 } else { 0 },
+            },
+        }
+    }
+
+    /// Completes when there may be events to read.
+    pub async fn ready(&self) {
+        self.cursor.ready().await;
+    }
+
+    /// Renders about a chunk of the changes up to `through`.
+    pub fn read(&mut self, through: Revision) -> Result<Progress, Failure> {
+        let mut is_caught_up = false;
+        if !self.cursor.has_deferred() {
+            let head = self.read_revisions(through)?;
+            is_caught_up = self.cursor.position() >= head.min(through);
+        }
+        self.read_deferred().map_err(Failure::Other)?;
+        Ok(Progress {
+            has_written: !self.output.is_empty(),
+            is_caught_up,
+            position: self.position(),
+            audience: self.cursor.audience(),
+        })
+    }
+
+    pub fn position(&self) -> Position {
+        let at = self.cursor.position();
+        if self.cursor.has_deferred() {
+            Position::InsideRevision
+        } else if at < self.start {
+            Position::Unreached
+        } else if !self.tally.is_split() {
+            Position::Resumable
+        } else if at == self.tally.revision {
+            Position::Split(at)
+        } else {
+            Position::PastSplit
+        }
+    }
+
+    pub fn bookmark(&mut self) {
+        let (revision, position) = (self.cursor.position(), self.position());
+        assert!(
+            matches!(position, Position::Resumable | Position::PastSplit),
+            "a bookmark at revision {revision} would be {position:?}"
+        );
+        self.output.bookmark(revision);
+        if revision > self.tally.revision {
+            let events = 0;
+            self.tally = Tally { revision, events };
+        }
+    }
+
+    /// Renders whole revisions, and defers what is left of one that overfills the chunk. Returns the
+    /// revision of the history's head.
+    fn read_revisions(&mut self, through: Revision) -> Result<Revision, Failure> {
+        let Self {
+            cursor,
+            output,
+            start,
+            tally,
+        } = self;
+        let (mut failure, mut visited) = (None, 0);
+        // Where the output of the revision that is being read begins.
+        let (mut revision, mut offset) = (Revision(0), 0);
+        let read = cursor.read_through(through, |event| {
+            visited += 1;
+            if event.revision != revision {
+                (revision, offset) = (event.revision, output.bytes.len());
+            }
+            match Change::of(&output.call.read, event).filter(|_| failure.is_none()) {
+                None => {}
+                Some(_) if revision <= *start => {
+                    tally.count(revision);
+                    failure = tally.is_split().then(|| resume_point::refusal(revision));
+                }
+                Some(change) if !change.is_readable() => {
+                    failure = Some(output.call.unreadable(change.record));
+                }
+                Some(_) if output.is_full() => return Flow::Defer,
+                Some(change) => {
+                    tally.count(revision);
+                    output.write(&change);
+                }
+            }
+            if output.is_full() || failure.is_some() || visited >= SCAN_STEP {
+                Flow::Enough
+            } else {
+                Flow::More
+            }
+        });
+        if let Some(status) = failure {
+            // Without a part of this revision, the client stays at one that it can resume from.
+            output.take_back(offset);
+            return Err(Failure::Other(status));
+        }
+        read.map_err(|too_old| {
+            let position = cursor.position().max(*start);
+            Failure::Overtaken(Status::too_old(position.0, too_old.floor.0 + 1))
+        })
+    }
+
+    fn read_deferred(&mut self) -> Result<(), Status> {
+        for _ in 0..SCAN_STEP {
+            if self.output.is_full() {
+                break;
+            }
+            let Some(event) = self.cursor.take_deferred() else {
+                break;
+            };
+            let Some(change) = Change::of(&self.output.call.read, &event) else {
+                continue;
+            };
+            if !change.is_readable() {
+                return Err(self.output.call.unreadable(change.record));
+            }
+            self.tally.count(change.revision);
+            self.output.write(&change);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,262 @@
+//! The life of a watch after its initial state: when it reads, bookmarks, waits and ends.
+//!
+//! This is the decision alone. [`Lifecycle::step`] is told what happened and what time it is, and
+//! says what to do next. `live.rs` does it.
+
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use tidemark_history::Revision;
+use tokio::time::Instant;
+
+use crate::handoff::Reason;
+use crate::timing::{ADVANCE_GRACE, MIN_REST, MIN_SILENT_LIFETIME, REST_PER_WATCHER};
+
+/// The limit of a read that goes as far as there are events.
+pub const NO_LIMIT: Revision = Revision(i64::MAX);
+
+/// What is settled when a watch begins.
+#[derive(Clone, Copy)]
+pub struct Plan {
+    pub began: Instant,
+    /// When it ends at the latest.
+    pub ends: Instant,
+    /// A watch that lasts until this time takes its connection with it, so that the client's next
+    /// one may reach another cache.
+    pub long_lived: Instant,
+    pub takes_bookmarks: bool,
+    /// How often it bookmarks, and asks whether it should move.
+    pub interval: Duration,
+}
+
+/// What happened: the outcome of the last step's [`Action`].
+#[derive(Clone, Copy, Debug)]
+pub enum Input {
+    /// There may be events to read.
+    Woken,
+    /// The wait ran out. It comes with the reason to move to another cache, if there is one.
+    Due(Option<Reason>),
+    /// The connection was told to close. Without a reason to move at once, the watch has this long.
+    Closing(Option<Reason>, Duration),
+    Read(Progress),
+    /// A read found that an evacuation has taken the window away.
+    Evacuated(Position),
+    /// The search for a resume point ended, with this outcome.
+    Searched(Option<Revision>),
+}
+
+/// What a read achieved.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    pub has_written: bool,
+    pub is_caught_up: bool,
+    pub position: Position,
+    /// How many watchers share this one's topic.
+    pub audience: usize,
+}
+
+/// Where a watcher stands, and so whether a bookmark may name that revision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Position {
+    /// The cache has not yet reached the revision that the client resumed from.
+    Unreached,
+    /// Among the events of one revision. No bookmark and no end may fall here.
+    InsideRevision,
+    /// At the end of a revision of several events, from which no watch can resume.
+    Split(Revision),
+    /// At a resume point, while the client's last event is still of a split revision.
+    PastSplit,
+    /// At a resume point.
+    Resumable,
+}
+
+/// What to do, in the order of the fields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Step {
+    /// Add a bookmark at the watcher's position. Whatever has been rendered is sent after that.
+    pub bookmark: bool,
+    /// Ask for a resume point after this revision, without waiting for it.
+    pub advance_past: Option<Revision>,
+    pub action: Action,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Render about one chunk of the events up to this revision.
+    Read { through: Revision },
+    /// Sleep for `rest`. Then wait for events or for the connection to close, at most `until` then.
+    Wait { rest: Duration, until: Instant },
+    /// Wait for a resume point after this split revision.
+    Search(Revision),
+    /// End the stream cleanly at this time.
+    End {
+        at: Instant,
+        closes_connection: bool,
+    },
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    /// Sends changes as they come, until its time is up or it has a reason to move.
+    Following { owes_bookmark: bool },
+    /// Reads once more, and ends with a bookmark. At a split revision it first looks further.
+    Leaving(Option<Reason>),
+    /// Reads on to the resume point that was found, and ends with a bookmark there.
+    Finishing(Option<Reason>, Revision),
+}
+
+pub struct Lifecycle {
+    plan: Plan,
+    state: State,
+    has_sent: bool,
+    /// When the watch starts to leave. It is never after `plan.ends`.
+    leaves: Instant,
+    /// When the next wait runs out. It is never after `leaves`.
+    due: Instant,
+    /// The latest split revision that the watcher has stood at, and since when.
+    split: Option<(Revision, Instant)>,
+}
+
+impl Lifecycle {
+    /// `has_sent` says whether an initial state went before. The first input is [`Input::Woken`].
+    pub fn new(plan: Plan, first_due: Instant, has_sent: bool) -> Self {
+        Self {
+            plan,
+            state: State::Following {
+                owes_bookmark: false,
+            },
+            has_sent,
+            leaves: plan.ends,
+            due: first_due.min(plan.ends),
+            split: None,
+        }
+    }
+
+    pub fn step(&mut self, now: Instant, input: Input) -> Step {
+        if let Input::Read(progress) = input {
+            self.has_sent |= progress.has_written;
+        }
+        match (self.state, input) {
+            (_, Input::Evacuated(position)) => self.end(now, position, Some(Reason::Evacuation)),
+            (_, Input::Read(read)) if read.position == Position::InsideRevision => self.read(),
+            (_, Input::Woken) => self.read(),
+
+            (_, Input::Due(reason)) if reason.is_some() || now >= self.leaves => {
+                self.state = State::Leaving(reason);
+                self.read()
+            }
+            (_, Input::Due(_)) => {
+                self.due = self.leaves.min(now + self.plan.interval);
+                self.state = State::Following {
+                    owes_bookmark: true,
+                };
+                self.read()
+            }
+            (_, Input::Closing(reason, delay)) => {
+                let is_urgent = reason == Some(Reason::Evacuation);
+                self.leaves = self.leaves.min(if is_urgent { now } else { now + delay });
+                self.due = self.leaves;
+                self.read()
+            }
+            (State::Following { owes_bookmark }, Input::Read(read)) => {
+                self.follow(now, read, owes_bookmark)
+            }
+
+            (State::Leaving(reason), Input::Read(read)) => {
+                // For any other reason, the cache could not get a later revision anyway.
+                let can_advance = matches!(reason, None | Some(Reason::Rebalance));
+                match read.position {
+                    Position::Split(revision) if can_advance && self.plan.takes_bookmarks => {
+                        Action::Search(revision).into()
+                    }
+                    position => self.end(now, position, reason),
+                }
+            }
+            (State::Leaving(reason), Input::Searched(Some(point))) => {
+                self.state = State::Finishing(reason, point);
+                self.read()
+            }
+            (State::Leaving(reason), Input::Searched(None)) => {
+                self.end(now, Position::Unreached, reason)
+            }
+
+            (State::Finishing(reason, _), Input::Read(read)) => match read.is_caught_up {
+                true => self.end(now, read.position, reason),
+                false => self.read(),
+            },
+            (_, Input::Searched(_)) => unreachable!("only a leaving watch searches"),
+        }
+    }
+
+    fn read(&self) -> Step {
+        let through = match self.state {
+            State::Finishing(_, point) => point,
+            State::Following { .. } | State::Leaving(_) => NO_LIMIT,
+        };
+        Action::Read { through }.into()
+    }
+
+    /// What follows a read of whole revisions, in a watch that stays.
+    fn follow(&mut self, now: Instant, read: Progress, owes_bookmark: bool) -> Step {
+        self.state = State::Following {
+            owes_bookmark: false,
+        };
+        let (mut bookmark, mut advance_past) = (false, None);
+        match read.position {
+            _ if !self.plan.takes_bookmarks => {}
+            Position::Unreached | Position::InsideRevision => {}
+            Position::Resumable => bookmark = owes_bookmark,
+            Position::PastSplit => bookmark = true,
+            // A break now would cost the client a relist, so look again soon. If nobody has written
+            // by then, ask for a write, and look again ever less often.
+            Position::Split(revision) => {
+                self.split.take_if(|(earlier, _)| *earlier != revision);
+                let waited = now - self.split.get_or_insert((revision, now)).1;
+                advance_past = (owes_bookmark && waited >= ADVANCE_GRACE).then_some(revision);
+                self.due = self.due.min(now + waited.max(ADVANCE_GRACE));
+            }
+        }
+        self.has_sent |= bookmark;
+        let rest = REST_PER_WATCHER * read.audience as u32;
+        let is_idle_timer = owes_bookmark && !read.has_written && !bookmark;
+        let rests = read.is_caught_up && rest >= MIN_REST && !is_idle_timer;
+        Step {
+            bookmark,
+            advance_past,
+            action: Action::Wait {
+                rest: if rests { rest } else { Duration::ZERO },
+                until: self.due,
+            },
+        }
+    }
+
+    fn end(&self, now: Instant, position: Position, reason: Option<Reason>) -> Step {
+        let plan = &self.plan;
+        let bookmark =
+            plan.takes_bookmarks && matches!(position, Position::Resumable | Position::PastSplit);
+        let at = match self.has_sent || bookmark {
+            true => now,
+            false => now.max(plan.ends.min(plan.began + MIN_SILENT_LIFETIME)),
+        };
+        Step {
+            bookmark,
+            advance_past: None,
+            action: Action::End {
+                at,
+                closes_connection: reason.is_some() || at >= plan.long_lived,
+            },
+        }
+    }
+}
+
+impl From<Action> for Step {
+    fn from(action: Action) -> Self {
+        Self {
+            bookmark: false,
+            advance_past: None,
+            action,
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Stories of one watch, told in milliseconds since it began.
+
+use super::*;
+
+const READ: Action = Action::Read { through: NO_LIMIT };
+const SPLIT: Position = Position::Split(Revision(7));
+
+struct Story(Lifecycle);
+
+impl Story {
+    /// A watch of a minute, with a bookmark due every four seconds.
+    fn new(takes_bookmarks: bool) -> Self {
+        let (began, interval) = (Instant::now(), Duration::from_secs(4));
+        let plan = Plan {
+            began,
+            ends: began + Duration::from_secs(60),
+            long_lived: began + Duration::from_secs(300),
+            takes_bookmarks,
+            interval,
+        };
+        Self(Lifecycle::new(plan, began + interval, false))
+    }
+
+    fn at(&self, millis: u64) -> Instant {
+        self.0.plan.began + Duration::from_millis(millis)
+    }
+
+    fn step(&mut self, millis: u64, input: Input) -> Step {
+        self.0.step(self.at(millis), input)
+    }
+
+    /// `input` must lead to a read, which then gets to `position`.
+    fn read(&mut self, millis: u64, input: Input, position: Position) -> Step {
+        let step = self.step(millis, input);
+        assert!(matches!(step.action, Action::Read { .. }), "{step:?}");
+        self.step(millis, progress(position))
+    }
+
+    fn wait(&self, millis: u64) -> Action {
+        let (rest, until) = (Duration::ZERO, self.at(millis));
+        Action::Wait { rest, until }
+    }
+
+    fn end(&self, millis: u64, closes_connection: bool) -> Action {
+        let at = self.at(millis);
+        Action::End {
+            at,
+            closes_connection,
+        }
+    }
+}
+
+fn progress(position: Position) -> Input {
+    Input::Read(Progress {
+        has_written: matches!(position, Position::Split(_) | Position::InsideRevision),
+        is_caught_up: position != Position::InsideRevision,
+        position,
+        audience: 1,
+    })
+}
+
+#[test]
+fn a_watch_bookmarks_when_that_is_due_and_once_more_at_its_end() {
+    let mut watch = Story::new(true);
+    let step = watch.read(0, Input::Woken, Position::Resumable);
+    assert_eq!(step, watch.wait(4000).into());
+    let step = watch.read(4000, Input::Due(None), Position::Resumable);
+    assert_eq!((step.bookmark, step.action), (true, watch.wait(8000)));
+    let step = watch.read(60_000, Input::Due(None), Position::Resumable);
+    assert_eq!(
+        (step.bookmark, step.action),
+        (true, watch.end(60_000, false))
+    );
+}
+
+#[test]
+fn a_watch_from_the_future_gets_no_bookmark() {
+    let mut watch = Story::new(true);
+    let step = watch.read(4000, Input::Due(None), Position::Unreached);
+    assert_eq!(step, watch.wait(8000).into());
+}
+
+#[test]
+fn a_split_revision_is_not_bookmarked_but_the_next_one_is_at_once() {
+    let mut watch = Story::new(true);
+    let step = watch.read(100, Input::Woken, SPLIT);
+    assert_eq!(step, watch.wait(120).into());
+    for (now, next) in [(120, 140), (140, 180), (180, 260)] {
+        let step = watch.read(now, Input::Due(None), SPLIT);
+        assert_eq!(step.advance_past, Some(Revision(7)));
+        assert_eq!((step.bookmark, step.action), (false, watch.wait(next)));
+    }
+    assert!(watch.read(200, Input::Woken, Position::PastSplit).bookmark);
+}
+
+#[test]
+fn a_quick_run_of_split_revisions_asks_for_no_write() {
+    let mut watch = Story::new(true);
+    for revision in 1..100 {
+        let (now, position) = (revision as u64 * 10, Position::Split(Revision(revision)));
+        for (now, input) in [(now, Input::Woken), (now + 5, Input::Due(None))] {
+            assert_eq!(watch.read(now, input, position).advance_past, None);
+        }
+    }
+}
+
+#[test]
+fn a_leaving_watch_finishes_its_revision_and_goes_on_to_a_resume_point() {
+    let mut watch = Story::new(true);
+    let leave = Input::Due(Some(Reason::Rebalance));
+    let step = watch.read(4000, leave, Position::InsideRevision);
+    assert_eq!(step, READ.into());
+    let step = watch.step(4000, progress(SPLIT));
+    assert_eq!(step, Action::Search(Revision(7)).into());
+    let through = Revision(9);
+    let step = watch.step(4030, Input::Searched(Some(through)));
+    assert_eq!(step, Action::Read { through }.into());
+    let step = watch.step(4030, progress(Position::PastSplit));
+    assert_eq!((step.bookmark, step.action), (true, watch.end(4030, true)));
+}
+
+#[test]
+fn a_leaving_watch_that_gets_no_resume_point_ends_without_a_bookmark() {
+    let mut watch = Story::new(true);
+    watch.read(60_000, Input::Due(None), SPLIT);
+    let step = watch.step(61_000, Input::Searched(None));
+    assert_eq!(step, watch.end(61_000, false).into());
+
+    let mut watch = Story::new(true);
+    let step = watch.read(4000, Input::Due(Some(Reason::CutOff)), SPLIT);
+    assert_eq!(step, watch.end(4000, true).into());
+}
+
+#[test]
+fn a_closing_connection_keeps_its_watch_until_its_turn_unless_it_is_evacuated() {
+    let delay = Duration::from_millis(700);
+    for (reason, leaves) in [(None, 800), (Some(Reason::Evacuation), 100)] {
+        let mut watch = Story::new(true);
+        let step = watch.read(100, Input::Closing(reason, delay), Position::Resumable);
+        assert_eq!(step.action, watch.wait(leaves));
+        let step = watch.read(leaves, Input::Due(reason), Position::Resumable);
+        let end = watch.end(leaves, reason.is_some());
+        assert_eq!((step.bookmark, step.action), (true, end));
+    }
+}
+
+#[test]
+fn a_watch_that_has_sent_nothing_does_not_end_so_soon_that_its_client_lists_again() {
+    let mut watch = Story::new(false);
+    let step = watch.step(100, Input::Evacuated(Position::Resumable));
+    assert_eq!(step, watch.end(1200, true).into());
+}
+
+#[test]
+fn a_watcher_rests_in_proportion_to_its_topics_audience() {
+    let mut watch = Story::new(true);
+    let read = Progress {
+        has_written: true,
+        is_caught_up: true,
+        position: Position::Resumable,
+        audience: 8000,
+    };
+    let (rest, until) = (Duration::from_millis(32), watch.at(4000));
+    let step = watch.step(0, Input::Read(read));
+    assert_eq!(step.action, Action::Wait { rest, until });
+}

@@ -1,0 +1,111 @@
+//! The times that the HTTP side and the hand-off go by, and the relations between them.
+//!
+//! Those counted in [`Ticks`] stand still while the process is frozen, so that a thaw does not find
+//! every client overdue at once.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tidemark_mirror::ticks::{TICK, Ticks, seconds};
+
+// What clients and probers do, which the times below have to fit.
+
+/// client-go lists again after a watch that ends within this time and brought nothing.
+const CLIENT_GO_SHORT_WATCH: Duration = Duration::from_secs(1);
+/// The default timeout of a kubelet's or a balancer's health check.
+const PROBER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A stopping server cuts off the connections that are still open after this long.
+const SERVER_DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+
+// Holding a request.
+
+/// How long a read waits for a revision that the store has not reached, as in kube-apiserver.
+pub const FUTURE_REVISION_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a resuming client is held while the window is extended back to it.
+pub const BACKFILL_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a request may still be held once its connection has been told to close.
+pub const CLOSING_GRACE: Duration = Duration::from_secs(1);
+/// A refused client is told to come back after a random time in this range.
+pub const RETRY_AFTER: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(4);
+/// How long `/readyz` waits for a proof of freshness.
+pub const READINESS_TIMEOUT: Duration = Duration::from_millis(900);
+
+// Admission.
+
+/// An answer whose reader has kept it waiting this long lets another one run.
+pub const PARK_AFTER: Ticks = 2;
+/// When a lane has no room left, an answer that has waited this long for its reader is dropped.
+pub const EVICT_AFTER: Ticks = seconds(2);
+/// An answer that has not got its turn after this long is refused.
+pub const QUEUE_TIMEOUT: Ticks = seconds(10);
+/// A part of this is added, so that a crowd that came together is not refused together.
+pub const QUEUE_TIMEOUT_SPREAD: Ticks = seconds(4);
+/// A lane stays slowed for this long after a flood, because refused clients come back.
+pub const FLOOD_MEMORY: Ticks = seconds(5);
+/// How often a bulk answer that gives way to smaller ones checks whether they are done.
+pub const CROWD_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+
+// Watches.
+
+/// A resume costs the cache the events since the client's last bookmark, so bookmarks are frequent.
+pub const BOOKMARK_INTERVAL: Duration = Duration::from_secs(4);
+/// The longest life of a watch that names no timeout and takes no bookmarks, as in kube-apiserver.
+pub const DEFAULT_WATCH_LIFETIME: Duration = Duration::from_secs(60 * 60);
+/// A watch that has sent nothing is kept open at least this long.
+pub const MIN_SILENT_LIFETIME: Duration = Duration::from_millis(1200);
+/// After a write, a watcher rests this long for each one that shares its topic. That bounds a
+/// topic's writes at 250,000 a second, and what arrives meanwhile goes out together.
+pub const REST_PER_WATCHER: Duration = Duration::from_micros(4);
+/// The timer's resolution. A shorter rest is skipped.
+pub const MIN_REST: Duration = Duration::from_millis(1);
+/// How long a WebSocket's client has to read the last events and answer the closing message.
+pub const WEBSOCKET_CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
+
+// Getting past a revision that a watch cannot resume from.
+
+/// How long to wait for somebody else's write before the cache makes one. It is also the shortest
+/// time between two of the cache's own.
+pub const ADVANCE_GRACE: Duration = Duration::from_millis(20);
+/// After this long a list is answered, or a watch ended, at the revision that it has.
+pub const ADVANCE_TIMEOUT: Duration = Duration::from_secs(1);
+
+// Sending watchers to other caches.
+
+/// How long a cache that has lost its window sends resuming clients on. If there is no other cache,
+/// they hear "too old" this much later.
+pub const EVACUATION_PERIOD: Duration = Duration::from_secs(3);
+/// Keeps a client that is sent on, and brought straight back, from spinning.
+pub const MIN_SEND_ON_PAUSE: Duration = Duration::from_millis(25);
+/// Right after a surge of resumes, every watcher reconnects within this time.
+pub const SHORTEST_REBALANCE_ROUND: Ticks = seconds(20);
+/// Watchers that all left at once would queue at the next cache, or overflow its port.
+pub const DEPARTURE_GAP: Duration = Duration::from_micros(250);
+/// However many watchers there are, all have been told to leave after this long.
+pub const LONGEST_DRAIN: Duration = Duration::from_secs(2);
+
+const fn millis(time: Duration) -> u128 {
+    time.as_millis()
+}
+
+const fn tick_millis(ticks: Ticks) -> u128 {
+    millis(TICK) * ticks as u128
+}
+
+const _: () = {
+    assert!(millis(MIN_SILENT_LIFETIME) > millis(CLIENT_GO_SHORT_WATCH));
+    assert!(millis(READINESS_TIMEOUT) < millis(PROBER_TIMEOUT));
+    // A stopping cache ends every watch cleanly, and answers every request that it holds.
+    assert!(millis(LONGEST_DRAIN) + millis(ADVANCE_TIMEOUT) < millis(SERVER_DRAIN_TIMEOUT));
+    assert!(millis(MIN_SILENT_LIFETIME) < millis(SERVER_DRAIN_TIMEOUT));
+    assert!(millis(CLOSING_GRACE) < millis(SERVER_DRAIN_TIMEOUT));
+    // Nearly all of the time is left for the write itself.
+    assert!(10 * millis(ADVANCE_GRACE) < millis(ADVANCE_TIMEOUT));
+    // A stalled reader first makes way and is then dropped, before those behind it are refused.
+    assert!(PARK_AFTER < EVICT_AFTER && EVICT_AFTER < QUEUE_TIMEOUT);
+    // A lane is still slowed when the clients that it refused come back.
+    assert!(millis(RETRY_AFTER.end) <= tick_millis(FLOOD_MEMORY));
+    // A watcher learns of a round only when its bookmark is due, and leaves in the round's second half.
+    assert!(2 * millis(BOOKMARK_INTERVAL) < tick_millis(SHORTEST_REBALANCE_ROUND));
+    // A client without bookmarks is held for the silent lifetime, and still gets a second try.
+    assert!(2 * millis(MIN_SILENT_LIFETIME) < millis(EVACUATION_PERIOD));
+};

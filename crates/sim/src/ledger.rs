@@ -1,0 +1,75 @@
+//! The ledger: one key for each write, so that the end of a run shows what every revision was.
+//!
+//! Writers add their own entries. A cache also writes now and then, only to move the store to a new
+//! revision, and that write gets its entry here, on its way into a member.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use axum::Router;
+use axum::body::Body;
+use http::Request;
+use http_body_util::BodyExt;
+use prost::Message;
+use tidemark_proto::etcdserverpb::request_op::Request::RequestPut;
+use tidemark_proto::etcdserverpb::{PutRequest, RequestOp, TxnRequest};
+use tower::ServiceExt;
+
+pub const LEDGER: &str = "/ledger/";
+/// The part of the ledger that holds the caches' writes.
+pub const ADVANCES: &str = "/ledger/advance/";
+/// The only key that a cache may write by itself.
+const ADVANCE_KEY: &[u8] = b"tidemark_advance_key";
+/// A gRPC message follows a flag for compression, and its length.
+const FRAME_HEADER_BYTES: usize = 5;
+
+pub fn put(key: &str, value: Vec<u8>, lease: i64) -> RequestOp {
+    let request = PutRequest {
+        key: key.to_owned().into(),
+        value: value.into(),
+        lease,
+        ..PutRequest::default()
+    };
+    RequestOp {
+        request: Some(RequestPut(request)),
+    }
+}
+
+/// A member's routes, with an entry added to each write of a cache. `boot` is unique to this start.
+pub fn entering_advances(routes: Router, boot: u64) -> Router {
+    let count = Arc::new(AtomicU64::new(0));
+    Router::new().fallback(async move |mut request: Request<Body>| {
+        if request.uri().path() == "/etcdserverpb.KV/Txn" {
+            let body = std::mem::take(request.body_mut()).collect().await;
+            *request.body_mut() = match body.map(|body| body.to_bytes()) {
+                Ok(frame) => {
+                    let entry = format!("{ADVANCES}{boot}-{}", count.fetch_add(1, Relaxed));
+                    with_entry(&frame, &entry).map_or(frame.into(), Body::from)
+                }
+                Err(broken) => {
+                    Body::from_stream(futures::stream::iter([Err::<Vec<u8>, _>(broken)]))
+                }
+            };
+        }
+        routes.oneshot(request).await
+    })
+}
+
+/// `None` unless `frame` is a cache's own write.
+fn with_entry(frame: &[u8], entry: &str) -> Option<Vec<u8>> {
+    let mut txn = TxnRequest::decode(frame.get(FRAME_HEADER_BYTES..)?).ok()?;
+    let [
+        RequestOp {
+            request: Some(RequestPut(write)),
+        },
+    ] = &txn.success[..]
+    else {
+        return None;
+    };
+    if write.key != ADVANCE_KEY {
+        return None;
+    }
+    txn.success.push(put(entry, Vec::new(), 0));
+    let length = (txn.encoded_len() as u32).to_be_bytes();
+    Some([&[0][..], &length, &txn.encode_to_vec()].concat())
+}
