@@ -43,7 +43,7 @@ otherwise: tuned flags, `GOGC=200`, protobuf in etcd, controllers that list and 
   from running out. The limit was never reached in these runs. Compare memory at `GOGC=100`.
 - The tuned flags save no CPU that shows here, and protobuf against JSON storage is within the noise.
   On a quiet machine it is not (below). `scripts/compare peer` and `peer-json` run either; the first pipes the simulator's writes through
-  `compat/cmd/protobuf-encoder`.
+  an encoder in Go, which the simulator has since replaced with its own.
 
 ## On a quiet machine
 

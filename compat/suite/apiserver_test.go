@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -34,6 +35,26 @@ func fetch(t *testing.T, client *http.Client, method, url, body string, headers 
 	return response.StatusCode, string(text)
 }
 
+// kubectlFor returns a function that runs kubectl, which must succeed, and returns what it printed.
+func kubectlFor(t *testing.T, kubeconfig string) func(stdin, args string) string {
+	argv := harness.Kubectl(t, kubeconfig)
+	return func(stdin, args string) string {
+		t.Helper()
+		return strings.TrimSpace(harness.MustRun(t, stdin, slices.Concat(argv, strings.Fields(args))...))
+	}
+}
+
+// eachRelease runs the test on each release of Kubernetes.
+func eachRelease(t *testing.T, test func(*testing.T, harness.Release)) {
+	t.Parallel()
+	for _, release := range harness.Releases {
+		t.Run(string(release), func(t *testing.T) {
+			t.Parallel()
+			test(t, release)
+		})
+	}
+}
+
 const widgetDefinition = `{"apiVersion":"apiextensions.k8s.io/v1","kind":"CustomResourceDefinition",
 "metadata":{"name":"widgets.example.com"},
 "spec":{"group":"example.com","scope":"Namespaced","names":{"plural":"widgets","kind":"Widget"},
@@ -41,7 +62,10 @@ const widgetDefinition = `{"apiVersion":"apiextensions.k8s.io/v1","kind":"Custom
 "schema":{"openAPIV3Schema":{"type":"object","x-kubernetes-preserve-unknown-fields":true}}}]}}`
 
 func TestKubeAPIServerRunsOnTidemark(t *testing.T) {
-	t.Parallel()
+	eachRelease(t, testKubeAPIServerRunsOnTidemark)
+}
+
+func testKubeAPIServerRunsOnTidemark(t *testing.T, release harness.Release) {
 	for name, endpoints := range map[string]func(harness.Tidemark) []string{
 		"store": func(c harness.Tidemark) []string { return c.Endpoints() },
 		"cache": func(c harness.Tidemark) []string { return []string{c.Cache.Etcd} },
@@ -49,7 +73,7 @@ func TestKubeAPIServerRunsOnTidemark(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			tidemark := harness.Up(t)
-			server := harness.StartAPIServer(t, endpoints(tidemark),
+			server := release.StartAPIServer(t, endpoints(tidemark),
 				"--storage-media-type=application/vnd.kubernetes.protobuf", "--etcd-compaction-interval=3s", "--event-ttl=5s", "--lease-reuse-duration-seconds=1")
 			useAPIServer(t, server, tidemark.Writer(t))
 
@@ -88,9 +112,9 @@ func restartUnder(t *testing.T, server harness.APIServer, nodes []*harness.Serve
 }
 
 func useAPIServer(t *testing.T, server harness.APIServer, store *clientv3.Client) {
-	kubectl := func(stdin, args string) string {
-		return strings.TrimSpace(harness.MustRun(t, stdin, harness.Kubectl(t, server.Kubeconfig, strings.Fields(args)...)...))
-	}
+	kubectl := kubectlFor(t, server.Kubeconfig)
+	start, err := store.Put(t.Context(), "/start", "")
+	require.NoError(t, err)
 	eventually := func(args, want string) {
 		harness.Eventually(t, func() error {
 			if got, _ := harness.Run(t, "", harness.Kubectl(t, server.Kubeconfig, strings.Fields(args)...)...); strings.TrimSpace(got) != want {
@@ -131,7 +155,7 @@ func useAPIServer(t *testing.T, server harness.APIServer, store *clientv3.Client
 	eventually("get events -n demo -o name", "")
 
 	harness.Eventually(t, func() error {
-		if _, err := store.Get(t.Context(), "/registry/none", clientv3.WithRev(1)); err == nil || !strings.Contains(err.Error(), "compacted") {
+		if _, err := store.Get(t.Context(), "/registry/none", clientv3.WithRev(start.Header.Revision)); err == nil || !strings.Contains(err.Error(), "compacted") {
 			return fmt.Errorf("kube-apiserver has not compacted the store: %v", err)
 		}
 		return nil

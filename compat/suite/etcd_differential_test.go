@@ -32,10 +32,12 @@ const (
 func TestRandomRequestsGetEtcdsAnswers(t *testing.T) {
 	t.Parallel()
 	subjects := map[string]func(*testing.T) string{
-		"store":          func(t *testing.T) string { return harness.Up(t, "--first-revision=1").Stores[1].Endpoint },
-		"cache":          func(t *testing.T) string { return harness.Up(t, "--first-revision=1").Cache.Etcd },
-		"cache on cache": func(t *testing.T) string { return harness.StartCache(t, harness.Up(t, "--first-revision=1").Cache.Etcd).Etcd },
-		"cache on etcd":  func(t *testing.T) string { return harness.StartCache(t, harness.StartEtcd(t, 1)[0].Endpoint).Etcd },
+		"store": func(t *testing.T) string { return harness.Up(t, "--first-revision=1").Stores[1].Endpoint },
+		"cache": func(t *testing.T) string { return harness.Up(t, "--first-revision=1").Cache.Etcd },
+		"cache on cache": func(t *testing.T) string {
+			return harness.StartCache(t, harness.Up(t, "--first-revision=1").Cache.Etcd).Etcd
+		},
+		"cache on etcd": func(t *testing.T) string { return harness.StartCache(t, harness.StartEtcd(t, 1)[0].Endpoint).Etcd },
 		// Shows that the test demands nothing that etcd itself leaves to chance.
 		"etcd": func(t *testing.T) string { return harness.StartEtcd(t, 1)[0].Endpoint },
 	}

@@ -23,11 +23,11 @@ func TestEtcdctl(t *testing.T) {
 					endpoint = strings.TrimPrefix(endpoint, "http://")
 				}
 				useEtcdctl(t, program, c, endpoint)
-			})
+			}, "--first-revision=1")
 		})
 	}
 	t.Run("etcdctl on cache", func(t *testing.T) {
-		withAndWithoutTLS(t, func(t *testing.T, c harness.Tidemark) { useEtcdctl(t, "etcdctl", c, c.Cache.Etcd) })
+		withAndWithoutTLS(t, func(t *testing.T, c harness.Tidemark) { useEtcdctl(t, "etcdctl", c, c.Cache.Etcd) }, "--first-revision=1")
 	})
 }
 

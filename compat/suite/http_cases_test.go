@@ -60,7 +60,7 @@ func httpCases(first, last int) (cases []httpCase) {
 	add := func(accept string, targets ...string) {
 		for _, target := range targets {
 			target = strings.NewReplacer("FIRST", fmt.Sprint(first), "MIDDLE", fmt.Sprint((first+last)/2), "LAST", fmt.Sprint(last),
-				"FUTURE", "999999", "WATCH", "watch=true&timeoutSeconds=5", "STREAM", streamingList+"&timeoutSeconds=5").Replace(target)
+				"FUTURE", fmt.Sprint(last+1e9), "WATCH", "watch=true&timeoutSeconds=5", "STREAM", streamingList+"&timeoutSeconds=5").Replace(target)
 			cases = append(cases, httpCase{target, accept})
 		}
 	}

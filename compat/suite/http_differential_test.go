@@ -216,9 +216,12 @@ func (p *pair) compare(target, accept string) {
 }
 
 func TestHTTPSideGivesKubeAPIServersAnswers(t *testing.T) {
-	t.Parallel()
+	eachRelease(t, testHTTPSideGivesKubeAPIServersAnswers)
+}
+
+func testHTTPSideGivesKubeAPIServersAnswers(t *testing.T, release harness.Release) {
 	tidemark := harness.Up(t)
-	p := &pair{t: t, server: harness.StartAPIServer(t, tidemark.Endpoints()), cache: tidemark.Cache}
+	p := &pair{t: t, server: release.StartAPIServer(t, tidemark.Endpoints()), cache: tidemark.Cache}
 	p.churn(&requests{Rand: rand.New(rand.NewPCG(*seed, 0))})
 	// Brings both up to date, so that reads at "any revision" have one right answer.
 	p.compare("/api/v1/pods", acceptJSON)

@@ -1,14 +1,13 @@
 package suite
 
 import (
+	"fmt"
 	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"tidemark/compat/internal/harness"
 )
@@ -22,7 +21,7 @@ func table(output string) string {
 func TestKubectlReadsFromTheCache(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, tidemark harness.Tidemark) {
 		writer := podWriter{t, tidemark.Writer(t)}
-		writer.put("default/a", "node-1", "one")
+		revision := writer.put("default/a", "node-1", "one")
 		writer.put("default/b", "node-2", "two")
 		writer.put("other/c", "node-1", "two")
 		kubectl := func(args string) []string { return harness.Kubectl(t, tidemark.Kubeconfig, strings.Fields(args)...) }
@@ -47,7 +46,7 @@ func TestKubectlReadsFromTheCache(t *testing.T) {
 			"api-resources":     "endpointslices",
 			"version":           "Server Version",
 			"get all":           "pod/b",
-			"get pod a -o yaml": `resourceVersion: "2"`,
+			"get pod a -o yaml": fmt.Sprintf(`resourceVersion: "%d"`, revision),
 		} {
 			assert.Contains(t, harness.MustRun(t, "", kubectl(args)...), want, args)
 		}
@@ -91,9 +90,7 @@ func TestKubectlReadsCustomResourcesThatKubeAPIServerWroteToEtcd(t *testing.T) {
 	t.Parallel()
 	etcd := endpointsOf(harness.StartEtcd(t, 1))
 	server, cache := harness.StartAPIServer(t, etcd), harness.NewCache(t, etcd...)
-	collections := filepath.Join(t.TempDir(), "collections.toml")
-	require.NoError(t, os.WriteFile(collections, []byte(widgetCollection), 0o600))
-	cache.Argv = append(cache.Argv, "--collections", collections)
+	cache.Argv = append(cache.Argv, "--collections", harness.WriteFile(t, widgetCollection))
 	cache.Launch().Await()
 
 	harness.MustRun(t, widgetDefinition, harness.Kubectl(t, server.Kubeconfig, "create", "-f", "-")...)

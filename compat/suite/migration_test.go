@@ -228,7 +228,10 @@ func TestKubeAPIServerComesOutRightAfterMovingInAndOut(t *testing.T) {
 			}
 			return nil
 		})
-		harness.Eventually(t, func() error { _, err := kubectl("label --overwrite -n demo configmap " + names[0] + " last=" + name); return err })
+		harness.Eventually(t, func() error {
+			_, err := kubectl("label --overwrite -n demo configmap " + names[0] + " last=" + name)
+			return err
+		})
 		// Version 0 is answered from kube-apiserver's own cache, which must have followed the move.
 		for _, query := range []string{"?resourceVersion=0", "", "?limit=100"} {
 			harness.Eventually(t, func() error {

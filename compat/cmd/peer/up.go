@@ -13,12 +13,14 @@ import (
 )
 
 // up mirrors `tidemark up`: same flags, same cluster.json, same behaviour when a node dies.
+// Arguments after "--" go to every kube-apiserver.
 func up(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet("up", flag.ExitOnError)
 	dataDir := flags.String("data-dir", "peer-data", "where data, logs and cluster.json go")
 	basePort := flags.Int("base-port", 7500, "the first of 100 loopback ports")
 	stores := flags.Int("stores", 3, "how many etcds")
 	caches := flags.Int("caches", 3, "how many kube-apiservers")
+	program := flags.String("kube-apiserver", sibling("kube-apiserver"), "the program to run")
 	_ = flags.Parse(args)
 	dir, err := filepath.Abs(*dataDir)
 	if err != nil {
@@ -39,10 +41,11 @@ func up(ctx context.Context, args []string) error {
 	}
 	for i := range *caches {
 		name := fmt.Sprintf("apiserver-%d", i+1)
-		server, err := peer.APIServer(sibling("kube-apiserver"), name, address(20+i), description.Endpoints(), dir)
+		server, err := peer.APIServer(*program, name, address(20+i), description.Endpoints(), dir)
 		if err != nil {
 			return err
 		}
+		server.Argv = append(server.Argv, flags.Args()...)
 		// The other half of the memory is for the etcds and the benchmark.
 		description.Caches = append(description.Caches, peer.Tuned(server, 0.5/float64(*caches)))
 	}

@@ -23,6 +23,8 @@ type Node struct {
 	PID      int      `json:"pid"`
 	Argv     []string `json:"argv"`
 	DataDir  string   `json:"data_dir,omitempty"`
+	// Socket, if set, is a listening socket that the node inherits, as it would from systemd.
+	Socket *os.File `json:"-"`
 }
 
 // Description is the contents of cluster.json.
@@ -115,6 +117,9 @@ func (n *Node) Start(logDir string) (*Process, error) {
 	defer log.Close()
 	command := exec.Command(n.Argv[0], n.Argv[1:]...)
 	command.Stdout, command.Stderr = log, log
+	if n.Socket != nil {
+		command.ExtraFiles, command.Env = []*os.File{n.Socket}, append(os.Environ(), "LISTEN_FDS=1")
+	}
 	if err := command.Start(); err != nil {
 		return nil, err
 	}

@@ -1,4 +1,5 @@
-// Package harness starts Tidemark and the outside programs for a test, and stops them when it ends.
+// Package harness starts Tidemark and the outside programs for a test or a benchmark,
+// and stops them when it ends.
 package harness
 
 import (
@@ -9,9 +10,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
-	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -23,16 +24,22 @@ import (
 const Patience = 90 * time.Second
 
 // Context ends when the test does, or runs out of patience.
-func Context(t *testing.T) context.Context {
+func Context(t T) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), Patience)
 	t.Cleanup(cancel)
 	return ctx
 }
 
 // Eventually repeats check until it passes.
-func Eventually(t *testing.T, check func() error) {
+func Eventually(t T, check func() error) {
 	t.Helper()
-	deadline := time.Now().Add(Patience)
+	Within(t, Patience, check)
+}
+
+// Within is Eventually for work that takes longer than Patience allows.
+func Within(t T, patience time.Duration, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(patience)
 	for err := check(); err != nil; err = check() {
 		if time.Now().After(deadline) {
 			t.Fatal(err)
@@ -41,13 +48,10 @@ func Eventually(t *testing.T, check func() error) {
 	}
 }
 
-// InRepository resolves a path from the repository's root. Tests run in compat/suite.
+// InRepository resolves a path from the root of the checkout that this program was built in.
 func InRepository(path string) string {
-	absolute, err := filepath.Abs(filepath.Join("..", "..", path))
-	if err != nil {
-		panic(err)
-	}
-	return absolute
+	_, thisFile, _, _ := runtime.Caller(0)
+	return filepath.Join(filepath.Dir(thisFile), "..", "..", "..", path)
 }
 
 // Tool is the path of a program that compat/install or compat/run put in place.
@@ -59,7 +63,7 @@ const firstPort, endPort, blockSize = 8100, 16000, 50
 
 // reservePorts returns the first of a block of ports that are the test's until it ends.
 // Holding the block's last port keeps out other tests, in any process.
-func reservePorts(t *testing.T) int {
+func reservePorts(t T) int {
 	for _, block := range rand.Perm((endPort - firstPort) / blockSize) {
 		first := firstPort + block*blockSize
 		last := first + blockSize - 1
@@ -93,13 +97,13 @@ func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 // Server is a node that a test can kill and start again.
 type Server struct {
 	cluster.Node
-	t       *testing.T
+	t       T
 	logDir  string
 	trust   cluster.Description
 	process *cluster.Process
 }
 
-func newServer(t *testing.T, node cluster.Node, trust cluster.Description) *Server {
+func newServer(t T, node cluster.Node, trust cluster.Description) *Server {
 	server := &Server{Node: node, t: t, logDir: t.TempDir(), trust: trust}
 	t.Cleanup(func() {
 		if server.process != nil {
@@ -134,6 +138,23 @@ func (s *Server) Await() *Server {
 	return s
 }
 
+// StartAll starts the servers together, and returns them once all are ready.
+func StartAll(servers []*Server) []*Server {
+	for _, server := range servers {
+		server.Launch()
+	}
+	for _, server := range servers {
+		server.Await()
+	}
+	return servers
+}
+
+// Address is the HOST:PORT of the server's URL.
+func (s *Server) Address() string {
+	_, address, _ := strings.Cut(s.URL(), "://")
+	return address
+}
+
 // Signal sends the server a signal.
 func (s *Server) Signal(signal syscall.Signal) {
 	require.NoError(s.t, syscall.Kill(s.PID, signal))
@@ -142,16 +163,34 @@ func (s *Server) Signal(signal syscall.Signal) {
 // Stop signals the server and waits until it is gone.
 func (s *Server) Stop(signal syscall.Signal) {
 	s.Signal(signal)
+	s.AwaitExit()
+}
+
+// Crash kills the server and waits until it is gone.
+func (s *Server) Crash() { s.Stop(syscall.SIGKILL) }
+
+// Running reports whether the server's process exists.
+func (s *Server) Running() bool { return syscall.Kill(s.PID, 0) == nil }
+
+// AwaitExit waits until the server is gone.
+func (s *Server) AwaitExit() {
 	Eventually(s.t, func() error {
-		if syscall.Kill(s.PID, 0) == nil {
+		if s.Running() {
 			return fmt.Errorf("%s is still running", s.Name)
 		}
 		return nil
 	})
 }
 
+// WriteFile saves text until the test ends, and returns its path.
+func WriteFile(t T, text string) string {
+	path := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
 // Run runs a program to its end, and returns all it printed.
-func Run(t *testing.T, stdin string, argv ...string) (string, error) {
+func Run(t T, stdin string, argv ...string) (string, error) {
 	command := exec.CommandContext(Context(t), argv[0], argv[1:]...)
 	command.Stdin = strings.NewReader(stdin)
 	output, err := command.CombinedOutput()
@@ -159,7 +198,7 @@ func Run(t *testing.T, stdin string, argv ...string) (string, error) {
 }
 
 // MustRun is Run for a program that has to succeed.
-func MustRun(t *testing.T, stdin string, argv ...string) string {
+func MustRun(t T, stdin string, argv ...string) string {
 	t.Helper()
 	output, err := Run(t, stdin, argv...)
 	require.NoError(t, err, "%v printed:\n%s", argv, output)
@@ -167,7 +206,7 @@ func MustRun(t *testing.T, stdin string, argv ...string) string {
 }
 
 // Background starts a client that runs until the test ends.
-func Background(t *testing.T, name string, argv ...string) *Server {
+func Background(t T, name string, argv ...string) *Server {
 	return newServer(t, cluster.Node{Name: name, Argv: argv}, cluster.Description{}).Launch()
 }
 

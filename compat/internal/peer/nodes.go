@@ -92,7 +92,8 @@ func Tuned(server cluster.Node, memoryShare float64) cluster.Node {
 	}, server.Argv...)
 	server.Argv = append(server.Argv,
 		"--feature-gates=WatchList=true,ConcurrentWatchObjectDecode=true,"+
-			"DetectCacheInconsistency=false,SizeBasedListCostEstimate=false,APIServerIdentity=false",
+			"DetectCacheInconsistency=false,SizeBasedListCostEstimate=false,APIServerIdentity=false,"+
+			"UnknownVersionInteroperabilityProxy=false",
 		"--enable-priority-and-fairness=false",
 		"--max-requests-inflight=0",
 		"--max-mutating-requests-inflight=0",

@@ -1,0 +1,113 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A server may accept a watch and then end it with an error, so one counts only once it has lasted this long.
+const provenAfter = time.Second
+
+// FreshAt is when the reader first had a watch that was opened after start, and every change that had been
+// acknowledged before it asked for that watch. It returns false if that has not happened yet.
+func (r *Reader) FreshAt(start time.Time) (time.Time, bool) {
+	var watches []watch
+	var deliveries []delivery
+	r.note(func() { watches, deliveries = slices.Clone(r.watches), r.deliveries })
+	for _, w := range watches {
+		if w.ended.IsZero() {
+			w.ended = time.Now()
+		}
+		if w.opened.Before(start) || w.ended.Sub(w.opened) < provenAfter {
+			continue
+		}
+		if at, reached := r.reached(w, deliveries); reached && at.Before(w.ended) {
+			return at, true
+		}
+	}
+	return time.Time{}, false
+}
+
+// reached replays the deliveries to find the first moment, from the watch's opening on,
+// at which no key was in a state older than the watch's floor.
+func (r *Reader) reached(w watch, deliveries []delivery) (time.Time, bool) {
+	behind := map[string]bool{}
+	hold := func(key string, revision int64) {
+		states := r.ledger.since(key, w.floor)
+		if revision > w.floor || slices.ContainsFunc(states, func(v version) bool { return v.is(revision) }) {
+			delete(behind, key)
+		} else {
+			behind[key] = true
+		}
+	}
+	for _, key := range r.keys {
+		hold(key, 0)
+	}
+	now := w.opened
+	for _, d := range deliveries {
+		if d.at.After(now) {
+			if len(behind) == 0 {
+				break
+			}
+			now = d.at
+		}
+		hold(d.key, d.revision)
+	}
+	return now, len(behind) == 0
+}
+
+// is compares with a delivery's revision, where 0 stands for absence.
+func (v version) is(revision int64) bool {
+	return v.deleted && revision == 0 || !v.deleted && v.revision == revision
+}
+
+// LoadedSince reports whether the reader has listed, rather than only resumed, since start.
+func (r *Reader) LoadedSince(start time.Time) (loaded bool) {
+	r.note(func() { loaded = slices.ContainsFunc(r.loads, start.Before) })
+	return loaded
+}
+
+// Check holds the reader against the ledger, once the writes have stopped. Its objects must be exactly the last
+// ones written, and its handler must have seen only versions that were written, in order. If it listed only
+// once, the handler must also have seen every version since, once each.
+func (r *Reader) Check() error {
+	var deliveries []delivery
+	var relisted bool
+	r.note(func() { deliveries, relisted = r.deliveries, len(r.loads) > 1 })
+	seen := map[string][]int64{}
+	for _, d := range deliveries {
+		seen[d.key] = append(seen[d.key], d.revision)
+	}
+	for _, key := range r.keys {
+		written := r.ledger.since(key, 0)
+		if !follows(seen[key], written, relisted) {
+			return fmt.Errorf("%s: the handler saw revisions %v (0 is a deletion), but the writes were %+v", key, seen[key], written)
+		}
+		delete(seen, key)
+		held, exists, _ := r.informer.GetStore().GetByKey(key)
+		if last := written[len(written)-1]; exists == last.deleted || exists && digest(held.(Object)) != last.digest {
+			return fmt.Errorf("%s: the last write was %+v, but the informer holds %.3000s", key, last, fmt.Sprint(held))
+		}
+	}
+	for key := range seen {
+		return fmt.Errorf("%s was delivered to a reader that did not select it", key)
+	}
+	return nil
+}
+
+// follows reports whether seen is a tail of written. A relist may skip versions and repeat one.
+func follows(seen []int64, written []version, relisted bool) bool {
+	if !relisted {
+		skipped := len(written) - len(seen)
+		return skipped >= 0 && slices.EqualFunc(written[skipped:], seen, version.is)
+	}
+	for _, revision := range seen {
+		next := slices.IndexFunc(written, func(v version) bool { return v.is(revision) })
+		if next < 0 {
+			return false
+		}
+		written = written[next:]
+	}
+	return true
+}

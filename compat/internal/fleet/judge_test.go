@@ -1,0 +1,70 @@
+package fleet
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/client-go/tools/cache"
+)
+
+func podAt(revision int64) *corev1.Pod {
+	return &corev1.Pod{ObjectMeta: metav1.ObjectMeta{Name: "a", ResourceVersion: fmt.Sprint(revision)}}
+}
+
+// readerThatSaw has a key that was written at 1 and 2, deleted at 3 and written at 4. Delivery N came at second N.
+func readerThatSaw(t *testing.T, holds *corev1.Pod, revisions ...int64) *Reader {
+	ledger := &Ledger{}
+	ledger.Put(podAt(1))
+	ledger.Put(podAt(2))
+	ledger.Delete("a", 3)
+	ledger.Put(podAt(4))
+	r := &Reader{ledger: ledger, keys: []string{"a"}, informer: cache.NewSharedIndexInformer(nil, holds, 0, nil)}
+	require.NoError(t, r.informer.GetStore().Add(holds))
+	for i, revision := range revisions {
+		r.deliveries = append(r.deliveries, delivery{time.Unix(int64(i+1), 0), "a", revision})
+	}
+	return r
+}
+
+func TestCheckFindsEachKindOfWrongAnswer(t *testing.T) {
+	altered := podAt(4)
+	altered.Spec.NodeName = "elsewhere"
+	assert.NoError(t, readerThatSaw(t, podAt(4), 2, 0, 4).Check())
+	assert.Error(t, readerThatSaw(t, altered, 2, 0, 4).Check(), "wrong contents")
+	assert.Error(t, readerThatSaw(t, podAt(2), 1, 2).Check(), "stale")
+	assert.Error(t, readerThatSaw(t, podAt(4), 1, 0, 4).Check(), "a gap")
+	assert.Error(t, readerThatSaw(t, podAt(4), 2, 2, 0, 4).Check(), "a duplicate")
+
+	stray := readerThatSaw(t, podAt(4), 4)
+	stray.deliver("b", 4)
+	assert.Error(t, stray.Check(), "a key that it did not select")
+
+	relisted := func(r *Reader) *Reader { r.loads = make([]time.Time, 2); return r }
+	assert.NoError(t, relisted(readerThatSaw(t, podAt(4), 1, 1, 4)).Check())
+	assert.Error(t, relisted(readerThatSaw(t, podAt(4), 2, 1, 4)).Check(), "going back")
+}
+
+func TestFreshnessNeedsAnOpenWatchAndEveryEarlierChange(t *testing.T) {
+	second := func(n int64) time.Time { return time.Unix(n, 0) }
+	for name, c := range map[string]struct {
+		watch watch
+		want  time.Time
+	}{
+		"waits for the floor":   {watch{floor: 2, opened: second(1)}, second(2)},
+		"waits for a deletion":  {watch{floor: 3, opened: second(1)}, second(3)},
+		"waits for the watch":   {watch{floor: 2, opened: second(9)}, second(9)},
+		"never got there":       {watch{floor: 4, opened: second(1)}, time.Time{}},
+		"the watch ended first": {watch{floor: 3, opened: second(1), ended: second(2)}, time.Time{}},
+		"the watch failed":      {watch{floor: 2, opened: second(9), ended: second(9).Add(time.Millisecond)}, time.Time{}},
+	} {
+		r := readerThatSaw(t, podAt(2), 1, 2, 0)
+		r.watches = []watch{c.watch}
+		at, _ := r.FreshAt(second(0))
+		assert.Equal(t, c.want, at, name)
+	}
+}

@@ -1,0 +1,181 @@
+package harness
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+	"k8s.io/client-go/rest"
+
+	"tidemark/compat/internal/cluster"
+	"tidemark/compat/internal/pki"
+)
+
+// Store is what a control plane keeps its objects in.
+type Store string
+
+// The stores that a control plane can run on.
+const (
+	OnEtcd     Store = "etcd"
+	OnTidemark Store = "tidemark"
+)
+
+// Start starts a store of this kind, and returns its endpoints.
+func (s Store) Start(t T, members int) (endpoints []string) {
+	if s == OnTidemark {
+		return UpWith(t, TidemarkProgram(), 0, "--stores", strconv.Itoa(members)).Endpoints()
+	}
+	for _, member := range StartEtcd(t, members) {
+		endpoints = append(endpoints, member.Endpoint)
+	}
+	return endpoints
+}
+
+// ControlPlane is kube-apiserver as kubeadm sets it up: default storage, client certificates,
+// service-account tokens, the node authorizer and RBAC, and an authority for front proxies.
+type ControlPlane struct {
+	Release
+	Stores     []string
+	APIServers []*Server
+	// Authority signs the servers' certificates and those of their clients.
+	Authority *pki.Authority
+	// Admin holds the files of a member of system:masters.
+	Admin cluster.Description
+
+	t   T
+	dir string
+}
+
+// StartControlPlane starts count kube-apiservers on stores.
+func (r Release) StartControlPlane(t T, stores []string, count int, flags ...string) *ControlPlane {
+	c := &ControlPlane{Release: r, Stores: stores, Authority: pki.NewAuthority("kubernetes"), t: t, dir: t.TempDir()}
+	frontProxies := pki.NewAuthority("front-proxy-ca")
+	c.save("ca", c.Authority.Pair)
+	c.save("front-proxy-ca", frontProxies.Pair)
+	c.save("front-proxy-client", frontProxies.Client("front-proxy-client"))
+	c.save("server", c.Authority.Server("kube-apiserver", "127.0.0.1"))
+	c.Admin = c.Identity("kubernetes-super-admin", "system:masters")
+	port := reservePorts(t)
+	for i := range count {
+		c.APIServers = append(c.APIServers, newServer(t, cluster.Node{
+			Name: fmt.Sprint("kube-apiserver-", i+1),
+			HTTP: "https://" + loopback(port+i),
+			Argv: append([]string{
+				r.Program("kube-apiserver"),
+				"--bind-address=127.0.0.1", "--advertise-address=127.0.0.1", fmt.Sprint("--secure-port=", port+i), "--permit-address-sharing",
+				"--etcd-servers=" + strings.Join(stores, ","),
+				"--tls-cert-file=" + c.File("server.crt"), "--tls-private-key-file=" + c.File("server.key"),
+				"--client-ca-file=" + c.File("ca.crt"),
+				"--authorization-mode=Node,RBAC", "--enable-admission-plugins=NodeRestriction",
+				"--service-account-key-file=" + c.File("server.key"), "--service-account-signing-key-file=" + c.File("server.key"),
+				"--service-account-issuer=https://kubernetes.default.svc.cluster.local",
+				"--service-cluster-ip-range=10.96.0.0/12",
+				"--requestheader-client-ca-file=" + c.File("front-proxy-ca.crt"), "--requestheader-allowed-names=front-proxy-client",
+				"--requestheader-username-headers=X-Remote-User", "--requestheader-group-headers=X-Remote-Group",
+				"--requestheader-extra-headers-prefix=X-Remote-Extra-",
+				// No endpoint may point at loopback.
+				"--endpoint-reconciler-type=none",
+			}, flags...),
+		}, c.Admin))
+	}
+	StartAll(c.APIServers)
+	return c
+}
+
+// File is the path of one of the control plane's certificates or keys.
+func (c *ControlPlane) File(name string) string { return filepath.Join(c.dir, name) }
+
+func (c *ControlPlane) save(name string, pair pki.Pair) {
+	require.NoError(c.t, pair.Save(c.File(name+".crt"), c.File(name+".key")))
+}
+
+// Identity issues a client certificate and writes it to files, for use with Kubeconfig.
+func (c *ControlPlane) Identity(user string, groups ...string) cluster.Description {
+	c.save(user, c.Authority.Client(user, groups...))
+	return cluster.Description{CA: c.File("ca.crt"), Cert: c.File(user + ".crt"), Key: c.File(user + ".key")}
+}
+
+// Config is a client's configuration for server. An empty pair makes it anonymous.
+func (c *ControlPlane) Config(server string, pair pki.Pair) *rest.Config {
+	return &rest.Config{Host: server, TLSClientConfig: rest.TLSClientConfig{CAData: c.Authority.Cert, CertData: pair.Cert, KeyData: pair.Key}}
+}
+
+// AdminConfig is an administrator's configuration for server, with no limit on its rate of requests.
+func (c *ControlPlane) AdminConfig(server string) *rest.Config {
+	config := c.Config(server, c.Authority.Client("kubernetes-super-admin", "system:masters"))
+	config.QPS, config.WarningHandler = -1, rest.NoWarnings{}
+	return config
+}
+
+// URL is the first kube-apiserver's.
+func (c *ControlPlane) URL() string { return c.APIServers[0].HTTP }
+
+// StartCaches puts count caches in front of the control plane.
+func (c *ControlPlane) StartCaches(count int, flags ...string) (caches []*Server) {
+	MustRun(c.t, "", Kubectl(c.t, Kubeconfig(c.t, c.URL(), c.Admin), "apply", "-f", InRepository("deploy/kubernetes/rights.yaml"))...)
+	kubeconfig := Kubeconfig(c.t, c.URL(), c.Identity("tidemark"))
+	var apiServers []string
+	for _, server := range c.APIServers {
+		apiServers = append(apiServers, server.HTTP)
+	}
+	port := reservePorts(c.t)
+	for i := range count {
+		caches = append(caches, newServer(c.t, cluster.Node{
+			Name: fmt.Sprint("cache-", i+1),
+			HTTP: "https://" + loopback(port+i),
+			Argv: append([]string{
+				TidemarkProgram(), "cache", "--listen", loopback(port + i), "--upstream", strings.Join(c.Stores, ","),
+				"--ca", c.File("ca.crt"), "--cert", c.File("server.crt"), "--key", c.File("server.key"),
+				"--kubeconfig", kubeconfig, "--apiservers", strings.Join(apiServers, ","),
+				"--proxy-client-cert", c.File("front-proxy-client.crt"), "--proxy-client-key", c.File("front-proxy-client.key"),
+			}, flags...),
+		}, c.Admin))
+	}
+	return StartAll(caches)
+}
+
+// StartComponent starts the release's kube-controller-manager or kube-scheduler, with kubeadm's identity for it.
+func (c *ControlPlane) StartComponent(name, server string, flags ...string) *Server {
+	kubeconfig := Kubeconfig(c.t, server, c.Identity("system:"+name))
+	return Background(c.t, name, append([]string{c.Program(name), "--kubeconfig", kubeconfig, "--secure-port=0"}, flags...)...)
+}
+
+// StartBalancer gives the servers one URL. It relays each TCP connection to a random server that accepts it.
+func StartBalancer(t T, servers []*Server) string {
+	listener, err := net.Listen("tcp", loopback(0))
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	relay := func(client net.Conn) {
+		defer client.Close()
+		server, err := DialAny(servers)
+		if err != nil {
+			return
+		}
+		go func() {
+			defer server.Close()
+			_, _ = io.Copy(server, client)
+		}()
+		_, _ = io.Copy(client, server)
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go relay(client)
+		}
+	}()
+	return "https://" + listener.Addr().String()
+}
+
+// DialAny tries the servers in a random order, and fails only if all of them refuse.
+func DialAny(servers []*Server) (connection net.Conn, err error) {
+	for _, i := range rand.Perm(len(servers)) {
+		if connection, err = net.Dial("tcp", servers[i].Address()); err == nil {
+			break
+		}
+	}
+	return connection, err
+}
