@@ -1,21 +1,27 @@
 //! Puts the etcd front end on a cache, so that etcd's clients and further caches can read from it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use axum::Router;
 use prometheus_client::registry::Registry;
 use tidemark_etcd::{Authority, Backend, Error, Responder, Upstream};
-use tidemark_history::{Reader, Revision};
+use tidemark_history::{KeyRange, Reader, Revision};
 use tidemark_mirror::{Index, Need};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 use tonic::transport::Channel;
 
 use crate::handoff::Resume;
 use crate::{Cache, Unproven};
+
+/// Keeps a request from spinning on a member that answers probes and still refuses it.
+const RESEND_PAUSE: Duration = Duration::from_millis(20);
+/// Long enough for a probe to reach the next member. The feed need not catch up meanwhile.
+const PROBE_WAIT: Duration = Duration::from_millis(200);
 
 impl Cache {
     /// The etcd v3 API. Reads and watches under the prefix are answered from memory; everything
@@ -90,22 +96,29 @@ impl Backend for EtcdSide {
         self.0.mirror.replacements()
     }
 
+    fn keys(&self) -> KeyRange {
+        self.0.mirror.keys().clone()
+    }
+
     fn authority(&self) -> Authority {
         Authority::Upstream(Arc::new(self.clone()))
     }
 }
 
+#[async_trait]
 impl Upstream for EtcdSide {
-    fn prefix(&self) -> &[u8] {
-        &self.0.mirror.keys().start
-    }
-
     fn channel(&self) -> Channel {
         self.0.mirror.shared_channel()
     }
 
     fn dedicated_channel(&self) -> Channel {
         self.0.mirror.dedicated_channel()
+    }
+
+    /// The channels lead to whichever member answered the latest probe, so this starts one.
+    async fn find_another(&self) {
+        sleep(RESEND_PAUSE).await;
+        _ = timeout(PROBE_WAIT, self.0.mirror.fresh_view(Need::Changes)).await;
     }
 }
 

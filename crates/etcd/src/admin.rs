@@ -95,12 +95,11 @@ pub async fn alarm<B: Backend>(mut call: Call<B>) -> Reply {
     .await
 }
 
-/// The keys are in memory, so there is never anything to defragment.
+/// A member's keys are in memory, so it has nothing to defragment. The etcd behind a cache does.
 pub async fn defragment<B: Backend>(mut call: Call<B>) -> Reply {
-    let pb::DefragmentRequest {} = admin_request(&mut call).await?;
-    let mut answer = pb::DefragmentResponse::default();
-    call.front.complete_header(&mut answer.header);
-    call.reply(answer).await
+    let request: pb::DefragmentRequest = admin_request(&mut call).await?;
+    call.delegate(request, async |_, _| Ok(pb::DefragmentResponse::default()))
+        .await
 }
 
 /// Hashes the live keys at a revision. Members agree on it; etcd's hash of the same keys differs.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use tidemark_history::{Indexes, Reader, Revision};
+use tidemark_history::{Indexes, KeyRange, Reader, Revision};
 use tidemark_kv::TxnOutcome;
 use tidemark_proto::etcdserverpb as pb;
 use tokio::sync::watch;
@@ -58,6 +58,11 @@ pub trait Backend: Send + Sync + 'static {
         0
     }
 
+    /// The keys that the history holds. A request for any other is passed upstream.
+    fn keys(&self) -> KeyRange {
+        KeyRange::default()
+    }
+
     /// Who decides writes.
     fn authority(&self) -> Authority;
 }
@@ -80,17 +85,19 @@ pub enum Authority {
     Upstream(Arc<dyn Upstream>),
 }
 
-/// The server behind a cache.
+/// The servers that requests are passed on to.
+#[async_trait]
 pub trait Upstream: Send + Sync + 'static {
-    /// The cache's history holds the keys with this prefix, and no others.
-    fn prefix(&self) -> &[u8];
-
     /// The shared connection to the upstream server that is currently believed healthy.
     fn channel(&self) -> Channel;
 
     /// A new connection to that server, for a stream whose reader may stall and would then use up
     /// the shared connection's flow-control window.
     fn dedicated_channel(&self) -> Channel;
+
+    /// Called when a server did not take a request. Returns, after a short pause, when it is worth
+    /// asking for a channel again.
+    async fn find_another(&self);
 }
 
 /// A member of the store.
@@ -100,6 +107,10 @@ pub trait Upstream: Send + Sync + 'static {
 #[allow(missing_docs)] // Each method is the etcd call of the same name.
 #[async_trait]
 pub trait Store: Send + Sync + 'static {
+    /// The members that take this one's writes while it is starting or stopping. etcd's clients do
+    /// not retry a write, so refusing one would fail it though a majority could have taken it.
+    fn substitutes(&self) -> Option<Arc<dyn Upstream>>;
+
     /// Runs a transaction that may write. A Put or DeleteRange arrives as a transaction of one.
     async fn txn(&self, request: pb::TxnRequest) -> Result<TxnOutcome, Status>;
     async fn compact(

@@ -18,6 +18,7 @@ use crate::front::Front;
 use crate::grpc::{self, Inlet, Outlet, Reply};
 use crate::metrics::Method;
 use crate::route::Route;
+use crate::unsent::not_serving;
 use crate::{access, bulk};
 
 /// A response up to this size takes nothing from the shared budget.
@@ -45,7 +46,10 @@ impl<B: Backend> Call<B> {
         let peer: Peer = head.extensions.remove().ok_or(Error::PermissionDenied)?;
         access::require(peer.identity.may_read())?;
         let route = Route::of(&head.headers)?;
-        if route.needs_leader && !*front.backend.has_leader().borrow() {
+        if route.needs_leader
+            && !*front.backend.has_leader().borrow()
+            && front.substitutes(method.kind).is_none()
+        {
             return Err(Error::NoLeader.into());
         }
         let inlet = Some(Inlet::new(body, front.request_budget.clone(), peer.clone()).into());
@@ -72,6 +76,15 @@ impl<B: Backend> Call<B> {
         grpc::decode(self.requests().only(MAX_REQUEST_BYTES).await?)
     }
 
+    /// Who decides this call now.
+    pub fn authority(&self) -> Result<Authority, Status> {
+        match self.front.substitutes(self.method.kind) {
+            None => Ok(self.front.authority.clone()),
+            Some(_) if self.route.from_member => Err(not_serving("it is starting or stopping")),
+            Some(members) => Ok(Authority::Upstream(members)),
+        }
+    }
+
     /// Has the store decide `request`: through `locally` on a member, or else upstream.
     pub async fn ask<Q, A, F>(
         &self,
@@ -84,10 +97,10 @@ impl<B: Backend> Call<B> {
         A: Headed,
         F: Future<Output = Result<A, Status>>,
     {
-        match &self.front.authority {
-            Authority::Upstream(upstream) => self.ask_upstream(&**upstream, path, request).await,
+        match self.authority()? {
+            Authority::Upstream(upstream) => self.ask_upstream(&*upstream, path, request).await,
             Authority::Local(store) => {
-                let mut answer = locally(store.clone(), request).await?;
+                let mut answer = locally(store, request).await?;
                 self.front.complete_header(answer.header_mut());
                 Ok(answer)
             }
@@ -199,5 +212,5 @@ headed! {
     CompactionResponse
     LeaseGrantResponse LeaseRevokeResponse LeaseTimeToLiveResponse LeaseLeasesResponse
     MemberListResponse MemberAddResponse MemberRemoveResponse MemberPromoteResponse
-    AlarmResponse StatusResponse HashKvResponse MoveLeaderResponse
+    AlarmResponse DefragmentResponse StatusResponse HashKvResponse MoveLeaderResponse
 }

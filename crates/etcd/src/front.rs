@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 use crate::backend::{Authority, Backend, Upstream};
 use crate::budget::Budget;
 use crate::grpc::Stalls;
-use crate::metrics::Metrics;
+use crate::metrics::{Kind, Metrics};
 
 /// The memory for large requests that are being received or served.
 const REQUEST_BUDGET_BYTES: usize = 256 << 20;
@@ -22,6 +22,10 @@ const RESPONSE_BUDGET_BYTES: usize = 256 << 20;
 const READING_WRITES: usize = 512;
 /// The memory for the watches themselves: about two million.
 const WATCH_BUDGET_BYTES: usize = 1 << 30;
+/// The memory for RangeStreams: 4,096 of them, if none is passed on.
+const RANGE_STREAM_BUDGET_BYTES: usize = 2 << 30;
+/// The memory for calls that wait for an upstream server to take them.
+const UNSENT_BUDGET_BYTES: usize = 256 << 20;
 /// Each holds about 2 MiB.
 const LARGE_READS: usize = 64;
 /// Apart from other reads, so that a refill never waits for them. Each holds about 2 MiB.
@@ -44,6 +48,8 @@ pub struct Front<B> {
     pub watch_budget: Budget,
     pub large_reads: Budget,
     pub scans: Budget,
+    pub range_streams: Budget,
+    pub unsent_calls: Budget,
     /// The last compaction asked for through this server. No watch tells a cache of one.
     pub last_compaction: Mutex<(Lineage, Revision)>,
     /// The keys that the backend's history holds.
@@ -54,10 +60,7 @@ impl<B: Backend> Front<B> {
     pub fn new(backend: Arc<B>, registry: &mut Registry, shutdown: CancellationToken) -> Self {
         let (authority, metrics) = (backend.authority(), Metrics::register(registry));
         Self {
-            held: match &authority {
-                Authority::Local(_) => KeyRange::default(),
-                Authority::Upstream(upstream) => KeyRange::prefix(upstream.prefix()),
-            },
+            held: backend.keys(),
             authority,
             backend,
             shutdown,
@@ -69,6 +72,8 @@ impl<B: Backend> Front<B> {
             watch_budget: Budget::new(WATCH_BUDGET_BYTES),
             large_reads: Budget::new(LARGE_READS),
             scans: Budget::new(SCANS),
+            range_streams: Budget::new(RANGE_STREAM_BUDGET_BYTES),
+            unsent_calls: Budget::new(UNSENT_BUDGET_BYTES),
             last_compaction: Mutex::default(),
         }
     }
@@ -79,6 +84,14 @@ impl<B: Backend> Front<B> {
 
     pub fn is_cache(&self) -> bool {
         matches!(self.authority, Authority::Upstream(_))
+    }
+
+    /// Who takes a call of this `kind` in place of this member, if it cannot now.
+    pub fn substitutes(&self, kind: Kind) -> Option<Arc<dyn Upstream>> {
+        match &self.authority {
+            Authority::Local(store) if kind == Kind::Write => store.substitutes(),
+            _ => None,
+        }
     }
 
     /// Where to pass a request for `keys`, if the history does not hold them all.

@@ -16,7 +16,6 @@ use crate::backend::{Authority, Backend};
 use crate::budget::Claim;
 use crate::call::Call;
 use crate::grpc::{Inlet, Outlet, Reply};
-use crate::pass_on::{ended, from_upstream};
 
 pub const TIME_TO_LIVE: &str = "/etcdserverpb.Lease/LeaseTimeToLive";
 
@@ -145,18 +144,10 @@ async fn renew<B: Backend>(
             call.front.complete_header(&mut answer.header);
             Ok(answer)
         }
-        // A stream for each renewal follows the cache from one upstream server to the next.
+        // A call for each renewal follows the cache from one upstream server to the next.
         Authority::Upstream(upstream) => {
-            // Kept until the answer, as in `Call::pipe`: the cache replaces a silent server's channel.
-            let channel = upstream.channel();
-            let mut answers = call
-                .stream_upstream(channel.clone(), futures::stream::iter([request?]))
-                .await?;
-            answers
-                .message()
+            call.ask_upstream(&**upstream, call.method.path, request?)
                 .await
-                .map_err(from_upstream)?
-                .ok_or_else(ended)
         }
     }
 }

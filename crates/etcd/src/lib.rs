@@ -19,8 +19,10 @@ mod pass_on;
 mod refill;
 mod route;
 mod routes;
+mod unsent;
 mod watch;
 
 pub use backend::{Authority, Backend, Responder, Store, Upstream};
 pub use routes::routes;
 pub use tidemark_kv::Error;
+pub use unsent::{never_arrived, not_serving};

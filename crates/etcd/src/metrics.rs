@@ -20,9 +20,19 @@ pub struct Metrics {
     pub stalled_readers: Counter,
 }
 
+/// Whether a method can change the store.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    /// It cannot, or it concerns the very member that is asked. Clients retry these themselves.
+    Other,
+    /// It can, and any member may carry it out.
+    Write,
+}
+
 /// One gRPC method, with its counters looked up once.
 pub struct Method {
     pub path: &'static str,
+    pub kind: Kind,
     pub requests: Counter,
     pub refusals: Counter,
     pub passed_on: Counter,
@@ -84,11 +94,12 @@ impl Metrics {
     }
 
     /// The counters of the method at `path`, labelled with its last segment.
-    pub fn method(&self, path: &'static str) -> Method {
+    pub fn method(&self, path: &'static str, kind: Kind) -> Method {
         let label = [("method", path.rsplit('/').next().unwrap_or(path))];
         let counter = |family: &ByMethod| family.get_or_create(&label).clone();
         Method {
             path,
+            kind,
             requests: counter(&self.requests),
             refusals: counter(&self.refusals),
             passed_on: counter(&self.passed_on),

@@ -1,22 +1,36 @@
-//! How a cache hands an authorized request to the server behind it.
+//! How a cache, or a member that is not serving, hands an authorized request to another server.
 
 use std::error::Error as _;
+use std::time::Duration;
 
+use bytes::Bytes;
 use futures::Stream;
 use http::HeaderMap;
 use http::uri::PathAndQuery;
 use http_body_util::BodyExt;
 use prost::Message;
+use tidemark_kv::Error;
+use tokio::time::Instant;
 use tonic::client::Grpc;
+use tonic::codec::Codec;
 use tonic::transport::Channel;
 use tonic::{Status, Streaming};
 use tonic_prost::ProstCodec;
 use tower::ServiceExt;
 
 use crate::backend::{Backend, Upstream};
-use crate::bulk;
+use crate::budget::Claim;
 use crate::call::Call;
-use crate::grpc::Reply;
+use crate::grpc::{self, Outlet, Reply};
+use crate::route::Route;
+use crate::{bulk, unsent};
+
+/// How long a request may wait for some server to take it.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same in a process that is stopping: enough to try each member.
+const LAST_DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
+/// What a waiting call holds besides its request: its task, stream and buffers.
+const BYTES_PER_WAITING_CALL: usize = 8 << 10;
 
 impl<B: Backend> Call<B> {
     /// Makes a unary call on the shared connection.
@@ -30,16 +44,21 @@ impl<B: Backend> Call<B> {
         Q: Message + 'static,
         A: Message + Default + 'static,
     {
-        self.method.passed_on.inc();
-        let (request, path) = (self.route.onward(request), PathAndQuery::from_static(path));
-        let answer = client(upstream.channel())
-            .await?
-            .unary(request, path, ProstCodec::default())
-            .await;
-        Ok(answer.map_err(from_upstream)?.into_inner())
+        let (answer, _channel) = self
+            .deliver(upstream, || upstream.channel(), path, request)
+            .await?;
+        let decoder = ProstCodec::<(), A>::default().decoder();
+        let (status, body) = (answer.status(), answer.into_body());
+        let mut messages = Streaming::new_response(decoder, body, status, None, Some(usize::MAX));
+        let message = messages.message().await.map_err(from_upstream)?;
+        // Dropping a stream before its trailers would reset it.
+        messages.trailers().await.map_err(from_upstream)?;
+        message.ok_or_else(ended)
     }
 
-    /// Opens this call's method on `channel`. Its errors should go through [`from_upstream`].
+    /// Opens this call's method on `channel`, as a stream that lasts. A server that is cut off from
+    /// the store is asked to end it, since it would only stay silent. Errors that come later should
+    /// go through [`ended_by`].
     pub async fn stream_upstream<Q, A>(
         &self,
         channel: Channel,
@@ -50,38 +69,43 @@ impl<B: Backend> Call<B> {
         A: Message + Default + 'static,
     {
         self.method.passed_on.inc();
-        let (request, path) = (
-            self.route.onward(requests),
-            PathAndQuery::from_static(self.method.path),
-        );
-        let answers = client(channel)
-            .await?
-            .streaming(request, path, ProstCodec::default())
-            .await;
-        Ok(answers.map_err(from_upstream)?.into_inner())
+        let mut request = tonic::Request::new(requests);
+        let route = Route {
+            needs_leader: true,
+            ..self.onward_route()
+        };
+        route.write_to(request.metadata_mut().as_mut());
+        let mut client = Grpc::new(channel).max_decoding_message_size(usize::MAX);
+        client.ready().await.map_err(unreachable)?;
+        let path = PathAndQuery::from_static(self.method.path);
+        let answers = client.streaming(request, path, ProstCodec::default()).await;
+        Ok(answers.map_err(ended_by)?.into_inner())
     }
 
     /// Passes on a request whose answer may be huge, and copies the answer back without parsing it.
     pub async fn pipe(self, upstream: &dyn Upstream, request: impl Message + 'static) -> Reply {
         let slot = self.front.large_reads.take(&self.peer, 1).await?;
-        self.method.passed_on.inc();
-        let mut framed = Vec::new();
-        crate::grpc::put_message(&mut framed, &request)?;
-        let mut onward = http::Request::post(self.method.path)
-            .version(http::Version::HTTP_2)
-            .header("content-type", "application/grpc")
-            .header("te", "trailers")
-            .body(tonic::body::Body::new(axum::body::Body::from(framed)))
-            .expect("the path is a constant");
-        onward
-            .headers_mut()
-            .extend(self.route.onward(()).into_parts().0.into_headers());
-        // Kept to the end: hyper takes a connection with one stream and no handle for idle, and
-        // stops the pings that would notice a frozen server.
-        let channel = upstream.dedicated_channel();
-        let answer = channel.clone().oneshot(onward).await.map_err(unreachable)?;
-        outcome_in(answer.headers()).transpose()?;
-        let (mut outlet, response) = self.outlet(bulk::CHUNK_BYTES);
+        let (outlet, response) = self.outlet(bulk::CHUNK_BYTES);
+        self.pipe_into(outlet, slot, upstream, request).await?;
+        Ok(response)
+    }
+
+    /// Starts a task that copies upstream's answer to `outlet`, and holds `claim` until it is done.
+    pub async fn pipe_into(
+        &self,
+        mut outlet: Outlet,
+        claim: Claim,
+        upstream: &dyn Upstream,
+        request: impl Message + 'static,
+    ) -> Result<(), Status> {
+        let (answer, channel) = self
+            .deliver(
+                upstream,
+                || upstream.dedicated_channel(),
+                self.method.path,
+                request,
+            )
+            .await?;
         let connection = self.peer.connection.clone();
         tokio::spawn(async move {
             let mut body = answer.into_body();
@@ -104,9 +128,88 @@ impl<B: Backend> Call<B> {
             };
             let outcome = copy.await;
             outlet.finish(outcome).await;
-            drop((channel, slot));
+            drop((channel, claim));
         });
-        Ok(response)
+        Ok(())
+    }
+
+    /// Sends `request` until some server takes it, and returns the start of that server's answer.
+    /// It sends again only when the last attempt is known to have had no effect.
+    ///
+    /// Keep the channel until the answer ends. hyper takes a connection with one stream and no
+    /// handle for idle, and stops the pings that would notice a frozen server.
+    async fn deliver(
+        &self,
+        upstream: &dyn Upstream,
+        connect: impl Fn() -> Channel,
+        path: &'static str,
+        request: impl Message,
+    ) -> Result<(http::Response<tonic::body::Body>, Channel), Status> {
+        self.method.passed_on.inc();
+        let mut framed = Vec::new();
+        grpc::put_message(&mut framed, &request)?;
+        drop(request);
+        let (framed, started, mut memory) = (Bytes::from(framed), Instant::now(), None);
+        loop {
+            let channel = connect();
+            let failure = match self.send_once(channel.clone(), path, framed.clone()).await {
+                Ok(answer) => return Ok((answer, channel)),
+                Err(failure) => failure,
+            };
+            let bytes = BYTES_PER_WAITING_CALL + framed.len();
+            memory = memory.or_else(|| self.front.unsent_calls.try_take(&self.peer, bytes));
+            let wants_refusal = self.route.needs_leader && Error::NoLeader.is(&failure);
+            if !unsent::had_no_effect(&failure)
+                || wants_refusal
+                || memory.is_none()
+                || !self.may_wait(started)
+            {
+                return Err(from_upstream(failure));
+            }
+            upstream.find_another().await;
+        }
+    }
+
+    async fn send_once(
+        &self,
+        channel: Channel,
+        path: &'static str,
+        framed: Bytes,
+    ) -> Result<http::Response<tonic::body::Body>, Status> {
+        let mut request = http::Request::post(path)
+            .version(http::Version::HTTP_2)
+            .header("content-type", "application/grpc")
+            .header("te", "trailers")
+            .body(tonic::body::Body::new(http_body_util::Full::new(framed)))
+            .expect("the path is a constant");
+        self.onward_route().write_to(request.headers_mut());
+        let answer = channel.oneshot(request).await;
+        let answer = answer.map_err(|error| Status::from_error(error.into()))?;
+        match Status::from_header_map(answer.headers()) {
+            Some(refusal) if refusal.code() != tonic::Code::Ok => Err(refusal),
+            _ if answer.status() == http::StatusCode::NOT_FOUND => Err(Status::unimplemented(
+                format!("tidemark: the upstream server does not serve {path}"),
+            )),
+            _ => Ok(answer),
+        }
+    }
+
+    /// A cache that is known to be cut off fails at once, so that its client can try another.
+    fn may_wait(&self, started: Instant) -> bool {
+        let is_cut_off = self.front.is_cache() && !*self.front.backend.has_leader().borrow();
+        let timeout = match self.front.shutdown.is_cancelled() {
+            true => LAST_DELIVERY_TIMEOUT,
+            false => DELIVERY_TIMEOUT,
+        };
+        !is_cut_off && started.elapsed() < timeout
+    }
+
+    fn onward_route(&self) -> Route {
+        Route {
+            hops: self.route.hops + 1,
+            from_member: !self.front.is_cache(),
+            ..self.route
+        }
     }
 }
 
@@ -119,18 +222,21 @@ fn outcome_in(headers: &HeaderMap) -> Option<Result<(), Status>> {
     })
 }
 
-async fn client(channel: Channel) -> Result<Grpc<Channel>, Status> {
-    let mut client = Grpc::new(channel).max_decoding_message_size(usize::MAX);
-    client.ready().await.map_err(unreachable)?;
-    Ok(client)
-}
-
 /// Keeps what the upstream server said, and turns a broken connection into the code on which
 /// clients retry reads and resume watches.
-pub fn from_upstream(status: Status) -> Status {
+fn from_upstream(status: Status) -> Status {
     match status.source() {
         Some(_) => unreachable(status.message()),
         None => Status::new(status.code(), status.message()),
+    }
+}
+
+/// How to end a client's stream when a stream from [`Call::stream_upstream`] has failed. etcd's
+/// client gives a watch up at "no leader", which only one member may have said, so that is reworded.
+pub fn ended_by(status: Status) -> Status {
+    match Error::NoLeader.is(&status) {
+        true => unreachable("it has no leader"),
+        false => from_upstream(status),
     }
 }
 

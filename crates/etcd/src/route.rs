@@ -1,19 +1,23 @@
-//! The metadata that follows a request from cache to cache.
+//! The metadata that follows a request from server to server.
 
-use http::HeaderMap;
-use tonic::{Request, Status};
+use http::{HeaderMap, HeaderValue};
+use tonic::Status;
 
 const HOPS: &str = "tidemark-hops";
+const FROM_MEMBER: &str = "tidemark-from-member";
 const HAS_LEADER: &str = "hasleader";
 /// No sensible chain of caches is this long, so a request that gets here is going round in circles.
 const MAX_HOPS: u32 = 8;
 
-/// The metadata that follows a request from cache to cache.
+/// The metadata that follows a request from server to server.
 #[derive(Clone, Copy)]
 pub struct Route {
     /// The client wants an error instead of a wait while there is no leader.
     pub needs_leader: bool,
-    hops: u32,
+    /// A member that is not serving passed this on, so no other member may pass it on again.
+    pub from_member: bool,
+    /// How many servers have passed it on.
+    pub hops: u32,
 }
 
 impl Route {
@@ -27,23 +31,24 @@ impl Route {
                 "tidemark: the caches' upstreams form a cycle",
             ));
         }
+        let is_set = |name| headers.get(name).is_some_and(|value| value == "true");
         Ok(Self {
-            needs_leader: headers
-                .get(HAS_LEADER)
-                .is_some_and(|wanted| wanted == "true"),
+            needs_leader: is_set(HAS_LEADER),
+            from_member: is_set(FROM_MEMBER),
             hops,
         })
     }
 
-    /// `message` as a request to the next server.
-    pub fn onward<T>(self, message: T) -> Request<T> {
-        let mut request = Request::new(message);
-        request.metadata_mut().insert(HOPS, (self.hops + 1).into());
-        if self.needs_leader {
-            request
-                .metadata_mut()
-                .insert(HAS_LEADER, "true".parse().expect("plain ASCII"));
+    /// Adds this route to a request for the next server.
+    pub fn write_to(self, headers: &mut HeaderMap) {
+        headers.insert(HOPS, self.hops.into());
+        for (name, is_set) in [
+            (HAS_LEADER, self.needs_leader),
+            (FROM_MEMBER, self.from_member),
+        ] {
+            if is_set {
+                headers.insert(name, HeaderValue::from_static("true"));
+            }
         }
-        request
     }
 }

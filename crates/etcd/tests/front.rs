@@ -84,16 +84,15 @@ impl Backend for Scripted {
 
 struct NeverAsked;
 
+#[async_trait]
 impl Upstream for NeverAsked {
-    fn prefix(&self) -> &[u8] {
-        b""
-    }
     fn channel(&self) -> Channel {
         panic!("a read fell through")
     }
     fn dedicated_channel(&self) -> Channel {
         self.channel()
     }
+    async fn find_another(&self) {}
 }
 
 type Connection =
@@ -199,6 +198,15 @@ fn every_key_from(start_revision: i64) -> WatchCreateRequest {
         start_revision,
         ..Default::default()
     }
+}
+
+fn framed(method: &str, request: &impl Message) -> http::Request<tonic::body::Body> {
+    let message = request.encode_to_vec();
+    let framed = [&[0, 0, 0, 0, message.len() as u8], &message[..]].concat();
+    let request = http::Request::post(format!("/etcdserverpb.{method}"));
+    request
+        .body(tonic::body::Body::new(Body::from(framed)))
+        .unwrap()
 }
 
 fn everything() -> RangeRequest {
@@ -307,9 +315,11 @@ async fn one_client_cannot_take_every_slot_for_large_reads() {
     let mut greedy = KvClient::new(server.connect("greedy"));
     let mut unread = Vec::new();
     let refusal = loop {
-        match greedy.range_stream(everything()).await {
-            Ok(stream) => unread.push(stream),
-            Err(status) => break status,
+        let request = framed("KV/Range", &everything());
+        let response = server.connect("greedy").oneshot(request).await.unwrap();
+        match Status::from_header_map(response.headers()) {
+            None => unread.push(response),
+            Some(status) => break status,
         }
     };
     assert!(Error::TooManyRequests.is(&refusal), "{refusal}");
@@ -570,5 +580,96 @@ async fn after_a_replacement_only_a_watch_from_beyond_the_store_is_too_old() {
     for expected in [(0, false), (1, false), (1, true), (2, false), (2, true)] {
         let response = next(&mut responses).await;
         assert_eq!((response.watch_id, response.canceled), expected);
+    }
+}
+
+/// Reads a RangeStream to its end, and puts the pieces together as etcd's client does.
+async fn merged(mut stream: Streaming<RangeStreamResponse>) -> Result<RangeResponse, Status> {
+    let mut whole = RangeResponse::default();
+    while let Some(piece) = stream.message().await? {
+        let piece = piece.range_response.unwrap();
+        whole = RangeResponse {
+            kvs: [whole.kvs, piece.kvs].concat(),
+            ..piece
+        };
+    }
+    Ok(whole)
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_range_streams_hold_up_no_other_list_and_can_be_read_on() {
+    let mut server = Server::at(1);
+    (0..3000).for_each(|key| _ = server.put(&key.to_string(), 1000));
+    let mut client = KvClient::new(server.connect("client"));
+    let mut paused = Vec::new();
+    for _ in 0..100 {
+        paused.push(
+            client
+                .range_stream(everything())
+                .await
+                .unwrap()
+                .into_inner(),
+        );
+    }
+    let asked = Instant::now();
+    let whole = client.range(everything()).await.unwrap().into_inner();
+    assert_eq!((whole.kvs.len(), asked.elapsed()), (3000, Duration::ZERO));
+
+    sleep(Duration::from_secs(240)).await;
+    let too_slow = paused.pop().unwrap();
+    for stream in paused {
+        assert!(merged(stream).await.unwrap() == whole);
+    }
+    sleep(Duration::from_secs(120)).await;
+    assert_eq!(merged(too_slow).await.unwrap_err().code(), Code::Aborted);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_client_cannot_fill_the_memory_with_range_streams() {
+    let mut server = Server::at(1);
+    server.put("a", 1 << 20);
+    let mut greedy = KvClient::new(server.connect("greedy"));
+    let mut unread = Vec::new();
+    while let Ok(stream) = greedy.range_stream(everything()).await {
+        unread.push(stream);
+        assert!(unread.len() <= 1024);
+    }
+    let stream = KvClient::new(server.connect("other"))
+        .range_stream(everything())
+        .await;
+    assert_eq!(merged(stream.unwrap().into_inner()).await.unwrap().count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_stream_sorts_and_filters_as_a_range_does() {
+    let mut server = Server::at(1);
+    (0..3000).for_each(|key| _ = server.put(&key.to_string(), 100));
+    let mut client = KvClient::new(server.connect("client"));
+    let by_creation = RangeRequest {
+        sort_target: range_request::SortTarget::Create.into(),
+        ..everything()
+    };
+    for request in [
+        RangeRequest {
+            limit: 2000,
+            min_mod_revision: 500,
+            ..by_creation.clone()
+        },
+        RangeRequest {
+            count_only: true,
+            ..everything()
+        },
+        RangeRequest {
+            key: "absent".into(),
+            ..Default::default()
+        },
+        by_creation,
+    ] {
+        let stream = client
+            .range_stream(request.clone())
+            .await
+            .unwrap()
+            .into_inner();
+        assert!(merged(stream).await.unwrap() == client.range(request).await.unwrap().into_inner());
     }
 }

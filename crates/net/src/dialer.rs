@@ -10,6 +10,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tonic::transport::{Channel, Endpoint};
 
 use crate::address::Target;
+use crate::preface::Greeted;
 use crate::read_ahead::ReadAhead;
 use crate::server::FRAME_BYTES;
 use crate::socket::{Io, Socket};
@@ -76,11 +77,9 @@ fn channel(security: &Security, url: &str) -> anyhow::Result<Channel> {
         endpoint.connect_with_connector_lazy(tower::service_fn(move |_| {
             let (security, target) = (security.clone(), target.clone());
             async move {
-                security
-                    .connect_to(&target)
-                    .await
-                    .map(TokioIo::new)
-                    .map_err(BoxError::from)
+                let greeting = Greeted::wait(security.connect_to(&target).await?);
+                let io = tokio::time::timeout(PING_INTERVAL + PING_TIMEOUT, greeting).await??;
+                Ok::<_, BoxError>(TokioIo::new(io))
             }
         })),
     )

@@ -1,10 +1,13 @@
-//! Tells HTTP/2 from HTTP/1.1 by a connection's first bytes, then replays them.
+//! The first bytes of a connection. A server tells HTTP/2 from HTTP/1.1 by them, and a client waits
+//! for the server's before it sends a request.
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::io::{
+    AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, ReadBuf,
+};
 
 use crate::socket::{Io, forward_writes};
 
@@ -64,4 +67,80 @@ impl AsyncRead for Sniffed {
 
 impl AsyncWrite for Sniffed {
     forward_writes!(io);
+}
+
+/// A client's HTTP/2 connection on which the server has begun to speak.
+///
+/// A proxy, or the queue of a closing port, may accept a connection and then drop it. A write sent
+/// at once would fail with an unknown outcome. Waiting makes that a failure to connect, after which
+/// the write can safely go to another server.
+pub(crate) struct Greeted {
+    io: BufReader<Box<dyn Io>>,
+    /// How much of the preface, which has been sent already, hyper has yet to write.
+    to_skip: usize,
+}
+
+impl Greeted {
+    pub async fn wait(io: Box<dyn Io>) -> io::Result<Self> {
+        // With a buffer of one byte, every later read goes straight to the socket.
+        let mut io = BufReader::with_capacity(1, io);
+        io.write_all(HTTP2_PREFACE).await?;
+        io.flush().await?;
+        if io.fill_buf().await?.is_empty() {
+            return Err(io::Error::other(
+                "the server closed the connection before it spoke",
+            ));
+        }
+        Ok(Self {
+            io,
+            to_skip: HTTP2_PREFACE.len(),
+        })
+    }
+}
+
+impl AsyncRead for Greeted {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for Greeted {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        if self.to_skip == 0 {
+            return Pin::new(&mut self.io).poll_write_vectored(cx, slices);
+        }
+        let skipped = self
+            .to_skip
+            .min(slices.iter().map(|slice| slice.len()).sum());
+        self.to_skip -= skipped;
+        Poll::Ready(Ok(skipped))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.io.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_shutdown(cx)
+    }
 }

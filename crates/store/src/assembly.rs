@@ -1,5 +1,6 @@
 //! Puts a member together.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use tonic::service::Routes;
 use crate::member::Member;
 use crate::replica::Replica;
 use crate::service::Service;
+use crate::substitutes::Substitutes;
 use crate::{expiry, metrics, retention};
 
 /// How much a store keeps. Give every member the same: the leader's history limits are the ones
@@ -44,9 +46,10 @@ pub fn assemble(
     let packing =
         tidemark_net::threads::run_pooled(tidemark_kv::keep_packed(published.history().clone()));
     let (seed, election_timeout) = (config.seed, config.election_timeout);
+    let substitutes = Substitutes::new(&config, dialer.clone());
     let (node, runner) = Node::new(config, replica, disk, dialer);
     let member = Arc::new(Member::new(node, published));
-    let service = Service::new(member.clone(), limits.quota_bytes, seed);
+    let service = Service::new(member.clone(), limits.quota_bytes, seed, substitutes);
 
     let mut registry = Registry::default();
     member.node.register_metrics(&mut registry);
@@ -67,9 +70,17 @@ pub fn assemble(
 
     let run = async move {
         let _end_streams = stopped.drop_guard();
+        let drained = CancellationToken::new();
+        let drain = async {
+            shutdown.cancelled().await;
+            service.drain().await;
+            drained.cancel();
+            std::future::pending::<Infallible>().await
+        };
         tokio::select! {
             biased;
-            outcome = runner.run(shutdown) => outcome,
+            outcome = runner.run(drained.clone()) => outcome,
+            never = drain => match never {},
             never = member.watch_quorum(election_timeout) => match never {},
             never = expiry::run(&member, service.countdowns()) => match never {},
             never = packing => match never {},

@@ -16,6 +16,7 @@ mod replica;
 pub mod restore;
 mod retention;
 mod service;
+mod substitutes;
 
 pub use assembly::{Limits, assemble};
 pub use first_revision::FirstRevision;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_consensus::{self as consensus, ChangeError, Node, Phase};
-use tidemark_etcd::Error;
+use tidemark_etcd::{Error, not_serving};
 use tidemark_mvcc::{Command, Published};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -112,10 +112,7 @@ impl Member {
             consensus::Error::TooLarge => Error::RequestTooLarge.into(),
             consensus::Error::Stopped => Error::Stopped.into(),
             consensus::Error::Unknown => Error::Timeout.into(),
-            consensus::Error::Recovering => {
-                let phase = &self.status.borrow().phase;
-                Status::unavailable(format!("tidemark: this member is not serving yet: {phase}"))
-            }
+            consensus::Error::Recovering => not_serving(&self.status.borrow().phase),
         }
     }
 

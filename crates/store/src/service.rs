@@ -1,6 +1,7 @@
 //! The store as the etcd front end sees it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_consensus::{self as consensus, Phase};
-use tidemark_etcd::{Authority, Backend, Error, Responder, Store};
+use tidemark_etcd::{Authority, Backend, Error, Responder, Store, Upstream};
 use tidemark_history::{Reader, Revision};
 use tidemark_kv::TxnOutcome;
 use tidemark_kv::query::header;
@@ -18,13 +19,19 @@ use tidemark_mvcc::{Command, Outcome};
 use tidemark_net::parse_url;
 use tidemark_proto::etcdserverpb as pb;
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
+use tokio_util::task::TaskTracker;
 use tonic::Status;
 
 use crate::admission::{Admission, BYTES_PER_ITEM, live_bytes};
 use crate::backup;
 use crate::expiry::Countdowns;
 use crate::member::Member;
+use crate::replica::Reply;
+use crate::substitutes::Substitutes;
+
+/// A write takes milliseconds. One that takes longer than this is waiting for a majority that is gone.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(crate) struct Service(pub Arc<Requests>);
@@ -35,17 +42,33 @@ pub(crate) struct Requests {
     pub write_seconds: Histogram,
     countdowns: Mutex<Countdowns>,
     lease_ids: Mutex<SmallRng>,
+    substitutes: Arc<Substitutes>,
+    /// Clients' proposals that have no outcome yet. It is closed once the member is told to stop.
+    proposals: TaskTracker,
 }
 
 impl Service {
-    pub fn new(member: Arc<Member>, quota_bytes: usize, seed: u64) -> Self {
+    pub fn new(
+        member: Arc<Member>,
+        quota_bytes: usize,
+        seed: u64,
+        substitutes: Arc<Substitutes>,
+    ) -> Self {
         Self(Arc::new(Requests {
             admission: Admission::new(member.published.clone(), quota_bytes),
             member,
             write_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 15)),
             countdowns: Mutex::default(),
             lease_ids: Mutex::new(SmallRng::seed_from_u64(seed)),
+            substitutes,
+            proposals: TaskTracker::new(),
         }))
+    }
+
+    /// Sends new writes to the other members from now on, and lets those under way finish.
+    pub async fn drain(&self) {
+        self.0.proposals.close();
+        _ = timeout(DRAIN_TIMEOUT, self.0.proposals.wait()).await;
     }
 
     pub fn countdowns(&self) -> &Mutex<Countdowns> {
@@ -88,10 +111,18 @@ impl Backend for Service {
 
 #[async_trait]
 impl Store for Requests {
+    fn substitutes(&self) -> Option<Arc<dyn Upstream>> {
+        let status = self.member.status.borrow();
+        if status.phase == Phase::Serving && !self.proposals.is_closed() {
+            return None;
+        }
+        self.substitutes.search(&status.members)
+    }
+
     async fn txn(&self, request: pb::TxnRequest) -> Result<TxnOutcome, Status> {
         let started = Instant::now();
         let _waiting = self.admission.admit_txn(&request)?;
-        let Outcome::Txn(outcome) = self.member.propose(Command::Txn(request)).await?? else {
+        let Outcome::Txn(outcome) = self.propose(Command::Txn(request)).await?? else {
             unreachable!("a transaction has a transaction's outcome");
         };
         let took = started.elapsed();
@@ -105,7 +136,6 @@ impl Store for Requests {
         request: pb::CompactionRequest,
     ) -> Result<pb::CompactionResponse, Status> {
         let outcome = self
-            .member
             .propose(Command::Compact(Revision(request.revision)))
             .await??;
         Ok(pb::CompactionResponse {
@@ -121,7 +151,7 @@ impl Store for Requests {
         if request.id == 0 {
             request.id = self.lease_ids.lock().random_range(1..=i64::MAX);
         }
-        let outcome = self.member.propose(Command::Grant(request)).await??;
+        let outcome = self.propose(Command::Grant(request)).await??;
         Ok(pb::LeaseGrantResponse {
             header: header(outcome.revision()),
             id: request.id,
@@ -134,7 +164,7 @@ impl Store for Requests {
         &self,
         request: pb::LeaseRevokeRequest,
     ) -> Result<pb::LeaseRevokeResponse, Status> {
-        let outcome = self.member.propose(Command::Revoke(request.id)).await??;
+        let outcome = self.propose(Command::Revoke(request.id)).await??;
         Ok(pb::LeaseRevokeResponse {
             header: header(outcome.revision()),
         })
@@ -145,7 +175,7 @@ impl Store for Requests {
         &self,
         request: pb::LeaseKeepAliveRequest,
     ) -> Result<pb::LeaseKeepAliveResponse, Status> {
-        let (header, ttl) = match self.member.propose(Command::Renew(request.id)).await? {
+        let (header, ttl) = match self.propose(Command::Renew(request.id)).await? {
             Ok(outcome) => (header(outcome.revision()), ttl_seconds(&outcome)),
             Err(Error::LeaseNotFound) => (None, 0),
             Err(error) => return Err(error.into()),
@@ -309,6 +339,11 @@ impl Store for Requests {
 }
 
 impl Requests {
+    async fn propose(&self, command: Command) -> Result<Reply, Status> {
+        let _under_way = self.proposals.token();
+        self.member.propose(command).await
+    }
+
     fn members(&self) -> Vec<pb::Member> {
         self.member
             .status

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use http_body::Frame;
 use prometheus_client::metrics::counter::Counter;
 use prost::Message;
+use tidemark_history::ValueRef;
 use tidemark_net::Connection;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tonic::Status;
@@ -21,6 +22,9 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(45);
 /// streams, the next ones get only [`CROWDED_STALL_TIMEOUT`].
 const CROWD: usize = 2048;
 const CROWDED_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for a response whose reader is expected to pause. It is longer than such a response may
+/// last, so that a slow reader is first told in a way that spares its other calls.
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(600);
 /// Enough that the next chunk is ready while one is being written.
 const CHUNKS_IN_FLIGHT: usize = 3;
 /// Roughly what a chunk costs in the queues beyond its bytes.
@@ -52,6 +56,7 @@ pub struct Outlet {
     connection: Connection,
     sent_bytes: Counter,
     stalls: Arc<Stalls>,
+    allows_pauses: bool,
 }
 
 impl Outlet {
@@ -74,8 +79,29 @@ impl Outlet {
             connection,
             sent_bytes,
             stalls,
+            allows_pauses: false,
         };
         (outlet, response)
+    }
+
+    /// Lets the reader pause for [`PAUSE_TIMEOUT`]. The caller must bound the number of such outlets.
+    pub fn allowing_pauses(self) -> Self {
+        Self {
+            allows_pauses: true,
+            ..self
+        }
+    }
+
+    /// Appends a value. A large one leaves from where it lies, or every stalled response would keep
+    /// its own copy.
+    pub async fn put_value(&mut self, value: ValueRef<'_>) -> Result<(), Status> {
+        match value {
+            ValueRef::Value(value) if value.len() >= self.chunk_bytes => {
+                self.send(value.to_bytes()).await?
+            }
+            _ => value.append_to(&mut self.buffer),
+        }
+        Ok(())
     }
 
     /// Buffers a whole message.
@@ -146,11 +172,11 @@ impl Outlet {
         if let Ok(room) = self.window.clone().try_acquire_many_owned(bytes) {
             return Ok(room);
         }
-        let patient = self.stalls.patient_waits.try_acquire();
-        let timeout = if patient.is_ok() {
-            STALL_TIMEOUT
-        } else {
-            CROWDED_STALL_TIMEOUT
+        let patient = (!self.allows_pauses).then(|| self.stalls.patient_waits.try_acquire());
+        let timeout = match &patient {
+            None => PAUSE_TIMEOUT,
+            Some(Ok(_)) => STALL_TIMEOUT,
+            Some(Err(_)) => CROWDED_STALL_TIMEOUT,
         };
         let room = self.window.clone().acquire_many_owned(bytes);
         let Ok(room) = tokio::time::timeout(timeout, room).await else {

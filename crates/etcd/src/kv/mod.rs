@@ -1,6 +1,7 @@
 //! The KV service.
 
 mod probe;
+mod range_stream;
 mod read;
 mod send;
 mod write;
@@ -14,7 +15,8 @@ use crate::call::Call;
 use crate::grpc::{self, Reply};
 
 pub use probe::probe;
-pub use read::{fresh_view, range, range_stream};
+pub use range_stream::range_stream;
+pub use read::{fresh_view, range};
 pub use write::{compact, delete_range, put};
 
 pub async fn txn<B: Backend>(mut call: Call<B>) -> Reply {

@@ -1,4 +1,4 @@
-//! Range, RangeStream and transactions that only read.
+//! Range, and transactions that only read.
 
 use std::sync::Arc;
 
@@ -15,15 +15,16 @@ use tidemark_proto::etcdserverpb::{
 use tonic::Status;
 
 use super::send;
+use crate::access;
 use crate::access::Footprint;
-use crate::backend::Backend;
+use crate::backend::{Authority, Backend};
+use crate::budget::Claim;
 use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::{self, Reply};
-use crate::{access, bulk};
 
 /// A read that visits more keys than this, or returns more bytes, is a large one.
-const SMALL_KEYS: usize = 2048;
+pub const SMALL_KEYS: usize = 2048;
 const SMALL_BYTES: usize = 2 << 20;
 /// Rewinding to a past revision searches and copies part of the tree for each event since.
 const VISITS_PER_UNDO: usize = 8;
@@ -59,44 +60,16 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
     .await
 }
 
-pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
-    let (request, keys) = range_request(&mut call).await?;
-    if query::sorts(&request) {
-        return Err(Status::unimplemented(
-            "RangeStream does not support custom sort orders",
-        ));
-    }
-    if query::filters(&request) {
-        return Err(Status::unimplemented(
-            "RangeStream does not support revision filters",
-        ));
-    }
-    if let Some(upstream) = call.front.upstream_for(&keys) {
-        return call.pipe(&*upstream, request).await;
-    }
-    let slot = call.front.large_reads.take(&call.peer, 1).await?;
-    let view = fresh_view(&call.front, request.serializable, request.revision).await?;
-    let (front, header) = (
-        call.front.clone(),
-        call.front.header(view.identity, view.revision()),
-    );
-    let selection = threads::run_pooled(async move { select(&front, &view, &request) }).await?;
-    let summary = selection.summary(header);
-    let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
-    threads::pool().spawn(async move {
-        let outcome = bulk::within_lifetime(send::stream(&mut outlet, summary, selection)).await;
-        outlet.finish(outcome).await;
-        drop(slot);
-    });
-    Ok(response)
-}
-
 pub async fn txn<B: Backend>(call: Call<B>, request: TxnRequest, footprint: Footprint) -> Reply {
-    if let Some(upstream) = footprint
-        .keys
-        .iter()
-        .find_map(|keys| call.front.upstream_for(keys))
-    {
+    // A client cannot tell that a Txn only reads, so it retries none.
+    let upstream = match call.authority()? {
+        Authority::Upstream(members) if !call.front.is_cache() => Some(members),
+        _ => footprint
+            .keys
+            .iter()
+            .find_map(|keys| call.front.upstream_for(keys)),
+    };
+    if let Some(upstream) = upstream {
         return call.pipe(&*upstream, request).await;
     }
     let oldest = footprint.revisions.iter().copied().min().unwrap_or(0);
@@ -130,7 +103,9 @@ fn is_serializable(request: &TxnRequest) -> bool {
         })
 }
 
-async fn range_request<B: Backend>(call: &mut Call<B>) -> Result<(RangeRequest, KeyRange), Status> {
+pub async fn range_request<B: Backend>(
+    call: &mut Call<B>,
+) -> Result<(RangeRequest, KeyRange), Status> {
     let request: RangeRequest = call.request().await?;
     validate::range(&request)?;
     let keys = KeyRange::from_etcd(&request.key, &request.range_end);
@@ -158,7 +133,7 @@ pub async fn fresh_view<B: Backend>(
 }
 
 /// About how many keys answering a Range will look at.
-fn visits<I: Indexes>(view: &View<I>, request: &RangeRequest, keys: &KeyRange) -> usize {
+pub fn visits<I: Indexes>(view: &View<I>, request: &RangeRequest, keys: &KeyRange) -> usize {
     let undone = match request.revision {
         ..=0 => 0,
         past => view.events(Revision(past), view.revision()).len(),
@@ -194,23 +169,36 @@ async fn respond<B: Backend>(
             return reply;
         }
     }
-    let (identity, revision) = (view.identity, view.revision());
-    drop(view);
-    let slot = call.front.large_reads.take(&call.peer, 1).await?;
-    let front = call.front.clone();
-    let answer = threads::run_pooled(async move {
-        let view = front.view();
-        // The barrier vouched for one history, and for nothing behind the view that it ended on.
-        if view.identity != identity || view.revision() < revision {
-            return Err(Error::LeaderChanged.into());
-        }
-        send::framed(plan(&front, &view)?)
+    let (answer, slot) = in_turn(&call, view, move |front, view| {
+        send::framed(plan(front, view)?)
     })
     .await?;
     Ok(send::begin(answer, &call, slot))
 }
 
-fn select<B: Backend>(
+/// Waits for a slot among the large reads, and then runs `work` on the threads for heavy work. It
+/// gives up `view` while it waits, so that it pins no memory, and `work` gets a later one.
+pub async fn in_turn<B: Backend, T: Send + 'static>(
+    call: &Call<B>,
+    view: Arc<View<B::Indexes>>,
+    work: impl FnOnce(&Front<B>, &View<B::Indexes>) -> Result<T, Status> + Send + 'static,
+) -> Result<(T, Claim), Status> {
+    let (identity, revision) = (view.identity, view.revision());
+    drop(view);
+    let slot = call.front.large_reads.take(&call.peer, 1).await?;
+    let front = call.front.clone();
+    let done = threads::run_pooled(async move {
+        let view = front.view();
+        // The barrier vouched only for that history, and only from that revision on.
+        if view.identity != identity || view.revision() < revision {
+            return Err(Error::LeaderChanged.into());
+        }
+        work(&front, &view)
+    });
+    Ok((done.await?, slot))
+}
+
+pub fn select<B: Backend>(
     front: &Front<B>,
     view: &View<B::Indexes>,
     request: &RangeRequest,

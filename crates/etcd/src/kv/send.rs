@@ -3,10 +3,8 @@
 use axum::body::Body;
 use tidemark_kv::answer::{Answer, KVS, Piece, entries};
 use tidemark_kv::block::Entry;
-use tidemark_kv::protobuf::{field_len, key_value_field_len, put_field, put_key_value};
-use tidemark_kv::query::Selection;
+use tidemark_kv::protobuf::put_key_value;
 use tidemark_net::threads;
-use tidemark_proto::etcdserverpb::{RangeResponse, RangeStreamResponse};
 use tonic::Status;
 
 use crate::backend::Backend;
@@ -14,11 +12,6 @@ use crate::budget::Claim;
 use crate::bulk;
 use crate::call::Call;
 use crate::grpc::{self, Outlet};
-
-/// `RangeStreamResponse.range_response`.
-const RANGE_RESPONSE: u32 = 1;
-/// Ends a message of a RangeStream, well below the 4 MiB that gRPC's clients accept by default.
-const STREAMED_MESSAGE_BYTES: usize = 512 << 10;
 
 /// `answer` behind gRPC's prefix. Fails if no client could receive it.
 pub fn framed<N: Send + Sync + 'static>(answer: Answer<N>) -> Result<Answer<N>, Status> {
@@ -69,32 +62,4 @@ async fn send_entries(
         outlet.flush_if_full().await?;
     }
     Ok(())
-}
-
-/// Sends a RangeStream: messages of records, and then one that holds `summary`.
-pub async fn stream<N: Send + Sync>(
-    outlet: &mut Outlet,
-    summary: RangeResponse,
-    selection: Selection<N>,
-) -> Result<(), Status> {
-    let mut records = selection.records();
-    let mut entries = Vec::new();
-    while records.len() > 0 {
-        let mut length = 0;
-        while length < STREAMED_MESSAGE_BYTES
-            && let Some(record) = records.next()
-        {
-            let entry = selection.shown(record);
-            length += key_value_field_len(&entry);
-            entries.push(entry);
-        }
-        grpc::put_prefix(&mut outlet.buffer, field_len(length))?;
-        put_field(&mut outlet.buffer, RANGE_RESPONSE, length);
-        send_entries(outlet, KVS, entries.drain(..)).await?;
-    }
-    outlet
-        .put(&RangeStreamResponse {
-            range_response: Some(summary),
-        })
-        .await
 }

@@ -72,20 +72,19 @@ async fn write<B: Backend, Q: Message + 'static, A: Message + Default + 'static>
     as_txn: fn(Q) -> TxnRequest,
     layout: Layout,
 ) -> Reply {
-    match &call.front.authority {
+    match call.authority()? {
         Authority::Local(store) => {
             let _turn = call.admit_write(values > 0).await?;
             let outcome = store.txn(as_txn(request)).await?;
             respond(call, outcome, layout).await
         }
         Authority::Upstream(upstream) if values > FEW_VALUES => {
-            let upstream = upstream.clone();
             call.pipe(&*upstream, request).await
         }
         Authority::Upstream(upstream) => {
             let _turn = call.admit_write(values > 0).await?;
             let answer: A = call
-                .ask_upstream(&**upstream, call.method.path, request)
+                .ask_upstream(&*upstream, call.method.path, request)
                 .await?;
             call.reply(answer).await
         }

@@ -102,12 +102,21 @@ impl<B: Backend> WatchStream<B> {
                     .relay_channel
                     .get_or_insert_with(|| upstream.dedicated_channel())
                     .clone();
-                let (relay, created) = Relay::open(&self.call, channel, request.clone()).await?;
-                if created.canceled {
-                    return self.outlet.put(&created).await;
+                // Upstream's own "now" may lie in the past, if that member lags or is cut off.
+                let onward = WatchCreateRequest {
+                    start_revision: if request.start_revision == 0 {
+                        head.0 + 1
+                    } else {
+                        request.start_revision
+                    },
+                    ..request.clone()
+                };
+                let (relay, answer) = Relay::open(&self.call, channel, onward).await?;
+                if answer.canceled {
+                    return self.outlet.put(&answer).await;
                 }
                 // Revisions of two histories must not meet in one progress notification.
-                if created
+                if answer
                     .header
                     .is_none_or(|header| header.cluster_id != identity.0)
                 {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use prost::Message;
 use prost::encoding::int32;
-use tidemark_history::{Record, ValueRef};
+use tidemark_history::Record;
 use tidemark_kv::block::{self, Entry};
 use tidemark_kv::protobuf::{
     field_len, key_value_field_len, put_field, put_key_value, put_key_value_head,
@@ -84,16 +84,10 @@ impl<N> Change<N> {
         }
     }
 
-    /// Large values leave from where they lie, or every stalled stream would keep its own copy.
     async fn send(&self, outlet: &mut Outlet) -> Result<(), Status> {
         for (tag, entry) in self.begin(&mut outlet.buffer) {
-            match entry.value {
-                ValueRef::Value(value) if value.len() >= CHUNK_BYTES => {
-                    put_key_value_head(&mut outlet.buffer, tag, &entry);
-                    outlet.send(value.to_bytes()).await?;
-                }
-                _ => put_key_value(&mut outlet.buffer, tag, &entry),
-            }
+            put_key_value_head(&mut outlet.buffer, tag, &entry);
+            outlet.put_value(entry.value).await?;
         }
         outlet.flush_if_full().await
     }

@@ -23,7 +23,7 @@ use super::ending::Ending;
 use super::events::Change;
 use crate::backend::Backend;
 use crate::call::Call;
-use crate::pass_on::{ended, from_upstream};
+use crate::pass_on::{ended, ended_by};
 
 /// etcd forgets a progress request that it cannot answer at once.
 const PROGRESS_RETRY: Duration = Duration::from_millis(25);
@@ -51,6 +51,7 @@ impl Relay {
         request: WatchCreateRequest,
     ) -> Result<(Self, WatchResponse), Status> {
         let start_revision = request.start_revision;
+        assert!(start_revision > 0, "a relay starts at a stated revision");
         let create = WatchCreateRequest {
             watch_id: 0,
             fragment: false,
@@ -67,7 +68,7 @@ impl Relay {
         let created = responses
             .message()
             .await
-            .map_err(from_upstream)?
+            .map_err(ended_by)?
             .ok_or_else(ended)?;
         let header = created.header.unwrap_or_default();
         let relay = Self {
@@ -75,11 +76,7 @@ impl Relay {
             responses,
             identity: HistoryId(header.cluster_id),
             unread: VecDeque::new(),
-            received: Revision(if start_revision == 0 {
-                header.revision
-            } else {
-                start_revision - 1
-            }),
+            received: Revision(start_revision - 1),
             ending: None,
             waiting: false,
         };
@@ -144,8 +141,7 @@ impl Relay {
     }
 
     fn receive(&mut self, response: Option<Result<WatchResponse, Status>>) {
-        let response =
-            response.map_or_else(|| Err(ended()), |response| response.map_err(from_upstream));
+        let response = response.map_or_else(|| Err(ended()), |response| response.map_err(ended_by));
         self.ending = response
             .map_err(Ending::Stream)
             .and_then(|response| self.accept(response))

@@ -5,6 +5,7 @@ mod chain;
 mod probes;
 mod progress;
 mod reads;
+mod restarts;
 mod watches;
 
 use bytes::Bytes;

@@ -78,6 +78,7 @@ async fn every_way_to_read_gives_the_same_past_state() {
                 .try_collect()
                 .await
                 .unwrap();
+            assert!(pieces.iter().all(|piece| !piece.kvs.is_empty()));
             let kvs = pieces.iter().flat_map(|piece| piece.kvs.clone()).collect();
             check(RangeResponse {
                 kvs,

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use futures::channel::mpsc::{UnboundedSender, unbounded};
-use hyper_util::rt::TokioIo;
 use tidemark_net::Security;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
@@ -15,7 +14,7 @@ use tidemark_proto::mvccpb::{Event, KeyValue};
 use tonic::transport::Channel;
 use tonic::{Status, Streaming};
 
-use super::{PATIENCE, eventually, patiently, pod, pod_key};
+use super::{eventually, patiently, pod, pod_key};
 
 /// The `range_end` that makes a key a prefix.
 pub fn prefix_end(prefix: &str) -> Bytes {
@@ -38,17 +37,8 @@ pub struct Etcd {
 impl Etcd {
     /// Connects on first use.
     pub fn new(security: &Security, url: &str) -> Self {
-        // The dialer gives a ping five seconds, which on a starved machine says nothing of the server.
-        let endpoint = tidemark_net::endpoint(url)
-            .unwrap()
-            .keep_alive_timeout(PATIENCE);
-        let (security, url) = (security.clone(), url.to_owned());
-        let connector = tower::service_fn(move |_| {
-            let (security, url) = (security.clone(), url.clone());
-            async move { security.connect(&url).await.map(TokioIo::new) }
-        });
         Self {
-            channel: endpoint.connect_with_connector_lazy(connector),
+            channel: security.dialer().channel(url).unwrap(),
         }
     }
 

@@ -1,0 +1,104 @@
+//! RangeStream, which sends a Range's answer as a run of small messages.
+//!
+//! Its client reads at its own pace, and may pause between messages for minutes. So a stream holds
+//! little memory, keeps no slot among the large reads, and is not taken for a stalled reader.
+
+use prost::Message;
+use tidemark_history::View;
+use tidemark_kv::answer::KVS;
+use tidemark_kv::protobuf::{field_len, key_value_field_len, put_field, put_key_value_head};
+use tidemark_kv::query::{self, Selection};
+use tidemark_net::threads;
+use tidemark_proto::etcdserverpb::RangeResponse;
+use tonic::Status;
+
+use super::read::{SMALL_KEYS, fresh_view, in_turn, range_request, select, visits};
+use crate::backend::Backend;
+use crate::bulk;
+use crate::call::Call;
+use crate::front::Front;
+use crate::grpc::{self, Outlet, Reply};
+
+/// `RangeStreamResponse.range_response`.
+const RANGE_RESPONSE: u32 = 1;
+/// A message ends with the key that takes it past this size.
+const MESSAGE_BYTES: usize = 128 << 10;
+/// What a paused stream holds: three messages in flight and the one that waits for room.
+const STREAM_BYTES: usize = 4 * MESSAGE_BYTES;
+/// A stream that a cache passes on also holds a connection, and that connection's receive window.
+const PASSED_ON_BYTES: usize = 10 << 20;
+
+pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
+    let (request, keys) = range_request(&mut call).await?;
+    let streams = &call.front.range_streams;
+    if let Some(upstream) = call.front.upstream_for(&keys) {
+        let memory = streams.take(&call.peer, PASSED_ON_BYTES).await?;
+        let (outlet, response) = call.outlet(bulk::CHUNK_BYTES);
+        call.pipe_into(outlet.allowing_pauses(), memory, &*upstream, request)
+            .await?;
+        return Ok(response);
+    }
+    let memory = streams.take(&call.peer, STREAM_BYTES).await?;
+    let view = fresh_view(&call.front, request.serializable, request.revision).await?;
+    let is_ordered_by_hand = query::sorts(&request) || query::filters(&request);
+    let is_large = visits(&view, &request, &keys) > SMALL_KEYS;
+    let choose = move |front: &Front<B>, view: &View<B::Indexes>| {
+        let selection = select(front, view, &request)?;
+        let summary = selection.summary(front.header(view.identity, view.revision()));
+        Ok((selection, summary))
+    };
+    let ((selection, summary), slot) = if is_large {
+        let (chosen, slot) = in_turn(&call, view, choose).await?;
+        // A sorted or filtered selection lists its keys, which may be many, so it keeps the slot.
+        (chosen, is_ordered_by_hand.then_some(slot))
+    } else {
+        (choose(&call.front, &view)?, None)
+    };
+    let (outlet, response) = call.outlet(MESSAGE_BYTES);
+    let mut outlet = outlet.allowing_pauses();
+    threads::pool().spawn(async move {
+        let outcome = bulk::within_lifetime(send(&mut outlet, summary, selection)).await;
+        drop(slot);
+        outlet.finish(outcome).await;
+        drop(memory);
+    });
+    Ok(response)
+}
+
+/// As in etcd, `summary` travels in the message that holds the last keys. kube-apiserver stops
+/// reading once its page is full, and would never see a message after that one.
+async fn send<N: Send + Sync>(
+    outlet: &mut Outlet,
+    summary: RangeResponse,
+    selection: Selection<N>,
+) -> Result<(), Status> {
+    let mut records = selection.records();
+    let mut entries = Vec::new();
+    loop {
+        let mut length = 0;
+        while length < MESSAGE_BYTES
+            && let Some(record) = records.next()
+        {
+            let entry = selection.shown(record);
+            length += key_value_field_len(&entry);
+            entries.push(entry);
+        }
+        let summary = (records.len() == 0).then_some(&summary);
+        length += summary.map_or(0, Message::encoded_len);
+        outlet
+            .buffer
+            .reserve(grpc::PREFIX_BYTES + field_len(length).min(2 * MESSAGE_BYTES));
+        grpc::put_prefix(&mut outlet.buffer, field_len(length))?;
+        put_field(&mut outlet.buffer, RANGE_RESPONSE, length);
+        for entry in entries.drain(..) {
+            put_key_value_head(&mut outlet.buffer, KVS, &entry);
+            outlet.put_value(entry.value).await?;
+        }
+        if let Some(summary) = summary {
+            summary.encode_raw(&mut outlet.buffer);
+            return Ok(());
+        }
+        outlet.flush().await?;
+        tokio::task::yield_now().await;
+    }
+}
