@@ -3,7 +3,17 @@
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo:rerun-if-changed=proto");
-    let files = protox::compile(["etcd.proto", "probe.proto", "tidemark.proto"], ["proto"])?;
+    let files = protox::compile(
+        [
+            "etcd.proto",
+            "election.proto",
+            "health.proto",
+            "lock.proto",
+            "probe.proto",
+            "tidemark.proto",
+        ],
+        ["proto"],
+    )?;
     tonic_prost_build::configure()
         .bytes(".")
         .build_transport(false)

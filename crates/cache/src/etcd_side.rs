@@ -51,6 +51,10 @@ impl Backend for EtcdSide {
         Responder::default()
     }
 
+    fn is_serving(&self) -> bool {
+        self.0.mirror.is_filled()
+    }
+
     async fn ready(&self) -> Result<(), Status> {
         if !self.0.mirror.is_filled() && self.refers(Revision(0)).await {
             return Err(Error::Unhealthy.into());

@@ -1,5 +1,7 @@
 //! The Cluster and Maintenance services.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -11,14 +13,11 @@ use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::alarm_request::AlarmAction;
 use tonic::Status;
 
-use crate::backend::{Authority, Backend};
+use crate::backend::{Authority, Backend, Store};
 use crate::call::Call;
 use crate::grpc::{Outlet, Reply};
+use crate::health::ETCD_VERSION;
 use crate::{access, bulk, kv};
-
-/// The etcd release whose API this is. kube-apiserver reads it to learn that progress
-/// notifications can be trusted.
-const ETCD_VERSION: &str = "3.7.0";
 
 /// Reads the request of a call that only an administrator may make.
 async fn admin_request<B: Backend, M: prost::Message + Default>(
@@ -28,12 +27,24 @@ async fn admin_request<B: Backend, M: prost::Message + Default>(
     call.request().await
 }
 
+/// A cache lists the store's members, but gives itself as their client URL. Otherwise a client that
+/// syncs its endpoints from this list would leave the cache for the store.
 pub async fn member_list<B: Backend>(mut call: Call<B>) -> Reply {
     let request = call.request().await?;
-    call.delegate(request, async |store, request| {
-        store.member_list(request).await
-    })
-    .await
+    let listing = async |store: Arc<dyn Store>, request| store.member_list(request).await;
+    let mut answer = call.ask(call.method.path, request, listing).await?;
+    if call.front.is_cache() {
+        let mut urls = call.front.backend.advertised_urls();
+        if let ([], Some(scheme), Some(address)) =
+            (&urls[..], call.uri.scheme(), call.uri.authority())
+        {
+            urls.push(format!("{scheme}://{address}"));
+        }
+        for member in &mut answer.members {
+            member.client_ur_ls = urls.clone();
+        }
+    }
+    call.reply(answer).await
 }
 
 pub async fn member_add<B: Backend>(mut call: Call<B>) -> Reply {

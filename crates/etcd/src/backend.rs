@@ -26,6 +26,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Who is answering, for response headers.
     fn responder(&self) -> Responder;
 
+    /// Whether this process has finished starting, and is not stopping.
+    fn is_serving(&self) -> bool;
+
     /// Returns once the history holds a real state, however stale. Fails if that takes too long.
     /// Called before every read or watch that passes no barrier.
     async fn ready(&self) -> Result<(), Status>;
@@ -61,6 +64,11 @@ pub trait Backend: Send + Sync + 'static {
     /// The keys that the history holds. A request for any other is passed upstream.
     fn keys(&self) -> KeyRange {
         KeyRange::default()
+    }
+
+    /// Where a cache's clients should connect. With none, it names the URL that each client used.
+    fn advertised_urls(&self) -> Vec<String> {
+        Vec::new()
     }
 
     /// Who decides writes.
@@ -122,9 +130,11 @@ pub trait Store: Send + Sync + 'static {
         &self,
         request: pb::LeaseGrantRequest,
     ) -> Result<pb::LeaseGrantResponse, Status>;
+    /// With `spares_secrets`, it is refused if the lease holds a secret when it would take effect.
     async fn lease_revoke(
         &self,
         request: pb::LeaseRevokeRequest,
+        spares_secrets: bool,
     ) -> Result<pb::LeaseRevokeResponse, Status>;
     /// One renewal. An unknown lease is answered with a TTL of 0, not an error.
     async fn lease_keep_alive(

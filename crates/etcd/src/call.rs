@@ -4,20 +4,22 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use futures::future::OptionFuture;
-use http::Request;
+use http::{Request, Uri};
 use prost::Message;
+use tidemark_history::KeyRange;
 use tidemark_kv::Error;
 use tidemark_kv::validate::MAX_REQUEST_BYTES;
 use tidemark_net::{Peer, threads};
-use tidemark_proto::etcdserverpb as pb;
+use tidemark_proto::{etcdserverpb as pb, v3electionpb, v3lockpb};
 use tonic::Status;
 
 use crate::backend::{Authority, Backend, Store};
 use crate::budget::Claim;
 use crate::front::Front;
 use crate::grpc::{self, Inlet, Outlet, Reply};
-use crate::metrics::Method;
+use crate::metrics::{Kind, Method};
 use crate::route::Route;
+use crate::tally::Tally;
 use crate::unsent::not_serving;
 use crate::{access, bulk};
 
@@ -28,7 +30,10 @@ pub const UNMETERED_BYTES: usize = 32 << 10;
 pub struct Call<B> {
     pub front: Arc<Front<B>>,
     pub method: Arc<Method>,
+    pub tally: Arc<Tally>,
     pub peer: Peer,
+    /// The URL by which the client reached this server.
+    pub uri: Uri,
     pub route: Route,
     pub accepts_zstd: bool,
     /// Behind a lock only because a body is not `Sync`.
@@ -40,13 +45,15 @@ impl<B: Backend> Call<B> {
     pub fn admit(
         front: Arc<Front<B>>,
         method: Arc<Method>,
+        tally: Arc<Tally>,
         request: Request<Body>,
     ) -> Result<Self, Status> {
         let (mut head, body) = request.into_parts();
         let peer: Peer = head.extensions.remove().ok_or(Error::PermissionDenied)?;
-        access::require(peer.identity.may_read())?;
+        access::require(method.kind == Kind::Health || peer.identity.may_read())?;
         let route = Route::of(&head.headers)?;
         if route.needs_leader
+            && method.kind != Kind::Health
             && !*front.backend.has_leader().borrow()
             && front.substitutes(method.kind).is_none()
         {
@@ -56,6 +63,8 @@ impl<B: Backend> Call<B> {
         Ok(Self {
             front,
             method,
+            tally,
+            uri: head.uri,
             peer,
             route,
             accepts_zstd: grpc::accepts_zstd(&head.headers),
@@ -74,6 +83,13 @@ impl<B: Backend> Call<B> {
     /// The call's one request.
     pub async fn request<M: Message + Default>(&mut self) -> Result<M, Status> {
         grpc::decode(self.requests().only(MAX_REQUEST_BYTES).await?)
+    }
+
+    /// Refuses unless the caller may touch `keys`, and counts the call under their resource.
+    pub fn authorize(&self, keys: &KeyRange) -> Result<(), Error> {
+        access::keys(&self.peer.identity, keys)?;
+        self.tally.concerns(&keys.start);
+        Ok(())
     }
 
     /// Who decides this call now.
@@ -128,6 +144,24 @@ impl<B: Backend> Call<B> {
         self.reply(answer).await
     }
 
+    /// The same for a decision that may take any time, such as who holds a lock.
+    pub async fn delegate_until_interrupted<Q, A, F>(
+        self,
+        request: Q,
+        locally: impl FnOnce(Arc<dyn Store>, Q) -> F,
+    ) -> Reply
+    where
+        Q: Message + 'static,
+        A: Headed,
+        F: Future<Output = Result<A, Status>>,
+    {
+        tokio::select! {
+            biased;
+            status = self.interruption() => Err(status),
+            reply = self.delegate(request, locally) => reply,
+        }
+    }
+
     /// Answers with one message. A large one waits for memory, as its write cannot be refused now.
     pub async fn reply(self, message: impl Message + 'static) -> Reply {
         let length = message.encoded_len();
@@ -162,6 +196,7 @@ impl<B: Backend> Call<B> {
     /// Answers with messages that are already framed.
     pub fn reply_framed(&self, messages: bytes::Bytes) -> Reply {
         self.method.sent_bytes.inc_by(messages.len() as u64);
+        self.tally.ends_with(tonic::Code::Ok);
         Ok(grpc::complete(messages))
     }
 
@@ -173,22 +208,30 @@ impl<B: Backend> Call<B> {
             self.peer.connection.clone(),
             self.method.sent_bytes.clone(),
             stalls,
+            self.tally.clone(),
         )
     }
 
     /// Completes, with the status to end on, when an endless stream must move to another server.
     pub fn interruption(&self) -> impl Future<Output = Status> + Send + use<B> {
-        let (shutdown, connection) = (self.front.shutdown.clone(), self.peer.connection.clone());
-        let (mut has_leader, needs_leader) =
-            (self.front.backend.has_leader(), self.route.needs_leader);
+        let (closing, needs_leader) = (self.closing(), self.route.needs_leader);
+        let mut has_leader = self.front.backend.has_leader();
         async move {
             let leaderless = async { has_leader.wait_for(|&has_leader| !has_leader).await.is_ok() };
             tokio::select! {
                 biased;
-                () = shutdown.cancelled() => Error::Stopped.into(),
-                () = connection.closing() => Error::Stopped.into(),
+                status = closing => status,
                 true = leaderless, if needs_leader => Error::NoLeader.into(),
             }
+        }
+    }
+
+    /// Completes, with the status to end on, when the server or the connection begins to close.
+    pub fn closing(&self) -> impl Future<Output = Status> + Send + use<B> {
+        let (shutdown, connection) = (self.front.shutdown.clone(), self.peer.connection.clone());
+        async move {
+            shutdown.run_until_cancelled(connection.closing()).await;
+            Error::Stopped.into()
         }
     }
 }
@@ -199,8 +242,8 @@ pub trait Headed: Message + Default + 'static {
 }
 
 macro_rules! headed {
-    ($($response:ident)*) => {$(
-        impl Headed for pb::$response {
+    ($($response:ty),* $(,)?) => {$(
+        impl Headed for $response {
             fn header_mut(&mut self) -> &mut Option<pb::ResponseHeader> {
                 &mut self.header
             }
@@ -208,9 +251,25 @@ macro_rules! headed {
     )*};
 }
 
-headed! {
-    CompactionResponse
-    LeaseGrantResponse LeaseRevokeResponse LeaseTimeToLiveResponse LeaseLeasesResponse
-    MemberListResponse MemberAddResponse MemberRemoveResponse MemberPromoteResponse
-    AlarmResponse DefragmentResponse StatusResponse HashKvResponse MoveLeaderResponse
-}
+headed!(
+    pb::CompactionResponse,
+    pb::LeaseGrantResponse,
+    pb::LeaseRevokeResponse,
+    pb::LeaseTimeToLiveResponse,
+    pb::LeaseLeasesResponse,
+    pb::MemberListResponse,
+    pb::MemberAddResponse,
+    pb::MemberRemoveResponse,
+    pb::MemberPromoteResponse,
+    pb::AlarmResponse,
+    pb::DefragmentResponse,
+    pb::StatusResponse,
+    pb::HashKvResponse,
+    pb::MoveLeaderResponse,
+    v3lockpb::LockResponse,
+    v3lockpb::UnlockResponse,
+    v3electionpb::CampaignResponse,
+    v3electionpb::ProclaimResponse,
+    v3electionpb::LeaderResponse,
+    v3electionpb::ResignResponse,
+);

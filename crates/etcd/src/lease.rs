@@ -36,8 +36,10 @@ pub async fn grant<B: Backend>(mut call: Call<B>) -> Reply {
 pub async fn revoke<B: Backend>(mut call: Call<B>) -> Reply {
     let request: LeaseRevokeRequest = call.request().await?;
     access::require(call.peer.identity.may_write())?;
-    if !call.peer.identity.may_read_secrets() {
-        // Revoking deletes the lease's keys.
+    // Revoking deletes the lease's keys. The store checks them in the same step, but the server
+    // behind a cache may be etcd, which does not, so a cache looks first as well.
+    let lacks_grant = !call.peer.identity.may_read_secrets();
+    if lacks_grant && matches!(call.authority()?, Authority::Upstream(_)) {
         inspect(
             &call,
             LeaseTimeToLiveRequest {
@@ -47,8 +49,10 @@ pub async fn revoke<B: Backend>(mut call: Call<B>) -> Reply {
         )
         .await?;
     }
+    call.route.spares_secrets |= lacks_grant;
+    let spares_secrets = call.route.spares_secrets;
     call.delegate(request, async |store, request| {
-        store.lease_revoke(request).await
+        store.lease_revoke(request, spares_secrets).await
     })
     .await
 }

@@ -5,6 +5,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
+use crate::tally::{Responses, Tally};
+
 type ByMethod = Family<[(&'static str, &'static str); 1], Counter>;
 
 /// The front end's metrics.
@@ -14,29 +16,42 @@ pub struct Metrics {
     refusals: ByMethod,
     passed_on: ByMethod,
     sent_bytes: ByMethod,
+    responses: Responses,
     pub watches: Gauge,
     pub watch_events: Counter,
     pub watches_too_old: Counter,
     pub stalled_readers: Counter,
 }
 
-/// Whether a method can change the store.
+/// What a method does, which decides who may call it and where it is served.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
-    /// It cannot, or it concerns the very member that is asked. Clients retry these themselves.
+    /// It changes nothing, or it concerns the very member that is asked. Clients retry these themselves.
     Other,
-    /// It can, and any member may carry it out.
+    /// It can change the store, and any member may carry it out.
     Write,
+    /// It only says whether this server works, which any caller may ask.
+    Health,
 }
 
 /// One gRPC method, with its counters looked up once.
 pub struct Method {
     pub path: &'static str,
     pub kind: Kind,
-    pub requests: Counter,
+    requests: Counter,
     pub refusals: Counter,
     pub passed_on: Counter,
     pub sent_bytes: Counter,
+    name: &'static str,
+    responses: Responses,
+}
+
+impl Method {
+    /// Counts a call's arrival, and returns what will count its end.
+    pub fn begin(&self) -> Tally {
+        self.requests.inc();
+        Tally::new(self.responses.clone(), self.name)
+    }
 }
 
 impl Metrics {
@@ -90,15 +105,28 @@ impl Metrics {
             "Open gRPC watches",
             metrics.watches.clone(),
         );
+        registry.register(
+            "tidemark_etcd_responses",
+            "gRPC calls that have ended",
+            metrics.responses.clone(),
+        );
         metrics
     }
 
     /// The counters of the method at `path`, labelled with its last segment.
     pub fn method(&self, path: &'static str, kind: Kind) -> Method {
-        let label = [("method", path.rsplit('/').next().unwrap_or(path))];
+        // The health service's Watch is not etcd's.
+        let name = match path.rsplit_once('/') {
+            Some(("/grpc.health.v1.Health", "Watch")) => "HealthWatch",
+            Some((_, name)) => name,
+            None => path,
+        };
+        let label = [("method", name)];
         let counter = |family: &ByMethod| family.get_or_create(&label).clone();
         Method {
             path,
+            name,
+            responses: self.responses.clone(),
             kind,
             requests: counter(&self.requests),
             refusals: counter(&self.refusals),

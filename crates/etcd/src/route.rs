@@ -5,6 +5,7 @@ use tonic::Status;
 
 const HOPS: &str = "tidemark-hops";
 const FROM_MEMBER: &str = "tidemark-from-member";
+const SPARES_SECRETS: &str = "tidemark-spares-secrets";
 const HAS_LEADER: &str = "hasleader";
 /// No sensible chain of caches is this long, so a request that gets here is going round in circles.
 const MAX_HOPS: u32 = 8;
@@ -16,6 +17,8 @@ pub struct Route {
     pub needs_leader: bool,
     /// A member that is not serving passed this on, so no other member may pass it on again.
     pub from_member: bool,
+    /// The first caller may not touch secrets, whatever the server that passed this on may do.
+    pub spares_secrets: bool,
     /// How many servers have passed it on.
     pub hops: u32,
 }
@@ -35,6 +38,7 @@ impl Route {
         Ok(Self {
             needs_leader: is_set(HAS_LEADER),
             from_member: is_set(FROM_MEMBER),
+            spares_secrets: is_set(SPARES_SECRETS),
             hops,
         })
     }
@@ -45,6 +49,7 @@ impl Route {
         for (name, is_set) in [
             (HAS_LEADER, self.needs_leader),
             (FROM_MEMBER, self.from_member),
+            (SPARES_SECRETS, self.spares_secrets),
         ] {
             if is_set {
                 headers.insert(name, HeaderValue::from_static("true"));

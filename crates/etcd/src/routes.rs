@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::body::Body;
-use axum::routing::{MethodRouter, post};
+use axum::routing::{MethodRouter, get, post};
 use http::Request;
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
@@ -14,8 +14,8 @@ use crate::backend::Backend;
 use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::Reply;
-use crate::metrics::Kind::{self, Other, Write};
-use crate::{admin, kv, lease, refill, watch};
+use crate::metrics::Kind::{self, Health, Other, Write};
+use crate::{admin, election, health, kv, lease, lock, refill, watch};
 
 /// The etcd v3 API and the refill protocol, for `tidemark_net::serve`. Open streams end at
 /// `shutdown`, with an error that makes clients resume elsewhere.
@@ -26,6 +26,7 @@ pub fn routes<B: Backend>(
 ) -> Router {
     let front = Arc::new(Front::new(backend, registry, shutdown));
     let frames = Arc::new(refill::SharedFrames::default());
+    #[rustfmt::skip]
     let methods = [
         front.method(Other, "/etcdserverpb.KV/Range", kv::range),
         front.method(Other, "/etcdserverpb.KV/RangeStream", kv::range_stream),
@@ -36,48 +37,35 @@ pub fn routes<B: Backend>(
         front.method(Other, "/etcdserverpb.Watch/Watch", watch::watch),
         front.method(Write, "/etcdserverpb.Lease/LeaseGrant", lease::grant),
         front.method(Write, "/etcdserverpb.Lease/LeaseRevoke", lease::revoke),
-        front.method(
-            Other,
-            "/etcdserverpb.Lease/LeaseKeepAlive",
-            lease::keep_alive,
-        ),
+        front.method(Other, "/etcdserverpb.Lease/LeaseKeepAlive", lease::keep_alive),
         front.method(Other, lease::TIME_TO_LIVE, lease::time_to_live),
         front.method(Other, "/etcdserverpb.Lease/LeaseLeases", lease::list),
-        front.method(
-            Other,
-            "/etcdserverpb.Cluster/MemberList",
-            admin::member_list,
-        ),
+        front.method(Other, "/etcdserverpb.Cluster/MemberList", admin::member_list),
         front.method(Other, "/etcdserverpb.Cluster/MemberAdd", admin::member_add),
-        front.method(
-            Other,
-            "/etcdserverpb.Cluster/MemberRemove",
-            admin::member_remove,
-        ),
-        front.method(
-            Other,
-            "/etcdserverpb.Cluster/MemberPromote",
-            admin::member_promote,
-        ),
+        front.method(Other, "/etcdserverpb.Cluster/MemberRemove", admin::member_remove),
+        front.method(Other, "/etcdserverpb.Cluster/MemberPromote", admin::member_promote),
         front.method(Other, "/etcdserverpb.Maintenance/Alarm", admin::alarm),
         front.method(Other, "/etcdserverpb.Maintenance/Status", admin::status),
-        front.method(
-            Other,
-            "/etcdserverpb.Maintenance/Defragment",
-            admin::defragment,
-        ),
+        front.method(Other, "/etcdserverpb.Maintenance/Defragment", admin::defragment),
         front.method(Other, "/etcdserverpb.Maintenance/HashKV", admin::hash),
         front.method(Other, "/etcdserverpb.Maintenance/Snapshot", admin::snapshot),
-        front.method(
-            Other,
-            "/etcdserverpb.Maintenance/MoveLeader",
-            admin::move_leader,
-        ),
+        front.method(Other, "/etcdserverpb.Maintenance/MoveLeader", admin::move_leader),
         front.method(Other, "/tidemark.v1.Barrier/Probe", kv::probe),
         front.method(Other, "/tidemark.v1.Refill/Split", refill::split),
         front.method(Other, "/tidemark.v1.Refill/Scan", move |call| {
             refill::scan(call, frames.clone())
         }),
+        front.method(Write, "/v3lockpb.Lock/Lock", lock::lock),
+        front.method(Write, "/v3lockpb.Lock/Unlock", lock::unlock),
+        front.method(Write, "/v3electionpb.Election/Campaign", election::campaign),
+        front.method(Write, "/v3electionpb.Election/Proclaim", election::proclaim),
+        front.method(Write, "/v3electionpb.Election/Resign", election::resign),
+        front.method(Other, "/v3electionpb.Election/Leader", election::leader),
+        front.method(Other, "/v3electionpb.Election/Observe", election::observe),
+        front.method(Health, "/grpc.health.v1.Health/Check", health::check),
+        front.method(Health, "/grpc.health.v1.Health/Watch", health::watch),
+        ("/health", get(health::over_http::<B>).with_state(front.clone())),
+        ("/version", get(health::version)),
         ("/etcdserverpb.{*method}", post(unsupported)),
     ];
     methods
@@ -112,11 +100,19 @@ impl<B: Backend> Front<B> {
         ));
         let serve = move |request: Request<Body>| async move {
             let (front, method, handler) = &*shared;
-            method.requests.inc();
-            let reply =
-                async { handler(Call::admit(front.clone(), method.clone(), request)?).await };
+            let tally = Arc::new(method.begin());
+            let reply = async {
+                handler(Call::admit(
+                    front.clone(),
+                    method.clone(),
+                    tally.clone(),
+                    request,
+                )?)
+                .await
+            };
             reply.await.unwrap_or_else(|status| {
                 method.refusals.inc();
+                tally.ends_with(status.code());
                 status.into_http()
             })
         };

@@ -51,6 +51,9 @@ impl Backend for Scripted {
     fn responder(&self) -> Responder {
         Responder::default()
     }
+    fn is_serving(&self) -> bool {
+        true
+    }
     async fn ready(&self) -> Result<(), Status> {
         Ok(())
     }

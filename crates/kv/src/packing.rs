@@ -111,7 +111,7 @@ impl Bases {
 }
 
 /// `/registry/pods/`, or for a kind in a group `/registry/example.com/widgets/`.
-fn directory_of(key: &[u8]) -> &[u8] {
+pub fn directory_of(key: &[u8]) -> &[u8] {
     let directories = || {
         key.split_inclusive(|&byte| byte == b'/')
             .filter(|it| it.ends_with(b"/"))

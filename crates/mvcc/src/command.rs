@@ -23,6 +23,7 @@ const RENEW: u8 = 5;
 const REVOKE: u8 = 6;
 const EXPIRE: u8 = 7;
 const RAISE: u8 = 8;
+const GUARDED_REVOKE: u8 = 9;
 
 /// One step of the state machine.
 #[derive(Clone, Debug, PartialEq)]
@@ -39,10 +40,24 @@ pub enum Command {
     Renew(LeaseId),
     /// Ends a lease, and deletes its keys in one revision.
     Revoke(LeaseId),
+    /// The same, unless the lease holds a protected key. Members before version 1 cannot read it.
+    GuardedRevoke(GuardedRevoke),
     /// Revokes the leases that a leader saw run out.
     Expire(Expiry),
     /// Jumps to this revision, or to the next if that is higher, and compacts all before it.
     Raise(Revision),
+}
+
+/// A revocation on behalf of a caller who may not delete every key.
+#[derive(Clone, PartialEq, Message)]
+pub struct GuardedRevoke {
+    /// The lease.
+    #[prost(int64, tag = "1")]
+    pub id: LeaseId,
+    /// The keys with this prefix are protected. It is in the command so that an old log replays
+    /// alike whatever later versions protect.
+    #[prost(bytes = "bytes", tag = "2")]
+    pub protected_prefix: Bytes,
 }
 
 /// A leader's finding that leases have run out.
@@ -77,6 +92,7 @@ impl Command {
             Self::Grant(request) => frame(GRANT, request),
             Self::Renew(id) => frame(RENEW, id),
             Self::Revoke(id) => frame(REVOKE, id),
+            Self::GuardedRevoke(revoke) => frame(GUARDED_REVOKE, revoke),
             Self::Expire(expiry) => frame(EXPIRE, expiry),
             Self::Raise(revision) => frame(RAISE, &revision.0),
         }
@@ -105,6 +121,7 @@ impl Command {
             GRANT => Self::Grant(Message::decode(message)?),
             RENEW => Self::Renew(Message::decode(message)?),
             REVOKE => Self::Revoke(Message::decode(message)?),
+            GUARDED_REVOKE => Self::GuardedRevoke(Message::decode(message)?),
             EXPIRE => Self::Expire(Message::decode(message)?),
             RAISE => Self::Raise(Revision(Message::decode(message)?)),
             _ => return Err(unknown()),

@@ -68,6 +68,14 @@ impl Leases {
         self.attached.slice(start..end).map(|(_, key)| key)
     }
 
+    /// Whether any key on a lease begins with `prefix`.
+    pub fn holds_key_under(&self, id: LeaseId, prefix: &[u8]) -> bool {
+        let (_, first) = self
+            .attached
+            .search(|(lease, key)| (*lease, &key[..]) < (id, prefix));
+        first.is_some_and(|(lease, key)| *lease == id && key.starts_with(prefix))
+    }
+
     pub(crate) fn grant(&mut self, id: LeaseId, ttl_seconds: i64) -> Result<Lease, Error> {
         if id == 0 {
             return Err(Error::LeaseNotFound);

@@ -13,6 +13,6 @@ mod machine;
 mod snapshot;
 mod txn;
 
-pub use command::{Command, Expiry, LeaseStamp};
+pub use command::{Command, Expiry, GuardedRevoke, LeaseStamp};
 pub use leases::{Lease, LeaseId, Leases};
 pub use machine::{Machine, Outcome, Published, State};

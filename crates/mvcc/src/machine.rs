@@ -129,6 +129,15 @@ impl Machine {
             }
             Command::Renew(id) => return Ok(Outcome::Lease(self.leases.renew(id)?, revision)),
             Command::Revoke(id) => self.revoke(id)?,
+            Command::GuardedRevoke(revoke) => {
+                if self
+                    .leases
+                    .holds_key_under(revoke.id, &revoke.protected_prefix)
+                {
+                    return Err(Error::PermissionDenied);
+                }
+                self.revoke(revoke.id)?;
+            }
             Command::Expire(expiry) => self.expire(expiry, term)?,
             Command::Compact(at) => self.compact(at)?,
             Command::Trim(through) => self.history.trim(through.min(self.compacted - 1)),

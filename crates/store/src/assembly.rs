@@ -14,7 +14,7 @@ use tonic::service::Routes;
 
 use crate::member::Member;
 use crate::replica::Replica;
-use crate::service::Service;
+use crate::service::{GUARDED_REVOKE_VERSION, Service};
 use crate::substitutes::Substitutes;
 use crate::{expiry, metrics, retention};
 
@@ -35,12 +35,13 @@ pub struct Limits {
 /// The routes expect a [`tidemark_net::Peer`] in each request. Keep serving them until the future
 /// completes: after `shutdown` a leader first hands over to another member.
 pub fn assemble(
-    config: Config,
+    mut config: Config,
     limits: Limits,
     disk: Arc<dyn Disk>,
     dialer: Dialer,
     shutdown: CancellationToken,
 ) -> (Router, impl Future<Output = Result<(), Fatal>> + Send) {
+    config.version = GUARDED_REVOKE_VERSION;
     let replica = Replica::default();
     let published = replica.0.published();
     let packing =

@@ -3,17 +3,21 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tidemark_mvcc::{Command, Expiry, Lease, LeaseStamp};
 use tokio::time::{Instant, sleep};
 
 use crate::member::Member;
 
-const TICK: Duration = Duration::from_millis(200);
+/// A lease is noticed up to one tick after its renewal, and found expired up to one tick late.
+const TICK: Duration = Duration::from_millis(100);
 /// A longer gap between ticks means that this process was frozen, and could take no renewals.
 const LONGEST_COUNTED_GAP: Duration = Duration::from_secs(1);
-/// Lets 10,000 leases end each second, without one command holding up writes for long.
-const EXPIRIES_PER_TICK: usize = 2000;
+/// A command of this many takes a few milliseconds to apply, and other writes get in between.
+const EXPIRIES_PER_COMMAND: usize = 2000;
+/// Enough that one command is being applied while the next are being synced.
+const COMMANDS_IN_FLIGHT: usize = 4;
 
 /// How long each lease has gone without renewal. A countdown starts only once its renewal has been
 /// applied here, so it can end late but never early.
@@ -76,16 +80,25 @@ pub(crate) async fn run(member: &Member, countdowns: &Mutex<Countdowns>) -> Infa
             }
             let elapsed = (now - counted_until).min(LONGEST_COUNTED_GAP);
             countdowns.advance(leases.all().iter().copied(), elapsed);
-            countdowns.expired().take(EXPIRIES_PER_TICK).collect()
+            countdowns.expired().collect()
         };
         (counted_until, counted_term) = (now, term);
         if !expired.is_empty() && member.leading_term() == Some(term) {
-            // Whatever this leaves undone is found again at the next tick.
-            _ = member
-                .propose(Command::Expire(Expiry {
-                    term,
-                    leases: expired,
-                }))
+            let commands: Vec<_> = expired
+                .chunks(EXPIRIES_PER_COMMAND)
+                .map(|leases| {
+                    Command::Expire(Expiry {
+                        term,
+                        leases: leases.to_vec(),
+                    })
+                })
+                .collect();
+            // Whatever a failure leaves undone is found again at the next tick.
+            _ = futures::stream::iter(commands)
+                .map(Ok)
+                .try_for_each_concurrent(COMMANDS_IN_FLIGHT, |command| async {
+                    member.propose(command).await.map(drop)
+                })
                 .await;
         }
     }
@@ -111,9 +124,9 @@ mod tests {
     #[test]
     fn time_before_a_lease_was_seen_does_not_count() {
         let (mut countdowns, leases) = (Countdowns::default(), [lease(1, 1)]);
-        assert_eq!(expired_after(&mut countdowns, &leases, 60), []);
+        assert!(expired_after(&mut countdowns, &leases, 60).is_empty());
         assert_eq!(countdowns.whole_seconds_left(leases[0]), 9);
-        assert_eq!(expired_after(&mut countdowns, &leases, 9), []);
+        assert!(expired_after(&mut countdowns, &leases, 9).is_empty());
         assert_eq!(countdowns.whole_seconds_left(leases[0]), 0);
         assert_eq!(expired_after(&mut countdowns, &leases, 1), [1]);
     }

@@ -15,7 +15,8 @@ use tidemark_etcd::{Authority, Backend, Error, Responder, Store, Upstream};
 use tidemark_history::{Reader, Revision};
 use tidemark_kv::TxnOutcome;
 use tidemark_kv::query::header;
-use tidemark_mvcc::{Command, Outcome};
+use tidemark_kv::secrets::SECRETS_PREFIX;
+use tidemark_mvcc::{Command, GuardedRevoke, Outcome};
 use tidemark_net::parse_url;
 use tidemark_proto::etcdserverpb as pb;
 use tokio::sync::watch;
@@ -30,6 +31,8 @@ use crate::member::Member;
 use crate::replica::Reply;
 use crate::substitutes::Substitutes;
 
+/// The first version of a member that can read [`Command::GuardedRevoke`].
+pub(crate) const GUARDED_REVOKE_VERSION: u32 = 1;
 /// A write takes milliseconds. One that takes longer than this is waiting for a majority that is gone.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -92,6 +95,10 @@ impl Backend for Service {
         }
     }
 
+    fn is_serving(&self) -> bool {
+        self.0.is_serving()
+    }
+
     async fn ready(&self) -> Result<(), Status> {
         self.0.member.serving()
     }
@@ -112,11 +119,11 @@ impl Backend for Service {
 #[async_trait]
 impl Store for Requests {
     fn substitutes(&self) -> Option<Arc<dyn Upstream>> {
-        let status = self.member.status.borrow();
-        if status.phase == Phase::Serving && !self.proposals.is_closed() {
+        if self.is_serving() {
             return None;
         }
-        self.substitutes.search(&status.members)
+        self.substitutes
+            .search(&self.member.status.borrow().members)
     }
 
     async fn txn(&self, request: pb::TxnRequest) -> Result<TxnOutcome, Status> {
@@ -163,8 +170,33 @@ impl Store for Requests {
     async fn lease_revoke(
         &self,
         request: pb::LeaseRevokeRequest,
+        spares_secrets: bool,
     ) -> Result<pb::LeaseRevokeResponse, Status> {
-        let outcome = self.propose(Command::Revoke(request.id)).await??;
+        let id = request.id;
+        let all_can_guard = self.member.status.borrow().lowest_version >= GUARDED_REVOKE_VERSION;
+        let command = if !spares_secrets {
+            Command::Revoke(id)
+        } else if all_can_guard {
+            Command::GuardedRevoke(GuardedRevoke {
+                id,
+                protected_prefix: SECRETS_PREFIX.into(),
+            })
+        } else {
+            // An older member would stop at the guarded command. Until it is upgraded, a secret that
+            // is attached between this check and the revocation is deleted.
+            self.member.barrier().await?;
+            if self
+                .member
+                .published
+                .state()
+                .leases
+                .holds_key_under(id, SECRETS_PREFIX)
+            {
+                return Err(Error::PermissionDenied.into());
+            }
+            Command::Revoke(id)
+        };
+        let outcome = self.propose(command).await??;
         Ok(pb::LeaseRevokeResponse {
             header: header(outcome.revision()),
         })
@@ -339,6 +371,10 @@ impl Store for Requests {
 }
 
 impl Requests {
+    fn is_serving(&self) -> bool {
+        self.member.status.borrow().phase == Phase::Serving && !self.proposals.is_closed()
+    }
+
     async fn propose(&self, command: Command) -> Result<Reply, Status> {
         let _under_way = self.proposals.token();
         self.member.propose(command).await

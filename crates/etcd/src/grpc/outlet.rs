@@ -11,9 +11,10 @@ use prost::Message;
 use tidemark_history::ValueRef;
 use tidemark_net::Connection;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use super::framing;
+use crate::tally::Tally;
 
 /// A reader that takes no chunk for this long loses its connection. HTTP/2 offers nothing gentler:
 /// a status would queue behind the bytes that it is not reading.
@@ -57,6 +58,7 @@ pub struct Outlet {
     sent_bytes: Counter,
     stalls: Arc<Stalls>,
     allows_pauses: bool,
+    tally: Arc<Tally>,
 }
 
 impl Outlet {
@@ -66,6 +68,7 @@ impl Outlet {
         connection: Connection,
         sent_bytes: Counter,
         stalls: Arc<Stalls>,
+        tally: Arc<Tally>,
     ) -> (Self, http::Response<Body>) {
         let (frames, mut receiver) = mpsc::unbounded_channel();
         let response =
@@ -79,6 +82,7 @@ impl Outlet {
             connection,
             sent_bytes,
             stalls,
+            tally,
             allows_pauses: false,
         };
         (outlet, response)
@@ -140,14 +144,21 @@ impl Outlet {
         gone()
     }
 
+    /// Waits for `next`, but fails if the client goes away first.
+    pub async fn unless_abandoned<T>(&self, next: impl Future<Output = T>) -> Result<T, Status> {
+        tokio::select! {
+            biased;
+            gone = self.abandoned() => Err(gone),
+            next = next => Ok(next),
+        }
+    }
+
     /// Ends the response, and returns once the connection has let go of every chunk.
     pub async fn finish(mut self, outcome: Result<(), Status>) {
-        let flushed = self.flush().await;
-        if self
-            .frames
-            .send(framing::trailers(outcome.and(flushed)))
-            .is_ok()
-        {
+        let outcome = outcome.and(self.flush().await);
+        self.tally
+            .ends_with(outcome.as_ref().map_or_else(Status::code, |()| Code::Ok));
+        if self.frames.send(framing::trailers(outcome)).is_ok() {
             // A stall has been dealt with by the time that it is reported.
             _ = self.room(usize::MAX).await;
         }

@@ -26,6 +26,11 @@ pub async fn txn<B: Backend>(mut call: Call<B>) -> Reply {
     validate::txn(&request)?;
     let footprint = Footprint::of(&request);
     footprint.authorize(&call.peer.identity)?;
+    footprint
+        .keys
+        .iter()
+        .take(1)
+        .for_each(|keys| call.tally.concerns(&keys.start));
     if footprint.writes {
         write::txn(call, request, footprint).await
     } else {

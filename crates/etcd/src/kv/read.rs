@@ -15,7 +15,6 @@ use tidemark_proto::etcdserverpb::{
 use tonic::Status;
 
 use super::send;
-use crate::access;
 use crate::access::Footprint;
 use crate::backend::{Authority, Backend};
 use crate::budget::Claim;
@@ -109,7 +108,7 @@ pub async fn range_request<B: Backend>(
     let request: RangeRequest = call.request().await?;
     validate::range(&request)?;
     let keys = KeyRange::from_etcd(&request.key, &request.range_end);
-    access::keys(&call.peer.identity, &keys)?;
+    call.authorize(&keys)?;
     Ok((request, keys))
 }
 

@@ -30,7 +30,7 @@ pub async fn put<B: Backend>(mut call: Call<B>) -> Reply {
     let request: PutRequest = call.request().await?;
     validate::put(&request)?;
     access::require(call.peer.identity.may_write())?;
-    access::keys(&call.peer.identity, &KeyRange::key(&request.key))?;
+    call.authorize(&KeyRange::key(&request.key))?;
     let values = usize::from(request.prev_kv);
     let as_txn = |put| alone(Request::RequestPut(put));
     write::<_, _, PutResponse>(call, request, values, as_txn, TxnOutcome::into_only_answer).await
@@ -40,10 +40,7 @@ pub async fn delete_range<B: Backend>(mut call: Call<B>) -> Reply {
     let request: DeleteRangeRequest = call.request().await?;
     validate::delete_range(&request)?;
     access::require(call.peer.identity.may_write())?;
-    access::keys(
-        &call.peer.identity,
-        &KeyRange::from_etcd(&request.key, &request.range_end),
-    )?;
+    call.authorize(&KeyRange::from_etcd(&request.key, &request.range_end))?;
     let values = access::values_returned(request.prev_kv, &request.range_end);
     let as_txn = |delete| alone(Request::RequestDeleteRange(delete));
     write::<_, _, DeleteRangeResponse>(call, request, values, as_txn, TxnOutcome::into_only_answer)

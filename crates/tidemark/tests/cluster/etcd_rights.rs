@@ -95,7 +95,9 @@ async fn call(etcd: &Etcd, method: &str) -> Code {
     .map_or(Code::Ok, |status| status.code())
 }
 
-const READS: [&str; 9] = [
+const READS: [&str; 11] = [
+    "/v3electionpb.Election/Leader",
+    "/v3electionpb.Election/Observe",
     "/etcdserverpb.KV/Range",
     "/etcdserverpb.KV/RangeStream",
     "/etcdserverpb.KV/Txn",
@@ -106,7 +108,12 @@ const READS: [&str; 9] = [
     "/tidemark.v1.Refill/Split",
     "/tidemark.v1.Refill/Scan",
 ];
-const WRITES: [&str; 4] = [
+const WRITES: [&str; 9] = [
+    "/v3lockpb.Lock/Lock",
+    "/v3lockpb.Lock/Unlock",
+    "/v3electionpb.Election/Campaign",
+    "/v3electionpb.Election/Proclaim",
+    "/v3electionpb.Election/Resign",
     "/etcdserverpb.KV/Compact",
     "/etcdserverpb.Lease/LeaseGrant",
     "/etcdserverpb.Lease/LeaseRevoke",

@@ -2,6 +2,9 @@
 
 mod access;
 mod chain;
+mod leases;
+mod locks;
+mod operations;
 mod probes;
 mod progress;
 mod reads;

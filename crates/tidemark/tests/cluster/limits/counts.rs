@@ -129,7 +129,19 @@ async fn large_reads_over_the_limit_are_refused_and_small_ones_go_on() {
         range_end: prefix_end("/k/"),
         ..Default::default()
     };
-    let reads = join_all((0..640).map(async |_| etcd.kv().range_stream(everything.clone()).await));
+    let reads = join_all((0..640).map(async |_| {
+        // Called as a stream, so that it returns before the answer is read.
+        let mut client = tonic::client::Grpc::new(etcd.channel.clone());
+        client.ready().await.unwrap();
+        let (request, path) = (
+            tonic::Request::new(everything.clone()),
+            "/etcdserverpb.KV/Range",
+        );
+        let codec = tonic_prost::ProstCodec::<_, ()>::default();
+        client
+            .server_streaming(request, path.parse().unwrap(), codec)
+            .await
+    }));
     let outcomes = patiently("the refusals", reads).await;
     let refusals: Vec<_> = outcomes
         .iter()

@@ -1,0 +1,190 @@
+//! The Election service. The leader is whoever is first in a [line](crate::waiting_line).
+
+use prost::Message;
+use tidemark_history::{KeyRange, Record, Revision};
+use tidemark_kv::query::{header, key_value};
+use tidemark_proto::etcdserverpb::Compare;
+use tidemark_proto::etcdserverpb::compare::{CompareTarget, TargetUnion};
+use tidemark_proto::v3electionpb::{
+    CampaignRequest, CampaignResponse, LeaderKey, LeaderRequest, LeaderResponse, ProclaimRequest,
+    ProclaimResponse, ResignRequest, ResignResponse,
+};
+use tonic::Status;
+
+use crate::access;
+use crate::backend::{Authority, Backend, Upstream};
+use crate::call::Call;
+use crate::front::Front;
+use crate::grpc::{Outlet, Reply};
+use crate::pass_on::{ended, ended_by};
+use crate::waiting_line::{self, Changes};
+
+/// The piece in which an Observe stream leaves.
+const CHUNK_BYTES: usize = 4 << 10;
+
+pub async fn campaign<B: Backend>(mut call: Call<B>) -> Reply {
+    let request: CampaignRequest = call.request().await?;
+    access::require(call.peer.identity.may_write())?;
+    let line = waiting_line::authorize(&call, &request.name)?;
+    let _memory = waiting_line::admit(&call, request.encoded_len()).await?;
+    let front = call.front.clone();
+    call.delegate_until_interrupted(request, async move |store, request| {
+        let place = waiting_line::acquire(front, store, line, request.lease, request.value).await?;
+        let leader = LeaderKey {
+            name: request.name,
+            key: place.key,
+            rev: place.created.0,
+            lease: place.lease,
+        };
+        Ok(CampaignResponse {
+            header: None,
+            leader: Some(leader),
+        })
+    })
+    .await
+}
+
+pub async fn proclaim<B: Backend>(mut call: Call<B>) -> Reply {
+    let request: ProclaimRequest = call.request().await?;
+    let (leader, still_leads) = authorize_leader(&call, &request.leader)?;
+    call.delegate(request, async move |store, request| {
+        let put = waiting_line::put(leader.key, request.value, leader.lease);
+        let outcome = waiting_line::run(&*store, Some(still_leads), put).await?;
+        match outcome.succeeded {
+            true => Ok(ProclaimResponse {
+                header: header(outcome.revision),
+            }),
+            false => Err(Status::unknown("election: not leader")),
+        }
+    })
+    .await
+}
+
+pub async fn resign<B: Backend>(mut call: Call<B>) -> Reply {
+    let request: ResignRequest = call.request().await?;
+    let (leader, still_leads) = authorize_leader(&call, &request.leader)?;
+    call.delegate(request, async move |store, _| {
+        let delete = waiting_line::delete(leader.key);
+        let outcome = waiting_line::run(&*store, Some(still_leads), delete).await?;
+        Ok(ResignResponse {
+            header: header(outcome.revision),
+        })
+    })
+    .await
+}
+
+/// Returns the leader that a request names, and the condition that its key is still the same.
+fn authorize_leader<B: Backend>(
+    call: &Call<B>,
+    leader: &Option<LeaderKey>,
+) -> Result<(LeaderKey, Compare), Status> {
+    access::require(call.peer.identity.may_write())?;
+    let leader = leader
+        .clone()
+        .ok_or_else(|| Status::unknown(r#""leader" field must be provided"#))?;
+    call.authorize(&KeyRange::key(&leader.key))?;
+    let created = TargetUnion::CreateRevision(leader.rev);
+    let still_leads = waiting_line::compare(leader.key.clone(), CompareTarget::Create, created);
+    Ok((leader, still_leads))
+}
+
+pub async fn leader<B: Backend>(mut call: Call<B>) -> Reply {
+    let request: LeaderRequest = call.request().await?;
+    let line = waiting_line::authorize(&call, &request.name)?;
+    let front = call.front.clone();
+    call.delegate(request, async move |_, _| {
+        front.backend.barrier().await?;
+        let view = front.view();
+        let leader = waiting_line::holder(&view, &line).await;
+        let leader = leader.ok_or_else(|| Status::unknown("election: no leader"))?;
+        Ok(announcement(&front, &leader, view.revision()))
+    })
+    .await
+}
+
+pub async fn observe<B: Backend>(mut call: Call<B>) -> Reply {
+    let request: LeaderRequest = call.request().await?;
+    let line = waiting_line::authorize(&call, &request.name)?;
+    let memory = waiting_line::admit(&call, request.name.len()).await?;
+    let (mut outlet, response) = call.outlet(CHUNK_BYTES);
+    tokio::spawn(async move {
+        let sending = async {
+            match &call.front.authority {
+                Authority::Local(_) => announce_leaders(&call.front, &line, &mut outlet).await,
+                Authority::Upstream(upstream) => {
+                    relay_leaders(&call, &**upstream, request, &mut outlet).await
+                }
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            status = call.interruption() => Err(status),
+            outcome = sending => outcome,
+        };
+        outlet.finish(outcome).await;
+        drop(memory);
+    });
+    Ok(response)
+}
+
+/// Sends each leader's value, and each that it proclaims, until the client goes away.
+async fn announce_leaders<B: Backend>(
+    front: &Front<B>,
+    line: &KeyRange,
+    outlet: &mut Outlet,
+) -> Result<(), Status> {
+    loop {
+        front.backend.barrier().await?;
+        let view = front.view();
+        let Some(mut leader) = waiting_line::holder(&view, line).await else {
+            let mut candidates = Changes::after(front, &view, line.clone());
+            drop(view);
+            outlet.unless_abandoned(candidates.next()).await?;
+            continue;
+        };
+        let mut changes = Changes::after(front, &view, KeyRange::key(&leader.key));
+        let mut revision = view.revision();
+        drop(view);
+        loop {
+            outlet.put(&announcement(front, &leader, revision)).await?;
+            outlet.flush().await?;
+            match outlet.unless_abandoned(changes.next()).await? {
+                Some(record) if !record.is_tombstone() => {
+                    (revision, leader) = (record.mod_revision, record)
+                }
+                _ => break,
+            }
+        }
+    }
+}
+
+async fn relay_leaders<B: Backend>(
+    call: &Call<B>,
+    upstream: &dyn Upstream,
+    request: LeaderRequest,
+    outlet: &mut Outlet,
+) -> Result<(), Status> {
+    // The handle is kept to the end, or hyper would stop the pings that notice a frozen server.
+    let channel = upstream.dedicated_channel();
+    let opening = call.stream_upstream(channel.clone(), futures::stream::iter([request]));
+    let mut leaders = outlet.unless_abandoned(opening).await??;
+    loop {
+        let next: Option<LeaderResponse> = outlet
+            .unless_abandoned(leaders.message())
+            .await?
+            .map_err(ended_by)?;
+        outlet.put(&next.ok_or_else(ended)?).await?;
+        outlet.flush().await?;
+    }
+}
+
+fn announcement<B: Backend, N>(
+    front: &Front<B>,
+    leader: &Record<N>,
+    revision: Revision,
+) -> LeaderResponse {
+    LeaderResponse {
+        header: front.header(front.view().identity, revision),
+        kv: Some(key_value(leader)),
+    }
+}

@@ -1,0 +1,166 @@
+//! The Lock and Election services, on a member and through caches.
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tidemark_net::Role;
+use tidemark_net::pki::Subject;
+use tidemark_proto::etcdserverpb::LeaseRevokeRequest;
+use tidemark_proto::v3electionpb::election_client::ElectionClient;
+use tidemark_proto::v3electionpb::{
+    CampaignRequest, LeaderRequest, ProclaimRequest, ResignRequest,
+};
+use tidemark_proto::v3lockpb::lock_client::LockClient;
+use tidemark_proto::v3lockpb::{LockRequest, UnlockRequest};
+use tonic::{Code, Status};
+
+use super::{bytes, chain};
+use crate::harness::{Cluster, Etcd, patiently, until};
+
+async fn lock(etcd: Etcd, name: &str, lease: i64) -> Result<Bytes, Status> {
+    let request = LockRequest {
+        name: bytes(name),
+        lease,
+    };
+    let locked = patiently("a lock", LockClient::new(etcd.channel).lock(request)).await?;
+    Ok(locked.into_inner().key)
+}
+
+async fn until_line_has(etcd: &Etcd, prefix: &str, length: usize) {
+    until("the line to change", async || {
+        etcd.list(prefix).await.0.len() == length
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lock_has_one_holder_whichever_server_is_asked() {
+    let cluster = Cluster::start(3, 1).await;
+    let is_held = AtomicBool::new(false);
+    let contend = async |etcd: Etcd| {
+        let lease = etcd.grant(600).await;
+        for _ in 0..10 {
+            let key = lock(etcd.clone(), "mutex", lease).await.unwrap();
+            assert_eq!(key, format!("mutex/{lease:x}"));
+            assert!(!is_held.swap(true, SeqCst));
+            etcd.put("work", "").await;
+            is_held.store(false, SeqCst);
+            let mut client = LockClient::new(etcd.channel.clone());
+            client.unlock(UnlockRequest { key }).await.unwrap();
+        }
+    };
+    join_all(
+        cluster
+            .nodes()
+            .flat_map(|node| [node; 2])
+            .map(|node| contend(node.etcd())),
+    )
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiter_that_leaves_or_loses_its_lease_gives_way_to_the_next() {
+    let cluster = chain(Cluster::builder()).await;
+    let store = cluster.stores[0].etcd();
+    let revoke = async |id| {
+        store
+            .lease()
+            .lease_revoke(LeaseRevokeRequest { id })
+            .await
+            .unwrap()
+    };
+    for node in cluster.nodes() {
+        let mut line = Vec::new();
+        for length in 1..=4 {
+            let lease = store.grant(600).await;
+            line.push((lease, tokio::spawn(lock(node.etcd(), "mutex", lease))));
+            until_line_has(&store, "mutex/", length).await;
+        }
+        let [holder, leaver, expired, last] = line.try_into().unwrap();
+        holder.1.await.unwrap().unwrap();
+        leaver.1.abort();
+        until_line_has(&store, "mutex/", 3).await;
+        revoke(expired.0).await;
+        let refusal = expired.1.await.unwrap().unwrap_err();
+        assert_eq!(refusal.message(), "mutex: session is expired");
+        assert!(!last.1.is_finished());
+        revoke(holder.0).await;
+        last.1.await.unwrap().unwrap();
+        revoke(last.0).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_observer_sees_each_leader_and_each_proclamation() {
+    let cluster = chain(Cluster::builder()).await;
+    for node in cluster.nodes() {
+        let (etcd, name) = (node.etcd(), bytes(&node.name));
+        let mut client = ElectionClient::new(etcd.channel.clone());
+        let who = || LeaderRequest { name: name.clone() };
+        assert_eq!(
+            client.leader(who()).await.unwrap_err().message(),
+            "election: no leader"
+        );
+        let mut observer = client.observe(who()).await.unwrap().into_inner();
+        let mut observed = async || {
+            let leader = patiently("a leader", observer.message()).await;
+            leader.unwrap().unwrap().kv.unwrap().value
+        };
+        let campaign = |value: &str| {
+            let mut client = ElectionClient::new(etcd.channel.clone());
+            let request = CampaignRequest {
+                name: name.clone(),
+                lease: 0,
+                value: bytes(value),
+            };
+            tokio::spawn(async move { client.campaign(request).await.unwrap().into_inner().leader })
+        };
+        let leader = campaign("first").await.unwrap();
+        assert_eq!(observed().await, "first");
+        let second = campaign("second");
+        until_line_has(&etcd, &format!("{}/", node.name), 2).await;
+
+        let proclamation = ProclaimRequest {
+            leader: leader.clone(),
+            value: bytes("news"),
+        };
+        client.proclaim(proclamation.clone()).await.unwrap();
+        assert_eq!(observed().await, "news");
+        assert!(!second.is_finished());
+        client.resign(ResignRequest { leader }).await.unwrap();
+        assert_eq!(observed().await, "second");
+        let leads = client.leader(who()).await.unwrap().into_inner().kv.unwrap();
+        assert_eq!(leads.key, second.await.unwrap().unwrap().key);
+        assert_eq!(
+            client.proclaim(proclamation).await.unwrap_err().message(),
+            "election: not leader"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_is_no_way_to_reach_a_secret() {
+    let cluster = Cluster::builder().tls().start().await;
+    let secret = "/registry/secrets/default/token";
+    cluster.stores[0].etcd().put(secret, "hunter2").await;
+    let writer = cluster.credentials(&Subject::client("writer", &[Role::Writer]));
+    for node in cluster.nodes() {
+        let etcd = Etcd::new(&writer, &node.etcd_url);
+        let mut client = ElectionClient::new(etcd.channel.clone());
+        for name in ["/registry", "/registry/secrets/default"] {
+            let who = LeaderRequest { name: bytes(name) };
+            for refusal in [
+                lock(etcd.clone(), name, 0).await.unwrap_err(),
+                client.leader(who.clone()).await.unwrap_err(),
+                client.observe(who).await.unwrap_err(),
+            ] {
+                assert_eq!(refusal.code(), Code::PermissionDenied);
+            }
+        }
+        let unlocked = LockClient::new(etcd.channel)
+            .unlock(UnlockRequest { key: bytes(secret) })
+            .await;
+        assert_eq!(unlocked.unwrap_err().code(), Code::PermissionDenied);
+    }
+}
