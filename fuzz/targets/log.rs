@@ -29,8 +29,11 @@ struct Recorder(Arc<Mutex<Vec<Bytes>>>);
 impl StateMachine for Recorder {
     type Reply = ();
 
-    fn apply(&mut self, command: Bytes, _term: u64) {
-        self.0.lock().unwrap().push(command);
+    fn apply(&mut self, commands: Vec<(Bytes, u64)>, reply: &mut dyn FnMut(())) {
+        for (command, _) in commands {
+            self.0.lock().unwrap().push(command);
+            reply(());
+        }
     }
 
     fn publish(&mut self) {}

@@ -20,7 +20,9 @@ struct Nothing;
 impl StateMachine for Nothing {
     type Reply = ();
 
-    fn apply(&mut self, _: Bytes, _: u64) {}
+    fn apply(&mut self, commands: Vec<(Bytes, u64)>, reply: &mut dyn FnMut(())) {
+        commands.iter().for_each(|_| reply(()));
+    }
 
     fn publish(&mut self) {}
 

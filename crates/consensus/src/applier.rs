@@ -4,10 +4,11 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-use crate::apply::{apply_entry, replay_entries};
+use crate::apply::{apply_commands, commands_of, cost_of, replay_entries};
 use crate::machine::Machine;
 use crate::node::Shared;
 use crate::storage::snapshot::Snapshot;
@@ -40,28 +41,71 @@ pub enum Job<R> {
     Then(Box<dyn FnOnce() + Send>),
 }
 
+/// Consecutive entries of one history. The machine gets them together, so that it can look ahead.
+struct Group<R> {
+    history: u64,
+    commands: Vec<(Bytes, u64)>,
+    /// One for each command; `None` if another member proposed it.
+    repliers: Vec<Option<Replier<R>>>,
+    /// The replies to earlier groups, which wait for the next publication.
+    replies: Vec<(Replier<R>, R)>,
+}
+
+impl<R: Send + 'static> Group<R> {
+    /// Returns the entry's cost.
+    fn add(&mut self, entry: &Entry, repliers: Vec<Replier<R>>) -> u64 {
+        let start = self.commands.len();
+        self.commands.extend(commands_of(entry));
+        self.repliers.extend(repliers.into_iter().map(Some));
+        self.repliers.resize_with(self.commands.len(), || None);
+        cost_of(&self.commands[start..])
+    }
+
+    fn apply(&mut self, machine: &mut Machine<R>) {
+        if self.commands.is_empty() {
+            return;
+        }
+        let (commands, mut repliers) =
+            (std::mem::take(&mut self.commands), self.repliers.drain(..));
+        apply_commands(machine, self.history, commands, |reply| {
+            let replier = repliers.next().expect("each command has one reply");
+            self.replies.extend(replier.map(|replier| (replier, reply)));
+        });
+    }
+}
+
 /// Works until `jobs` is closed and empty, then gives the machine back.
 pub async fn run<R: Send + 'static>(
     mut machine: Machine<R>,
     mut jobs: mpsc::UnboundedReceiver<Job<R>>,
     shared: Arc<Shared>,
 ) -> io::Result<Machine<R>> {
-    let (mut replies, mut callbacks) = (Vec::new(), Vec::new());
+    let mut callbacks = Vec::new();
+    let mut group = Group {
+        history: 0,
+        commands: Vec::new(),
+        repliers: Vec::new(),
+        replies: Vec::new(),
+    };
     while let Some(first) = jobs.recv().await {
         let start = Instant::now();
         let (mut next, mut bytes, mut cost, mut applied) = (Some(first), 0, 0, None);
         while let Some(job) = next {
+            if !matches!(job, Job::Apply { .. } | Job::Then(_)) {
+                group.apply(&mut machine);
+            }
             match job {
                 Job::Apply {
                     entry,
                     history,
                     repliers,
                 } => {
-                    let mut repliers = repliers.into_iter();
-                    cost += apply_entry(&mut machine, history, &entry, |reply| {
-                        replies.extend(repliers.next().map(|replier| (replier, reply)));
-                    });
-
+                    if history != group.history {
+                        group.apply(&mut machine);
+                        group.history = history;
+                        machine.set_history(history);
+                    }
+                    cost += group.add(&entry, repliers);
                     bytes += entry.weight();
                     applied = Some(entry.index);
                 }
@@ -87,6 +131,7 @@ pub async fn run<R: Send + 'static>(
                 None
             };
         }
+        group.apply(&mut machine);
         if let Some(index) = applied {
             machine.publish();
             shared.applied.store(index, Ordering::Release);
@@ -98,7 +143,7 @@ pub async fn run<R: Send + 'static>(
                 .observe(start.elapsed().as_secs_f64());
         }
         callbacks.drain(..).for_each(|callback| callback());
-        for (replier, reply) in replies.drain(..) {
+        for (replier, reply) in group.replies.drain(..) {
             drop(replier.send(Ok(reply)));
         }
     }

@@ -1,4 +1,4 @@
-//! Applies log entries to the machine, one by one or as a backlog, and counts what that costs.
+//! Turns log entries into groups of commands for the machine, and counts what applying them costs.
 
 use std::iter::repeat;
 
@@ -13,27 +13,31 @@ const COMMAND_COST_BYTES: u64 = 1 << 10;
 /// How much of a backlog is unpacked at once: enough to give every core a share.
 const REPLAY_STEP_BYTES: usize = 128 << 20;
 
-/// Applies an entry of `history`, which is zero only for the first entries of a new cluster.
-///
-/// Returns what replaying it would cost, which its compressed size says little about.
-pub fn apply_entry<R: Send + 'static>(
+/// The commands of an entry, each with the entry's term.
+pub fn commands_of(entry: &Entry) -> impl Iterator<Item = (Bytes, u64)> + use<> {
+    entry.commands().into_iter().zip(repeat(entry.term))
+}
+
+/// What replaying `commands` would cost, which their compressed size says little about.
+pub fn cost_of(commands: &[(Bytes, u64)]) -> u64 {
+    let cost = |(command, _): &(Bytes, u64)| COMMAND_COST_BYTES + command.len() as u64 / 4;
+    commands.iter().map(cost).sum()
+}
+
+/// Applies commands of `history`, which is zero only for the first entries of a new cluster.
+pub fn apply_commands<R: Send + 'static>(
     machine: &mut Machine<R>,
     history: u64,
-    entry: &Entry,
+    commands: Vec<(Bytes, u64)>,
     mut reply: impl FnMut(R),
-) -> u64 {
+) {
     if history != 0 {
         machine.set_history(history);
     }
-    let mut cost = 0;
-    for command in entry.commands() {
-        cost += cost_of(&command);
-        reply(machine.apply(command, entry.term));
-    }
-    cost
+    machine.apply(commands, &mut reply);
 }
 
-/// As [`apply_entry`] for each, but unpacked on all cores and with no replies.
+/// Applies a backlog whose replies nobody waits for, unpacking it on all cores. Returns its cost.
 pub fn replay_entries<R: Send + 'static>(
     machine: &mut Machine<R>,
     history: u64,
@@ -49,22 +53,9 @@ pub fn replay_entries<R: Send + 'static>(
         });
         let step;
         (step, entries) = entries.split_at(fitting.count());
-        let commands: Vec<_> = step
-            .par_iter()
-            .flat_map_iter(|entry| entry.commands().into_iter().zip(repeat(entry.term)))
-            .collect();
-        cost += commands
-            .iter()
-            .map(|(command, _)| cost_of(command))
-            .sum::<u64>();
-        if history != 0 {
-            machine.set_history(history);
-        }
-        machine.replay(commands);
+        let commands: Vec<_> = step.par_iter().flat_map_iter(commands_of).collect();
+        cost += cost_of(&commands);
+        apply_commands(machine, history, commands, drop);
     }
     cost
-}
-
-fn cost_of(command: &Bytes) -> u64 {
-    COMMAND_COST_BYTES + command.len() as u64 / 4
 }

@@ -23,18 +23,12 @@ pub trait StateMachine: Send + 'static {
     /// What the member that proposed a command gets back.
     type Reply: Send + 'static;
 
-    /// Applies one committed command, which the leader of `term` put in the log.
+    /// Applies committed commands in order, each with the term of the leader that logged it, and
+    /// calls `reply` once for each.
     ///
-    /// `command` is a slice of a larger buffer: copy what is kept for long.
-    fn apply(&mut self, command: Bytes, term: u64) -> Self::Reply;
-
-    /// Applies a backlog of commands, each with its term, whose replies nobody waits for. It may
-    /// use other threads, but must leave the state that [`apply`](Self::apply) would.
-    fn replay(&mut self, commands: Vec<(Bytes, u64)>) {
-        for (command, term) in commands {
-            self.apply(command, term);
-        }
-    }
+    /// The outcome must not depend on how commands are grouped. A member that is catching up gets
+    /// up to 128 MiB at once. Each command is a slice of a larger buffer, so copy what is kept.
+    fn apply(&mut self, commands: Vec<(Bytes, u64)>, reply: &mut dyn FnMut(Self::Reply));
 
     /// Makes everything applied so far visible. Replies and read barriers are released only after
     /// it, and nothing may become visible before it.

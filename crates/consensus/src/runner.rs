@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
-use crate::apply::apply_entry;
+use crate::apply::replay_entries;
 use crate::charter::{founder_id, random_id};
 use crate::engine::{Engine, Exit, Overrule, Restart};
 use crate::machine::Machine;
@@ -283,9 +283,7 @@ async fn refound<R: Send + 'static>(
         history = format!("{history:x}"),
         "overruled: starting a new history from this member's log"
     );
-    for entry in &uncommitted {
-        apply_entry(&mut machine, history, entry, drop);
-    }
+    replay_entries(&mut machine, history, &uncommitted);
     let header = SnapshotHeader {
         position: Some(position),
         charter: Some(charter),

@@ -118,10 +118,16 @@ impl Value {
         plain.unwrap_or_else(|| Bytes::copy_from_slice(&self.read()))
     }
 
+    /// Whether [`Value::pack`] would try to pack it.
+    pub fn awaits_packing(&self) -> bool {
+        (MIN_PACKED_BYTES..=MAX_PACKED_BYTES).contains(&self.length)
+            && matches!(*self.form.read(), Form::Fresh(_))
+    }
+
     /// Packs it against the base that `choose` gives for its bytes, unless it is short, has been
     /// tried before, or would not shrink by a third. One that is being read is left as it is.
     pub fn pack(&self, choose: impl FnOnce(&[u8]) -> Base) {
-        if !(MIN_PACKED_BYTES..=MAX_PACKED_BYTES).contains(&self.length) {
+        if !self.awaits_packing() {
             return;
         }
         let settled = match &*self.form.read() {

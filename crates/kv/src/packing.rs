@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use rayon::prelude::*;
 use tidemark_history::{Base, Indexes, Origin, Reader, Record, Revision, View};
 
 use crate::secrets::SECRETS;
@@ -21,7 +22,7 @@ const CANDIDATES: u64 = 15;
 
 /// Runs until it is dropped. It keeps a thread busy, so run it on the threads for heavy work.
 pub async fn keep_packed<I: Indexes>(history: Reader<I>) -> Infallible {
-    let mut bases = Bases::default();
+    let mut bases = Packer::default();
     let mut packed = None;
     loop {
         let noticed = history.view().revision();
@@ -63,10 +64,12 @@ fn unvisited<I: Indexes>(
     records
 }
 
+/// Chooses the bases that values are packed against.
+///
 /// A scan sends a value with its base, so a base comes only from the value's own directory, to
 /// which the same rights apply.
 #[derive(Default)]
-struct Bases(BTreeMap<Box<[u8]>, Directory>);
+pub struct Packer(BTreeMap<Box<[u8]>, Directory>);
 
 #[derive(Default)]
 struct Directory {
@@ -94,7 +97,24 @@ impl Directory {
     }
 }
 
-impl Bases {
+impl Packer {
+    /// Packs on all cores, and blocks meanwhile. Bases are chosen in order, so the number of cores
+    /// has no bearing on the result.
+    pub fn pack_all<'a>(&mut self, records: impl Iterator<Item = &'a Record>) {
+        let chosen: Vec<_> = records
+            .filter(|record| record.value.awaits_packing())
+            .map(|record| {
+                (
+                    &record.value,
+                    self.choose(&record.key, &record.value.read()),
+                )
+            })
+            .collect();
+        chosen
+            .into_par_iter()
+            .for_each(|(value, base)| value.pack(|_| base));
+    }
+
     fn pack<N>(&mut self, record: &Record<N>) {
         record.value.pack(|bytes| self.choose(&record.key, bytes));
     }
@@ -176,7 +196,7 @@ mod tests {
 
     #[test]
     fn a_base_is_from_its_own_directory_and_never_a_secret() {
-        let mut bases = Bases::default();
+        let mut bases = Packer::default();
         for (key, base) in [
             ("/registry/secrets/a/one", None),
             ("/registry/pods/a/one", Some("/registry/pods/a/one")),

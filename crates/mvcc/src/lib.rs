@@ -10,6 +10,7 @@ mod digest;
 mod imported;
 mod leases;
 mod machine;
+mod prefetch;
 mod snapshot;
 mod txn;
 

@@ -43,7 +43,7 @@ pub fn assemble(
 ) -> (Router, impl Future<Output = Result<(), Fatal>> + Send) {
     config.version = GUARDED_REVOKE_VERSION;
     let replica = Replica::default();
-    let published = replica.0.published();
+    let published = replica.machine.published();
     let packing =
         tidemark_net::threads::run_pooled(tidemark_kv::keep_packed(published.history().clone()));
     let (seed, election_timeout) = (config.seed, config.election_timeout);

@@ -7,8 +7,9 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use tidemark_history::{Revision, View};
+use tidemark_history::{Reader, Revision, View};
 use tidemark_mvcc::Command;
+use tidemark_net::threads;
 use tokio::time::{Instant, sleep};
 
 use crate::Limits;
@@ -17,10 +18,29 @@ use crate::member::Member;
 const TICK: Duration = Duration::from_millis(250);
 /// Longer than a cache's feed may stall and still be expected to catch up from where it was.
 const TRIM_DELAY: Duration = Duration::from_secs(3);
-/// Freeing this many takes about a millisecond, which writes then wait for.
+const FREE_INTERVAL: Duration = Duration::from_millis(100);
+/// Dropping this many takes under a millisecond, which writes then wait for.
 const EVENTS_PER_TRIM: usize = 1024;
 
 pub(crate) async fn run(member: &Member, limits: Limits) -> Infallible {
+    let freeing = threads::run_pooled(free_trimmed(member.published.history().clone()));
+    tokio::select! {
+        biased;
+        never = compact_and_trim(member, limits) => never,
+        never = freeing => never,
+    }
+}
+
+/// Always holds a view from a moment ago. What a trim drops is then freed here, when that view
+/// goes, and not on the thread that applies writes. In a large store that takes milliseconds.
+async fn free_trimmed(history: Reader) -> Infallible {
+    loop {
+        let _held = history.view();
+        sleep(FREE_INTERVAL).await;
+    }
+}
+
+async fn compact_and_trim(member: &Member, limits: Limits) -> Infallible {
     // Followers keep their trails too, so that elections do not postpone compaction.
     let mut written = Trail::new(limits.history_age);
     let mut compacted = Trail::new(TRIM_DELAY);

@@ -6,14 +6,17 @@ use std::sync::{Arc, mpsc};
 
 use bytes::{Buf, Bytes};
 use prost::Message;
-use tidemark_history::{History, HistoryId, Record, Revision, Runway};
-use tidemark_kv::block;
+use tidemark_history::{History, HistoryId, Record, Revision};
+use tidemark_kv::{Packer, block};
 
 use super::{FORMAT_VERSION, Header, check, damaged, rebuild};
 use crate::{Lease, Leases};
 
 /// Keeps every core of a large machine busy, for about 32 MiB.
 const BLOCKS_IN_FLIGHT: usize = 64;
+
+/// Less than the blocks in flight, so that the cores have those to work on between two steps.
+const PACK_EVERY_BYTES: usize = 16 << 20;
 
 pub(crate) struct Restored {
     pub history: History,
@@ -37,7 +40,6 @@ pub(crate) fn read(
     check::header(&header)?;
     let mut entries = Entries {
         chunks: chunks.fuse(),
-        runway: Runway::default(),
         unpacking: VecDeque::new(),
         block: Vec::new().into_iter(),
     };
@@ -45,8 +47,7 @@ pub(crate) fn read(
     let leases = (0..header.leases).map(|_| entries.require().map(|entry| lease(&entry)));
     let leases = leases.collect::<io::Result<Vec<_>>>()?;
     check::leases(&header, &leases)?;
-    let versions = (0..header.records + header.events).map(|_| entries.require());
-    let versions = versions.collect::<io::Result<Vec<_>>>()?;
+    let versions = read_versions(&mut entries, header.records + header.events)?;
     check::require(entries.next()?.is_none(), "goes on after its end")?;
     check::versions(&header, &versions)?;
     let (floor, head) = (Revision(header.floor), Revision(header.revision));
@@ -68,12 +69,30 @@ pub(crate) fn read(
     })
 }
 
+/// Values are packed as they arrive. Unpacked, a large state would not fit in the memory that held it.
+fn read_versions(
+    entries: &mut Entries<impl Iterator<Item = io::Result<Bytes>>>,
+    count: u64,
+) -> io::Result<Vec<Arc<Record>>> {
+    let (mut versions, mut packer) = (Vec::new(), Packer::default());
+    let (mut packed, mut unpacked_bytes) = (0, 0);
+    for _ in 0..count {
+        let version = entries.require()?;
+        unpacked_bytes += version.bytes();
+        versions.push(version);
+        if unpacked_bytes >= PACK_EVERY_BYTES {
+            packer.pack_all(versions[packed..].iter().map(|version| &**version));
+            (packed, unpacked_bytes) = (versions.len(), 0);
+        }
+    }
+    Ok(versions)
+}
+
 type Unpacked = io::Result<Vec<Arc<Record>>>;
 
 /// Hands out entries in order, so the number of threads has no bearing on the result.
 struct Entries<C> {
     chunks: C,
-    runway: Runway,
     unpacking: VecDeque<mpsc::Receiver<Unpacked>>,
     block: std::vec::IntoIter<Arc<Record>>,
 }
@@ -95,7 +114,6 @@ impl<C: Iterator<Item = io::Result<Bytes>>> Entries<C> {
                     .try_get_u32_le()
                     .map_err(|_| damaged("has a short chunk"))?
                     as usize;
-                self.runway.take(length.min(block::MAX_BYTES));
                 rayon::spawn(move || _ = done.send(unpack(&frame, length)));
                 self.unpacking.push_back(unpacked);
             }

@@ -49,14 +49,16 @@ impl StateMachine for Ledger {
     /// The command's place in the ledger.
     type Reply = usize;
 
-    fn apply(&mut self, mut command: Bytes, _term: u64) -> usize {
-        assert_ne!(
-            self.draft.history, 0,
-            "a command came before the history's identity"
-        );
-        let error = self.error.swap(0, Ordering::Relaxed);
-        self.draft.values.push(command.get_u64() + error);
-        self.draft.values.len() - 1
+    fn apply(&mut self, commands: Vec<(Bytes, u64)>, reply: &mut dyn FnMut(usize)) {
+        for (mut command, _) in commands {
+            assert_ne!(
+                self.draft.history, 0,
+                "a command came before the history's identity"
+            );
+            let error = self.error.swap(0, Ordering::Relaxed);
+            self.draft.values.push(command.get_u64() + error);
+            reply(self.draft.values.len() - 1);
+        }
     }
 
     fn publish(&mut self) {
