@@ -41,7 +41,7 @@ impl StateMachine for Recorder {
     fn set_history(&mut self, _history: u64) {}
 
     fn freeze(&mut self) -> Chunks {
-        Box::new(self.0.lock().unwrap().clone().into_iter())
+        Box::new(self.0.lock().unwrap().clone().into_iter().map(Into::into))
     }
 
     fn digest(&mut self, _round: u64) -> Digester {

@@ -106,11 +106,15 @@ pub async fn run<R: Send + 'static>(
                         machine.set_history(history);
                     }
                     cost += group.add(&entry, repliers);
+                    shared.note_commands_of(&entry);
                     bytes += entry.weight();
                     applied = Some(entry.index);
                 }
                 Job::Replay { entries, history } => {
                     cost += replay_entries(&mut machine, history, &entries);
+                    entries
+                        .iter()
+                        .for_each(|entry| shared.note_commands_of(entry));
                     bytes += entries.iter().map(Entry::weight).sum::<u64>();
                     applied = entries.last().map(|entry| entry.index);
                 }

@@ -8,7 +8,23 @@ use bytes::Bytes;
 ///
 /// The iterator runs on a background thread, which may pause between chunks. Aim for 256 KiB to
 /// 4 MiB a chunk; the limit is [`MAX_CHUNK_BYTES`].
-pub type Chunks = Box<dyn Iterator<Item = Bytes> + Send>;
+pub type Chunks = Box<dyn Iterator<Item = Chunk> + Send>;
+
+/// One piece of a frozen state.
+pub struct Chunk {
+    /// What is stored and handed back.
+    pub bytes: Bytes,
+    /// How much of the state it covers, before any compression. While a frozen state is being
+    /// read, the member takes new commands no faster than this adds up.
+    pub state_bytes: usize,
+}
+
+impl From<Bytes> for Chunk {
+    fn from(bytes: Bytes) -> Self {
+        let state_bytes = bytes.len();
+        Self { bytes, state_bytes }
+    }
+}
 
 /// Computes the digest of a frozen state, on a background thread.
 pub type Digester = Box<dyn FnOnce() -> u64 + Send>;

@@ -14,7 +14,7 @@ use crate::applier::Replier;
 use crate::metrics::Metrics;
 use crate::service::{PeerHandler, PeerService};
 use crate::wire::peer_client::PeerClient;
-use crate::wire::{Change, Charter, Frame, Role, Seat, SnapshotPiece, Subscription, change};
+use crate::wire::{Change, Charter, Entry, Frame, Role, Seat, SnapshotPiece, Subscription, change};
 use crate::{
     ChangeError, Config, Disk, Error, MAX_COMMAND_BYTES, Member, MemberId, Phase, Progress, Runner,
     StateMachine, Status,
@@ -38,6 +38,8 @@ pub(crate) struct Shared {
     pub unapplied_bytes: AtomicU64,
     /// The cost of what was applied since the last snapshot was begun.
     pub replay_cost: AtomicU64,
+    /// The length of all commands that were applied since the start.
+    pub command_bytes: AtomicU64,
     pub disk_bytes: AtomicU64,
 }
 
@@ -60,6 +62,11 @@ impl Shared {
                 .filter(|_| !matches!(phase, Phase::Loading | Phase::Stopped));
             status.phase = phase;
         });
+    }
+
+    pub fn note_commands_of(&self, entry: &Entry) {
+        let bytes = entry.unpacked_bytes() as u64;
+        self.command_bytes.fetch_add(bytes, Ordering::Relaxed);
     }
 
     /// A client with a connection of its own.
@@ -121,6 +128,7 @@ impl<R: Send + 'static> Node<R> {
             applied: AtomicU64::default(),
             unapplied_bytes: AtomicU64::default(),
             replay_cost: AtomicU64::default(),
+            command_bytes: AtomicU64::default(),
             disk_bytes: AtomicU64::default(),
         });
         let (requests, receiver) = mpsc::unbounded_channel();

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::mpsc;
@@ -16,7 +17,7 @@ use crate::node::{Request, Shared};
 use crate::storage::{self, Loaded, fatal, snapshot};
 use crate::wire::{Charter, Identity, Position, SnapshotHeader};
 use crate::workers::Workers;
-use crate::{Chunks, Config, Disk, Error, Fatal, Phase, applier, discovery};
+use crate::{Config, Disk, Error, Fatal, Phase, applier, discovery};
 
 /// Where a restored history starts: past anything that a first boot writes before it has chosen
 /// its identity, so that no such log can pass for this one.
@@ -27,7 +28,11 @@ const RESTORED_POSITION: Position = Position {
 
 /// Prepares an empty data directory to start a new history from `state`, and returns the
 /// history's identity. The other members in `config` must start with empty directories.
-pub async fn found(config: &Config, disk: &dyn Disk, state: Chunks) -> Result<u64, Fatal> {
+pub async fn found(
+    config: &Config,
+    disk: &dyn Disk,
+    state: impl Iterator<Item = Bytes> + Send,
+) -> Result<u64, Fatal> {
     config.check()?;
     if storage::read_identity(disk).map_err(fatal)?.is_some() {
         return Err(Fatal::Config("the data directory is not empty".to_owned()));
@@ -84,7 +89,7 @@ impl<R: Send + 'static> Runner<R> {
         let mut random = StdRng::seed_from_u64(shared.config.seed);
         let workers = Workers::new(disk.clone());
         let (mut held_index, mut has_founded) = (0, false);
-        let empty_state: Vec<_> = machine.freeze().collect();
+        let empty_state: Vec<_> = machine.freeze().map(|chunk| chunk.bytes).collect();
 
         // Each turn is one incarnation. Only a change of history or identity starts another.
         loop {
@@ -306,7 +311,8 @@ async fn checkpoint<R: Send + 'static>(
     identity: Identity,
 ) -> io::Result<Machine<R>> {
     if let Some(position) = header.position.filter(|position| position.index > 0) {
-        snapshot::write(&*disk, &header, machine.freeze(), identity.id).await?;
+        let chunks = machine.freeze().map(|chunk| chunk.bytes);
+        snapshot::write(&*disk, &header, chunks, identity.id).await?;
         // A fetch that failed late leaves a later snapshot, which the next load would prefer.
         snapshot::remove_newer(&*disk, position.index).await?;
     }

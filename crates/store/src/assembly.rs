@@ -85,7 +85,7 @@ pub fn assemble(
             never = member.watch_quorum(election_timeout) => match never {},
             never = expiry::run(&member, service.countdowns()) => match never {},
             never = packing => match never {},
-            never = retention::run(&member, limits) => match never {},
+            never = retention::run(member.clone(), limits) => match never {},
         }
     };
     (routes, run)

@@ -4,11 +4,11 @@ use std::io;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use tidemark_consensus::{Chunks, Digester, StateMachine};
+use tidemark_consensus::{Chunk, Chunks, Digester, StateMachine};
 use tidemark_etcd::Error;
 use tidemark_history::HistoryId;
 use tidemark_kv::Packer;
-use tidemark_mvcc::{Command, Machine, Outcome};
+use tidemark_mvcc::{Command, Machine, Outcome, State};
 
 pub(crate) type Reply = Result<Outcome, Error>;
 
@@ -61,7 +61,21 @@ impl StateMachine for Replica {
     }
 
     fn freeze(&mut self) -> Chunks {
-        Box::new(self.machine.state().chunks())
+        Box::new(
+            self.machine
+                .state()
+                .chunks()
+                .enumerate()
+                .map(|(position, bytes)| Chunk {
+                    // The first chunk is only a header.
+                    state_bytes: if position == 0 {
+                        0
+                    } else {
+                        State::unpacked_bytes(&bytes)
+                    },
+                    bytes,
+                }),
+        )
     }
 
     fn digest(&mut self, round: u64) -> Digester {

@@ -73,10 +73,9 @@ impl Founder {
 
         let state = machine.state();
         let keys = state.view.head.records().len();
-        let history =
-            tidemark_consensus::found(&config, &self.seat.open_disk()?, Box::new(state.chunks()))
-                .await
-                .with_context(|| format!("cannot restore into {}", self.seat.data_dir.display()))?;
+        let history = tidemark_consensus::found(&config, &self.seat.open_disk()?, state.chunks())
+            .await
+            .with_context(|| format!("cannot restore into {}", self.seat.data_dir.display()))?;
         Ok(Restored {
             keys,
             source_revision: source_revision.0,

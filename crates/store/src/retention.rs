@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_history::{Reader, Revision, View};
@@ -15,28 +16,33 @@ use tokio::time::{Instant, sleep};
 use crate::Limits;
 use crate::member::Member;
 
-const TICK: Duration = Duration::from_millis(250);
+const TICK: Duration = Duration::from_millis(100);
 /// Longer than a cache's feed may stall and still be expected to catch up from where it was.
 const TRIM_DELAY: Duration = Duration::from_secs(3);
-const FREE_INTERVAL: Duration = Duration::from_millis(100);
 /// Dropping this many takes under a millisecond, which writes then wait for.
 const EVENTS_PER_TRIM: usize = 1024;
+/// How far history may pass its limit while it waits for [`TRIM_DELAY`]. That is reached at about
+/// 60 MB of overwrites a second. Anything beyond it is trimmed at once.
+const OVERDRAFT_BYTES: usize = 192 << 20;
 
-pub(crate) async fn run(member: &Member, limits: Limits) -> Infallible {
-    let freeing = threads::run_pooled(free_trimmed(member.published.history().clone()));
-    tokio::select! {
-        biased;
-        never = compact_and_trim(member, limits) => never,
-        never = freeing => never,
-    }
+/// Walking the window takes milliseconds, so this runs apart from the threads that serve writes.
+pub(crate) async fn run(member: Arc<Member>, limits: Limits) -> Infallible {
+    threads::run_pooled(async move {
+        tokio::select! {
+            biased;
+            never = compact_and_trim(&member, limits) => never,
+            never = free_trimmed(member.published.history()) => never,
+        }
+    })
+    .await
 }
 
 /// Always holds a view from a moment ago. What a trim drops is then freed here, when that view
 /// goes, and not on the thread that applies writes. In a large store that takes milliseconds.
-async fn free_trimmed(history: Reader) -> Infallible {
+async fn free_trimmed(history: &Reader) -> Infallible {
     loop {
         let _held = history.view();
-        sleep(FREE_INTERVAL).await;
+        sleep(TICK).await;
     }
 }
 
@@ -44,34 +50,54 @@ async fn compact_and_trim(member: &Member, limits: Limits) -> Infallible {
     // Followers keep their trails too, so that elections do not postpone compaction.
     let mut written = Trail::new(limits.history_age);
     let mut compacted = Trail::new(TRIM_DELAY);
+    let mut live_sizes = VecDeque::new();
     let view = || member.published.history().view();
     loop {
         sleep(TICK).await;
-        let (compact_at, trim_through) = {
+        let (compact_at, trim_through, overdrawn_through) = {
             let (view, now) = (view(), Instant::now());
             let too_old = written.advance(now, view.revision());
             let trim_through = compacted.advance(now, view.compacted) - 1;
+            let deleted_bytes = lately_deleted(&mut live_sizes, now, view.head.bytes());
             if member.leading_term().is_none() {
                 continue;
             }
+            let floor_to_fit =
+                |bytes| Some(view.floor_to_fit(bytes)).filter(|&floor| floor > view.floor);
             // Compacting keeps the events of its own revision.
-            let too_large = Some(view.floor_to_fit(limits.history_bytes))
-                .filter(|&floor| floor > view.floor)
+            let too_large = floor_to_fit(limits.history_bytes)
                 .map_or(Revision(0), |floor| view.revision().min(floor + 1));
-            let wanted = Some(too_old.max(too_large));
-            (
-                wanted.filter(|&at| at > view.compacted.max(view.floor + 1)),
-                trim_through,
-            )
+            let compact_at =
+                Some(too_old.max(too_large)).filter(|&at| at > view.compacted.max(view.floor + 1));
+            // A large delete moves data into history without taking more memory, and its watchers
+            // need their time more than any others.
+            let allowed = limits
+                .history_bytes
+                .saturating_add(OVERDRAFT_BYTES + deleted_bytes);
+            let overdrawn_through = floor_to_fit(allowed).filter(|&floor| floor < view.revision());
+            (compact_at, trim_through, overdrawn_through)
         };
         // Whatever a failed proposal leaves undone is found again at the next tick.
         if let Some(revision) = compact_at {
             _ = member.propose(Command::Compact(revision)).await;
         }
-        while let Some(step) = next_trim(&view(), trim_through)
+        if let Some(revision) = overdrawn_through {
+            _ = member.propose(Command::Trim(revision)).await;
+        }
+        // A long run of small steps must not keep the check above from its next turn.
+        let next_turn = Instant::now() + 5 * TICK;
+        while Instant::now() < next_turn
+            && let Some(step) = { next_trim(&view(), trim_through) }
             && member.propose(Command::Trim(step)).await.is_ok()
         {}
     }
+}
+
+/// Notes the size of the live data, and returns how far that is below its recent peak.
+fn lately_deleted(sizes: &mut VecDeque<(Instant, usize)>, now: Instant, bytes: usize) -> usize {
+    sizes.retain(|&(noted, _)| now - noted <= TRIM_DELAY + TRIM_DELAY / 2);
+    sizes.push_back((now, bytes));
+    sizes.iter().map(|&(_, size)| size).max().unwrap_or(bytes) - bytes
 }
 
 fn next_trim(view: &View, through: Revision) -> Option<Revision> {
@@ -85,7 +111,7 @@ fn next_trim(view: &View, through: Revision) -> Option<Revision> {
 /// Follows a rising revision at a fixed distance in time.
 struct Trail {
     delay: Duration,
-    marks: VecDeque<(Instant, Revision)>,
+    samples: VecDeque<(Instant, Revision)>,
     reached: Revision,
 }
 
@@ -93,18 +119,18 @@ impl Trail {
     fn new(delay: Duration) -> Self {
         Self {
             delay,
-            marks: VecDeque::new(),
+            samples: VecDeque::new(),
             reached: Revision(0),
         }
     }
 
     /// Notes the present revision, and returns the latest that was noted at least `delay` ago.
     fn advance(&mut self, now: Instant, revision: Revision) -> Revision {
-        if self.marks.back().map_or(self.reached, |&(_, last)| last) != revision {
-            self.marks.push_back((now, revision));
+        if self.samples.back().map_or(self.reached, |&(_, last)| last) != revision {
+            self.samples.push_back((now, revision));
         }
         while let Some((_, old)) = self
-            .marks
+            .samples
             .pop_front_if(|(noted, _)| now - *noted >= self.delay)
         {
             self.reached = old;

@@ -6,13 +6,17 @@ use std::time::Duration;
 use axum::{Extension, Router};
 use bytes::Bytes;
 use futures::future::join_all;
-use tidemark_consensus::{Config, MemoryDisk};
+use rand::RngExt;
+use tidemark_consensus::{Config, Disk, MemoryDisk};
 use tidemark_etcd::Error;
 use tidemark_net::{Dialer, Identity, Peer};
 use tidemark_proto::etcdserverpb::compare::CompareResult;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
+use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
 use tidemark_proto::etcdserverpb::request_op::Request;
-use tidemark_proto::etcdserverpb::{Compare, PutRequest, RangeRequest, RequestOp, TxnRequest};
+use tidemark_proto::etcdserverpb::{
+    Compare, PutRequest, RangeRequest, RequestOp, StatusRequest, TxnRequest,
+};
 use tidemark_store::{Limits, assemble};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -25,25 +29,35 @@ const LIMITS: Limits = Limits {
     quota_bytes: 1 << 30,
 };
 
+fn config(seed: u64) -> Config {
+    let members = [("only".to_owned(), "http://127.0.0.1:1".to_owned())];
+    Config::new("only", members.into(), seed)
+}
+
 struct Member {
+    maintenance: MaintenanceClient<Router>,
     kv: KvClient<Router>,
     _running: AbortOnDropHandle<()>,
 }
 
 impl Member {
     async fn start(disk: &MemoryDisk, seed: u64) -> Self {
-        let members = [("only".to_owned(), "http://127.0.0.1:1".to_owned())];
-        let config = Config::new("only", members.into(), seed);
+        Self::start_with(disk, config(seed), LIMITS).await
+    }
+
+    async fn start_with(disk: &MemoryDisk, config: Config, limits: Limits) -> Self {
         let nobody = Dialer::from_fn(|url| panic!("a lone member dialled {url}"));
         let (routes, run) = assemble(
             config,
-            LIMITS,
+            limits,
             Arc::new(disk.clone()),
             nobody,
             CancellationToken::new(),
         );
+        let routes = routes.layer(Extension(Peer::detached(Identity::anonymous())));
         let member = Self {
-            kv: KvClient::new(routes.layer(Extension(Peer::detached(Identity::anonymous())))),
+            maintenance: MaintenanceClient::new(routes.clone()),
+            kv: KvClient::new(routes),
             _running: AbortOnDropHandle::new(tokio::spawn(async { run.await.unwrap() })),
         };
         for _ in 0..1000 {
@@ -202,4 +216,46 @@ async fn a_write_whose_compares_would_visit_millions_of_keys_is_refused() {
     assert!(answer.get_ref().succeeded);
     let refusal = member.kv.txn(putting(0..1, 128)).await.unwrap_err();
     assert!(Error::RequestTooLarge.is(&refusal), "{refusal}");
+}
+
+/// The log takes 16 MiB with each sync and a snapshot only 2, so these writers would outrun it.
+#[tokio::test(start_paused = true)]
+async fn fast_overwrites_keep_history_and_log_within_their_bounds() {
+    const MIB: u64 = 1 << 20;
+    let disk = MemoryDisk::default();
+    let config = Config {
+        snapshot_log_bytes: 32 * MIB,
+        ..config(1)
+    };
+    let limits = Limits {
+        history_bytes: 8 << 20,
+        ..LIMITS
+    };
+    let member = Member::start_with(&disk, config, limits).await;
+    disk.set_sync_delay(Duration::from_millis(20));
+    let mut noise = vec![0; MIB as usize];
+    rand::rng().fill(&mut noise[..]);
+    let value = Bytes::from(noise);
+    let sizes = |prefix: &'static str| {
+        let names = disk.list().unwrap().into_iter();
+        let files = names.filter(move |name| name.starts_with(prefix));
+        files
+            .map(|name| disk.open(&name).unwrap().size().unwrap())
+            .sum::<u64>()
+    };
+    for _ in 0..70 {
+        for outcome in join_all((0..12).map(|_| member.put(value.clone()))).await {
+            outcome.unwrap();
+        }
+        let status = member.maintenance.clone().status(StatusRequest {}).await;
+        let memory = status.unwrap().get_ref().db_size as u64;
+        // The limit, the overdraft of 192 MiB, and the writes of two ticks.
+        assert!(memory < 330 * MIB, "history holds {} MiB", memory / MIB);
+        // The log is due for a snapshot at the last one's size, and grows no faster than the next.
+        let (log, allowed) = (
+            sizes("log-"),
+            sizes("snapshot-").max(32 * MIB) * 2 + sizes("tmp-snapshot-") + 64 * MIB,
+        );
+        assert!(log < allowed, "the log holds {} MiB", log / MIB);
+    }
 }

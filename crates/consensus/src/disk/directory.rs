@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
-use super::{Disk, File};
+use super::{Disk, File, MayRest};
 
 /// Freeing 256 MiB at once stalls the device for tens of milliseconds, so it goes in steps.
 const FREE_STEP_BYTES: u64 = 1 << 20;
@@ -82,13 +82,15 @@ impl Disk for Directory {
         fs::remove_file(self.path.join(name))
     }
 
-    async fn remove_gently(&self, name: &str) -> io::Result<()> {
+    async fn remove_gently(&self, name: &str, may_rest: MayRest<'_>) -> io::Result<()> {
         let file = fs::File::options().write(true).open(self.path.join(name))?;
         self.remove(name)?;
         self.sync_names().await?;
         // A hard link elsewhere is somebody's copy.
         if file.metadata()?.nlink() == 0 {
-            for step in (0..file.size()?.div_ceil(FREE_STEP_BYTES)).rev() {
+            // Closing the file frees whatever is left at once.
+            let steps = (0..file.size()?.div_ceil(FREE_STEP_BYTES)).rev();
+            for step in steps.take_while(|_| may_rest()) {
                 file.truncate(step * FREE_STEP_BYTES)?;
                 tokio::time::sleep(FREE_STEP_REST).await;
             }

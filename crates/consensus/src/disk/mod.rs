@@ -12,6 +12,9 @@ use futures::future::BoxFuture;
 pub use directory::Directory;
 pub use memory::{DiskFault, MemoryDisk};
 
+/// Says whether background work still has time to pause for the sake of the log's syncs.
+pub type MayRest<'a> = &'a (dyn Fn() -> bool + Sync);
+
 /// A flat directory of files. Any method may block, so call them only inside [`Disk::spawn`].
 ///
 /// Creating, renaming and removing are durable only after [`Disk::sync_names`].
@@ -28,7 +31,7 @@ pub trait Disk: Send + Sync + 'static {
     /// Removes a file. Open handles stay usable.
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Removes a large file durably, without holding up other files' syncs. Nobody may be reading it.
-    async fn remove_gently(&self, name: &str) -> io::Result<()> {
+    async fn remove_gently(&self, name: &str, _may_rest: MayRest<'_>) -> io::Result<()> {
         self.remove(name)?;
         self.sync_names().await
     }

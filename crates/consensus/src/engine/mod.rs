@@ -8,6 +8,7 @@ mod comparison;
 mod election;
 mod link;
 mod members;
+mod pacing;
 mod peers;
 mod proposals;
 mod reads;

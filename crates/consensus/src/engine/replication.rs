@@ -134,6 +134,7 @@ fn weight(entries: &[Entry]) -> u64 {
 impl<R: Send + 'static> Engine<R> {
     pub(super) fn is_backlogged(&self) -> bool {
         self.writes.is_disk_backlogged()
+            || self.snapshots.races.is_any_overrun()
             || self.shared.unapplied_bytes.load(Ordering::Relaxed) > BACKLOG_BYTES
     }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
 use raft::eraftpb::{Message, MessageType};
 use raft::{INVALID_ID, ProgressState, StateRole};
 use rand::RngExt;
@@ -13,16 +14,17 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::cached_log::describe_snapshot;
+use super::pacing::{Pace, Races, growth, removal_pace};
 use super::{Engine, Event};
 use crate::applier::Job;
 use crate::config::ELECTION_TICKS;
 use crate::node::Shared;
 use crate::storage::Loaded;
-use crate::storage::segments::{Retention, Segments};
+use crate::storage::segments::Retention;
 use crate::storage::snapshot::{Snapshot, SnapshotWriter};
 use crate::wire::snapshot_piece::Body;
 use crate::wire::{Charter, SnapshotHeader, SnapshotPiece, SnapshotRequest};
-use crate::{Chunks, Disk, MemberId};
+use crate::{Chunks, Disk, MayRest, MemberId};
 
 const RETRY_TICKS: u64 = 5 * ELECTION_TICKS;
 /// How long either end of a transfer waits for the other to move one chunk.
@@ -38,6 +40,7 @@ pub struct Snapshots {
     save_after: u64,
     pub trimming: bool,
     pub fetching: bool,
+    pub races: Races,
     /// On the leader: for each invited follower, ticks since it was last seen fetching.
     idle_ticks: BTreeMap<MemberId, u64>,
 }
@@ -51,6 +54,7 @@ impl Snapshots {
             save_after: 0,
             trimming: false,
             fetching: false,
+            races: Races::default(),
             idle_ticks: BTreeMap::new(),
         }
     }
@@ -102,7 +106,9 @@ impl<R: Send + 'static> Engine<R> {
         self.snapshots.saving = true;
         self.shared.replay_cost.store(0, Ordering::Relaxed);
         let (header, chunks) = self.freeze();
+        let race = self.snapshots.races.start(&self.shared);
         let pace = Pace {
+            race: Arc::downgrade(&race),
             shared: self.shared.clone(),
             segments: self.segments.clone(),
             index: self.raft.raft_log.applied,
@@ -119,7 +125,7 @@ impl<R: Send + 'static> Engine<R> {
                 save(
                     &*disk,
                     &header,
-                    chunks.await.map_err(io::Error::other)?,
+                    race.track(chunks.await.map_err(io::Error::other)?),
                     salt,
                     pace,
                 )
@@ -173,9 +179,9 @@ impl<R: Send + 'static> Engine<R> {
         }
         self.raft.mut_store().outline.trim(last_index);
         self.snapshots.trimming = true;
-        let disk = self.disk.clone();
+        let (disk, may_rest) = (self.disk.clone(), removal_pace(&self.shared));
         self.in_background("trim-log", async move {
-            remove_in_order(&*disk, names)
+            remove_in_order(&*disk, names, &may_rest)
                 .await
                 .map_or_else(Event::DiskFailed, |()| Event::Trimmed)
         });
@@ -215,11 +221,12 @@ impl<R: Send + 'static> Engine<R> {
             return;
         }
         let (header, chunks) = self.freeze();
+        let race = self.snapshots.races.start(&self.shared);
         self.workers.spawn("send-snapshot", async move {
             let Ok(chunks) = chunks.await else { return };
             for body in [Body::Header(header)]
                 .into_iter()
-                .chain(chunks.map(Body::Chunk))
+                .chain(race.track(chunks).map(Body::Chunk))
                 .chain([Body::End(true)])
             {
                 if sender
@@ -315,30 +322,11 @@ impl<R: Send + 'static> Engine<R> {
     }
 }
 
-/// A snapshot rests for as long as it works, unless the log has grown by `hurry_bytes` meanwhile.
-struct Pace {
-    shared: Arc<Shared>,
-    segments: Segments,
-    index: u64,
-    hurry_bytes: u64,
-}
-
-impl Pace {
-    fn may_rest(&self) -> bool {
-        growth(&self.shared, &self.segments, self.index) < self.hurry_bytes
-    }
-}
-
-/// How much the log has grown since the snapshot at `index`, on disk or as work for a restart.
-fn growth(shared: &Shared, segments: &Segments, index: u64) -> u64 {
-    let replay_cost = shared.replay_cost.load(Ordering::Relaxed);
-    segments.bytes_after(index).max(replay_cost)
-}
-
+/// Rests for as long as it works, while `pace` allows.
 async fn save(
     disk: &dyn Disk,
     header: &SnapshotHeader,
-    chunks: Chunks,
+    chunks: impl Iterator<Item = Bytes>,
     salt: u64,
     pace: Pace,
 ) -> io::Result<Snapshot> {
@@ -357,13 +345,17 @@ async fn save(
         tokio::task::yield_now().await;
     }
     // The applier froze this state, so it has finished with every older one.
-    writer.finish_gently().await
+    writer.finish_gently(&removal_pace(&pace.shared)).await
 }
 
 /// A gap among the segments would look like damage, so each removal is durable before the next.
-async fn remove_in_order(disk: &dyn Disk, names: Vec<String>) -> io::Result<()> {
+async fn remove_in_order(
+    disk: &dyn Disk,
+    names: Vec<String>,
+    may_rest: MayRest<'_>,
+) -> io::Result<()> {
     for name in names {
-        disk.remove_gently(&name).await?;
+        disk.remove_gently(&name, may_rest).await?;
     }
     Ok(())
 }

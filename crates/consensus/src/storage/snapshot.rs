@@ -6,8 +6,9 @@ use bytes::Bytes;
 use prost::Message;
 
 use super::record::{FILE_HEADER_BYTES, RecordFile, Series, decode, temporary_name};
+use crate::disk::MayRest;
 use crate::wire::{Charter, Position, SnapshotHeader};
-use crate::{Chunks, Disk, MAX_CHUNK_BYTES, StateMachine};
+use crate::{Disk, MAX_CHUNK_BYTES, StateMachine};
 
 pub const SNAPSHOTS: Series = Series("snapshot");
 const MORE: u64 = 0;
@@ -73,10 +74,10 @@ impl<'a> SnapshotWriter<'a> {
     }
 
     /// The same, sparing the log's syncs. No older snapshot may be being restored.
-    pub async fn finish_gently(self) -> io::Result<Snapshot> {
+    pub async fn finish_gently(self, may_rest: MayRest<'_>) -> io::Result<Snapshot> {
         self.publish().await?;
         for name in names_before(self.disk, self.index)? {
-            self.disk.remove_gently(&name).await?;
+            self.disk.remove_gently(&name, may_rest).await?;
         }
         Snapshot::from_file(self.file)
     }
@@ -91,7 +92,7 @@ impl<'a> SnapshotWriter<'a> {
 pub async fn write(
     disk: &dyn Disk,
     header: &SnapshotHeader,
-    chunks: Chunks,
+    chunks: impl Iterator<Item = Bytes> + Send,
     salt: u64,
 ) -> io::Result<Snapshot> {
     let mut writer = SnapshotWriter::create(disk, header, salt)?;

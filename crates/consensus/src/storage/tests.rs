@@ -279,7 +279,9 @@ fn a_gentle_removal_spares_a_hard_link() {
     std::fs::hard_link(path.join("linked"), path.join("copy")).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     for name in ["alone", "linked"] {
-        runtime.block_on(disk.remove_gently(name)).unwrap();
+        runtime
+            .block_on(disk.remove_gently(name, &|| true))
+            .unwrap();
     }
     assert_eq!(disk.list().unwrap(), ["copy"]);
     assert!(std::fs::read(path.join("copy")).unwrap() == contents);

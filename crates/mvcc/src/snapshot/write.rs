@@ -1,10 +1,12 @@
 //! Cuts a state into chunks.
 
+use std::collections::VecDeque;
 use std::iter;
+use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use prost::Message;
-use tidemark_history::{Revision, Snapshot};
+use tidemark_history::{Record, Revision, Tree};
 use tidemark_kv::block::{self, Entry};
 
 use super::{FORMAT_VERSION, Header};
@@ -23,80 +25,85 @@ impl State {
         self.chunks_from(head)
     }
 
+    /// The size of what a chunk other than the first holds.
+    pub fn unpacked_bytes(mut chunk: &[u8]) -> usize {
+        chunk.get_u32_le() as usize
+    }
+
     fn chunks_from(self, floor: Revision) -> impl Iterator<Item = Bytes> + Send {
         iter::once_with(move || {
-            let base = self
-                .view
-                .snapshot_at(floor)
-                .expect("the floor is in the window");
+            let Self {
+                view,
+                leases,
+                compacted,
+            } = self;
+            let base = view.snapshot_at(floor).expect("the floor is in the window");
+            let events = view.events(floor, view.revision());
+            let header = Header {
+                floor: floor.0,
+                revision: view.revision().0,
+                compacted: compacted.0,
+                last_lease_stamp: leases.last_stamp,
+                leases: leases.all().len() as u64,
+                records: base.records().len() as u64,
+                events: events.len() as u64,
+            };
+            let header = [vec![FORMAT_VERSION], header.encode_to_vec()].concat();
             let mut blocks = Blocks {
-                state: self,
-                base,
-                written: 0,
+                leases: leases.all().clone(),
+                records: base.records().clone(),
+                leases_written: 0,
+                records_written: 0,
+                events: events.map(|event| event.record.clone()).collect(),
                 raw: Vec::new(),
             };
-            iter::once(blocks.header()).chain(iter::from_fn(move || blocks.next_block()))
+            iter::once(header.into()).chain(iter::from_fn(move || blocks.next_block()))
         })
         .flatten()
     }
 }
 
+/// What is still to be written. It holds no view, and lets go of what it has written, so that the
+/// history which is trimmed meanwhile can be freed.
 struct Blocks {
-    state: State,
-    base: Snapshot,
-    /// Counts the entries of all three kinds.
-    written: usize,
+    leases: Tree<Lease>,
+    leases_written: usize,
+    records: Tree<Arc<Record>>,
+    records_written: usize,
+    events: VecDeque<Arc<Record>>,
     raw: Vec<u8>,
 }
 
 impl Blocks {
-    fn header(&self) -> Bytes {
-        let State {
-            view,
-            leases,
-            compacted,
-        } = &self.state;
-        let header = Header {
-            floor: self.base.revision.0,
-            revision: view.revision().0,
-            compacted: compacted.0,
-            last_lease_stamp: leases.last_stamp,
-            leases: leases.all().len() as u64,
-            records: self.base.records().len() as u64,
-            events: view.events(self.base.revision, view.revision()).len() as u64,
-        };
-        [vec![FORMAT_VERSION], header.encode_to_vec()]
-            .concat()
-            .into()
-    }
-
     fn next_block(&mut self) -> Option<Bytes> {
-        let view = &self.state.view;
-        let (leases, records) = (self.state.leases.all(), self.base.records());
-        let records_written = self.written.saturating_sub(leases.len());
-        let events_written = records_written.saturating_sub(records.len());
-        let events = view
-            .events(self.base.revision, view.revision())
-            .skip(events_written);
-        let versions = records
-            .slice(records_written..records.len())
-            .chain(events.map(|event| &event.record));
-        let entries = leases
-            .slice(self.written..leases.len())
-            .map(lease_entry)
-            .chain(versions.map(|record| Entry::from(&**record)));
-
-        self.raw.clear();
-        for entry in entries {
-            entry.encode(&mut self.raw);
-            self.written += 1;
-            if self.raw.len() >= block::TARGET_BYTES {
-                break;
-            }
+        let raw = &mut self.raw;
+        raw.clear();
+        let has_room = |raw: &Vec<u8>| raw.len() < block::TARGET_BYTES;
+        let mut leases = self.leases.slice(self.leases_written..usize::MAX);
+        while has_room(raw)
+            && let Some(lease) = leases.next()
+        {
+            lease_entry(lease).encode(raw);
+            self.leases_written += 1;
         }
-        let length = self.raw.len() as u32;
+        let mut records = self.records.slice(self.records_written..usize::MAX);
+        while has_room(raw)
+            && let Some(record) = records.next()
+        {
+            Entry::from(&**record).encode(raw);
+            self.records_written += 1;
+        }
+        if self.records_written == self.records.len() {
+            (self.records, self.records_written) = Default::default();
+        }
+        while has_room(raw)
+            && let Some(record) = self.events.pop_front()
+        {
+            Entry::from(&*record).encode(raw);
+        }
+        let length = raw.len() as u32;
         (length > 0).then(|| {
-            [&length.to_le_bytes()[..], &block::compress(&self.raw)]
+            [&length.to_le_bytes()[..], &block::compress(raw)]
                 .concat()
                 .into()
         })

@@ -29,20 +29,18 @@ pub fn command(value: u64, bytes: usize) -> Bytes {
     command.into()
 }
 
-pub fn chunks(values: Vec<u64>) -> Chunks {
+pub fn chunks(values: Vec<u64>) -> impl Iterator<Item = Bytes> + Send {
     let encode = |values: &[u64]| {
         values
             .iter()
             .flat_map(|value| value.to_be_bytes())
             .collect()
     };
-    Box::new(
-        values
-            .chunks(64)
-            .map(encode)
-            .collect::<Vec<Bytes>>()
-            .into_iter(),
-    )
+    values
+        .chunks(64)
+        .map(encode)
+        .collect::<Vec<Bytes>>()
+        .into_iter()
 }
 
 impl StateMachine for Ledger {
@@ -70,7 +68,7 @@ impl StateMachine for Ledger {
     }
 
     fn freeze(&mut self) -> Chunks {
-        chunks(self.draft.values.clone())
+        Box::new(chunks(self.draft.values.clone()).map(Into::into))
     }
 
     fn digest(&mut self, _round: u64) -> Digester {
