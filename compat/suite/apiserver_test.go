@@ -77,9 +77,9 @@ func testKubeAPIServerRunsOnTidemark(t *testing.T, release harness.Release) {
 				"--storage-media-type=application/vnd.kubernetes.protobuf", "--etcd-compaction-interval=3s", "--event-ttl=5s", "--lease-reuse-duration-seconds=1")
 			useAPIServer(t, server, tidemark.Writer(t))
 
-			code, refusal := fetch(t, http.DefaultClient, "GET", tidemark.Cache.HTTP+"/api/v1/configmaps?labelSelector=a", "")
-			assert.Equal(t, http.StatusInternalServerError, code)
-			assert.Contains(t, refusal, "protobuf", "our HTTP side says why it cannot serve what kube-apiserver stores by default")
+			code, list := fetch(t, http.DefaultClient, "GET", tidemark.Cache.HTTP+"/api/v1/services", "")
+			assert.Equal(t, http.StatusOK, code)
+			assert.Contains(t, list, `"name":"kubernetes"`, "our HTTP side serves what kube-apiserver stores by default")
 
 			restartUnder(t, server, append(tidemark.Members, tidemark.Cache))
 		})

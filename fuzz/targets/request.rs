@@ -5,7 +5,7 @@
 use std::sync::LazyLock;
 
 use serde_json::Value;
-use tidemark_kube::{Catalog, Continue, Request};
+use tidemark_kube::{Catalog, Continue, Encoding, Request};
 
 static CATALOG: LazyLock<Catalog> = LazyLock::new(|| Catalog::new("/", "").unwrap());
 
@@ -31,7 +31,8 @@ libfuzzer_sys::fuzz_target!(|input: &str| {
                 );
             }
             Err(status) => {
-                let body: Value = serde_json::from_slice(&status.body()).unwrap();
+                let body: Value = serde_json::from_slice(&status.body(Encoding::Json)).unwrap();
+                assert!(status.body(Encoding::Protobuf).starts_with(b"k8s\0"));
                 assert!((400..500).contains(&status.code) && body["code"] == status.code);
             }
         }

@@ -1,13 +1,28 @@
 //! One kind of object: where its keys lie, and what can be asked about it.
 
+use std::borrow::Cow;
+
+use tidemark_history::KeyRange;
+
+use crate::convert::Converter;
+use crate::decoded::{Decoded, decode};
 use crate::json::PathTree;
+use crate::protobuf::{self, MessageId, Routes};
+use crate::status::Status;
 use crate::table::Column;
+
+/// Names a collection by everything that [`decode`] depends on. It is the same in every process
+/// and every catalog, so what was decoded or indexed under an id stays valid as long as the id does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CollectionId(pub u64);
 
 /// One kind of object, stored under one key prefix and served at one API path.
 #[derive(Debug)]
 pub struct Collection {
     /// Position in [`Catalog::collections`](crate::Catalog::collections).
     pub index: usize,
+    /// Its name across catalogs and processes.
+    pub id: CollectionId,
     /// API group; empty for the core group.
     pub group: String,
     /// API version within the group.
@@ -25,6 +40,10 @@ pub struct Collection {
     /// Whether it could hold a key under `/registry/secrets/`, so that reading it takes the grant.
     pub secret: bool,
     pub(crate) api_version: String,
+    /// Objects stored under these are served as `api_version`.
+    pub(crate) equivalent_api_versions: Vec<String>,
+    /// Where version 0.1 looked for it by default, below the root and in full, if that was wrong.
+    pub(crate) former_prefix: Option<(String, String)>,
     pub(crate) short_names: Vec<String>,
     pub(crate) categories: Vec<String>,
     pub(crate) owner: Option<FieldId>,
@@ -32,12 +51,26 @@ pub struct Collection {
     pub(crate) fields: Vec<Field>,
     /// The paths of `fields`, and of what decoding needs from every object.
     pub(crate) paths: PathTree,
+    /// Other names that selectors may use for a field.
+    pub(crate) aliases: Vec<(String, FieldId)>,
+    /// Its protobuf message, if it is built into Kubernetes.
+    pub(crate) message: Option<MessageId>,
+    /// Where `fields` lie in that message, unless some can be read only from the object's JSON.
+    pub(crate) routes: Option<Routes>,
     pub(crate) columns: Vec<Column>,
+    pub(crate) converter: Converter,
 }
 
 #[derive(Debug)]
 pub(crate) struct Field {
+    /// What selectors call it.
+    pub name: String,
+    /// The members that lead to it, joined by dots. Nearly always the same as its name.
     pub path: String,
+    /// The position of the field that stands in for it when it is empty.
+    pub fallback: Option<usize>,
+    /// The way to it alone, for [`Collection::read_field`].
+    pub route: Option<Routes>,
     pub indexed: bool,
     /// What the field reads as in an object that lacks it.
     pub default: String,
@@ -56,13 +89,13 @@ pub(crate) const NAME_FIELD: &str = "metadata.name";
 pub(crate) const NAMESPACE_FIELD: &str = "metadata.namespace";
 
 impl FieldId {
-    pub(crate) fn find(fields: &[Field], path: &str) -> Option<Self> {
-        match path {
+    pub(crate) fn find(fields: &[Field], name: &str) -> Option<Self> {
+        match name {
             NAME_FIELD => Some(Self::Name),
             NAMESPACE_FIELD => Some(Self::Namespace),
             _ => fields
                 .iter()
-                .position(|field| field.path == path)
+                .position(|field| field.name == name)
                 .map(Self::Declared),
         }
     }
@@ -115,11 +148,65 @@ impl Collection {
         ObjectName { namespace, name }
     }
 
+    /// The selectable field `name` of the object stored at `key`, as [`decode`] would find it in a
+    /// valid value. `None` if there is no such field, or if the value was found to be unreadable.
+    ///
+    /// Of protobuf, this reads only what lies on the way to the field, so it costs a small part of
+    /// decoding and can miss damage elsewhere. JSON has to be scanned to its end in any case.
+    pub fn read_field<'a>(
+        &'a self,
+        name: &str,
+        key: &'a [u8],
+        value: &'a [u8],
+    ) -> Option<Cow<'a, [u8]>> {
+        let id = FieldId::find(&self.fields, name)?;
+        let field = match id {
+            FieldId::Name => return Some(self.name_of(key).name.into()),
+            FieldId::Namespace => return Some(self.name_of(key).namespace.into()),
+            FieldId::Declared(position) => &self.fields[position],
+        };
+        if let (Some(route), None) = (&field.route, field.fallback)
+            && value.starts_with(protobuf::envelope::MAGIC)
+        {
+            let found = protobuf::read_field(route, value).ok()?;
+            return Some(found.unwrap_or(field.default.as_bytes().into()));
+        }
+        let decoded = decode(self, value);
+        matches!(decoded, Decoded::Object(_)).then(|| decoded.field(self, key, id).to_vec().into())
+    }
+
+    /// Whether [`rule_out_misplaced`](Self::rule_out_misplaced) can fail at all.
+    pub fn may_be_misplaced(&self) -> bool {
+        self.former_prefix.is_some()
+    }
+
+    /// Fails if the collection has no keys, while there are some where version 0.1 looked for it.
+    /// An empty answer would then only mean that we look in the wrong place.
+    pub fn rule_out_misplaced(&self, has_keys: impl Fn(&KeyRange) -> bool) -> Result<(), Status> {
+        let under = |prefix: &str| has_keys(&KeyRange::prefix(prefix.as_bytes()));
+        match &self.former_prefix {
+            Some((setting, former)) if !under(&self.prefix) && under(former) => {
+                Err(Status::misplaced(self, former, setting))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The protobuf message of its objects, or of their metadata alone.
+    pub(crate) fn message_of(&self, is_whole: bool) -> MessageId {
+        match is_whole {
+            true => self
+                .message
+                .expect("only built-in kinds are read or negotiated as protobuf"),
+            false => MessageId::named("meta/v1.PartialObjectMetadata"),
+        }
+    }
+
     pub(crate) fn field_path(&self, field: FieldId) -> &str {
         match field {
             FieldId::Name => NAME_FIELD,
             FieldId::Namespace => NAMESPACE_FIELD,
-            FieldId::Declared(position) => &self.fields[position].path,
+            FieldId::Declared(position) => &self.fields[position].name,
         }
     }
 }

@@ -2,9 +2,11 @@
 //!
 //! A [`Catalog`] says which keys form which [`Collection`]. Each stored value passes through
 //! [`decode`] once. [`Request::parse`] turns an HTTP request into a [`Read`], whose [`Selector`]
-//! picks objects and whose [`Renderer`] writes them out. Every failure is a [`Status`].
+//! picks objects and whose [`Renderer`] writes them out as JSON or as Kubernetes' protobuf,
+//! whichever of the two they are stored in. Every failure is a [`Status`].
 //!
 //! ```
+//! use tidemark_history::{Revision, ValueRef};
 //! use tidemark_kube::{Catalog, Request, Stored, decode};
 //!
 //! let catalog = Catalog::new("/registry/", "")?;
@@ -19,7 +21,8 @@
 //! assert!(read.selector.matches(key, &decoded));
 //!
 //! let mut body = Vec::new();
-//! let stored = Stored { key, value: &value[..], decoded: &decoded, revision: 7 };
+//! let value = ValueRef::Slice(value);
+//! let stored = Stored { key, value, decoded: &decoded, revision: Revision(7) };
 //! read.renderer().object(&mut body, stored, 0)?;
 //! assert!(String::from_utf8(body)?.contains(r#""resourceVersion":"7""#));
 //! # Ok::<(), Box<dyn std::error::Error>>(())
@@ -27,9 +30,13 @@
 
 mod catalog;
 mod collection;
+mod convert;
 mod decoded;
+mod definition;
 mod discovery;
+mod format;
 mod json;
+mod protobuf;
 mod render;
 mod request;
 mod selector;
@@ -38,11 +45,14 @@ mod table;
 mod token;
 
 pub use catalog::{Catalog, CatalogError};
-pub use collection::{Collection, ObjectName};
-pub use decoded::{Decoded, Defect, Encoding, Object, Term, TermKind, decode};
+pub use collection::{Collection, CollectionId, ObjectName};
+pub use decoded::{Decoded, Defect, ForeignEncoding, Object, OtherType, Term, TermKind, decode};
+pub use definition::Definition;
+pub use format::{Encoding, Format, IncludeObject, Shape};
 pub use json::MAX_NESTING;
 pub use render::{EventType, ListMeta, Renderer, Stored};
-pub use request::{Format, Freshness, IncludeObject, Read, Request, Verb, WatchStart};
+pub use request::{Freshness, Read, Request, Verb, WatchStart};
 pub use selector::{KeyRange, MAX_REQUIREMENTS, MAX_SELECTOR_BYTES, Selector};
 pub use status::Status;
+pub use table::Column;
 pub use token::Continue;

@@ -4,9 +4,9 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::collection::Collection;
-use crate::decoded::{Decoded, Encoding};
-use crate::json;
-use crate::render::write_event;
+use crate::decoded::{Decoded, ForeignEncoding};
+use crate::format::Encoding;
+use crate::render;
 
 /// A failure, to be sent as an HTTP response or as the last event of a watch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -154,7 +154,7 @@ impl Status {
         let cause = match decoded {
             Decoded::Malformed(defect) => format!(": {defect}"),
             Decoded::Foreign(encoding) => {
-                format!(": it is stored as {encoding}, and only JSON is read")
+                format!(": it is stored as {encoding}")
             }
             Decoded::Object(_) => String::new(),
         };
@@ -169,10 +169,27 @@ impl Status {
     }
 
     /// 500: as [`Status::unreadable`], for a client that may not learn the key.
-    pub fn unreadable_collection(collection: &Collection, encoding: Encoding) -> Self {
+    pub fn unreadable_collection(collection: &Collection, encoding: ForeignEncoding) -> Self {
         let message = format!(
-            "{} cannot be served: one is stored as {encoding}, and only JSON is read",
+            "{} cannot be served: one is stored as {encoding}",
             collection.plural
+        );
+        Self::new(500, "InternalError", message)
+    }
+
+    /// 500: the object at `key` would lose something in `encoding`.
+    pub(crate) fn unconvertible(key: &[u8], encoding: Encoding, why: &str) -> Self {
+        let key = String::from_utf8_lossy(key);
+        let message = format!("the value at key {key} cannot be served as {encoding}: {why}");
+        Self::new(500, "InternalError", message)
+    }
+
+    /// 500: the collection's keys seem to lie under `found`, which `setting` would select.
+    pub(crate) fn misplaced(collection: &Collection, found: &str, setting: &str) -> Self {
+        let (resource, prefix) = (collection.resource(), &collection.prefix);
+        let message = format!(
+            "{resource} has no keys under {prefix}, where Kubernetes keeps them, but there are keys under \
+             {found}; to serve those, set prefix = {setting:?} in the collection's declaration"
         );
         Self::new(500, "InternalError", message)
     }
@@ -201,19 +218,11 @@ impl Status {
     }
 
     /// The body of an HTTP response with this status.
-    pub fn body(&self) -> Vec<u8> {
-        let mut body = Vec::new();
-        self.write(&mut body);
-        body.push(b'\n');
-        body
+    pub fn body(&self, encoding: Encoding) -> Vec<u8> {
+        render::status_body(self, encoding)
     }
 
-    /// Appends the ERROR line that ends a watch.
-    pub fn event(&self, out: &mut Vec<u8>) {
-        write_event(out, "ERROR", |out| self.write(out));
-    }
-
-    fn write(&self, out: &mut Vec<u8>) {
+    pub(crate) fn to_json(&self) -> Vec<u8> {
         let mut status = json!({
             "kind": "Status",
             "apiVersion": "v1",
@@ -226,6 +235,6 @@ impl Status {
         if let Some(details) = &self.details {
             status["details"] = json!(details);
         }
-        json::write(out, &status);
+        status.to_string().into_bytes()
     }
 }

@@ -19,6 +19,7 @@ use tidemark_mirror::ticks::{Ticks, seconds};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::objects::Framing;
+use super::on_other_cores;
 use crate::http::HttpApi;
 
 /// Four of deflate's windows: longer blocks compress little better, and are spoilt more often.
@@ -234,11 +235,7 @@ fn make(
         };
         return block.boxed().shared();
     }
-    // Off the threads that deliver events: compressing a block takes most of a millisecond.
-    let (finish, finished) = tokio::sync::oneshot::channel();
-    rayon::spawn_fifo(move || _ = finish.send(Arc::new(Block::compress(&render()))));
-    finished
-        .map(|block| block.expect("compressing does not panic"))
-        .boxed()
-        .shared()
+    // Compressing a block takes most of a millisecond.
+    let block = on_other_cores(move || Arc::new(Block::compress(&render())));
+    block.boxed().shared()
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::TryFutureExt;
-use tidemark_history::Revision;
+use tidemark_history::{KeyRange, Revision};
 use tidemark_kube::{Decoded, Freshness, Read, Status, Verb};
 use tidemark_mirror::selection::unreadable;
 use tidemark_mirror::{Need, Record, Snapshot, View};
@@ -117,6 +117,21 @@ impl Call {
         let extended = timeout(BACKFILL_TIMEOUT, self.api.mirror.reach_back(revision));
         let why = "the cache is still fetching older events";
         self.hold(async { extended.await.or(Err(why)) }).await
+    }
+
+    /// Fails if the collection is empty only because its keys lie under an earlier default prefix.
+    pub async fn rule_out_misplaced(&self) -> Result<(), Status> {
+        let collection = self.read.collection();
+        if !collection.may_be_misplaced() {
+            return Ok(());
+        }
+        let has_keys = |view: &View, range: &KeyRange| !view.head.positions(range).is_empty();
+        let mut view = self.any_view(Need::Everything).await?;
+        let own_keys = KeyRange::prefix(collection.prefix.as_bytes());
+        if self.read.verb.is_consistent() && !has_keys(&view, &own_keys) {
+            view = self.fresh_view(Need::Everything).await?;
+        }
+        collection.rule_out_misplaced(|range| has_keys(&view, range))
     }
 
     /// The state that a get or a list is answered from, and the view that it belongs to.

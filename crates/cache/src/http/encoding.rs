@@ -11,7 +11,7 @@ use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 use http::{HeaderMap, HeaderValue, Response};
 
 use super::blocks::Block;
-use super::json;
+use super::response;
 use crate::http::transfers::OpenTransfer;
 
 /// Deflate, with no name, time or operating system.
@@ -54,16 +54,20 @@ pub fn accepts_gzip(headers: &HeaderMap) -> bool {
 /// A response that sends `pieces` as fast as its client reads them.
 pub fn streamed(
     transfer: OpenTransfer,
+    content_type: &'static str,
     is_gzipped: bool,
     pieces: impl Stream<Item = Piece> + Send + 'static,
 ) -> Response<Body> {
     if !is_gzipped {
-        return json(transfer.body(pieces.map(|piece| match piece {
-            Piece::Own(bytes) | Piece::Live(bytes) => bytes.into(),
-            Piece::Shared(block) => block.bytes.clone(),
-        })));
+        return response(
+            content_type,
+            transfer.body(pieces.map(|piece| match piece {
+                Piece::Own(bytes) | Piece::Live(bytes) => bytes.into(),
+                Piece::Shared(block) => block.bytes.clone(),
+            })),
+        );
     }
-    let mut response = json(transfer.body(gzip_member(pieces)));
+    let mut response = response(content_type, transfer.body(gzip_member(pieces)));
     response
         .headers_mut()
         .insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use axum::body::Body;
 use http::Response;
 use tidemark_history::HistoryId;
-use tidemark_kube::{Continue, Freshness, ListMeta, Renderer, Status};
+use tidemark_kube::{Continue, Freshness, ListMeta, Status};
 use tidemark_mirror::selection::{SCAN_STEP, Selection, Unreadable};
 use tidemark_mirror::{Need, Record, View};
 
 use super::objects::{self, CHUNK_BYTES, Framing, Objects, stored, unix_time};
 use super::rights::Rights;
-use super::{Call, describe, encoding, json};
+use super::{Call, describe, encoding, prepare, response};
 use crate::http::transfers::OpenTransfer;
 
 pub async fn get(call: &Call, freshness: Freshness) -> Result<Response<Body>, Status> {
@@ -34,22 +34,23 @@ pub async fn get(call: &Call, freshness: Freshness) -> Result<Response<Body>, St
         .map_err(|bad| call.unreadable(&bad))?;
     let (found, revision) = (found.cloned(), snapshot.revision);
     drop((view, snapshot));
+    let mut renderer = call.read.renderer();
+    prepare::few(found.as_slice(), &mut renderer)?;
+    let encoding = renderer.format().encoding;
     let mut response = match &found {
         Some(record) if record.value.len() > CHUNK_BYTES => {
-            let pieces = objects::large_object(call, record).await?;
+            let pieces = objects::large_object(call, renderer, record).await?;
             let transfer = OpenTransfer::new(&call.api, call.transfer.clone());
-            encoding::streamed(transfer, false, pieces)
+            encoding::streamed(transfer, encoding.content_type(), false, pieces)
         }
         Some(record) => {
             let mut body = Vec::with_capacity(record.value.len() + 128);
-            call.read.renderer().object(
-                &mut body,
-                stored(record, record.mod_revision),
-                unix_time(),
-            )?;
-            json(body)
+            renderer.object(&mut body, stored(record, record.mod_revision), unix_time())?;
+            response(encoding.content_type(), body)
         }
-        None => call.api.refuse(&Status::not_found(collection, key)),
+        None => call
+            .api
+            .refuse(&Status::not_found(collection, key), encoding),
     };
     describe(&mut response, revision, None);
     Ok(response)
@@ -87,12 +88,13 @@ pub async fn list(
 
     let limit = limit.map_or(usize::MAX, |limit| limit as usize);
     let meta = ListMeta {
-        revision: revision.0,
+        revision,
+        shard_selector: call.read.selector.shard_selector(),
         ..ListMeta::default()
     };
     let tiny = selection.if_tiny();
     let mut response = match tiny.filter(|all| all.len() <= limit && bad.selected.is_none()) {
-        Some(records) => at_once(&call, &meta, &records),
+        Some(records) => at_once(&call, meta, &records)?,
         None => in_turn(&call, identity, meta, selection, limit, bad.selected).await?,
     };
     describe(
@@ -106,18 +108,23 @@ pub async fn list(
 }
 
 /// Like a get, a tiny list costs less to answer than to admit and keep track of.
-fn at_once(call: &Call, meta: &ListMeta, records: &[Arc<Record>]) -> Response<Body> {
+fn at_once(
+    call: &Call,
+    mut meta: ListMeta,
+    records: &[Arc<Record>],
+) -> Result<Response<Body>, Status> {
     let lengths = records.iter().map(|record| record.value.len() + 64);
     let mut body = Vec::with_capacity(256 + lengths.sum::<usize>());
     let mut renderer = call.read.renderer();
-    renderer.list_head(&mut body, meta);
+    meta.item_bytes = prepare::few(records, &mut renderer)?;
+    renderer.list_head(&mut body, &meta);
     let mut framing = Framing::FirstItem;
     for record in records {
         std::mem::replace(&mut framing, Framing::Item).write(&mut body, &mut renderer, record);
     }
-    body.extend_from_slice(Renderer::LIST_TAIL);
+    body.extend_from_slice(renderer.list_tail());
     call.api.metrics.sent_bytes.inc_by(body.len() as u64);
-    json(body)
+    Ok(response(renderer.format().encoding.content_type(), body))
 }
 
 /// Waits for admission, then streams one page, unless that would hold the `unreadable` record.
@@ -132,7 +139,7 @@ async fn in_turn(
     let mut objects = Objects::admit(call, selection, limit).await?;
     let page_end = end_page(&mut objects.selection, limit).await;
     if let Some((last, remaining)) = &page_end {
-        meta.next = Some(Continue::after(identity.0, meta.revision, &last.key));
+        meta.next = Some(Continue::after(identity.0, meta.revision.0, &last.key));
         meta.remaining = remaining.map(|remaining| remaining as u64);
     }
     if let Some(record) =
@@ -142,13 +149,20 @@ async fn in_turn(
     }
 
     let mut renderer = call.read.renderer();
+    meta.item_bytes = prepare::all(&objects.selection, &mut renderer).await?;
+    let content_type = renderer.format().encoding.content_type();
     let mut head = Vec::new();
     renderer.list_head(&mut head, &meta);
     let is_gzipped = objects.is_gzipped;
-    let tail = Renderer::LIST_TAIL.to_vec();
+    let tail = renderer.list_tail().to_vec();
     let pieces = objects.pieces(call, renderer, Framing::Item, head, tail);
     let transfer = OpenTransfer::new(&call.api, call.transfer.clone());
-    Ok(encoding::streamed(transfer, is_gzipped, pieces))
+    Ok(encoding::streamed(
+        transfer,
+        content_type,
+        is_gzipped,
+        pieces,
+    ))
 }
 
 /// Cuts `selection` down to `limit` matches. If that leaves any out, returns the page's last

@@ -7,6 +7,7 @@ mod call;
 mod encoding;
 mod list;
 mod objects;
+mod prepare;
 mod resume_point;
 mod rights;
 mod stages;
@@ -25,7 +26,6 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use tidemark_history::Revision;
-use tidemark_kube::Renderer;
 use tidemark_mirror::selection::unreadable;
 use tidemark_mirror::ticks::Ticks;
 use tidemark_mirror::{Mirror, Record};
@@ -108,12 +108,20 @@ impl HttpApi {
     }
 }
 
-fn json(body: impl Into<Body>) -> Response<Body> {
+/// Starts `work` at once, off the threads that deliver events.
+fn on_other_cores<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> impl Future<Output = T> {
+    let (finish, finished) = tokio::sync::oneshot::channel();
+    rayon::spawn_fifo(move || _ = finish.send(work()));
+    async { finished.await.expect("the work does not panic") }
+}
+
+fn response(content_type: &'static str, body: impl Into<Body>) -> Response<Body> {
     let mut response = Response::new(body.into());
-    response.headers_mut().insert(
-        CONTENT_TYPE,
-        HeaderValue::from_static(Renderer::CONTENT_TYPE),
-    );
+    response
+        .headers_mut()
+        .insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
     response
 }
 

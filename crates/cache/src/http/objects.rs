@@ -3,8 +3,8 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures::{Stream, StreamExt};
-use tidemark_history::{Contents, Revision};
-use tidemark_kube::{EventType, Format, Renderer, Status, Stored};
+use tidemark_history::{Revision, ValueRef};
+use tidemark_kube::{EventType, Renderer, Status, Stored};
 use tidemark_mirror::Record;
 use tidemark_mirror::selection::{SCAN_STEP, Selection};
 
@@ -58,12 +58,13 @@ async fn wait_for_turn(call: &Call, bytes: usize) -> Result<Permit, Status> {
 /// The answer to a get of an object so large that unread copies of it have to be counted.
 pub async fn large_object(
     call: &Call,
+    mut renderer: Renderer,
     record: &Record,
 ) -> Result<impl Stream<Item = Piece> + Send + use<>, Status> {
     let mut permit = wait_for_turn(call, record.value.len()).await?;
     let mut out = Vec::with_capacity(record.value.len() + 128);
     let object = stored(record, record.mod_revision);
-    call.read.renderer().object(&mut out, object, unix_time())?;
+    renderer.object(&mut out, object, unix_time())?;
     Ok(async_stream::stream! {
         // The connection takes the last byte, and so ends the permit, only once the rest is sent.
         let end = out.split_off(out.len() - 1);
@@ -80,8 +81,7 @@ impl Objects {
         call.api.transfers.hold_snapshot(&call.transfer);
         let permit = wait_for_turn(call, bytes).await?;
         // A table's ages depend on the time, so its blocks cannot be shared.
-        let is_table = matches!(call.read.format, Format::Table(_));
-        let is_shared = bytes >= MIN_SHARED_BYTES && !is_table;
+        let is_shared = bytes >= MIN_SHARED_BYTES && !call.read.format.is_table();
         Ok(Self {
             selection,
             is_gzipped: call.may_gzip && bytes >= MIN_GZIP_BYTES,
@@ -108,7 +108,7 @@ impl Objects {
             mut permit,
         } = self;
         let capacity = (bytes * 9 / 8 + tail.len()).min(CHUNK_CAPACITY);
-        let (api, transfer, format) = (call.api.clone(), call.transfer.clone(), call.read.format);
+        let (api, transfer, format) = (call.api.clone(), call.transfer.clone(), renderer.format());
         async_stream::stream! {
             let mut out = head;
             let first = selection.take_one().await;
@@ -127,7 +127,7 @@ impl Objects {
                 }
             } else {
                 // Compressing a chunk, or computing its cells, is a turn's work already.
-                let is_dear = is_gzipped || matches!(format, Format::Table(_));
+                let is_dear = is_gzipped || format.is_table();
                 if let Some(first) = first {
                     framing.first().write(&mut out, &mut renderer, &first);
                 }
@@ -176,26 +176,23 @@ impl Framing {
         };
         let (object, now) = (stored(record, revision), unix_time());
         let written = match self {
-            Self::FirstItem => renderer.list_item(out, object, now),
-            Self::Item => {
-                out.push(Renderer::LIST_SEPARATOR);
-                renderer.list_item(out, object, now)
-            }
+            Self::FirstItem => renderer.list_item(out, object, true, now),
+            Self::Item => renderer.list_item(out, object, false, now),
             Self::Event => renderer.event(out, EventType::Added, object, now),
             Self::Change(kind, _) => renderer.event(out, kind, object, now),
         };
-        written.expect("unreadable values are ruled out before an answer begins");
+        written.expect("an object is prepared before it is written");
     }
 }
 
 /// A live record of a collection, to be shown with this `resourceVersion`.
-pub fn stored(record: &Record, revision: Revision) -> Stored<'_, Contents<'_>> {
+pub fn stored(record: &Record, revision: Revision) -> Stored<'_> {
     let decoded = record.note.as_ref().expect("it is in a collection");
     Stored {
         key: &record.key,
-        value: record.value.read(),
+        value: ValueRef::Value(&record.value),
         decoded,
-        revision: revision.0,
+        revision,
     }
 }
 

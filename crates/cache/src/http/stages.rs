@@ -7,14 +7,14 @@ use futures::FutureExt;
 use http::header::{ACCEPT, CONNECTION, RETRY_AFTER, USER_AGENT};
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Response, StatusCode, Version};
-use tidemark_kube::{Read, Request, Status, Verb, WatchStart};
+use tidemark_kube::{Encoding, Read, Request, Status, Verb, WatchStart};
 use tidemark_net::Peer;
 use tokio::time::Instant;
 
 use super::rights::{Rights, authorize};
 use super::transfers::{Client, Transfer};
 use super::websocket::Handshake;
-use super::{Call, HttpApi, encoding, json, list, watch};
+use super::{Call, HttpApi, encoding, list, response, watch};
 use crate::Gzip;
 
 /// Marks the response of a watch.
@@ -27,7 +27,9 @@ impl HttpApi {
     /// Answers one request, with the rights that the peer's certificate gives it.
     pub async fn respond(self: &Arc<Self>, peer: &Peer, request: &Parts) -> Response<Body> {
         let outcome = match self.classify(request) {
-            Ok(Request::Document(document)) => Ok(json(document)),
+            Ok(Request::Document(document)) => {
+                Ok(response(Encoding::Json.content_type(), document))
+            }
             Ok(Request::Read(read)) => {
                 // The TLS handshake has authenticated the peer already.
                 let client = Client::of(peer, header(request, USER_AGENT));
@@ -61,7 +63,9 @@ impl HttpApi {
         request: &Parts,
         outcome: Result<Response<Body>, Status>,
     ) -> Response<Body> {
-        let mut response = outcome.unwrap_or_else(|status| self.refuse(&status));
+        let mut response = outcome.unwrap_or_else(|status| {
+            self.refuse(&status, Encoding::for_errors(header(request, ACCEPT)))
+        });
         let is_last = match response.extensions_mut().remove::<Watching>() {
             Some(Watching {
                 websocket: Some(handshake),
@@ -136,9 +140,9 @@ impl HttpApi {
         is_worthwhile && encoding::accepts_gzip(&request.headers)
     }
 
-    pub(super) fn refuse(&self, status: &Status) -> Response<Body> {
+    pub(super) fn refuse(&self, status: &Status, encoding: Encoding) -> Response<Body> {
         self.metrics.count_refusal(status);
-        let mut response = json(status.body());
+        let mut response = response(encoding.content_type(), status.body(encoding));
         *response.status_mut() = StatusCode::from_u16(status.code).expect("it is an HTTP status");
         if let Some(seconds) = status.retry_after_seconds() {
             response.headers_mut().insert(RETRY_AFTER, seconds.into());
@@ -148,6 +152,7 @@ impl HttpApi {
 }
 
 async fn dispatch(mut call: Call, request: &Parts) -> Result<Response<Body>, Status> {
+    call.rule_out_misplaced().await?;
     match call.read.verb {
         Verb::Get(freshness) => list::get(&call, freshness).await,
         Verb::List {

@@ -1,40 +1,11 @@
 //! Writes a stored object out as a few copies around the revision.
 
-use std::ops::Range;
+use tidemark_history::{Contents, Revision};
 
 use super::paths::Required;
 use crate::collection::Collection;
+use crate::decoded::Span;
 use crate::render::Stored;
-
-/// A part of a value. Offsets fit, as no value comes near 4 GiB.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Span {
-    start: u32,
-    end: u32,
-}
-
-impl From<Range<usize>> for Span {
-    fn from(range: Range<usize>) -> Self {
-        Self {
-            start: range.start as u32,
-            end: range.end as u32,
-        }
-    }
-}
-
-impl Span {
-    pub fn of(self, bytes: &[u8]) -> &[u8] {
-        &bytes[self.start as usize..self.end as usize]
-    }
-
-    /// What follows the opening brace of the object at this span, up to `end`.
-    fn inside_until(self, end: u32) -> Self {
-        Self {
-            start: self.start + 1,
-            end,
-        }
-    }
-}
 
 /// Where the parts of an object lie that are changed on the way out.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -64,15 +35,16 @@ impl Layout {
         self.present & 1 << member as u8 == 0
     }
 
-    fn bytes<'a>(&'a self, stored: Stored<'a>) -> &'a [u8] {
-        self.repaired
-            .as_ref()
-            .map_or(stored.value, |repaired| repaired)
+    fn bytes<'a>(&'a self, stored: Stored<'a>) -> Contents<'a> {
+        match &self.repaired {
+            Some(repaired) => Contents::Borrowed(repaired),
+            None => stored.value.read(),
+        }
     }
 
     /// Appends the whole object, on one line.
     pub(crate) fn write_object(&self, out: &mut Vec<u8>, collection: &Collection, stored: Stored) {
-        let bytes = self.bytes(stored);
+        let bytes = &*self.bytes(stored);
         out.push(b'{');
         if self.lacks(Required::Kind) {
             write_member(out, "kind", collection.kind.as_bytes());
@@ -81,19 +53,12 @@ impl Layout {
             write_member(out, "apiVersion", collection.api_version.as_bytes());
         }
         if let Some(metadata) = self.metadata {
-            self.copy(out, self.body.inside_until(metadata.start).of(bytes));
-            self.write_metadata(out, collection, stored);
-            self.copy(
-                out,
-                Span {
-                    start: metadata.end,
-                    ..self.body
-                }
-                .of(bytes),
-            );
+            self.copy(out, &self.body.before(metadata).of(bytes)[1..]);
+            self.copy_metadata(out, collection, stored, bytes);
+            self.copy(out, self.body.after(metadata).of(bytes));
         } else {
             out.extend_from_slice(b"\"metadata\":");
-            self.write_metadata(out, collection, stored);
+            self.copy_metadata(out, collection, stored, bytes);
             self.copy_further_members(out, self.body.of(bytes));
         }
     }
@@ -105,7 +70,16 @@ impl Layout {
         collection: &Collection,
         stored: Stored,
     ) {
-        let bytes = self.bytes(stored);
+        self.copy_metadata(out, collection, stored, &self.bytes(stored));
+    }
+
+    fn copy_metadata(
+        &self,
+        out: &mut Vec<u8>,
+        collection: &Collection,
+        stored: Stored,
+        bytes: &[u8],
+    ) {
         out.push(b'{');
         if self.lacks(Required::Name) {
             write_member(out, "name", collection.name_of(stored.key).name);
@@ -114,16 +88,9 @@ impl Layout {
             write_member(out, "namespace", collection.name_of(stored.key).namespace);
         }
         if let (Some(metadata), Some(own)) = (self.metadata, self.resource_version) {
-            self.copy(out, metadata.inside_until(own.start).of(bytes));
+            self.copy(out, &metadata.before(own).of(bytes)[1..]);
             write_revision(out, stored.revision);
-            self.copy(
-                out,
-                Span {
-                    start: own.end,
-                    ..metadata
-                }
-                .of(bytes),
-            );
+            self.copy(out, metadata.after(own).of(bytes));
         } else {
             out.extend_from_slice(b"\"resourceVersion\":");
             write_revision(out, stored.revision);
@@ -154,9 +121,9 @@ impl Layout {
 
 /// Appends a string member and the comma after it.
 fn write_member(out: &mut Vec<u8>, name: &str, value: &[u8]) {
-    super::write(out, name);
+    super::write_string(out, name.as_bytes());
     out.push(b':');
-    super::write(out, &String::from_utf8_lossy(value));
+    super::write_string(out, value);
     out.push(b',');
 }
 
@@ -169,8 +136,8 @@ pub(crate) fn write_type(out: &mut Vec<u8>, kind: &str, api_version: &str) {
 }
 
 /// Appends a revision as the string that Kubernetes has it as.
-pub(crate) fn write_revision(out: &mut Vec<u8>, revision: i64) {
+pub(crate) fn write_revision(out: &mut Vec<u8>, revision: Revision) {
     out.push(b'"');
-    out.extend_from_slice(itoa::Buffer::new().format(revision).as_bytes());
+    out.extend_from_slice(itoa::Buffer::new().format(revision.0).as_bytes());
     out.push(b'"');
 }

@@ -8,12 +8,43 @@ mod paths;
 mod repair;
 mod scanner;
 
-pub(crate) use extract::decode;
+pub(crate) use extract::{decode, read_fields};
 pub(crate) use layout::{Layout, write_revision, write_type};
 pub(crate) use paths::PathTree;
 pub use scanner::MAX_NESTING;
+pub(crate) use scanner::Scanner;
+
+use crate::decoded::Defect;
 
 /// Appends `value` as JSON.
 pub(crate) fn write(out: &mut Vec<u8>, value: &(impl serde::Serialize + ?Sized)) {
     serde_json::to_writer(out, value).expect("plain data always serializes into a Vec");
+}
+
+/// Appends `text` as a JSON string. As in Go, each byte that is not UTF-8 becomes U+FFFD.
+pub(crate) fn write_string(out: &mut Vec<u8>, text: &[u8]) {
+    let is_plain = |byte: &u8| matches!(byte, b' '..0x7f) & (*byte != b'"') & (*byte != b'\\');
+    // With no early exit, the compiler tests many bytes at once.
+    if text.iter().fold(true, |all, byte| all & is_plain(byte)) {
+        out.push(b'"');
+        out.extend_from_slice(text);
+        out.push(b'"');
+    } else {
+        write(out, &repair::lossy(text));
+    }
+}
+
+/// Fails unless `text` is exactly one JSON value.
+pub(crate) fn require_one_value(text: &[u8]) -> Result<(), Defect> {
+    require_utf8(text)?;
+    let mut scanner = Scanner::new(text);
+    scanner.skip()?;
+    scanner.finish()
+}
+
+fn require_utf8(text: &[u8]) -> Result<(), Defect> {
+    if !text.is_ascii() {
+        str::from_utf8(text).map_err(|error| Defect::Unicode(error.valid_up_to() as u32))?;
+    }
+    Ok(())
 }

@@ -20,6 +20,7 @@ pub(super) enum Role {
     Metadata,
     Labels,
     ResourceVersion,
+    Uid,
     Required(Required),
 }
 
@@ -32,7 +33,7 @@ pub(super) enum Required {
     Namespace,
 }
 
-const ROLES: [(&str, Role); 7] = [
+const ROLES: [(&str, Role); 8] = [
     ("kind", Role::Required(Required::Kind)),
     ("apiVersion", Role::Required(Required::ApiVersion)),
     ("metadata", Role::Metadata),
@@ -40,6 +41,7 @@ const ROLES: [(&str, Role); 7] = [
     ("metadata.namespace", Role::Required(Required::Namespace)),
     ("metadata.labels", Role::Labels),
     ("metadata.resourceVersion", Role::ResourceVersion),
+    ("metadata.uid", Role::Uid),
 ];
 
 /// The members met so far are bits of one `u128`.
@@ -63,13 +65,15 @@ impl PathTree {
                 ));
             }
             let node = root.insert(path, &mut count);
-            if node.role != Role::None
+            if !matches!(node.role, Role::None | Role::Uid)
                 || path.starts_with("metadata.labels.")
                 || path.starts_with("metadata.resourceVersion.")
             {
                 return Err(format!("{path:?} cannot be a field"));
             }
-            node.field = Some(position);
+            if node.field.replace(position).is_some() {
+                return Err(format!("two fields have the path {path:?}"));
+            }
         }
         if count > MAX_NODES {
             return Err(format!(

@@ -14,17 +14,17 @@ use crate::decoded::Defect;
 /// How deep objects and arrays may nest in a stored value. It bounds the scanner's recursion.
 pub const MAX_NESTING: usize = 1000;
 
-pub(super) type Scan<T = ()> = Result<T, Defect>;
+pub(crate) type Scan<T = ()> = Result<T, Defect>;
 
 /// Walks over bytes that are already known to be UTF-8.
-pub(super) struct Scanner<'a> {
+pub(crate) struct Scanner<'a> {
     pub bytes: &'a [u8],
     pub at: usize,
     /// Whether a line break has been passed.
     pub multiline: bool,
     depth: usize,
     /// If the rest is known to be valid, its containers, which are then passed in one step.
-    pub outline: &'a [Container],
+    pub(super) outline: Vec<Container>,
     /// How many containers have opened.
     opened: usize,
 }
@@ -36,7 +36,7 @@ impl<'a> Scanner<'a> {
             at: 0,
             multiline: false,
             depth: 0,
-            outline: &[],
+            outline: Vec::new(),
             opened: 0,
         }
     }
@@ -62,12 +62,23 @@ impl<'a> Scanner<'a> {
     }
 
     /// Passes the object that comes next. `member` is given each name, and must pass its value.
-    pub fn object(&mut self, mut member: impl FnMut(&mut Self, Cow<'a, [u8]>) -> Scan) -> Scan {
+    pub fn object<E: From<Defect>>(
+        &mut self,
+        mut member: impl FnMut(&mut Self, Cow<'a, [u8]>) -> Result<(), E>,
+    ) -> Result<(), E> {
         self.sequence(b'}', |scanner| {
             let name = scanner.text()?;
             scanner.expect(b':')?;
             member(scanner, name)
         })
+    }
+
+    /// Passes the array that comes next. `element` must pass each of its values.
+    pub fn array<E: From<Defect>>(
+        &mut self,
+        element: impl FnMut(&mut Self) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.sequence(b']', element)
     }
 
     /// Passes the value that comes next, and says where it was.
@@ -137,9 +148,13 @@ impl<'a> Scanner<'a> {
 
     /// Passes an opening bracket, elements with commas between them, and `close`.
     #[inline(always)]
-    fn sequence(&mut self, close: u8, mut element: impl FnMut(&mut Self) -> Scan) -> Scan {
+    fn sequence<E: From<Defect>>(
+        &mut self,
+        close: u8,
+        mut element: impl FnMut(&mut Self) -> Result<(), E>,
+    ) -> Result<(), E> {
         if self.depth == MAX_NESTING {
-            return Err(Defect::TooDeep);
+            return Err(Defect::TooDeep.into());
         }
         self.depth += 1;
         self.opened += 1;
@@ -152,7 +167,7 @@ impl<'a> Scanner<'a> {
             }
         }
         self.depth -= 1;
-        self.expect(close)
+        Ok(self.expect(close)?)
     }
 
     /// Passes a string from after its opening quote, and says whether it has escapes.

@@ -1,34 +1,16 @@
 //! Chooses a response format from the `Accept` header.
 
+use crate::collection::Collection;
+use crate::format::{Encoding, Format, IncludeObject, Shape};
 use crate::status::Status;
 
-/// The shape that objects are sent in. All of them are JSON.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Format {
-    /// The whole object.
-    Object,
-    /// `PartialObjectMetadata`.
-    Metadata,
-    /// The rows that kubectl prints.
-    Table(IncludeObject),
-}
-
-/// What each row of a table carries beside its cells.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum IncludeObject {
-    /// Nothing.
-    None,
-    /// The object's metadata.
-    Metadata,
-    /// The whole object.
-    Object,
-}
-
+/// The format that the client prefers, and whether it also takes that shape in the other encoding.
 pub(super) fn negotiate(
+    collection: &Collection,
     accept: &str,
     is_list: bool,
     include_object: &str,
-) -> Result<Format, Status> {
+) -> Result<(Format, bool), Status> {
     let include = match include_object {
         "None" => IncludeObject::None,
         "Metadata" | "" => IncludeObject::Metadata,
@@ -44,19 +26,49 @@ pub(super) fn negotiate(
     } else {
         "PartialObjectMetadata"
     };
-    best(accept, |kind| match kind {
-        "" => Some(Format::Object),
-        "Table" => Some(Format::Table(include)),
-        _ => (kind == partial).then_some(Format::Metadata),
-    })
+    let offer = |encoding, kind: &str| {
+        let is_json = encoding == Encoding::Json;
+        let shape = match kind {
+            "" if is_json || collection.message.is_some() => Shape::Object,
+            "Table" if is_json => Shape::Table(include),
+            _ if kind == partial => Shape::Metadata,
+            _ => return None,
+        };
+        Some(Format { shape, encoding })
+    };
+    let format = best(accept, offer).ok_or_else(|| match collection.message {
+        Some(_) => refusal(accept, "JSON and Kubernetes' protobuf are"),
+        None => refusal(accept, "application/json is"),
+    })?;
+    let other = format.in_other_encoding();
+    let is_other = |encoding, kind: &str| offer(encoding, kind).filter(|it| *it == other);
+    Ok((format, best(accept, is_other).is_some()))
 }
 
 pub(super) fn require_json(accept: &str) -> Result<(), Status> {
-    best(accept, |kind| kind.is_empty().then_some(()))
+    let is_plain_json = |encoding, kind: &str| encoding == Encoding::Json && kind.is_empty();
+    best(accept, |encoding, kind| {
+        is_plain_json(encoding, kind).then_some(())
+    })
+    .ok_or_else(|| refusal(accept, "application/json is"))
 }
 
-/// The first of the most preferred JSON media types for whose `as` parameter `offer` has a format.
-fn best<T>(accept: &str, offer: impl Fn(&str) -> Option<T>) -> Result<T, Status> {
+impl Encoding {
+    /// The encoding in which to refuse a request with this `Accept` header.
+    pub fn for_errors(accept: &str) -> Self {
+        best(accept, |encoding, _| Some(encoding)).unwrap_or(Self::Json)
+    }
+}
+
+fn refusal(accept: &str, served: &str) -> Status {
+    Status::not_acceptable(format!(
+        "only {served} served here, and nothing in {accept:?} fits this request"
+    ))
+}
+
+/// What `offer` makes of the first of the most preferred media types that it has anything for. It
+/// is given each one's encoding and `as` parameter.
+fn best<T>(accept: &str, offer: impl Fn(Encoding, &str) -> Option<T>) -> Option<T> {
     let ranges = if accept.trim().is_empty() {
         "*/*"
     } else {
@@ -64,19 +76,14 @@ fn best<T>(accept: &str, offer: impl Fn(&str) -> Option<T>) -> Result<T, Status>
     };
     ranges
         .split(',')
-        .filter_map(json_range)
-        .filter_map(|(kind, quality)| Some((offer(kind)?, quality)))
+        .filter_map(media_range)
+        .filter_map(|(encoding, kind, quality)| Some((offer(encoding, kind)?, quality)))
         .reduce(|best, next| if next.1 > best.1 { next } else { best })
         .map(|(format, _)| format)
-        .ok_or_else(|| {
-            Status::not_acceptable(format!(
-                "only application/json is served, and nothing in {accept:?} fits this request"
-            ))
-        })
 }
 
-/// The `as` parameter and quality of one media range, unless it rules out what we can send.
-fn json_range(range: &str) -> Option<(&str, f32)> {
+/// The encoding, `as` parameter and quality of one media range, unless we can send nothing in it.
+fn media_range(range: &str) -> Option<(Encoding, &str, f32)> {
     let mut parts = range.split(';').map(str::trim);
     let media_type = parts.next()?;
     let (mut kind, mut group, mut version, mut quality) = ("", "", "", 1.0);
@@ -89,9 +96,14 @@ fn json_range(range: &str) -> Option<(&str, f32)> {
             _ => {}
         }
     }
-    let is_json = ["application/json", "application/*", "*/*"]
-        .iter()
-        .any(|json| media_type.eq_ignore_ascii_case(json));
+    let is = |known: &str| media_type.eq_ignore_ascii_case(known);
+    let encoding = if is(Encoding::Protobuf.content_type()) {
+        Encoding::Protobuf
+    } else if is(Encoding::Json.content_type()) || is("application/*") || is("*/*") {
+        Encoding::Json
+    } else {
+        return None;
+    };
     let is_known = kind.is_empty() || (group, version) == ("meta.k8s.io", "v1");
-    (is_json && is_known && quality > 0.0).then_some((kind, quality))
+    (is_known && quality > 0.0).then_some((encoding, kind, quality))
 }

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use percent_encoding::percent_decode_str;
 
-pub use self::accept::{Format, IncludeObject};
 use self::options::Options;
 use crate::catalog::Catalog;
 use crate::collection::{Collection, FieldId};
 use crate::discovery;
+use crate::format::Format;
 use crate::render::Renderer;
 use crate::selector::{KeyRange, Selector};
 use crate::status::Status;
@@ -37,6 +37,8 @@ pub struct Read {
     pub keys: KeyRange,
     /// How to write them.
     pub format: Format,
+    /// Whether the client also takes that shape in the other encoding.
+    pub takes_both_encodings: bool,
     /// When the client wants the answer to end, if it said.
     pub timeout: Option<Duration>,
 }
@@ -93,6 +95,18 @@ pub enum WatchStart {
     After(i64),
 }
 
+impl Verb {
+    /// Whether the answer must hold every write that was acknowledged before the request.
+    pub fn is_consistent(self) -> bool {
+        match self {
+            Self::Get(freshness) | Self::List { freshness, .. } => {
+                freshness == Freshness::Consistent
+            }
+            Self::Watch { start, .. } => !matches!(start, WatchStart::After(_)),
+        }
+    }
+}
+
 impl Request {
     /// Parses a request. `path` and `query` are still percent-encoded; `query` and `accept` are
     /// empty if absent.
@@ -137,7 +151,11 @@ impl Read {
 
     /// A renderer for the response.
     pub fn renderer(&self) -> Renderer {
-        Renderer::new(self.collection().clone(), self.format)
+        let renderer = Renderer::new(self.collection().clone(), self.format);
+        match self.takes_both_encodings {
+            true => renderer.with_fallback(matches!(self.verb, Verb::Watch { .. })),
+            false => renderer,
+        }
     }
 }
 
@@ -196,7 +214,8 @@ impl<'a> Target<'a> {
             self.collection.clone(),
             options.get("labelSelector"),
             options.get("fieldSelector"),
-        )?;
+        )?
+        .sharded(options.get("shardSelector"))?;
         for (field, value) in [
             (FieldId::Namespace, self.namespace),
             (FieldId::Name, self.name),
@@ -213,7 +232,8 @@ impl<'a> Target<'a> {
         } else {
             options.list(&mut keys)?
         };
-        let format = accept::negotiate(
+        let (format, takes_both_encodings) = accept::negotiate(
+            self.collection,
             accept,
             matches!(verb, Verb::List { .. }),
             options.get("includeObject"),
@@ -223,6 +243,7 @@ impl<'a> Target<'a> {
             selector,
             keys,
             format,
+            takes_both_encodings,
             timeout: options.timeout()?,
         })
     }

@@ -11,7 +11,7 @@ use crate::token::Continue;
 const MATCH: &str = "resourceVersionMatch";
 const SEND_INITIAL_EVENTS: &str = "sendInitialEvents";
 
-const KNOWN: [&str; 13] = [
+const KNOWN: [&str; 14] = [
     "allowWatchBookmarks",
     "continue",
     "fieldSelector",
@@ -23,6 +23,7 @@ const KNOWN: [&str; 13] = [
     "resourceVersion",
     MATCH,
     SEND_INITIAL_EVENTS,
+    "shardSelector",
     "timeout",
     "timeoutSeconds",
     "watch",
@@ -115,6 +116,7 @@ impl<'a> Options<'a> {
         let for_collections = [
             "labelSelector",
             "fieldSelector",
+            "shardSelector",
             "continue",
             MATCH,
             SEND_INITIAL_EVENTS,

@@ -2,11 +2,14 @@
 
 mod fields;
 mod labels;
+mod shards;
 
 use std::sync::Arc;
 
 use self::fields::FieldRequirement;
 use self::labels::LabelRequirement;
+use self::shards::Shards;
+pub(crate) use self::shards::shard_hash;
 use crate::collection::{Collection, FieldId};
 use crate::decoded::{Decoded, Term};
 use crate::status::Status;
@@ -56,6 +59,7 @@ pub struct Selector {
     /// Both sorted, with no repeats.
     fields: Vec<FieldRequirement>,
     labels: Vec<LabelRequirement>,
+    shards: Option<Shards>,
 }
 
 impl Selector {
@@ -86,7 +90,29 @@ impl Selector {
             collection,
             fields: normalized(fields),
             labels: normalized(labels),
+            shards: None,
         })
+    }
+
+    /// Also demands that an object lies in one of the ranges of a `shardSelector`, unless that is empty.
+    pub fn sharded(mut self, text: &str) -> Result<Self, Status> {
+        if !text.is_empty() {
+            let invalid =
+                |problem| Status::bad_request(format!("invalid shardSelector: {problem}"));
+            self.shards = Some(Shards::parse(text).map_err(invalid)?);
+        }
+        Ok(self)
+    }
+
+    /// Its `shardSelector` as Kubernetes writes it, if it has one.
+    pub fn shard_selector(&self) -> Option<String> {
+        self.shards.as_ref().map(Shards::to_string)
+    }
+
+    /// Whether [`matches`](Self::matches) reads labels or fields, which lie apart from the record.
+    pub fn reads_strings(&self) -> bool {
+        let is_declared = |it: &FieldRequirement| matches!(it.field, FieldId::Declared(_));
+        !self.labels.is_empty() || self.fields.iter().any(is_declared)
     }
 
     /// Also demands that `field` equals `value`.
@@ -114,8 +140,11 @@ impl Selector {
             let value = decoded.field(&self.collection, key, requirement.field);
             (value == requirement.value.as_bytes()) == requirement.equal
         };
+        let is_in_shard = |shards: &Shards| shards.contain(&self.collection, key, decoded);
         matches!(decoded, Decoded::Foreign(_))
-            || (self.fields.iter().all(field_holds) && self.labels_hold(decoded))
+            || (self.shards.as_ref().is_none_or(is_in_shard)
+                && self.fields.iter().all(field_holds)
+                && (self.labels.is_empty() || self.labels_hold(decoded)))
     }
 
     /// Requirements and labels are both sorted by name, so one pass over each is enough.
@@ -158,7 +187,9 @@ impl Selector {
     /// Whether everything in [`keys`](Self::keys) matches, so that objects need no testing.
     pub fn takes_whole_range(&self) -> bool {
         let (namespace, name) = self.place();
-        self.labels.is_empty() && self.fields.len() == namespace.iter().chain(&name).count()
+        self.shards.is_none()
+            && self.labels.is_empty()
+            && self.fields.len() == namespace.iter().chain(&name).count()
     }
 
     /// Whether only objects whose owner field is `node` can match.
@@ -191,8 +222,8 @@ impl Selector {
         pins.map(|requirement| requirement.value.as_str())
     }
 
-    fn identity(&self) -> (usize, &[FieldRequirement], &[LabelRequirement]) {
-        (self.collection.index, &self.fields, &self.labels)
+    fn identity(&self) -> impl PartialEq {
+        (self.collection.id, &self.fields, &self.labels, &self.shards)
     }
 }
 

@@ -13,9 +13,9 @@ use crate::collection::Collection;
 const NONE: &str = "<none>";
 
 /// A column after the name. It has either a `path` or is `computed`.
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct Column {
+pub struct Column {
     name: String,
     path: Option<String>,
     computed: Option<Computed>,

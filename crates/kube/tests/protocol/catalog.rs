@@ -1,10 +1,11 @@
 //! Declaring collections, finding them by key, and discovering them.
 
 use serde_json::{Value, json};
-use tidemark_kube::{Catalog, Request, TermKind, decode};
+use tidemark_history::KeyRange;
+use tidemark_kube::{Catalog, Definition, Request, TermKind, decode};
 
 use crate::tables::row_from;
-use crate::{CATALOG, read_from, request};
+use crate::{CATALOG, pods, read_from, request};
 
 fn declare(group: &str, plural: &str, more: &str) -> String {
     format!(
@@ -89,9 +90,101 @@ fn a_declared_collection_has_its_own_fields_and_columns() {
 
 #[test]
 fn a_declaration_replaces_the_built_in_of_its_name() {
-    let catalog = catalog(&declare("", "nodes", "namespaced = false"));
+    let catalog = catalog(&declare("", "nodes", "prefix = 'nodes'"));
     assert_eq!(plural_of(&catalog, "/registry/nodes/n1"), Some("nodes"));
     assert_eq!(plural_of(&catalog, "/registry/minions/n1"), None);
+    assert_eq!(catalog.find("", "v1", "nodes").unwrap().owner_field(), None);
+}
+
+#[test]
+fn the_default_prefix_is_where_kube_apiserver_keeps_the_keys() {
+    for (group, plural, prefix) in [
+        ("", "nodes", "minions"),
+        ("", "endpoints", "services/endpoints"),
+        ("", "replicationcontrollers", "controllers"),
+        ("networking.k8s.io", "ingresses", "ingress"),
+        (
+            "apiextensions.k8s.io",
+            "customresourcedefinitions",
+            "apiextensions.k8s.io/customresourcedefinitions",
+        ),
+        (
+            "apiregistration.k8s.io",
+            "apiservices",
+            "apiregistration.k8s.io/apiservices",
+        ),
+        (
+            "gateway.networking.k8s.io",
+            "gateways",
+            "gateway.networking.k8s.io/gateways",
+        ),
+    ] {
+        let catalog = catalog(&declare(group, plural, ""));
+        let collection = catalog.find(group, "v1", plural).unwrap();
+        assert_eq!(collection.prefix, format!("/registry/{prefix}/"));
+
+        let (right, former) = (
+            format!("/registry/{prefix}/a"),
+            format!("/registry/{plural}/a"),
+        );
+        let check = |keys: &[&String]| {
+            collection
+                .rule_out_misplaced(|range| keys.iter().any(|key| range.contains(key.as_bytes())))
+        };
+        assert_eq!((check(&[]), check(&[&right, &former])), (Ok(()), Ok(())));
+        let hint = check(&[&former]).unwrap_err().message;
+        assert!(hint.contains(&format!("set prefix = {plural:?}")), "{hint}");
+    }
+}
+
+#[test]
+fn keys_of_another_kind_are_not_taken_for_misplaced_ones() {
+    let catalog = catalog(&declare("policy.networking.k8s.io", "networkpolicies", ""));
+    let collection = catalog.find("policy.networking.k8s.io", "v1", "networkpolicies");
+    let has_keys = |range: &KeyRange| range.contains(b"/registry/networkpolicies/a/b");
+    assert_eq!(collection.unwrap().rule_out_misplaced(has_keys), Ok(()));
+}
+
+#[test]
+fn a_built_in_kind_has_the_fields_of_kube_apiserver_without_declaring_them() {
+    let catalog = catalog(
+        "[[collection]]\nplural = 'events'\n[[collection]]\ngroup = 'batch'\nplural = 'jobs'",
+    );
+    for (list, selector, value) in [
+        (
+            "/api/v1/pods",
+            "spec.host=n1",
+            json!({"spec": {"nodeName": "n1"}}),
+        ),
+        (
+            "/api/v1/events",
+            "source=a",
+            json!({"source": {"component": "a"}, "reportingComponent": "b"}),
+        ),
+        (
+            "/api/v1/events",
+            "source=b",
+            json!({"reportingComponent": "b"}),
+        ),
+        (
+            "/apis/batch/v1/jobs",
+            "status.successful=2",
+            json!({"status": {"succeeded": 2}}),
+        ),
+        ("/apis/batch/v1/jobs", "status.successful=0", json!({})),
+    ] {
+        let list = read_from(&catalog, &format!("{list}?fieldSelector={selector}"), "");
+        let decoded = decode(list.collection(), value.to_string().as_bytes());
+        assert!(list.selector.matches(b"", &decoded), "{selector}");
+    }
+}
+
+#[test]
+fn an_id_lasts_across_catalogs_as_long_as_values_are_decoded_alike() {
+    let all = Catalog::of("/registry/", Definition::all_built_in().to_vec()).unwrap();
+    assert_eq!(all.get(pods().id).unwrap().plural, "pods");
+    let changed = catalog("[[collection]]\nplural = 'pods'\nindexed = ['spec.priority']");
+    assert!(changed.get(pods().id).is_none());
 }
 
 #[test]
@@ -207,11 +300,12 @@ fn discovery_leads_a_client_to_every_collection() {
                 &format!("{path}/{}", resource["name"].as_str().unwrap()),
                 "",
             );
-            found.push(list.collection().index);
+            found.push(list.collection().id);
         }
     }
     found.sort_unstable();
-    assert!(found.into_iter().eq(0..7));
+    found.dedup();
+    assert_eq!(found.len(), 7);
     assert_eq!(
         document("/apis/example.com/v1")["resources"][0]["shortNames"],
         json!(["th"])

@@ -4,15 +4,19 @@ mod catalog;
 mod json_model;
 mod object_model;
 mod objects;
+mod protobuf;
+mod protobuf_model;
 mod requests;
 mod responses;
 mod selector_model;
 mod selectors;
+mod shards;
 mod tables;
 
 use std::sync::{Arc, LazyLock};
 
 use serde_json::Value;
+use tidemark_history::{Revision, ValueRef};
 use tidemark_kube::{Catalog, Collection, Read, Request, Status, Stored, decode};
 
 static CATALOG: LazyLock<Catalog> = LazyLock::new(|| Catalog::new("/registry/", "").unwrap());
@@ -44,9 +48,9 @@ fn get(read: &Read, value: &[u8], now: i64) -> Result<Value, Status> {
     let decoded = &decode(read.collection(), value);
     let stored = Stored {
         key: &read.keys.start,
-        value,
+        value: ValueRef::Slice(value),
         decoded,
-        revision: 7,
+        revision: Revision(7),
     };
     let mut body = Vec::new();
     read.renderer().object(&mut body, stored, now)?;

@@ -2,11 +2,14 @@
 //! The fuzzer runs this too.
 
 use std::collections::BTreeSet;
+use std::str::Utf8Chunk;
 use std::sync::Arc;
 
 use serde_json::{Value, json};
+use tidemark_history::{Revision, ValueRef};
 use tidemark_kube::{
-    Collection, Decoded, EventType, Format, IncludeObject, Renderer, Stored, TermKind, decode,
+    Collection, Decoded, EventType, Format, IncludeObject, Renderer, Shape, Stored, TermKind,
+    decode,
 };
 
 /// Panics unless `value`, stored as the pod `shop/web`, is served as the model says.
@@ -15,9 +18,9 @@ pub fn check(pods: &Arc<Collection>, value: &[u8]) {
     let decoded = &decode(pods, value);
     let stored = Stored {
         key,
-        value,
+        value: ValueRef::Slice(value),
         decoded,
-        revision: 7,
+        revision: Revision(7),
     };
     let render = |format| {
         let mut line = Vec::new();
@@ -26,7 +29,12 @@ pub fn check(pods: &Arc<Collection>, value: &[u8]) {
         outcome.ok().map(|()| line)
     };
 
-    let parsed = serde_json::from_slice(value.strip_prefix("\u{feff}".as_bytes()).unwrap_or(value));
+    // tests/protocol/protobuf_model.rs has the model for these.
+    if value.starts_with(b"k8s\0") {
+        return;
+    }
+    let text = as_go_reads_it(value);
+    let parsed = serde_json::from_str(text.strip_prefix('\u{feff}').unwrap_or(&text));
     if parsed.as_ref().is_err_and(is_beyond_serde_json) {
         return;
     }
@@ -35,7 +43,7 @@ pub fn check(pods: &Arc<Collection>, value: &[u8]) {
             !matches!(decoded, Decoded::Object(_)),
             "a bad value was accepted"
         );
-        assert_eq!(render(Format::Object), None);
+        assert_eq!(render(Format::json(Shape::Object)), None);
         return;
     };
 
@@ -53,13 +61,13 @@ pub fn check(pods: &Arc<Collection>, value: &[u8]) {
             .to_vec()
     };
     let parse = |json: Vec<u8>| serde_json::from_slice::<Value>(&json).unwrap();
-    assert_eq!(parse(served(Format::Object)), expected);
+    assert_eq!(parse(served(Format::json(Shape::Object))), expected);
     assert_eq!(
-        parse(served(Format::Metadata))["metadata"],
+        parse(served(Format::json(Shape::Metadata)))["metadata"],
         expected["metadata"]
     );
     assert_eq!(
-        parse(served(Format::Table(IncludeObject::None)))["rows"][0]["cells"][0],
+        parse(served(Format::json(Shape::Table(IncludeObject::None))))["rows"][0]["cells"][0],
         "web"
     );
 
@@ -88,6 +96,26 @@ pub fn check(pods: &Arc<Collection>, value: &[u8]) {
     }
 }
 
+/// With U+FFFD for each byte that is not UTF-8, and for each escaped half of a surrogate pair.
+fn as_go_reads_it(value: &[u8]) -> String {
+    let mended =
+        |chunk: Utf8Chunk| chunk.valid().to_owned() + &"\u{fffd}".repeat(chunk.invalid().len());
+    let text: String = value.utf8_chunks().map(mended).collect();
+    let unit = |text: &str| u16::from_str_radix(text.strip_prefix("\\u")?.get(..4)?, 16).ok();
+    let (mut rest, mut read) = (&*text, String::new());
+    while let Some(first) = rest.chars().next() {
+        let (length, is_kept) = match (unit(rest), rest.get(6..).and_then(unit)) {
+            (Some(0xd800..0xdc00), Some(0xdc00..0xe000)) => (12, true),
+            (Some(0xd800..0xe000), _) => (6, false),
+            _ if rest.starts_with("\\\\") => (2, true),
+            _ => (first.len_utf8(), true),
+        };
+        read += if is_kept { &rest[..length] } else { "\u{fffd}" };
+        rest = &rest[length..];
+    }
+    read
+}
+
 fn is_beyond_serde_json(error: &serde_json::Error) -> bool {
     ["recursion limit", "number out of range"]
         .iter()
@@ -105,6 +133,9 @@ fn as_served(mut object: Value) -> Option<Value> {
     };
     fill(&mut object["kind"], "Pod");
     fill(&mut object["apiVersion"], "v1");
+    if object["kind"] != "Pod" || object["apiVersion"] != "v1" {
+        return None;
+    }
     fill(&mut object["metadata"]["name"], "web");
     fill(&mut object["metadata"]["namespace"], "shop");
     object["metadata"]["resourceVersion"] = json!("7");

@@ -1,19 +1,22 @@
 //! Values that people really store, good and bad.
 
-use tidemark_kube::{Decoded, Defect, Encoding, Format, MAX_NESTING, Renderer, Stored, decode};
+use tidemark_history::{Revision, ValueRef};
+use tidemark_kube::{
+    Catalog, Decoded, Defect, ForeignEncoding, Format, MAX_NESTING, Renderer, Shape, Stored, decode,
+};
 
-use crate::{POD_KEY, get, object_model, pods, read};
+use crate::{POD_KEY, get, object_model, pods, read, read_from};
 
 fn served(value: &str) -> String {
     let (value, mut out) = (value.as_bytes(), Vec::new());
     let stored = Stored {
         key: POD_KEY,
-        value,
+        value: ValueRef::Slice(value),
         decoded: &decode(pods(), value),
-        revision: 7,
+        revision: Revision(7),
     };
-    Renderer::new(pods().clone(), Format::Object)
-        .list_item(&mut out, stored, 0)
+    Renderer::new(pods().clone(), Format::json(Shape::Object))
+        .list_item(&mut out, stored, true, 0)
         .unwrap();
     String::from_utf8(out).unwrap()
 }
@@ -57,39 +60,25 @@ fn a_client_sees_one_revision_and_one_set_of_labels_however_often_the_value_repe
 #[test]
 fn a_bad_value_fails_with_its_key_and_the_cause() {
     let malformed = Decoded::Malformed;
-    let cases: [(&[u8], Decoded, &str); 10] = [
+    let cases: [(&[u8], Decoded, &str); 8] = [
         (b"", malformed(Defect::NotAnObject), "not a JSON object"),
         (b"[{}]", malformed(Defect::NotAnObject), "not a JSON object"),
         (b"{\"a\":1,}", malformed(Defect::Syntax(7)), "byte 7"),
         (b"{} {}", malformed(Defect::Syntax(3)), "byte 3"),
         (
-            b"{\"a\":\"\xff\"}",
-            malformed(Defect::Unicode(6)),
-            "Unicode",
-        ),
-        (
-            br#"{"a":"\ud800"}"#,
-            malformed(Defect::Unicode(6)),
-            "Unicode",
-        ),
-        (
             br#"{"metadata":[]}"#,
             malformed(Defect::Metadata),
             "metadata",
         ),
-        (
-            b"k8s\0\n\x09",
-            Decoded::Foreign(Encoding::Protobuf),
-            "protobuf",
-        ),
+        (b"k8s\0\n\x09", malformed(Defect::Protobuf), "protobuf"),
         (
             b"k8s:enc:aescbc:v1:key1:",
-            Decoded::Foreign(Encoding::Encrypted),
+            Decoded::Foreign(ForeignEncoding::Encrypted),
             "encrypted",
         ),
         (
             b"\xd9\xd9\xf7\xa0",
-            Decoded::Foreign(Encoding::Cbor),
+            Decoded::Foreign(ForeignEncoding::Cbor),
             "CBOR",
         ),
     ];
@@ -132,5 +121,54 @@ fn every_byte_is_judged_the_same_at_every_place_in_a_string() {
             value[6 + place] = byte;
             object_model::check(pods(), &value);
         }
+    }
+}
+
+#[test]
+fn broken_unicode_is_served_and_selected_as_kube_apiserver_reads_it() {
+    let value = b"{\"metadata\":{\"annotations\":{\"a\":\"\\ud83d \\\\ud83d \\ude00\\ud83d\\ude00 \xe2\x82\"}},\
+                  \"spec\":{\"nodeName\":\"n1\"}}";
+    let own = read("/api/v1/pods?fieldSelector=spec.nodeName=n1");
+    assert!(own.selector.matches(POD_KEY, &decode(pods(), value)));
+    let pod = get(&read("/api/v1/namespaces/shop/pods/web"), value, 0).unwrap();
+    assert_eq!(
+        pod["metadata"]["annotations"]["a"],
+        "\u{fffd} \\ud83d \u{fffd}\u{1f600} \u{fffd}\u{fffd}"
+    );
+}
+
+#[test]
+fn an_object_of_another_version_or_kind_fails_those_who_select_it() {
+    for (named, cause) in [
+        (r#""apiVersion":"v2""#, "equivalent-versions"),
+        (r#""kind":"Node""#, "its kind is Node"),
+    ] {
+        let value = format!(r#"{{{named},"spec":{{"nodeName":"n1"}}}}"#).into_bytes();
+        let selects = |node| {
+            let list = read(&format!("/api/v1/pods?fieldSelector=spec.nodeName={node}"));
+            list.selector.matches(POD_KEY, &decode(pods(), &value))
+        };
+        assert!(selects("n1") && !selects("n2"));
+        let status = get(&read("/api/v1/namespaces/shop/pods/web"), &value, 0).unwrap_err();
+        assert_eq!(status.code, 500);
+        assert!(
+            status.message.contains("/registry/pods/shop/web") && status.message.contains(cause),
+            "{status}"
+        );
+    }
+}
+
+#[test]
+fn an_equivalent_version_is_served_as_the_collections_own() {
+    let declared = "[[collection]]\nplural = 'pods'\nequivalent-versions = ['v1beta3']";
+    let catalog = Catalog::new("/registry/", declared).unwrap();
+    let read = read_from(&catalog, "/api/v1/namespaces/shop/pods/web", "");
+    let protobuf = b"k8s\0\x0a\x0e\x0a\x07v1beta3\x12\x03Pod\x12\0";
+    for value in [&br#"{"apiVersion":"v1beta3"}"#[..], protobuf] {
+        assert_eq!(get(&read, value, 0).unwrap()["apiVersion"], "v1");
+        assert!(matches!(
+            decode(pods(), value),
+            Decoded::Malformed(Defect::OtherType(_))
+        ));
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_kube::Freshness::{Any, Consistent, Exact, NotOlderThan};
-use tidemark_kube::{Continue, Format, IncludeObject, Request, Verb, WatchStart};
+use tidemark_kube::{Continue, Encoding, Format, IncludeObject, Request, Shape, Verb, WatchStart};
 
 use crate::{CATALOG, POD_KEY, read, read_from, request};
 
@@ -302,44 +302,48 @@ fn a_token_continues_its_own_list_and_cannot_widen_another() {
 }
 
 #[test]
-fn each_client_gets_the_first_format_it_asks_for_that_is_json() {
+fn each_client_gets_the_first_format_it_asks_for_that_is_served() {
     let as_kind =
         |media: &str, kind: &str| format!("application/{media};as={kind};v=v1;g=meta.k8s.io");
     let (table, partial) = (
         as_kind("json", "Table"),
         as_kind("json", "PartialObjectMetadata"),
     );
+    let in_protobuf = |shape| Format {
+        shape,
+        encoding: Encoding::Protobuf,
+    };
     let protobuf = as_kind("vnd.kubernetes.protobuf", "PartialObjectMetadataList");
     for (query, accept, format) in [
         (
             "",
             "application/vnd.kubernetes.protobuf, */*",
-            Format::Object,
+            in_protobuf(Shape::Object),
         ),
         (
             "",
             "text/html,application/xml;q=0.9,*/*;q=0.8",
-            Format::Object,
+            Format::json(Shape::Object),
         ),
         (
             "",
             &format!("{table},application/json"),
-            Format::Table(IncludeObject::Metadata),
+            Format::json(Shape::Table(IncludeObject::Metadata)),
         ),
         (
             "includeObject=None",
             &table,
-            Format::Table(IncludeObject::None),
+            Format::json(Shape::Table(IncludeObject::None)),
         ),
         (
             "",
             &format!("{table};q=0.5,application/json"),
-            Format::Object,
+            Format::json(Shape::Object),
         ),
         (
             "",
             "application/json;as=Table;v=v1beta1;g=meta.k8s.io,application/json",
-            Format::Object,
+            Format::json(Shape::Object),
         ),
         (
             "",
@@ -347,9 +351,9 @@ fn each_client_gets_the_first_format_it_asks_for_that_is_json() {
                 "{protobuf},{}",
                 as_kind("json", "PartialObjectMetadataList")
             ),
-            Format::Metadata,
+            in_protobuf(Shape::Metadata),
         ),
-        ("watch=1", &partial, Format::Metadata),
+        ("watch=1", &partial, Format::json(Shape::Metadata)),
     ] {
         assert_eq!(
             read_from(&CATALOG, &format!("/api/v1/pods?{query}"), accept).format,
@@ -358,7 +362,7 @@ fn each_client_gets_the_first_format_it_asks_for_that_is_json() {
         );
     }
     for accept in [
-        "application/vnd.kubernetes.protobuf",
+        &*as_kind("vnd.kubernetes.protobuf", "Table"),
         "application/yaml",
         "application/json;q=0",
         &partial,

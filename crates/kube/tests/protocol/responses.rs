@@ -1,8 +1,10 @@
 //! The shapes of lists, events and errors.
 
 use serde_json::{Value, json};
+use tidemark_history::{Revision, ValueRef};
 use tidemark_kube::{
-    Continue, EventType, Format, IncludeObject, ListMeta, Renderer, Status, Stored, decode,
+    Continue, Encoding, EventType, Format, IncludeObject, ListMeta, Renderer, Shape, Status,
+    Stored, decode,
 };
 
 use crate::{POD_KEY, pods};
@@ -12,9 +14,9 @@ fn lines(format: Format, write: impl FnOnce(&mut Renderer, &mut Vec<u8>, Stored)
     let (value, mut out) = (br#"{"spec":{}}"#, Vec::new());
     let stored: Stored = Stored {
         key: POD_KEY,
-        value,
+        value: ValueRef::Slice(value),
         decoded: &decode(pods(), value),
-        revision: 7,
+        revision: Revision(7),
     };
     write(&mut Renderer::new(pods().clone(), format), &mut out, stored);
     str::from_utf8(&out)
@@ -28,21 +30,21 @@ fn lines(format: Format, write: impl FnOnce(&mut Renderer, &mut Vec<u8>, Stored)
 fn a_page_has_its_kind_its_token_and_its_items_in_every_format() {
     let next = Continue::after(1, 9, POD_KEY);
     for (format, kind, item, item_kind) in [
-        (Format::Object, "PodList", "/items/1", "Pod"),
+        (Format::json(Shape::Object), "PodList", "/items/1", "Pod"),
         (
-            Format::Metadata,
+            Format::json(Shape::Metadata),
             "PartialObjectMetadataList",
             "/items/1",
             "PartialObjectMetadata",
         ),
         (
-            Format::Table(IncludeObject::Metadata),
+            Format::json(Shape::Table(IncludeObject::Metadata)),
             "Table",
             "/rows/1/object",
             "PartialObjectMetadata",
         ),
         (
-            Format::Table(IncludeObject::Object),
+            Format::json(Shape::Table(IncludeObject::Object)),
             "Table",
             "/rows/1/object",
             "Pod",
@@ -52,15 +54,15 @@ fn a_page_has_its_kind_its_token_and_its_items_in_every_format() {
             renderer.list_head(
                 out,
                 &ListMeta {
-                    revision: 9,
+                    revision: Revision(9),
                     next: Some(next.clone()),
                     remaining: Some(3),
+                    ..ListMeta::default()
                 },
             );
-            renderer.list_item(out, stored, 0).unwrap();
-            out.push(Renderer::LIST_SEPARATOR);
-            renderer.list_item(out, stored, 0).unwrap();
-            out.extend(Renderer::LIST_TAIL);
+            renderer.list_item(out, stored, true, 0).unwrap();
+            renderer.list_item(out, stored, false, 0).unwrap();
+            out.extend(renderer.list_tail());
         })[0];
         assert_eq!(page["kind"], kind);
         assert_eq!(
@@ -76,9 +78,9 @@ fn a_page_has_its_kind_its_token_and_its_items_in_every_format() {
 
 #[test]
 fn bookmarks_carry_only_a_type_and_a_revision() {
-    let events = lines(Format::Object, |renderer, out, _| {
-        renderer.bookmark(out, 8);
-        renderer.initial_events_end(out, 9);
+    let events = lines(Format::json(Shape::Object), |renderer, out, _| {
+        renderer.bookmark(out, Revision(8));
+        renderer.initial_events_end(out, Revision(9));
     });
     let bookmark = |metadata| json!({"type": "BOOKMARK", "object": {"kind": "Pod", "apiVersion": "v1", "metadata": metadata}});
     let closing =
@@ -92,9 +94,9 @@ fn bookmarks_carry_only_a_type_and_a_revision() {
 #[test]
 fn a_table_watch_sends_its_columns_once() {
     let events = lines(
-        Format::Table(IncludeObject::None),
+        Format::json(Shape::Table(IncludeObject::None)),
         |renderer, out, stored| {
-            renderer.bookmark(out, 6);
+            renderer.bookmark(out, Revision(6));
             renderer.event(out, EventType::Modified, stored, 0).unwrap();
             renderer.event(out, EventType::Deleted, stored, 0).unwrap();
         },
@@ -145,7 +147,7 @@ fn errors_have_the_details_that_clients_branch_on() {
             too_large,
         ),
     ] {
-        let body: Value = serde_json::from_slice(&status.body()).unwrap();
+        let body: Value = serde_json::from_slice(&status.body(Encoding::Json)).unwrap();
         let shown =
             ["kind", "status", "code", "reason", "message", "details"].map(|name| &body[name]);
         assert_eq!(
@@ -157,7 +159,8 @@ fn errors_have_the_details_that_clients_branch_on() {
             details["retryAfterSeconds"]
         );
         assert_eq!(
-            lines(Format::Object, |_, out, _| status.event(out)),
+            lines(Format::json(Shape::Object), |renderer, out, _| renderer
+                .error(out, &status)),
             [json!({"type": "ERROR", "object": body})]
         );
     }

@@ -134,7 +134,7 @@ fn a_malformed_value_has_only_its_key_and_a_foreign_one_could_be_anything() {
         pods(),
         br#"{"metadata":{"labels":{"app":"x"}},"spec":{"nodeName":"n1"}"#,
     );
-    let foreign = decode(pods(), b"k8s\0");
+    let foreign = decode(pods(), b"k8s:enc:");
     for (labels, fields, matches) in [
         ("", "", true),
         ("app!=x", "metadata.name=web,metadata.namespace=shop", true),

@@ -314,7 +314,9 @@ async fn a_node_is_told_the_encoding_of_a_foreign_value_and_not_its_key() {
     let mut watch = node.stream(OWN_PODS).await;
     watch.initial_state().await;
     let store = cluster.stores[0].etcd();
-    let written = store.put(&pod_key("theirs"), "k8s\0\n\t").await;
+    let written = store
+        .put(&pod_key("theirs"), "k8s:enc:aescbc:v1:key:")
+        .await;
     let mut errors = vec![watch.next_change().await["object"].take()];
     let resume = |after: i64| format!("{OWN_PODS}&watch=true&resourceVersion={after}");
     for path in [
@@ -335,7 +337,7 @@ async fn a_node_is_told_the_encoding_of_a_foreign_value_and_not_its_key() {
         assert_eq!(error["code"], 500, "{error}");
         let text = error.to_string();
         assert!(
-            text.contains("protobuf") && !text.contains("theirs"),
+            text.contains("encrypted") && !text.contains("theirs"),
             "{text}"
         );
     }

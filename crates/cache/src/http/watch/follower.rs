@@ -145,9 +145,7 @@ impl Follower {
                     tally.count(revision);
                     failure = tally.is_split().then(|| resume_point::refusal(revision));
                 }
-                Some(change) if !change.is_readable() => {
-                    failure = Some(output.call.unreadable(change.record));
-                }
+                Some(change) if let Err(status) = output.prepare(&change) => failure = Some(status),
                 Some(_) if output.is_full() => return Flow::Defer,
                 Some(change) => {
                     tally.count(revision);
@@ -182,9 +180,7 @@ impl Follower {
             let Some(change) = Change::of(&self.output.call.read, &event) else {
                 continue;
             };
-            if !change.is_readable() {
-                return Err(self.output.call.unreadable(change.record));
-            }
+            self.output.prepare(&change)?;
             self.tally.count(change.revision);
             self.output.write(&change);
         }

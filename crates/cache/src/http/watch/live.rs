@@ -74,7 +74,7 @@ pub fn stream(
                     }
                     Err(Failure::Overtaken(status) | Failure::Other(status)) => {
                         api.metrics.count_refusal(&status);
-                        status.event(&mut follower.output.bytes);
+                        follower.output.error(&status);
                         has_failed = true;
                         continue;
                     }

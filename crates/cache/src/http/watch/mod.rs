@@ -13,7 +13,7 @@ use futures::StreamExt;
 use http::Response;
 use tidemark_history::{Cursor, Revision};
 use tidemark_kube::WatchStart;
-use tidemark_kube::{EventType, Format, Status};
+use tidemark_kube::{EventType, Renderer, Status};
 use tidemark_mirror::selection::{Selection, Unreadable, watch_topic};
 use tidemark_mirror::{Index, Need, Unproven, View};
 use tokio::time::sleep;
@@ -24,7 +24,7 @@ use self::output::Output;
 use super::objects::{Framing, Objects, stored, unix_time};
 use super::resume_point::{FIRST_REVISION, is_resume_point};
 use super::transfers::OpenTransfer;
-use super::{Call, describe, encoding, json};
+use super::{Call, describe, encoding, prepare, response};
 use crate::handoff::Resume;
 use crate::timing::MIN_SILENT_LIFETIME;
 
@@ -33,7 +33,7 @@ pub async fn watch(
     start: WatchStart,
     bookmarks: bool,
 ) -> Result<Response<Body>, Status> {
-    let api = call.api.clone();
+    let (api, renderer) = (call.api.clone(), call.read.renderer());
     let outcome = match start {
         WatchStart::State {
             not_older_than,
@@ -47,8 +47,8 @@ pub async fn watch(
         Err(status) if matches!(status.code, 410 | 504) => {
             api.metrics.count_refusal(&status);
             let mut event = Vec::new();
-            status.event(&mut event);
-            let mut response = json(event);
+            renderer.error(&mut event, &status);
+            let mut response = response(content_type(&renderer), event);
             response.extensions_mut().insert(status);
             Ok(response)
         }
@@ -79,16 +79,18 @@ async fn with_state(
 
     let mut objects = Objects::admit(&call, selection, usize::MAX).await?;
     let mut renderer = call.read.renderer();
+    prepare::all(&objects.selection, &mut renderer).await?;
+    let content_type = content_type(&renderer);
     let (mut head, mut tail) = (Vec::new(), Vec::new());
     // The first event of a table names the columns, so the live renderer must be the one to write it.
-    if let Format::Table(_) = call.read.format
+    if call.read.format.is_table()
         && let Some(first) = objects.selection.take_one().await
     {
         let first = stored(&first, first.mod_revision);
         renderer.event(&mut head, EventType::Added, first, unix_time())?;
     }
     if end_bookmark {
-        renderer.initial_events_end(&mut tail, revision.0);
+        renderer.initial_events_end(&mut tail, revision);
     }
     let is_gzipped = objects.is_gzipped;
     // Boxed, so that its memory is freed for the long life of the watch.
@@ -97,7 +99,7 @@ async fn with_state(
     let output = Output::new(call, renderer, is_gzipped);
     let follower = Follower::new(cursor, output, revision, start);
     let pieces = live::stream(Some(state.boxed()), follower, bookmarks);
-    let mut response = encoding::streamed(transfer, is_gzipped, pieces);
+    let mut response = encoding::streamed(transfer, content_type, is_gzipped, pieces);
     describe(&mut response, revision, passed_over.as_deref());
     Ok(response)
 }
@@ -157,8 +159,14 @@ fn changes_after(
         Start::Resumable | Start::Split => cursor(&call, view, revision),
     };
     let renderer = call.read.renderer();
+    let content_type = content_type(&renderer);
     let follower = Follower::new(cursor, Output::new(call, renderer, false), revision, start);
-    let mut response = encoding::streamed(transfer, false, live::stream(None, follower, bookmarks));
+    let mut response = encoding::streamed(
+        transfer,
+        content_type,
+        false,
+        live::stream(None, follower, bookmarks),
+    );
     describe(&mut response, revision, passed_over.as_deref());
     Ok(response)
 }
@@ -166,18 +174,22 @@ fn changes_after(
 /// Ends a watch before it began, and closes its connection. After a 429 client-go would back off
 /// for seconds, but after this it asks again at once.
 async fn send_on(call: Call, after: Revision, bookmarks: bool, pause: Duration) -> Response<Body> {
-    let mut body = Vec::new();
+    let (renderer, mut body) = (call.read.renderer(), Vec::new());
     if bookmarks {
         // It only repeats the client's own revision, which the next cache will judge.
-        call.read.renderer().bookmark(&mut body, after.0);
+        renderer.bookmark(&mut body, after);
         sleep(pause).await;
     } else {
         sleep(MIN_SILENT_LIFETIME).await;
     }
     call.transfer.connection.close_gracefully();
-    let mut response = json(body);
+    let mut response = response(content_type(&renderer), body);
     describe(&mut response, after, None);
     response
+}
+
+fn content_type(renderer: &Renderer) -> &'static str {
+    renderer.format().encoding.watch_content_type()
 }
 
 fn open_transfer(call: &Call) -> Result<OpenTransfer, Status> {

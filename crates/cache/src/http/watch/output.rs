@@ -1,12 +1,12 @@
 //! Renders a watcher's changes, and holds them until they are sent.
 
 use tidemark_history::Revision;
-use tidemark_kube::{Format, Renderer};
+use tidemark_kube::{Renderer, Status};
 
 use super::change::Change;
 use crate::http::Call;
 use crate::http::blocks::{self, FutureBlock, Style};
-use crate::http::objects::{CHUNK_BYTES, Framing};
+use crate::http::objects::{CHUNK_BYTES, Framing, stored};
 
 pub struct Output {
     pub call: Call,
@@ -50,12 +50,28 @@ impl Output {
         self.large = None;
     }
 
-    /// There must be room: see [`Output::is_full`].
+    /// Fails if `change` cannot be written: its object is unreadable, or does not convert.
+    pub fn prepare(&self, change: &Change) -> Result<(), Status> {
+        if !change.is_readable() {
+            return Err(self.call.unreadable(change.record));
+        }
+        match self
+            .renderer
+            .prepare(stored(change.record, change.revision))
+        {
+            Ok(_) => Ok(()),
+            // The client resumes without listing again, and then gets its second choice of encoding.
+            Err(status) if self.renderer.has_fallback() => Err(self.call.retry_later(status)),
+            Err(status) => Err(status),
+        }
+    }
+
+    /// The change must be prepared, and there must be room: see [`Output::is_full`].
     pub fn write(&mut self, change: &Change) {
-        let (record, format) = (change.record, self.call.read.format);
+        let (record, format) = (change.record, self.renderer.format());
         let framing = Framing::Change(change.kind, change.revision);
         // A table's ages depend on the time, so its events cannot be shared.
-        if record.value.len() > CHUNK_BYTES && !matches!(format, Format::Table(_)) {
+        if record.value.len() > CHUNK_BYTES && !format.is_table() {
             let style = Style {
                 framing,
                 format,
@@ -70,6 +86,10 @@ impl Output {
     }
 
     pub fn bookmark(&mut self, position: Revision) {
-        self.renderer.bookmark(&mut self.bytes, position.0);
+        self.renderer.bookmark(&mut self.bytes, position);
+    }
+
+    pub fn error(&mut self, status: &Status) {
+        self.renderer.error(&mut self.bytes, status);
     }
 }

@@ -120,8 +120,8 @@ async fn a_value_in_another_encoding_fails_its_whole_collection_and_no_other() {
     let (key, selector) = ("/registry/pods/other/b", "fieldSelector=spec.nodeName=n1");
     store.put_pod("a", "n1").await;
     for (value, cause) in [
-        ("k8s\0\n\t", "protobuf"),
-        ("k8s:enc:aescbc:v1:key:", "encrypted"),
+        (&b"\xd9\xd9\xf7\xa0"[..], "CBOR"),
+        (b"k8s:enc:aescbc:v1:key:", "encrypted"),
     ] {
         let mut watch = http
             .watch(&watch_path(store.revision().await, selector))
@@ -159,7 +159,7 @@ async fn a_selective_resume_meets_a_value_in_another_encoding_that_has_healed_si
     let (key, selector) = ("/registry/pods/other/b", "fieldSelector=spec.nodeName=n1");
     let start = store.put_pod("a", "n1").await;
     let updated = store.put_pod("a", "n1").await;
-    let written = store.put(key, "k8s\0\n\t").await;
+    let written = store.put(key, "k8s:enc:aescbc:v1:key:").await;
     // The older events are fetched while the head holds the value.
     cache.restart().await;
     let http = cache.http();

@@ -190,10 +190,7 @@ async fn a_bad_request_gets_a_status_that_names_the_cause() {
     }
     assert_eq!(http.try_send("POST", PODS).await.unwrap().status(), 405);
     expect_status(
-        &http
-            .header("accept", "application/vnd.kubernetes.protobuf")
-            .get(PODS)
-            .await,
+        &http.header("accept", "application/yaml").get(PODS).await,
         406,
     );
 }

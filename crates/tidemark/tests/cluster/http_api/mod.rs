@@ -2,6 +2,7 @@
 
 mod bad_values;
 mod collections;
+mod encodings;
 mod lists;
 mod pages;
 mod split_revisions;

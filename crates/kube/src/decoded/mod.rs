@@ -1,112 +1,70 @@
 //! What is learned from a stored value, once, and kept beside it.
 
-use std::fmt;
+mod defect;
+mod findings;
+mod span;
 
+pub use self::defect::{Defect, ForeignEncoding, OtherType};
+pub(crate) use self::findings::{Findings, Text};
+use self::findings::{Summary, unpack};
+pub(crate) use self::span::Span;
 use crate::collection::{Collection, FieldId};
-use crate::json::{self, Layout};
+use crate::convert::Conversions;
+use crate::format::Encoding;
+use crate::protobuf::envelope::MAGIC;
+use crate::selector::shard_hash;
+use crate::{json, protobuf};
 
 /// Reads what selectors and rendering need from `value`, checking all of it.
 pub fn decode(collection: &Collection, value: &[u8]) -> Decoded {
-    if value.starts_with(b"k8s\0") {
-        Decoded::Foreign(Encoding::Protobuf)
+    let object = if value.starts_with(MAGIC) {
+        match collection.message {
+            Some(message) => protobuf::decode(collection, message, value),
+            None => return Decoded::Foreign(ForeignEncoding::Protobuf),
+        }
     } else if value.starts_with(b"k8s:enc:") {
-        Decoded::Foreign(Encoding::Encrypted)
+        return Decoded::Foreign(ForeignEncoding::Encrypted);
     } else if value.starts_with(b"\xd9\xd9\xf7") {
-        Decoded::Foreign(Encoding::Cbor)
+        return Decoded::Foreign(ForeignEncoding::Cbor);
     } else {
-        json::decode(collection, value).map_or_else(Decoded::Malformed, Decoded::Object)
-    }
+        json::decode(collection, value)
+    };
+    object.map_or_else(Decoded::Malformed, Decoded::Object)
 }
 
 /// The outcome of [`decode`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Decoded {
-    /// A JSON object.
+    /// An object of the collection's kind, in JSON or in protobuf.
     Object(Object),
-    /// Not a usable JSON object. It has no labels and no fields.
+    /// Not such an object. Unless only its type is wrong, it has no labels and no fields.
     Malformed(Defect),
     /// A Kubernetes encoding that is not read here. It could match any selector.
-    Foreign(Encoding),
-}
-
-/// What is wrong with a malformed value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Defect {
-    /// It does not start like a JSON object.
-    #[error("it is not a JSON object")]
-    NotAnObject,
-    /// It breaks JSON's grammar at this offset.
-    #[error("it is not valid JSON at byte {0}")]
-    Syntax(u32),
-    /// It holds invalid UTF-8, or escapes half of a surrogate pair, at this offset.
-    #[error("it is not valid Unicode at byte {0}")]
-    Unicode(u32),
-    /// It is nested more than [`MAX_NESTING`](crate::MAX_NESTING) deep.
-    #[error("it is nested more than {} deep", json::MAX_NESTING)]
-    TooDeep,
-    /// There is nowhere to put its `resourceVersion`.
-    #[error("its metadata is not a JSON object")]
-    Metadata,
-}
-
-/// A Kubernetes storage encoding other than JSON.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Encoding {
-    /// kube-apiserver's default for built-in kinds.
-    Protobuf,
-    /// kube-apiserver's option for custom resources.
-    Cbor,
-    /// Any encoding, encrypted at rest.
-    Encrypted,
-}
-
-impl fmt::Display for Encoding {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(match self {
-            Self::Protobuf => "protobuf",
-            Self::Cbor => "CBOR",
-            Self::Encrypted => "encrypted data",
-        })
-    }
+    Foreign(ForeignEncoding),
 }
 
 /// A valid object's labels and fields, and how to write it out.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Object {
-    /// Packed strings: one for each of the collection's fields, then each label's name and value,
-    /// sorted by name. They are copied out so that testing a selector touches one small
-    /// allocation, not the value.
-    pub(crate) strings: Box<[u8]>,
+    summary: Summary,
     pub(crate) layout: Layout,
+    pub(crate) conversions: Conversions,
 }
 
-/// A length byte with this value is followed by the real length in four bytes.
-const LONG: u8 = u8::MAX;
+/// Where the parts of a value lie that are changed on the way out.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Layout {
+    Json(json::Layout),
+    Protobuf(protobuf::Layout),
+}
 
-/// Appends one string in the form of [`Object::strings`].
-pub(crate) fn pack(strings: &mut Vec<u8>, text: &[u8]) {
-    if text.len() < usize::from(LONG) {
-        strings.push(text.len() as u8);
-    } else {
-        strings.push(LONG);
-        strings.extend_from_slice(&(text.len() as u32).to_le_bytes());
+impl Layout {
+    pub(crate) fn encoding(&self) -> Encoding {
+        match self {
+            Self::Json(_) => Encoding::Json,
+            Self::Protobuf(_) => Encoding::Protobuf,
+        }
     }
-    strings.extend_from_slice(text);
-}
-
-fn unpack(mut strings: &[u8]) -> impl Iterator<Item = &[u8]> {
-    std::iter::from_fn(move || {
-        let (length, rest) = match strings.split_first()? {
-            (&LONG, rest) => {
-                let (length, rest) = rest.split_first_chunk()?;
-                (u32::from_le_bytes(*length) as usize, rest)
-            }
-            (&length, rest) => (usize::from(length), rest),
-        };
-        let text;
-        (text, strings) = rest.split_at(length);
-        Some(text)
-    })
 }
 
 /// An equality that holds for an object, or that a selector demands. Indexes are keyed by these.
@@ -232,10 +190,21 @@ impl Decoded {
         unpack(self.packed())
     }
 
+    /// The hash by which a shard selector places the object. With no uid, it is that of none.
+    pub(crate) fn uid_hash(&self) -> u64 {
+        self.summary()
+            .map_or(shard_hash(b""), |summary| summary.uid_hash)
+    }
+
     fn packed(&self) -> &[u8] {
+        self.summary().map_or(&[], |summary| &summary.strings)
+    }
+
+    fn summary(&self) -> Option<&Summary> {
         match self {
-            Self::Object(object) => &object.strings,
-            _ => &[],
+            Self::Object(object) => Some(&object.summary),
+            Self::Malformed(Defect::OtherType(other)) => Some(&other.summary),
+            _ => None,
         }
     }
 }

@@ -1,0 +1,81 @@
+//! Goes over an answer's objects before any is sent.
+//!
+//! Those stored in the other encoding are converted, so that one which does not convert fails the
+//! request, or changes its encoding, while that is still possible. And a protobuf list starts with
+//! its length, which is added up here from what decoding noted, without reading a value.
+
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use tidemark_kube::{Renderer, Status};
+use tidemark_mirror::Record;
+use tidemark_mirror::selection::{SCAN_STEP, Selection};
+
+use super::objects::stored;
+
+/// Converting this many takes about a millisecond. More are left to the threads for heavy work.
+const MAX_CONVERTED_IN_PLACE: usize = 64;
+
+/// Makes sure that `renderer` can write every match of `selection`, and returns the `item_bytes` of
+/// their list. It may leave `renderer` with the client's second choice of encoding.
+pub async fn all(selection: &Selection, renderer: &mut Renderer) -> Result<usize, Status> {
+    loop {
+        match in_one_encoding(selection, renderer).await {
+            Err(_) if renderer.fall_back() => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+/// The same for a few records.
+pub fn few(records: &[Arc<Record>], renderer: &mut Renderer) -> Result<usize, Status> {
+    loop {
+        match records.iter().map(|record| one(renderer, record)).sum() {
+            Err(_) if renderer.fall_back() => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+fn one(renderer: &Renderer, record: &Record) -> Result<usize, Status> {
+    renderer.prepare(stored(record, record.mod_revision))
+}
+
+async fn in_one_encoding(selection: &Selection, renderer: &Renderer) -> Result<usize, Status> {
+    let (mut bytes, mut tested) = (0, 0);
+    while tested < selection.candidates() && !renderer.needs_no_preparation() {
+        if tested > 0 {
+            tokio::task::yield_now().await;
+        }
+        let (mut unconverted, mut failure) = (Vec::new(), None);
+        tested += selection.look_at(tested..tested + SCAN_STEP, |record| {
+            if record
+                .note
+                .as_ref()
+                .is_some_and(|it| renderer.must_convert(it))
+            {
+                unconverted.push(record.clone());
+            } else {
+                match one(renderer, record) {
+                    Ok(length) => bytes += length,
+                    Err(status) => failure = Some(status),
+                }
+            }
+            failure.is_none()
+        });
+        if let Some(status) = failure {
+            return Err(status);
+        }
+        bytes += convert(unconverted, renderer).await?;
+    }
+    Ok(bytes)
+}
+
+async fn convert(records: Vec<Arc<Record>>, renderer: &Renderer) -> Result<usize, Status> {
+    if records.len() <= MAX_CONVERTED_IN_PLACE {
+        return records.iter().map(|record| one(renderer, record)).sum();
+    }
+    let renderer = renderer.clone();
+    let convert = move || records.par_iter().map(|it| one(&renderer, it)).sum();
+    super::on_other_cores(convert).await
+}

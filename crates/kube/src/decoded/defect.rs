@@ -1,0 +1,54 @@
+//! Why a stored value cannot be served.
+
+use super::findings::Summary;
+use crate::json::MAX_NESTING;
+
+/// What is wrong with a malformed value.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Defect {
+    /// It starts neither like a JSON object nor like one of Kubernetes' other encodings.
+    #[error("it is not a JSON object")]
+    NotAnObject,
+    /// It breaks JSON's grammar at this offset.
+    #[error("it is not valid JSON at byte {0}")]
+    Syntax(u32),
+    /// It holds invalid UTF-8, or escapes half of a surrogate pair, at this offset. Decoding mends
+    /// that in a stored value, so this is only ever said of JSON that is embedded in protobuf.
+    #[error("it is not valid Unicode at byte {0}")]
+    Unicode(u32),
+    /// It is nested more than [`MAX_NESTING`] deep.
+    #[error("it is nested more than {MAX_NESTING} deep")]
+    TooDeep,
+    /// There is nowhere to put its `resourceVersion`.
+    #[error("its metadata is not a JSON object")]
+    Metadata,
+    /// It starts like Kubernetes' protobuf, but is cut short or does not fit its kind.
+    #[error("it is not valid protobuf for its kind")]
+    Protobuf,
+    /// It names another `apiVersion` or `kind` than its collection.
+    #[error(transparent)]
+    OtherType(Box<OtherType>),
+}
+
+/// An object that informers would drop without a word if it were sent to them. It keeps its labels
+/// and fields, so that those who select it get an error and not a short list.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{problem}")]
+pub struct OtherType {
+    pub(super) problem: String,
+    pub(super) summary: Summary,
+}
+
+/// A Kubernetes storage encoding that is not read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ForeignEncoding {
+    /// Protobuf, in a collection whose kind and version are not in the schema table.
+    #[error("protobuf, which is read only for the kinds and versions built into Kubernetes")]
+    Protobuf,
+    /// kube-apiserver's option for custom resources.
+    #[error("CBOR, and only JSON and protobuf are read")]
+    Cbor,
+    /// Any encoding, encrypted at rest.
+    #[error("encrypted data, and only JSON and protobuf are read")]
+    Encrypted,
+}

@@ -1,0 +1,334 @@
+//! How a collection is declared, and what is filled in for the kinds built into Kubernetes.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+use serde::Deserialize;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::catalog::CatalogError;
+use crate::collection::{Collection, CollectionId, Field, FieldId};
+use crate::convert::Converter;
+use crate::json::PathTree;
+use crate::protobuf::{MessageId, Routes};
+use crate::table::{self, Column};
+
+/// The only keys that the etcd API guards. The store knows no collections, so no declaration can
+/// add to them.
+const SECRETS: &str = "/registry/secrets/";
+
+static BUILT_IN: LazyLock<Vec<Definition>> = LazyLock::new(|| {
+    let file = toml::from_str::<File>(include_str!("builtin.toml"));
+    file.expect("the built-in file is valid").collection
+});
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    #[serde(default)]
+    collection: Vec<Definition>,
+}
+
+/// One collection as a collections file declares it. docs/collections.md describes each key.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "kebab-case", default)]
+pub struct Definition {
+    /// API group; empty for the core group.
+    pub group: String,
+    /// The version that is served.
+    pub version: String,
+    /// The objects' kind.
+    pub kind: String,
+    /// The name in URLs.
+    pub plural: String,
+    /// Where its keys lie below the root, if not where kube-apiserver keeps them.
+    pub prefix: Option<String>,
+    /// Whether keys hold a namespace. They do, unless Kubernetes' own kind of this name has none.
+    pub namespaced: Option<bool>,
+    /// Other versions of the group whose stored objects are served as `version`, unchanged.
+    pub equivalent_versions: Vec<String>,
+    /// For kubectl.
+    pub short_names: Vec<String>,
+    /// For kubectl.
+    pub categories: Vec<String>,
+    /// The fields that a selector may name.
+    pub selectable: Vec<String>,
+    /// Further such fields, which are also indexed.
+    pub indexed: Vec<String>,
+    /// What a field reads as in an object that lacks it.
+    pub defaults: BTreeMap<String, String>,
+    /// Where a field lies in the object, if its name does not say so.
+    pub paths: BTreeMap<String, String>,
+    /// The field that stands in for another when that one is empty.
+    pub fallbacks: BTreeMap<String, String>,
+    /// Further names for fields.
+    pub aliases: BTreeMap<String, String>,
+    /// The field that names an object's node.
+    pub owner: Option<String>,
+    /// Whether every node may read all of it.
+    pub shared: bool,
+    /// The columns of kubectl's table.
+    pub columns: Vec<Column>,
+}
+
+impl Definition {
+    /// A kind with nothing special about it, such as one that discovery reported. If it is built
+    /// into Kubernetes, the catalog fills in its prefix and its selectable fields.
+    pub fn new(group: &str, version: &str, kind: &str, plural: &str, namespaced: bool) -> Self {
+        Self {
+            group: group.into(),
+            version: version.into(),
+            kind: kind.into(),
+            plural: plural.into(),
+            namespaced: Some(namespaced),
+            ..Self::default()
+        }
+    }
+
+    /// The declarations in a collections file.
+    pub fn parse_all(toml: &str) -> Result<Vec<Self>, CatalogError> {
+        Ok(toml::from_str::<File>(toml)?.collection)
+    }
+
+    /// Every resource that kube-apiserver stores, each under one name. No two prefixes overlap.
+    pub fn all_built_in() -> &'static [Self] {
+        &BUILT_IN
+    }
+
+    /// The one of those with this group and plural.
+    pub fn built_in(group: &str, plural: &str) -> Option<&'static Self> {
+        BUILT_IN.iter().find(|it| it.resource() == (group, plural))
+    }
+
+    pub(crate) fn resource(&self) -> (&str, &str) {
+        (&self.group, &self.plural)
+    }
+
+    /// Fills in what Kubernetes has fixed for a built-in resource. Who may read it is not among that.
+    pub(crate) fn completed(mut self) -> Self {
+        let Some(known) = Self::built_in(&self.group, &self.plural).cloned() else {
+            return self;
+        };
+        for (own, known) in [
+            (&mut self.version, known.version),
+            (&mut self.kind, known.kind),
+        ] {
+            if own.is_empty() {
+                *own = known;
+            }
+        }
+        for (own, known) in [
+            (&mut self.short_names, known.short_names),
+            (&mut self.categories, known.categories),
+        ] {
+            if own.is_empty() {
+                *own = known;
+            }
+        }
+        for (own, known) in [
+            (&mut self.defaults, known.defaults),
+            (&mut self.paths, known.paths),
+            (&mut self.fallbacks, known.fallbacks),
+            (&mut self.aliases, known.aliases),
+        ] {
+            *own = known.into_iter().chain(std::mem::take(own)).collect();
+        }
+        if self.columns.is_empty() {
+            self.columns = known.columns;
+        }
+        self.indexed.extend(known.indexed);
+        self.selectable.extend(known.selectable);
+        self.namespaced = self.namespaced.or(known.namespaced);
+        self
+    }
+
+    /// The key prefix below the root. The default is where kube-apiserver keeps the resource.
+    pub(crate) fn full_prefix(&self) -> String {
+        let known = Self::built_in(&self.group, &self.plural);
+        match self
+            .prefix
+            .as_ref()
+            .or(known.and_then(|known| known.prefix.as_ref()))
+        {
+            Some(prefix) => format!("{}/", prefix.trim_end_matches('/')),
+            // The group of a custom resource always has a dot.
+            None if known.is_some() || !self.group.contains('.') => format!("{}/", self.plural),
+            None => format!("{}/{}/", self.group, self.plural),
+        }
+    }
+
+    /// The default prefix of version 0.1, unless it is today's or holds another of Kubernetes' kinds.
+    pub(crate) fn former_prefix(&self) -> Option<String> {
+        let former = format!("{}/", self.plural);
+        let was_default = !self.group.contains('.') || self.group.ends_with(".k8s.io");
+        let is_taken =
+            |known: &Self| known.plural == self.plural && known.full_prefix().starts_with(&former);
+        (was_default
+            && self.prefix.is_none()
+            && self.full_prefix() != former
+            && !BUILT_IN.iter().any(is_taken))
+        .then_some(former)
+    }
+
+    /// `former_prefix` is left out by the catalog if another of its collections lies there.
+    pub(crate) fn build(
+        &self,
+        root: &str,
+        index: usize,
+        former_prefix: Option<String>,
+    ) -> Result<Collection, String> {
+        self.check_names()?;
+        let under_root = |prefix: &str| format!("{}/{prefix}", root.trim_end_matches('/'));
+        let prefix = self.full_prefix();
+        if prefix.starts_with('/') {
+            return Err(format!(
+                "prefix must be relative to {root:?}, and not empty"
+            ));
+        }
+        let named_secret = prefix.starts_with("secrets/") || self.resource() == ("", "secrets");
+        let prefix = under_root(&prefix);
+        if named_secret && !prefix.starts_with(SECRETS) {
+            return Err(format!(
+                "secrets must lie under {SECRETS:?}: any reader can get {prefix:?} over etcd v3"
+            ));
+        }
+        if named_secret && self.shared {
+            return Err("secrets cannot be shared".into());
+        }
+        let api_version = self.api_version(&self.version);
+        let equivalents = self
+            .equivalent_versions
+            .iter()
+            .filter(|it| **it != self.version);
+        let equivalent_api_versions: Vec<_> = equivalents.map(|it| self.api_version(it)).collect();
+        let message = MessageId::of_kind(&api_version, &self.kind);
+        let fields = self.fields(message)?;
+        let paths = || fields.iter().map(|field| field.path.as_str());
+        let namespaced = self.namespaced.unwrap_or(true);
+        let identity = serde_json::json!([
+            [&prefix, &api_version, &self.kind],
+            namespaced,
+            equivalent_api_versions,
+            Vec::from_iter(fields.iter().map(|it| (
+                &it.name,
+                &it.path,
+                it.fallback,
+                it.indexed,
+                &it.default
+            ))),
+        ]);
+        Ok(Collection {
+            index,
+            id: CollectionId(xxh3_64(identity.to_string().as_bytes())),
+            group: self.group.clone(),
+            version: self.version.clone(),
+            kind: self.kind.clone(),
+            plural: self.plural.clone(),
+            // Decided by the keys alone, so that no other name or root lifts the guard.
+            secret: prefix.starts_with(SECRETS) || SECRETS.starts_with(&prefix),
+            prefix,
+            former_prefix: former_prefix
+                .map(|it| (it.trim_end_matches('/').into(), under_root(&it))),
+            namespaced,
+            shared: self.shared,
+            api_version,
+            equivalent_api_versions,
+            short_names: self.short_names.clone(),
+            categories: self.categories.clone(),
+            owner: self
+                .owner
+                .as_ref()
+                .and_then(|name| FieldId::find(&fields, name)),
+            aliases: self.resolve_aliases(&fields)?,
+            paths: PathTree::new(paths())?,
+            message,
+            routes: message.and_then(|message| Routes::new(message, paths().enumerate())),
+            fields,
+            columns: table::complete_columns(&self.columns)?,
+            converter: Converter::default(),
+        })
+    }
+
+    fn api_version(&self, version: &str) -> String {
+        match self.group.as_str() {
+            "" => version.into(),
+            group => format!("{group}/{version}"),
+        }
+    }
+
+    /// These names go into URLs and JSON unescaped.
+    fn check_names(&self) -> Result<(), String> {
+        let plain = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'.' || byte == b'-';
+        let names = [
+            ("group", &self.group),
+            ("version", &self.version),
+            ("kind", &self.kind),
+            ("plural", &self.plural),
+        ];
+        let equivalents = self.equivalent_versions.iter();
+        for (key, name) in names
+            .into_iter()
+            .chain(equivalents.map(|it| ("equivalent version", it)))
+        {
+            if name.is_empty() && key != "group" {
+                return Err(format!("{key} is missing"));
+            }
+            if !name.bytes().all(plain) {
+                return Err(format!(
+                    "{key} {name:?} must consist of letters, digits, '.' and '-'"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn fields(&self, message: Option<MessageId>) -> Result<Vec<Field>, String> {
+        // Every node selects by the owner field, so it is always indexed.
+        let indexed = self
+            .owner
+            .iter()
+            .chain(&self.indexed)
+            .map(|name| (name, true));
+        let selectable = self.selectable.iter().map(|name| (name, false));
+        let mut fields = Vec::new();
+        for (name, indexed) in indexed.chain(selectable) {
+            if FieldId::find(&fields, name).is_none() {
+                let path = self.paths.get(name).unwrap_or(name);
+                fields.push(Field {
+                    name: name.clone(),
+                    path: path.clone(),
+                    fallback: None,
+                    route: message.and_then(|it| Routes::new(it, [(0, path.as_str())].into_iter())),
+                    indexed,
+                    default: self.defaults.get(name).cloned().unwrap_or_default(),
+                });
+            }
+        }
+        for (key, names) in [("defaults", &self.defaults), ("paths", &self.paths)] {
+            for name in names.keys() {
+                position(&fields, key, name)?;
+            }
+        }
+        for (name, other) in &self.fallbacks {
+            let own = position(&fields, "fallbacks", name)?;
+            fields[own].fallback = Some(position(&fields, "fallbacks", other)?);
+        }
+        Ok(fields)
+    }
+
+    fn resolve_aliases(&self, fields: &[Field]) -> Result<Vec<(String, FieldId)>, String> {
+        let resolve = |(alias, name): (&String, &String)| {
+            Ok((
+                alias.clone(),
+                FieldId::Declared(position(fields, "aliases", name)?),
+            ))
+        };
+        self.aliases.iter().map(resolve).collect()
+    }
+}
+
+/// The position of the field `name`, which the setting `key` refers to.
+fn position(fields: &[Field], key: &str, name: &str) -> Result<usize, String> {
+    let found = fields.iter().position(|field| field.name == name);
+    found.ok_or_else(|| format!("{key} names {name:?}, which is not a declared field"))
+}

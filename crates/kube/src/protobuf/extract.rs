@@ -1,0 +1,104 @@
+//! Checks a stored value, and collects its labels, fields and layout.
+
+use super::layout::{Layout, METADATA, NAME, NAMESPACE, RESOURCE_VERSION};
+use super::wire::{self, Reader};
+use super::{MessageId, Routes, check, envelope, to_json};
+use crate::collection::Collection;
+use crate::decoded::{self, Defect, Findings, Object, Span, Text};
+use crate::json;
+
+const UID: usize = 5;
+const LABELS: usize = 11;
+
+/// `value` starts with the magic bytes, and `message` is that of the collection's kind.
+pub(crate) fn decode(
+    collection: &Collection,
+    message: MessageId,
+    value: &[u8],
+) -> Result<Object, Defect> {
+    let (named, object) = envelope::open(value)?;
+    let json;
+    let mut found = Findings::new(collection);
+    (found.api_version, found.kind) = (named.api_version.into(), named.kind.into());
+    let layout = read_metadata(value, object, &mut found)?;
+    let fields = match (check::check(message, object), &collection.routes) {
+        (Err(invalid), _) => Err(invalid.into()),
+        (Ok(()), Some(routes)) => routes.follow(object, &mut found.fields).map_err(Into::into),
+        (Ok(()), None) => {
+            json = to_json(message, object).map_err(|_| Defect::Protobuf)?;
+            json::read_fields(collection, &json).map(|fields| found.fields = fields)
+        }
+    };
+    // An object of another kind or version may well not fit the schema. Its type is the cause.
+    found.require_type(collection)?;
+    fields?;
+    Ok(found.into_object(collection, decoded::Layout::Protobuf(layout)))
+}
+
+/// Checks a value that we made ourselves, and finds only its layout.
+pub(crate) fn decode_layout(message: MessageId, value: &[u8]) -> Result<Layout, Defect> {
+    let (_, object) = envelope::open(value)?;
+    check::check(message, object)?;
+    read_metadata(value, object, &mut Findings::default())
+}
+
+/// The one field that `routes` lead to. Nothing is checked that lies off the way there.
+pub(crate) fn read_field<'a>(routes: &Routes, value: &'a [u8]) -> Result<Option<Text<'a>>, Defect> {
+    let mut found = [None];
+    routes.follow(envelope::open(value)?.1, &mut found)?;
+    let [field] = found;
+    Ok(field)
+}
+
+fn read_metadata<'a>(
+    value: &[u8],
+    object: &'a [u8],
+    found: &mut Findings<'a>,
+) -> Result<Layout, Defect> {
+    let span = |part: &[u8]| Span::within(value, part);
+    let (metadata_field, metadata) = only_metadata(object)?;
+    let mut resource_version = None;
+    let (mut has_name, mut has_namespace) = (false, false);
+    let mut reader = Reader(metadata);
+    while let (before, Some((number, payload))) = (reader.0, reader.field()?) {
+        match number {
+            NAME => has_name = !payload.is_zero(),
+            NAMESPACE => has_namespace = !payload.is_zero(),
+            UID => found.uid = payload.bytes()?.into(),
+            RESOURCE_VERSION if resource_version.is_some() => return Err(Defect::Protobuf),
+            RESOURCE_VERSION => resource_version = Some(&before[..before.len() - reader.0.len()]),
+            LABELS => {
+                let [name, value] = wire::first_strings(payload.bytes()?)?;
+                found.labels.push((name.into(), Some(value.into())));
+            }
+            _ => {}
+        }
+    }
+    // As in Go, the last of several entries with one name counts.
+    if !found.labels.is_sorted_by(|a, b| a.0 < b.0) {
+        found.labels.reverse();
+        found.labels.sort_by(|a, b| a.0.cmp(&b.0));
+        found.labels.dedup_by(|a, b| a.0 == b.0);
+    }
+    Ok(Layout {
+        object: span(object),
+        metadata_field: span(metadata_field),
+        metadata: span(metadata),
+        resource_version: span(resource_version.unwrap_or(reader.0)),
+        has_name,
+        has_namespace,
+    })
+}
+
+/// The whole field of the metadata and its payload; both are empty if there is none. A second one
+/// could show a client another revision or other labels than ours, and no encoder writes that.
+fn only_metadata(object: &[u8]) -> Result<(&[u8], &[u8]), Defect> {
+    let (mut reader, mut metadata) = (Reader(object), None);
+    while let (before, Some((number, payload))) = (reader.0, reader.field()?) {
+        let field = &before[..before.len() - reader.0.len()];
+        if number == METADATA && metadata.replace((field, payload.bytes()?)).is_some() {
+            return Err(Defect::Protobuf);
+        }
+    }
+    Ok(metadata.unwrap_or((&object[..0], &object[..0])))
+}

@@ -1,0 +1,265 @@
+//! Converts an object from protobuf to the JSON that Go writes for it.
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use time::OffsetDateTime;
+
+use super::Mismatch;
+use super::schema::{Count, Field, Form, Message, MessageId, Type};
+use super::wire::{self, Payload, Reader};
+use crate::json;
+
+type Outcome<T = ()> = Result<T, Mismatch>;
+
+/// The JSON of `object`, without `kind` and `apiVersion`. It must have passed the check of its
+/// message, which bounds how deep it nests.
+pub(crate) fn to_json(message: MessageId, object: &[u8]) -> Outcome<Vec<u8>> {
+    let mut writer = Writer {
+        out: Vec::with_capacity(object.len() * 2 + 64),
+        found: Vec::with_capacity(256),
+    };
+    writer.object(message.get(), object)?;
+    Ok(writer.out)
+}
+
+struct Writer<'a> {
+    out: Vec<u8>,
+    /// A slot for each field of each message that is being written, outermost first. JSON has the
+    /// fields in another order than protobuf, so a message's are all found before any is written.
+    found: Vec<Option<Found<'a>>>,
+}
+
+#[derive(Clone, Copy)]
+struct Found<'a> {
+    /// Of a list or a map the first element, and otherwise the occurrence that counts.
+    payload: Payload<'a>,
+    /// How many further elements there are, somewhere in `rest`.
+    further: usize,
+    rest: Reader<'a>,
+}
+
+impl<'a> Writer<'a> {
+    fn object(&mut self, message: &'static Message, bytes: &'a [u8]) -> Outcome {
+        self.out.push(b'{');
+        // kube-apiserver gives a stateful set's claim templates their type when it writes JSON.
+        if !self.found.is_empty() && message.name == "core/v1.PersistentVolumeClaim" {
+            self.out
+                .extend_from_slice(br#""kind":"PersistentVolumeClaim","apiVersion":"v1","#);
+        }
+        self.members(message, bytes)?;
+        self.close(b'}');
+        Ok(())
+    }
+
+    /// Every member and element is written with a comma after it. This takes back the last one.
+    fn close(&mut self, bracket: u8) {
+        self.out.pop_if(|last| *last == b',');
+        self.out.push(bracket);
+    }
+
+    fn members(&mut self, message: &'static Message, bytes: &'a [u8]) -> Outcome {
+        let first = self.find_fields(message, bytes)?;
+        for (position, field) in message.fields.iter().enumerate() {
+            self.member(field, self.found[first + position])
+                .map_err(|mismatch| mismatch.within(field.name))?;
+        }
+        self.found.truncate(first);
+        Ok(())
+    }
+
+    /// Fills a slot for each field of `message`, and returns where these begin.
+    fn find_fields(&mut self, message: &'static Message, bytes: &'a [u8]) -> Outcome<usize> {
+        let (first, mut rest) = (self.found.len(), Reader(bytes));
+        self.found.resize(first + message.fields.len(), None);
+        while let Some((number, payload)) = rest.field()? {
+            let Some(position) = message.position(number) else {
+                // Numbers are never used again, so a gap is a field that was retired. Older
+                // releases wrote those even when they held nothing.
+                if number < message.by_number.len() && payload.is_zero() {
+                    continue;
+                }
+                return Err(unknown(message, number));
+            };
+            let field = &message.fields[position];
+            match (&mut self.found[first + position], field.count, field.kind) {
+                (Some(found), Count::List | Count::Map, _) => found.further += 1,
+                (Some(_), _, Type::Message(_)) => {
+                    return Err(Mismatch::new(format!("{} is given twice", field.name)));
+                }
+                (slot, ..) => {
+                    *slot = Some(Found {
+                        payload,
+                        further: 0,
+                        rest,
+                    });
+                }
+            }
+        }
+        Ok(first)
+    }
+
+    fn member(&mut self, field: &Field, found: Option<Found<'a>>) -> Outcome {
+        let payload = found.map_or(zero(field.kind), |found| found.payload);
+        if let Some(inlined) = field.inlined() {
+            return self.members(inlined.get(), payload.bytes()?);
+        }
+        let is_empty = match field.count {
+            Count::Value => payload.is_zero(),
+            _ => found.is_none(),
+        };
+        if field.is_optional && is_empty {
+            return Ok(());
+        }
+        self.out.push(b'"');
+        self.out.extend_from_slice(field.name.as_bytes());
+        self.out.extend_from_slice(b"\":");
+        match (found, field.count) {
+            (Some(found), Count::List) => self.elements(field, found, *b"[]")?,
+            (Some(found), Count::Map) => self.elements(field, found, *b"{}")?,
+            (Some(_), _) => self.value(field.kind, payload)?,
+            (None, Count::Value) if field.kind != Type::Bytes => self.value(field.kind, payload)?,
+            (None, _) => self.out.extend_from_slice(b"null"),
+        }
+        self.out.push(b',');
+        Ok(())
+    }
+
+    fn elements(&mut self, field: &Field, mut found: Found<'a>, [open, close]: [u8; 2]) -> Outcome {
+        self.out.push(open);
+        self.element(field.kind, found.payload)?;
+        while found.further > 0
+            && let Some((number, payload)) = found.rest.field()?
+        {
+            if number == field.number {
+                self.element(field.kind, payload)?;
+                found.further -= 1;
+            }
+        }
+        self.close(close);
+        Ok(())
+    }
+
+    fn element(&mut self, kind: Type, payload: Payload<'a>) -> Outcome {
+        if let (true, Payload::Bytes(packed)) = (kind.is_varint(), payload) {
+            let mut packed = Reader(packed);
+            while !packed.0.is_empty() {
+                self.element(kind, Payload::Varint(packed.varint()?))?;
+            }
+        } else {
+            self.value(kind, payload)?;
+            self.out.push(b',');
+        }
+        Ok(())
+    }
+
+    fn value(&mut self, kind: Type, payload: Payload<'a>) -> Outcome {
+        let out = &mut self.out;
+        match kind {
+            Type::String => json::write_string(out, payload.bytes()?),
+            Type::Bytes => json::write_string(out, STANDARD.encode(payload.bytes()?).as_bytes()),
+            Type::Bool => json::write(out, &(payload.varint()? != 0)),
+            Type::Int32 => json::write(out, &(payload.varint()? as i32)),
+            Type::Int64 => json::write(out, &(payload.varint()? as i64)),
+            Type::Message(message) => return self.message(message.get(), payload.bytes()?),
+        }
+        Ok(())
+    }
+
+    fn message(&mut self, message: &'static Message, bytes: &'a [u8]) -> Outcome {
+        match message.form {
+            Form::Object => self.object(message, bytes)?,
+            Form::Entry => {
+                let [name, value] = self.parts(message, bytes)?;
+                self.value(Type::String, name)?;
+                self.out.push(b':');
+                self.value(message.fields[1].kind, value)?;
+            }
+            Form::Time | Form::MicroTime | Form::RawJson if bytes.is_empty() => {
+                self.out.extend_from_slice(b"null");
+            }
+            Form::Time | Form::MicroTime => {
+                let [seconds, nanos] = self.parts(message, bytes)?;
+                let nanos = (message.form == Form::MicroTime).then_some(nanos.varint()? as i32);
+                write_time(&mut self.out, seconds.varint()? as i64, nanos)?;
+            }
+            Form::Quantity => match self.parts(message, bytes)? {
+                [Payload::Bytes([])] => self.out.extend_from_slice(b"\"0\""),
+                [text] => self.value(Type::String, text)?,
+            },
+            Form::IntOrString => match self.parts(message, bytes)? {
+                [Payload::Varint(0), number, _] => self.value(Type::Int32, number)?,
+                [Payload::Varint(1), _, text] => self.value(Type::String, text)?,
+                _ => return Err(Mismatch::new("it is neither a number nor a string")),
+            },
+            Form::RawJson => match self.parts(message, bytes)?.map(Payload::bytes) {
+                [Ok([])] => self.out.extend_from_slice(b"null"),
+                [raw] => {
+                    json::require_one_value(raw?)?;
+                    self.out.extend_from_slice(raw?);
+                }
+            },
+            Form::Strings if bytes.is_empty() => self.out.extend_from_slice(b"[]"),
+            Form::Strings => {
+                let first = self.find_fields(message, bytes)?;
+                let found = self.found.drain(first..).next().flatten();
+                self.elements(&message.fields[0], found.ok_or(wire::Invalid)?, *b"[]")?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The payloads of a message whose fields are numbered 1 to `N`. An absent one is zero.
+    fn parts<const N: usize>(
+        &self,
+        message: &Message,
+        bytes: &'a [u8],
+    ) -> Outcome<[Payload<'a>; N]> {
+        let mut parts = std::array::from_fn(|position| zero(message.fields[position].kind));
+        let mut reader = Reader(bytes);
+        while let Some((number, payload)) = reader.field()? {
+            let part = parts.get_mut(number - 1);
+            *part.ok_or_else(|| unknown(message, number))? = payload;
+        }
+        Ok(parts)
+    }
+}
+
+fn zero(kind: Type) -> Payload<'static> {
+    if kind.is_varint() {
+        Payload::Varint(0)
+    } else {
+        Payload::Bytes(&[])
+    }
+}
+
+fn unknown(message: &Message, number: usize) -> Mismatch {
+    Mismatch::new(format!(
+        "field {number} of {} is unknown to this version of Tidemark",
+        message.name
+    ))
+}
+
+/// RFC 3339 in UTC. With `nanos` it has exactly six decimals.
+fn write_time(out: &mut Vec<u8>, seconds: i64, nanos: Option<i32>) -> Outcome {
+    let time = OffsetDateTime::from_unix_timestamp(seconds)
+        .ok()
+        .filter(|time| time.year() >= 0 && (0..1_000_000_000).contains(&nanos.unwrap_or(0)))
+        .ok_or_else(|| Mismatch::new("the time is out of range"))?;
+    let ((year, month, day), (hour, minute, second)) = (time.to_calendar_date(), time.to_hms());
+    let mut part = |separator: u8, number: u32, digits: u32| {
+        out.push(separator);
+        let digit = |place| b'0' + (number / 10_u32.pow(place) % 10) as u8;
+        out.extend((0..digits).rev().map(digit));
+    };
+    part(b'"', year as u32, 4);
+    part(b'-', month as u32, 2);
+    part(b'-', day.into(), 2);
+    part(b'T', hour.into(), 2);
+    part(b':', minute.into(), 2);
+    part(b':', second.into(), 2);
+    if let Some(nanos) = nanos {
+        part(b'.', nanos as u32 / 1000, 6);
+    }
+    out.extend_from_slice(b"Z\"");
+    Ok(())
+}
