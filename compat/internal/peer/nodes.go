@@ -103,7 +103,7 @@ func Tuned(server cluster.Node, memoryShare float64) cluster.Node {
 		"--shutdown-send-retry-after",
 		"--etcd-count-metric-poll-period=0",
 		"--runtime-config=api/all=false,api/v1=true,apiregistration.k8s.io/v1=true,apiextensions.k8s.io/v1=true,"+
-			"coordination.k8s.io/v1=true,discovery.k8s.io/v1=true,networking.k8s.io/v1=true",
+			"admissionregistration.k8s.io/v1=true,coordination.k8s.io/v1=true,discovery.k8s.io/v1=true,networking.k8s.io/v1=true",
 		"--disable-admission-plugins=MutatingAdmissionWebhook,ValidatingAdmissionWebhook,ValidatingAdmissionPolicy,"+
 			"MutatingAdmissionPolicy,Priority,RuntimeClass,DefaultStorageClass,DefaultIngressClass,PersistentVolumeClaimResize",
 	)
