@@ -62,9 +62,9 @@ impl Target {
         Ok(Self {
             secure,
             host: authority.host().to_owned(),
-            port: authority
-                .port_u16()
-                .with_context(|| format!("{text:?} needs a port from 0 to 65535"))?,
+            port: authority.port_u16().with_context(|| {
+                format!("{text:?} needs a port from 0 to 65535, as in HOST:PORT")
+            })?,
         })
     }
 

@@ -74,7 +74,7 @@ pub fn verify<F: Read + Seek>(mut file: F) -> anyhow::Result<BufReader<F>> {
         .read_to_end(&mut magic)?;
     ensure!(
         magic == MAGIC,
-        "it is not a Tidemark backup, or a newer Tidemark wrote it"
+        "it is not a Tidemark backup, or a newer Tidemark wrote it (for an etcd's data, see `tidemark import`)"
     );
 
     file.rewind()?;

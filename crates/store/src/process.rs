@@ -52,7 +52,7 @@ pub struct Options {
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct Seat {
     /// This member's name in --members
-    #[arg(long, default_value = "store-1")]
+    #[arg(long, default_value = "store-1", value_parser = parse_name)]
     name: String,
     /// Every member, this one included [default: this member alone, at --listen]
     #[arg(long, value_name = "NAME=URL,..", value_delimiter = ',', value_parser = parse_member)]
@@ -93,19 +93,29 @@ impl Seat {
     }
 }
 
+fn parse_name(text: &str) -> anyhow::Result<String> {
+    ensure!(!text.trim().is_empty(), "a member needs a name");
+    Ok(text.trim().to_owned())
+}
+
 fn parse_member(text: &str) -> anyhow::Result<(String, String)> {
-    let (name, url) = text
-        .split_once('=')
-        .map(|(name, url)| (name.trim(), url))
-        .filter(|(name, _)| !name.is_empty())
-        .context("expected NAME=URL")?;
-    Ok((name.to_owned(), parse_url(url)?))
+    let (name, url) = text.split_once('=').context("expected NAME=URL")?;
+    Ok((parse_name(name)?, parse_url(url)?))
 }
 
 /// Runs a member until `shutdown`, or until it must stop by itself.
 pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Result<()> {
     // Caught, this signal becomes a write error that is reported like any other full disk.
     let _file_too_large = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
+    // To etcd, a zero here asks for the default or for no limit. Taken at its word, it is the opposite.
+    ensure!(
+        options.quota_bytes.as_u64() > 0,
+        "--quota-bytes 0 would refuse every write: leave it out for the default"
+    );
+    ensure!(
+        !options.history_age.is_zero() && options.history_bytes.as_u64() > 0,
+        "a --history-age or --history-bytes of 0 would keep no history: to keep more, give a large value"
+    );
     let security = options.security.load()?;
     let listener = security.bind(&options.listen)?;
     let own_url = format!("{}://{}", security.scheme(), listener.local_addr());

@@ -10,7 +10,10 @@ use tracing_subscriber::prelude::*;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Format {
+    /// Lines for people to read
+    #[value(alias = "console")]
     Text,
+    /// One JSON object on each line
     Json,
 }
 
@@ -27,7 +30,13 @@ pub struct Logging {
     )]
     log_level: Targets,
     /// How to write each log line
-    #[arg(long, global = true, value_name = "FORMAT", default_value = "text")]
+    #[arg(
+        long,
+        global = true,
+        value_name = "FORMAT",
+        default_value = "text",
+        ignore_case = true
+    )]
     log_format: Format,
 }
 

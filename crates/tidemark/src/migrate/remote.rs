@@ -45,6 +45,14 @@ pub struct EtcdArgs {
 
 impl EtcdArgs {
     pub async fn connect(self) -> anyhow::Result<Remote> {
+        let is_secure = self
+            .etcd_servers
+            .iter()
+            .any(|url| url.starts_with("https:"));
+        anyhow::ensure!(
+            !is_secure || self.etcd_cafile.is_some(),
+            "an https address needs --etcd-cafile"
+        );
         let security = SecurityArgs {
             ca: self.etcd_cafile,
             cert: self.etcd_certfile,

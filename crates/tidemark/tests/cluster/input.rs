@@ -147,3 +147,20 @@ async fn probes_need_no_certificate_and_a_monitors_reads_no_object() {
         .await;
     assert_eq!(pods.status, 403);
 }
+
+#[tokio::test]
+async fn a_zero_that_means_no_limit_to_etcd_is_refused_by_name() {
+    let data = tempfile::tempdir().unwrap();
+    for flag in ["--quota-bytes", "--history-age", "--history-bytes"] {
+        let arguments = [
+            "store",
+            "--listen=127.0.0.1:0",
+            "--data-dir",
+            data.path().to_str().unwrap(),
+            flag,
+            "0",
+        ];
+        let error = tidemark(arguments).await.failure();
+        assert!(error.contains(flag), "{error}");
+    }
+}

@@ -16,6 +16,7 @@ mod input;
 mod limits;
 mod odd_upstreams;
 mod overtaken;
+mod runbook;
 mod security;
 mod store;
 mod supervisor;
