@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::oneshot;
 
-use crate::check::{self, Log, Tally};
+use crate::check::{self, Log, Overdue, RECOVERY_LIMIT, Tally};
 use crate::clients::{self, Stage};
 use crate::faults::Faults;
 use crate::machine::Machine;
@@ -16,8 +16,6 @@ use crate::network::Network;
 use crate::process::{Process, now, set_now, take_panic};
 use crate::scenario::Scenario;
 
-/// Once the faults end, every client must be fresh again within this time.
-const RECOVERY_LIMIT: Duration = Duration::from_secs(10);
 /// Every write has been applied or dropped long before this.
 const SETTLING_LIMIT: Duration = Duration::from_secs(30);
 
@@ -80,6 +78,10 @@ pub fn run(seed: u64) -> anyhow::Result<Summary> {
         world.step()?;
     }
     let recovery = now() - healed;
+    let mut overdue = Overdue::of(&log.lock());
+    while overdue.is_undecided(&log.lock(), healed, now()) {
+        world.step()?;
+    }
     log.lock().close();
 
     let (sender, mut ledger) = oneshot::channel();
@@ -96,7 +98,7 @@ pub fn run(seed: u64) -> anyhow::Result<Summary> {
             Err(_) => {}
         }
     };
-    let tally = check::judge(&log.lock(), &ledger)?;
+    let tally = check::judge(&log.lock(), &overdue, &ledger)?;
     Ok(Summary {
         trace_hash: network.trace_hash(),
         simulated: now(),

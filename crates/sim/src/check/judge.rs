@@ -1,12 +1,12 @@
 //! The verdict on a run. Each error begins with the kind of promise that was broken.
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 
 use super::log::{Answer, Record};
 use super::model::Model;
-use super::{Demand, Ledger, Message, Page, Query, Revision, Source, Tally};
+use super::{Demand, Ledger, Message, Overdue, Page, Query, Revision, Source, Tally};
 
-pub fn judge(record: &Record, ledger: &Ledger) -> anyhow::Result<Tally> {
+pub fn judge(record: &Record, overdue: &Overdue, ledger: &Ledger) -> anyhow::Result<Tally> {
     let model = Model::replay(&record.writes, ledger)?;
     for (who, query, answer) in &record.answers {
         let verdict = match answer {
@@ -26,25 +26,9 @@ pub fn judge(record: &Record, ledger: &Ledger) -> anyhow::Result<Tally> {
     if let Some(complaint) = record.complaints.first() {
         bail!("{complaint}");
     }
-    let fresh = record
-        .fresh_revision
-        .context("not fresh in time: no write was acknowledged")?;
-    for laggard in record.laggards() {
-        // A quiet watcher may only be waiting for its next bookmark.
-        let misses_nothing = laggard.copy.as_ref().is_some_and(|(query, complete)| {
-            let due = model
-                .changes(query, *complete)
-                .take_while(|change| change.item.revision <= fresh);
-            due.count() <= laggard.events_beyond
-        });
-        ensure!(
-            misses_nothing,
-            "not fresh in time: {} has {:?}, and needs {fresh}",
-            laggard.name,
-            laggard.copy
-        );
-    }
-    Ok(record.tally.clone())
+    let mut tally = record.tally.clone();
+    overdue.judge(&model, &mut tally)?;
+    Ok(tally)
 }
 
 fn judge_state(model: &Model, query: &Query, demand: Demand, page: &Page) -> anyhow::Result<()> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::{Change, Count, Item, Query, Revision, Tally, Write};
-use crate::network::Host;
+use crate::network::{Host, Window};
 use crate::process::now;
 
 #[derive(Clone, Default)]
@@ -77,6 +77,7 @@ pub enum Message {
 }
 
 /// How far a client has come since the faults ended.
+#[derive(Clone)]
 pub(super) struct Standing {
     pub name: String,
     has_succeeded: bool,
@@ -84,6 +85,10 @@ pub(super) struct Standing {
     pub copy: Option<(Query, Revision)>,
     /// The events that it has of the revision after that.
     pub events_beyond: usize,
+    /// That of its connection, if it is reading slowly.
+    pub window: Option<Window>,
+    /// How many more bookmarks than events it has had on that connection since the faults ended.
+    pub excess_marks: i64,
 }
 
 /// The moment before a request is sent.
@@ -117,6 +122,8 @@ impl Log {
             has_succeeded: false,
             copy: None,
             events_beyond: 0,
+            window: None,
+            excess_marks: 0,
         });
         Client {
             log: self.clone(),
@@ -141,13 +148,13 @@ impl Record {
     }
 
     /// The clients that are not known to be fresh.
-    pub(super) fn laggards(&self) -> impl Iterator<Item = &Standing> {
-        self.standings
-            .iter()
-            .filter(|standing| match (&standing.copy, self.fresh_revision) {
+    pub(super) fn laggards(&self) -> impl Iterator<Item = (usize, &Standing)> {
+        self.standings.iter().enumerate().filter(|(_, standing)| {
+            match (&standing.copy, self.fresh_revision) {
                 (Some((_, complete)), Some(fresh)) => *complete < fresh,
                 _ => !standing.has_succeeded,
-            })
+            }
+        })
     }
 
     fn see(&mut self, revision: Revision) {
@@ -245,6 +252,12 @@ impl Client {
         });
     }
 
+    /// Call before each connection that may be a slow one.
+    pub fn connect_through(&self, window: Option<Window>) {
+        let standing = &mut self.log.lock().standings[self.number];
+        (standing.window, standing.excess_marks) = (window, 0);
+    }
+
     pub fn begin_watch(&mut self, query: &Query, after: Revision, source: Source) {
         tracing::debug!(
             client = self.number,
@@ -283,6 +296,13 @@ impl Client {
             | Message::Mark(revision) = message
             {
                 record.see(revision);
+            }
+            if record.is_healed {
+                record.standings[self.number].excess_marks += match message {
+                    Message::Mark(_) => 1,
+                    Message::Change(_) => -1,
+                    Message::Boundary => 0,
+                };
             }
             if let (_, _, Answer::Changes { messages, .. }) = &mut record.answers[self.watch] {
                 messages.push(message);

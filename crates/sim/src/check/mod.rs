@@ -4,11 +4,13 @@
 //! so at the end the store's ledger says which writes took effect, and at what revision. Replaying
 //! those writes gives the true history, which every answer is then compared with.
 
+mod freshness;
 mod judge;
 mod log;
 mod model;
 mod tally;
 
+pub use freshness::{Overdue, RECOVERY_LIMIT};
 pub use judge::judge;
 pub use log::{Client, Demand, Log, Message, Page, Source};
 pub use model::{

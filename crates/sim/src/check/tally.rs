@@ -20,9 +20,11 @@ pub enum Count {
     TooOld,
     AddedMembers,
     LeaseGrants,
+    /// Too rare to be expected of ordinary seeds.
+    HeldBackByWindow,
 }
 
-const ALL: [Count; 16] = [
+const ALL: [Count; 17] = [
     Count::AcknowledgedWrites,
     Count::UnansweredWrites,
     Count::Gets,
@@ -39,6 +41,7 @@ const ALL: [Count; 16] = [
     Count::TooOld,
     Count::AddedMembers,
     Count::LeaseGrants,
+    Count::HeldBackByWindow,
 ];
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -58,7 +61,7 @@ impl Tally {
 
     pub fn never_seen(&self) -> Vec<Count> {
         ALL.into_iter()
-            .filter(|&what| self.0[what as usize] == 0)
+            .filter(|&what| self.0[what as usize] == 0 && !matches!(what, Count::HeldBackByWindow))
             .collect()
     }
 }

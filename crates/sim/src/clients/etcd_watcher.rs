@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout_at};
 use super::etcd::{item, range_of};
 use super::{Actor, SLOW_WINDOW_BYTES, Setback, patiently};
 use crate::check::{Change, ChangeKind, Client, Count, Demand, Message, Query, Revision, Source};
+use crate::network::Window;
 use crate::scenario::spread;
 
 /// The id of a response that is about every watch on its stream.
@@ -76,7 +77,11 @@ impl Actor {
             send(RequestUnion::CreateRequest(watch.open(position)));
         }
         let is_slow = self.random.random_bool(0.2);
-        let channel = self.channel(is_slow.then_some(SLOW_WINDOW_BYTES));
+        let window = is_slow.then(|| Window::new(SLOW_WINDOW_BYTES));
+        for watch in &*watches {
+            watch.log.connect_through(window.clone());
+        }
+        let channel = self.channel(window);
         let mut client = WatchClient::new(channel).max_decoding_message_size(usize::MAX);
         let mut responses =
             patiently(async { Ok(client.watch(outgoing).await?.into_inner()) }).await?;

@@ -10,7 +10,7 @@ use rand::RngExt;
 use serde_json::Value;
 
 use super::{Actor, SLOW_WINDOW_BYTES, Setback};
-use crate::network::url;
+use crate::network::{Window, url};
 use crate::servers::HTTP_PORT;
 
 /// A response's body, read line by line.
@@ -41,9 +41,16 @@ impl Actor {
     ) -> Result<Response<Lines>, Setback> {
         let server = url(self.log.server, HTTP_PORT);
         let window = if is_slow { SLOW_WINDOW_BYTES } else { 1 << 20 };
+        let watched = is_slow.then(|| Window::new(window));
+        self.log.connect_through(watched.clone());
         let stream = self
             .network
-            .connect(self.scenario.client_host(), &server, window as usize)
+            .connect(
+                self.scenario.client_host(),
+                &server,
+                window as usize,
+                watched,
+            )
             .await?;
         let request = Request::get(format!("{server}{target}")).body(Empty::<Bytes>::new());
         let request = request.expect("the target is well formed");

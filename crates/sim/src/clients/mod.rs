@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use tonic::transport::Channel;
 
 use crate::check::{Client, Count, Demand, Log, Revision};
-use crate::network::{Host, Network, url};
+use crate::network::{Host, Network, Window, url};
 use crate::scenario::{Membership, Scenario, spread};
 use crate::servers::ETCD_PORT;
 pub use writer::read_ledger;
@@ -111,7 +111,7 @@ impl Actor {
         self.log.server = self.random.random_range(among);
     }
 
-    fn channel(&self, window: Option<u32>) -> Channel {
+    fn channel(&self, window: Option<Window>) -> Channel {
         self.network.channel(
             self.scenario.client_host(),
             &url(self.log.server, ETCD_PORT),

@@ -1,6 +1,7 @@
 //! TCP between simulated hosts: ordered bytes that may be late, held up or cut off.
 
 mod stream;
+mod window;
 mod wire;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::process::now;
 pub use stream::Stream;
+pub use window::Window;
 use wire::{Connection, Segment};
 
 /// As in the product's dialer.
@@ -106,33 +108,44 @@ impl Network {
     }
 
     /// `capacity` bounds the bytes that each direction holds before its writer must wait.
-    pub async fn connect(&self, from: Host, url: &str, capacity: usize) -> io::Result<Stream> {
-        let stream = Stream::new(
-            self.clone(),
-            self.0.lock().open(from, address(url), capacity),
-            0,
-        );
+    pub async fn connect(
+        &self,
+        from: Host,
+        url: &str,
+        capacity: usize,
+        window: Option<Window>,
+    ) -> io::Result<Stream> {
+        let id = self.0.lock().open(from, address(url), capacity);
+        self.0.lock().connection(id).window = window;
+        let stream = Stream::new(self.clone(), id, 0);
         tokio::time::timeout(CONNECT_TIMEOUT, stream.established()).await??;
         Ok(stream)
     }
 
     /// A gRPC channel with the product's keepalives, and its windows unless one is given.
-    pub fn channel(&self, from: Host, url: &str, stream_window: Option<u32>) -> Channel {
+    pub fn channel(&self, from: Host, url: &str, window: Option<Window>) -> Channel {
         let mut endpoint = tidemark_net::endpoint(url).expect("the URL is well formed");
-        if let Some(bytes) = stream_window {
-            endpoint = endpoint.initial_stream_window_size(bytes);
+        if let Some(window) = &window {
+            endpoint = endpoint.initial_stream_window_size(window.bytes);
         }
         let (network, url) = (self.clone(), url.to_owned());
         endpoint.connect_with_connector_lazy(tower::service_fn(move |_| {
-            let (network, url) = (network.clone(), url.clone());
-            async move { network.connect(from, &url, 1 << 20).await.map(TokioIo::new) }
+            let (network, url, window) = (network.clone(), url.clone(), window.clone());
+            async move {
+                network
+                    .connect(from, &url, 1 << 20, window)
+                    .await
+                    .map(TokioIo::new)
+            }
         }))
     }
 
     /// What a server on `host` makes its connections with.
     pub fn dialer(&self, host: Host) -> tidemark_net::Dialer {
         let (network, window) = (self.clone(), self.0.lock().weather.stream_window);
-        tidemark_net::Dialer::from_fn(move |url| network.channel(host, url, window))
+        tidemark_net::Dialer::from_fn(move |url| {
+            network.channel(host, url, window.map(Window::new))
+        })
     }
 
     /// Hands over whatever is due.
@@ -224,7 +237,11 @@ impl State {
         if matches!(segment, Segment::Data(_)) && self.random.random_bool(self.weather.hiccups) {
             delay += Duration::from_millis(self.random.random_range(5..80));
         }
-        self.connection(id).pipes[side].send(segment, delay);
+        let connection = self.connection(id);
+        if let (Some(window), Segment::Data(bytes), 1) = (&connection.window, &segment, side) {
+            window.observe(side, bytes);
+        }
+        connection.pipes[side].send(segment, delay);
     }
 
     fn for_some(&mut self, host: Host, act: impl Fn(&mut Connection, usize)) {
@@ -241,6 +258,7 @@ impl State {
         self.impairments.retain(|impairment| impairment.until > now);
         let mut accepted = Vec::new();
         for (&id, connection) in &mut self.connections {
+            connection.sample_window(now);
             for side in 0..2 {
                 let (from, to) = (connection.hosts[side], connection.hosts[1 - side]);
                 let suffers = |harm| harms(&self.impairments, from, to).any(|other| other == harm);
@@ -255,6 +273,9 @@ impl State {
                         .update(&[id, now.as_millis() as u64].map(u64::to_le_bytes).concat());
                     if let Segment::Data(bytes) = &segment {
                         self.trace.update(bytes);
+                        if let (Some(window), 0) = (&connection.window, side) {
+                            window.observe(side, bytes);
+                        }
                     }
                     if matches!(segment, Segment::Open) && side == 0 {
                         let listener = self.listeners.get(&(to, connection.port));

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use super::Host;
+use super::{Host, Window};
 use crate::process::now;
 
 /// The product's sockets give up on a peer that has acknowledged nothing for 6 to 10 s.
@@ -33,6 +33,7 @@ pub struct Connection {
     /// By the side that sends.
     pub pipes: [Pipe; 2],
     pub capacity: usize,
+    pub window: Option<Window>,
 }
 
 #[derive(Default)]
@@ -93,6 +94,14 @@ impl Connection {
                 ..Pipe::default()
             }),
             capacity,
+            window: None,
+        }
+    }
+
+    pub fn sample_window(&self, now: Duration) {
+        if let Some(window) = &self.window {
+            let is_open = (self.ends.iter()).all(|end| end.is_held && end.error.is_none());
+            window.sample(now, is_open.then(|| self.ends[0].backlog < self.capacity));
         }
     }
 
