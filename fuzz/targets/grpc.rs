@@ -14,7 +14,7 @@ use http_body_util::BodyExt;
 use prost::Message;
 use tidemark_consensus::{Config, MemoryDisk};
 use tidemark_kv::validate::{MAX_NESTED_OPERATIONS, encoded_txn};
-use tidemark_net::{Dialer, Identity, Peer};
+use tidemark_net::{Caller, Dialer, Peer};
 use tidemark_proto::etcdserverpb::{TxnRequest, request_op};
 use tidemark_store::{Limits, assemble};
 use tokio::time::{sleep, timeout};
@@ -61,7 +61,7 @@ async fn answer(routes: Router, call: &Call<'_>, frame_bytes: usize) -> Answer {
     let frames = futures::stream::iter(frames.into_iter().map(Ok::<_, Infallible>));
     let method = METHODS[usize::from(call.method) % METHODS.len()];
     let request = Request::post(format!("/{method}"))
-        .extension(Peer::detached(Identity::anonymous()))
+        .extension(Peer::detached(Caller::anonymous()))
         .body(Body::from_stream(frames));
     let (head, mut body) = routes.oneshot(request.unwrap()).await.unwrap().into_parts();
     assert_eq!(head.status, 200);

@@ -26,7 +26,7 @@ pub struct PeerHandler<R>(pub(crate) Node<R>);
 impl<R: Send + 'static> PeerHandler<R> {
     fn admit<T>(&self, request: Request<T>) -> Result<T, Status> {
         let peer = request.extensions().get::<tidemark_net::Peer>();
-        if !peer.is_some_and(|peer| peer.identity.is_member()) {
+        if !peer.is_some_and(|peer| peer.caller.is_member()) {
             return Err(Status::permission_denied(
                 "only members of the store may call this",
             ));

@@ -4,7 +4,7 @@
 use tidemark_history::KeyRange;
 use tidemark_kv::Error;
 use tidemark_kv::secrets::SECRETS;
-use tidemark_net::Identity;
+use tidemark_net::Caller;
 use tidemark_proto::etcdserverpb::TxnRequest;
 use tidemark_proto::etcdserverpb::request_op::Request;
 
@@ -19,7 +19,7 @@ pub fn require(allowed: bool) -> Result<(), Error> {
 
 /// Refuses a range that could hold a secret, whether or not it does: a count, an error or a
 /// compare's outcome would give one away as surely as its value.
-pub fn keys(caller: &Identity, keys: &KeyRange) -> Result<(), Error> {
+pub fn keys(caller: &Caller, keys: &KeyRange) -> Result<(), Error> {
     require(caller.may_read_secrets() || !keys.overlaps(&SECRETS))
 }
 
@@ -50,7 +50,7 @@ impl Footprint {
         footprint
     }
 
-    pub fn authorize(&self, caller: &Identity) -> Result<(), Error> {
+    pub fn authorize(&self, caller: &Caller) -> Result<(), Error> {
         require(!self.writes || caller.may_write())?;
         self.keys.iter().try_for_each(|range| keys(caller, range))
     }

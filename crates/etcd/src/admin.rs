@@ -23,7 +23,7 @@ use crate::{access, bulk, kv};
 async fn admin_request<B: Backend, M: prost::Message + Default>(
     call: &mut Call<B>,
 ) -> Result<M, Status> {
-    access::require(call.peer.identity.is_admin())?;
+    access::require(call.peer.caller.is_admin())?;
     call.request().await
 }
 
@@ -96,7 +96,7 @@ pub async fn status<B: Backend>(mut call: Call<B>) -> Reply {
 /// The store raises no alarms: when it is full it refuses writes only until there is room.
 pub async fn alarm<B: Backend>(mut call: Call<B>) -> Reply {
     let request: pb::AlarmRequest = call.request().await?;
-    access::require(request.action == AlarmAction::Get as i32 || call.peer.identity.is_admin())?;
+    access::require(request.action == AlarmAction::Get as i32 || call.peer.caller.is_admin())?;
     call.delegate(request, async |_, request| {
         match AlarmAction::try_from(request.action) {
             Ok(AlarmAction::Get | AlarmAction::Deactivate) => Ok(pb::AlarmResponse::default()),

@@ -72,9 +72,9 @@ impl Budget {
     }
 
     fn share_of(&self, peer: &Peer) -> Arc<Semaphore> {
-        let client = match peer.identity.is_anonymous() {
+        let client = match peer.caller.is_anonymous() {
             true => Client::Connection(peer.connection.id()),
-            false => Client::Named(peer.identity.name().to_owned()),
+            false => Client::Named(peer.caller.name().to_owned()),
         };
         let mut clients = self.clients.lock();
         clients

@@ -50,7 +50,7 @@ impl<B: Backend> Call<B> {
     ) -> Result<Self, Status> {
         let (mut head, body) = request.into_parts();
         let peer: Peer = head.extensions.remove().ok_or(Error::PermissionDenied)?;
-        access::require(method.kind == Kind::Health || peer.identity.may_read())?;
+        access::require(method.kind == Kind::Health || peer.caller.may_read())?;
         let route = Route::of(&head.headers)?;
         if route.needs_leader
             && method.kind != Kind::Health
@@ -87,7 +87,7 @@ impl<B: Backend> Call<B> {
 
     /// Refuses unless the caller may touch `keys`, and counts the call under their resource.
     pub fn authorize(&self, keys: &KeyRange) -> Result<(), Error> {
-        access::keys(&self.peer.identity, keys)?;
+        access::keys(&self.peer.caller, keys)?;
         self.tally.concerns(&keys.start);
         Ok(())
     }

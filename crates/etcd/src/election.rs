@@ -24,7 +24,7 @@ const CHUNK_BYTES: usize = 4 << 10;
 
 pub async fn campaign<B: Backend>(mut call: Call<B>) -> Reply {
     let request: CampaignRequest = call.request().await?;
-    access::require(call.peer.identity.may_write())?;
+    access::require(call.peer.caller.may_write())?;
     let line = waiting_line::authorize(&call, &request.name)?;
     let _memory = waiting_line::admit(&call, request.encoded_len()).await?;
     let front = call.front.clone();
@@ -78,7 +78,7 @@ fn authorize_leader<B: Backend>(
     call: &Call<B>,
     leader: &Option<LeaderKey>,
 ) -> Result<(LeaderKey, Compare), Status> {
-    access::require(call.peer.identity.may_write())?;
+    access::require(call.peer.caller.may_write())?;
     let leader = leader
         .clone()
         .ok_or_else(|| Status::unknown(r#""leader" field must be provided"#))?;

@@ -26,7 +26,7 @@ const CONCURRENT_RENEWALS: usize = 256;
 
 pub async fn grant<B: Backend>(mut call: Call<B>) -> Reply {
     let request: LeaseGrantRequest = call.request().await?;
-    access::require(call.peer.identity.may_write())?;
+    access::require(call.peer.caller.may_write())?;
     call.delegate(request, async |store, request| {
         store.lease_grant(request).await
     })
@@ -35,10 +35,10 @@ pub async fn grant<B: Backend>(mut call: Call<B>) -> Reply {
 
 pub async fn revoke<B: Backend>(mut call: Call<B>) -> Reply {
     let request: LeaseRevokeRequest = call.request().await?;
-    access::require(call.peer.identity.may_write())?;
+    access::require(call.peer.caller.may_write())?;
     // Revoking deletes the lease's keys. The store checks them in the same step, but the server
     // behind a cache may be etcd, which does not, so a cache looks first as well.
-    let lacks_grant = !call.peer.identity.may_read_secrets();
+    let lacks_grant = !call.peer.caller.may_read_secrets();
     if lacks_grant && matches!(call.authority()?, Authority::Upstream(_)) {
         inspect(
             &call,
@@ -85,7 +85,7 @@ async fn inspect<B: Backend>(
     answer
         .keys
         .iter()
-        .try_for_each(|key| access::keys(&call.peer.identity, &KeyRange::key(key)))?;
+        .try_for_each(|key| access::keys(&call.peer.caller, &KeyRange::key(key)))?;
     Ok(answer)
 }
 
@@ -99,7 +99,7 @@ pub async fn list<B: Backend>(mut call: Call<B>) -> Reply {
 }
 
 pub async fn keep_alive<B: Backend>(mut call: Call<B>) -> Reply {
-    access::require(call.peer.identity.may_write())?;
+    access::require(call.peer.caller.may_write())?;
     let requests = call.requests();
     let (mut outlet, response) = call.outlet(RENEWAL_BYTES);
     tokio::spawn(async move {

@@ -12,7 +12,7 @@ use crate::{access, waiting_line};
 
 pub async fn lock<B: Backend>(mut call: Call<B>) -> Reply {
     let request: LockRequest = call.request().await?;
-    access::require(call.peer.identity.may_write())?;
+    access::require(call.peer.caller.may_write())?;
     let line = waiting_line::authorize(&call, &request.name)?;
     let _memory = waiting_line::admit(&call, request.name.len()).await?;
     let front = call.front.clone();
@@ -28,7 +28,7 @@ pub async fn lock<B: Backend>(mut call: Call<B>) -> Reply {
 
 pub async fn unlock<B: Backend>(mut call: Call<B>) -> Reply {
     let request: UnlockRequest = call.request().await?;
-    access::require(call.peer.identity.may_write())?;
+    access::require(call.peer.caller.may_write())?;
     call.authorize(&KeyRange::key(&request.key))?;
     call.delegate(request, async |store, request| {
         let outcome = waiting_line::run(&*store, None, waiting_line::delete(request.key)).await?;

@@ -17,7 +17,7 @@ use prometheus_client::registry::Registry;
 use prost::Message;
 use tidemark_etcd::{Authority, Backend, Error, Responder, Upstream};
 use tidemark_history::{History, HistoryId, Reader, Record, Revision, Snapshot};
-use tidemark_net::{Identity, Peer, Role};
+use tidemark_net::{Caller, Peer, Role};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
@@ -155,7 +155,7 @@ impl Server {
     }
 
     fn connect(&self, name: &str) -> Connection {
-        let peer = Peer::detached(Identity::new(name, [Role::Admin]));
+        let peer = Peer::detached(Caller::new(name, [Role::Admin]));
         BoxCloneService::new(self.routes.clone().into_service().map_request(
             move |mut request: http::Request<_>| {
                 request.extensions_mut().insert(peer.clone());

@@ -11,7 +11,7 @@ use crate::{Caller, Certificate};
 #[derive(Clone, Debug)]
 pub struct Peer {
     /// Who the client certificate says it is.
-    pub identity: Caller,
+    pub caller: Caller,
     /// The certificate itself, or why there is no trusted one.
     pub certificate: Certificate,
     /// Where it connected from.
@@ -22,9 +22,9 @@ pub struct Peer {
 
 impl Peer {
     /// A peer with no socket behind it, for calling a service directly.
-    pub fn detached(identity: Caller) -> Self {
+    pub fn detached(caller: Caller) -> Self {
         Self {
-            identity,
+            caller,
             certificate: Certificate::Absent,
             address: SocketAddr::from(([127, 0, 0, 1], 0)),
             connection: Connection::new(&CancellationToken::new(), &CancellationToken::new()),

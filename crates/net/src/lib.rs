@@ -29,7 +29,7 @@ mod verifier;
 
 pub use accept::Listener;
 pub use address::{parse_endpoint, parse_url};
-pub use caller::{Caller, Caller as Identity, Role};
+pub use caller::{Caller, Role};
 pub use capacity::raise_open_file_limit;
 pub use connection::{Connection, Peer};
 pub use dialer::{Dialer, endpoint};

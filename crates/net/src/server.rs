@@ -177,7 +177,7 @@ impl<S: Service> Port<S> {
         let (io, is_http2, client) = greeting.await.context("no request in time")??;
         slot.assign(&client.caller);
         let peer = Peer {
-            identity: client.caller,
+            caller: client.caller,
             certificate: client.certificate,
             address,
             connection: connection.clone(),
@@ -194,7 +194,7 @@ impl<S: Service> Port<S> {
         let Some(lack) = client.lack else {
             return speak(io, is_http2, service, peer).await;
         };
-        assert_eq!(peer.identity, Caller::unauthenticated(), "despite {lack:?}");
+        assert_eq!(peer.caller, Caller::unauthenticated(), "despite {lack:?}");
         let checks =
             tower::service_fn(move |request| health_checks_only(service.clone(), request, lack));
         Box::pin(timeout(HEAD_TIMEOUT, speak(io, is_http2, checks, peer))).await?

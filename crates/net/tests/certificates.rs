@@ -40,7 +40,7 @@ impl Server {
         let listener = adjust(own.unwrap().load().unwrap().bind("127.0.0.1:0").unwrap());
         let address = listener.local_addr().to_string();
         let who = async |Extension(Peer {
-                             identity,
+                             caller,
                              certificate,
                              ..
                          }): Extension<Peer>| {
@@ -51,8 +51,8 @@ impl Server {
             };
             format!(
                 "{} secrets={} {shown}",
-                identity.name(),
-                identity.may_read_secrets()
+                caller.name(),
+                caller.may_read_secrets()
             )
         };
         let routes =

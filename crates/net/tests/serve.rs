@@ -34,8 +34,8 @@ fn start(security: &Security) -> Server {
     let who = async |Extension(peer): Extension<Peer>| {
         format!(
             "{} secrets={}",
-            peer.identity.name(),
-            peer.identity.may_read_secrets()
+            peer.caller.name(),
+            peer.caller.may_read_secrets()
         )
     };
     let abort = async |Extension(peer): Extension<Peer>| {

@@ -15,7 +15,7 @@ use prometheus_client::registry::Registry;
 use tidemark_cache::{Cache, Settings};
 use tidemark_consensus::{Config, MemoryDisk};
 use tidemark_kube::Catalog;
-use tidemark_net::{Identity, Peer, serve_stream};
+use tidemark_net::{Caller, Peer, serve_stream};
 use tidemark_proto::etcdserverpb::StatusRequest;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
 use tidemark_store::{FirstRevision, Limits};
@@ -145,7 +145,7 @@ impl Boot {
         let mut listener = self.network.listen(self.host, port);
         let connections = TaskTracker::new();
         while let Some(Some(stream)) = shutdown.run_until_cancelled(listener.recv()).await {
-            let peer = Peer::detached(Identity::anonymous());
+            let peer = Peer::detached(Caller::anonymous());
             let (connection, shutdown) = (peer.connection.clone(), shutdown.clone());
             let conversation = serve_stream(stream, service.clone(), peer);
             connections.spawn(async move {
@@ -171,7 +171,7 @@ async fn show_signs(routes: Router, signs: Arc<Signs>) {
         let mut request = request.map(Body::new);
         request
             .extensions_mut()
-            .insert(Peer::detached(Identity::anonymous()));
+            .insert(Peer::detached(Caller::anonymous()));
         request
     });
     loop {

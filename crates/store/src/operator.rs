@@ -69,7 +69,7 @@ impl Operator for Member {
     ) -> Result<Response<OverruleResponse>, Status> {
         let peer = request.extensions().get::<Peer>();
         let operator = peer
-            .filter(|peer| peer.identity.is_admin())
+            .filter(|peer| peer.caller.is_admin())
             .ok_or(Error::PermissionDenied)?;
         let reached = self.published.state().view.revision();
         let command = raise(reached, Revision(request.get_ref().revision))
@@ -78,7 +78,7 @@ impl Operator for Member {
         let history = overruled.map_err(|error| self.change_refusal(error))?;
         let revision = self.published.state().view.revision().0;
         tracing::warn!(
-            operator = operator.identity.name(),
+            operator = operator.caller.name(),
             history,
             revision,
             "overruled: a new history starts"

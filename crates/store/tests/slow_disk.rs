@@ -9,7 +9,7 @@ use futures::future::join_all;
 use rand::RngExt;
 use tidemark_consensus::{Config, Disk, MemoryDisk};
 use tidemark_etcd::Error;
-use tidemark_net::{Dialer, Identity, Peer};
+use tidemark_net::{Caller, Dialer, Peer};
 use tidemark_proto::etcdserverpb::compare::CompareResult;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
@@ -54,7 +54,7 @@ impl Member {
             nobody,
             CancellationToken::new(),
         );
-        let routes = routes.layer(Extension(Peer::detached(Identity::anonymous())));
+        let routes = routes.layer(Extension(Peer::detached(Caller::anonymous())));
         let member = Self {
             maintenance: MaintenanceClient::new(routes.clone()),
             kv: KvClient::new(routes),

@@ -1,7 +1,7 @@
 //! What a client certificate allows its holder to read.
 
 use tidemark_kube::{Read, Status, Verb};
-use tidemark_net::Identity;
+use tidemark_net::Caller;
 
 /// What is left to check, or to hide, while an authorized read is answered.
 pub enum Rights {
@@ -11,22 +11,22 @@ pub enum Rights {
     /// names of any others.
     Selection,
     /// The caller is a node that asks for one object, and whose that is shows only once it is read.
-    ObjectOf(Identity),
+    ObjectOf(Caller),
 }
 
-pub fn authorize(identity: &Identity, read: &Read) -> Result<Rights, Status> {
+pub fn authorize(caller: &Caller, read: &Read) -> Result<Rights, Status> {
     let collection = read.collection();
-    let why = match identity.node() {
-        _ if collection.secret && !identity.may_read_secrets() => {
+    let why = match caller.node() {
+        _ if collection.secret && !caller.may_read_secrets() => {
             "lacks the grant for secrets".into()
         }
-        None if identity.may_read() => return Ok(Rights::Collection),
+        None if caller.may_read() => return Ok(Rights::Collection),
         None => "is not a reader".into(),
         Some(_) if collection.shared => return Ok(Rights::Collection),
         Some(node) if read.selector.pins_owner(node) => return Ok(Rights::Selection),
         Some(node) => match collection.owner_field() {
             Some(_) if matches!(read.verb, Verb::Get(_)) => {
-                return Ok(Rights::ObjectOf(identity.clone()));
+                return Ok(Rights::ObjectOf(caller.clone()));
             }
             Some(owner) => format!("may read only with fieldSelector={owner}={node}"),
             None => "is a node, and this collection is neither owned nor shared".into(),
@@ -34,6 +34,6 @@ pub fn authorize(identity: &Identity, read: &Read) -> Result<Rights, Status> {
     };
     Err(Status::forbidden(
         collection,
-        &format!("{} {why}", identity.name()),
+        &format!("{} {why}", caller.name()),
     ))
 }

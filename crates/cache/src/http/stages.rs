@@ -33,7 +33,7 @@ impl HttpApi {
             Ok(Request::Read(read)) => {
                 // The TLS handshake has authenticated the peer already.
                 let client = Client::of(peer, header(request, USER_AGENT));
-                let rights = authorize(&peer.identity, &read);
+                let rights = authorize(&peer.caller, &read);
                 self.serve(peer, client, rights, read, request).await
             }
             Err(refusal) => Err(refusal),

@@ -30,8 +30,8 @@ pub struct Client {
 
 impl Client {
     pub fn of(peer: &Peer, user_agent: &str) -> Self {
-        if !peer.identity.is_anonymous() {
-            return Self::named(peer.identity.name());
+        if !peer.caller.is_anonymous() {
+            return Self::named(peer.caller.name());
         }
         Self {
             hash: xxh3_64(format!("{} {user_agent}", peer.address.ip()).as_bytes()),
@@ -217,7 +217,7 @@ impl Drop for OpenTransfer {
 mod tests {
     use clap::Parser;
     use tidemark_kube::Catalog;
-    use tidemark_net::{Identity, Security};
+    use tidemark_net::{Caller, Security};
 
     use super::*;
 
@@ -229,7 +229,7 @@ mod tests {
         let (cache, _) =
             crate::Cache::new(settings, catalog, Security::default().dialer(), 0).unwrap();
         let api = cache.http();
-        let peer = Peer::detached(Identity::new("slow", []));
+        let peer = Peer::detached(Caller::new("slow", []));
         let transfer = Transfer::new(Client::of(&peer, ""), peer.connection);
         let object = Bytes::from_iter((0..3 << 19).map(|at| (at % 251) as u8));
         let chunks = futures::stream::iter([object.clone(), "end".into()]);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_consensus::{Disk, Error, MAX_COMMAND_BYTES};
-use tidemark_net::{Identity, Role};
+use tidemark_net::{Caller, Role};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::ledger::command;
@@ -210,7 +210,7 @@ async fn the_largest_command_passes_and_more_is_refused() {
 #[tokio::test(start_paused = true)]
 async fn only_members_may_call_the_peer_service() {
     let mut cluster = Cluster::stopped(2, 1);
-    cluster.boot_serving(0, Identity::new("operator", [Role::Admin]));
+    cluster.boot_serving(0, Caller::new("operator", [Role::Admin]));
     cluster.boot(1);
     assert!(cluster.assert_waits(1).await.contains("only members"));
 }

@@ -153,7 +153,7 @@ mod tests {
         let mut inlet = Inlet::new(
             body,
             Arc::new(Budget::new(0)),
-            Peer::detached(tidemark_net::Identity::anonymous()),
+            Peer::detached(tidemark_net::Caller::anonymous()),
         );
         std::iter::from_fn(|| block_on(inlet.next(1000)).transpose())
             .map(|message| message.map_err(|status| status.code()))

@@ -25,7 +25,7 @@ pub async fn txn<B: Backend>(mut call: Call<B>) -> Reply {
     let request: TxnRequest = grpc::decode(encoded)?;
     validate::txn(&request)?;
     let footprint = Footprint::of(&request);
-    footprint.authorize(&call.peer.identity)?;
+    footprint.authorize(&call.peer.caller)?;
     footprint
         .keys
         .iter()

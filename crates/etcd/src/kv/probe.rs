@@ -18,7 +18,7 @@ pub async fn probe<B: Backend>(mut call: Call<B>) -> Reply {
     let request: ProbeRequest = call.request().await?;
     validate::key(&request.key)?;
     let keys = KeyRange::from_etcd(&request.key, &request.range_end);
-    access::keys(&call.peer.identity, &keys)?;
+    access::keys(&call.peer.caller, &keys)?;
     let answer = match call.front.upstream_for(&keys) {
         Some(upstream) => {
             call.ask_upstream(&*upstream, call.method.path, request)

@@ -29,7 +29,7 @@ type Layout = fn(TxnOutcome, Option<ResponseHeader>) -> Result<Answer<()>, Error
 pub async fn put<B: Backend>(mut call: Call<B>) -> Reply {
     let request: PutRequest = call.request().await?;
     validate::put(&request)?;
-    access::require(call.peer.identity.may_write())?;
+    access::require(call.peer.caller.may_write())?;
     call.authorize(&KeyRange::key(&request.key))?;
     let values = usize::from(request.prev_kv);
     let as_txn = |put| alone(Request::RequestPut(put));
@@ -39,7 +39,7 @@ pub async fn put<B: Backend>(mut call: Call<B>) -> Reply {
 pub async fn delete_range<B: Backend>(mut call: Call<B>) -> Reply {
     let request: DeleteRangeRequest = call.request().await?;
     validate::delete_range(&request)?;
-    access::require(call.peer.identity.may_write())?;
+    access::require(call.peer.caller.may_write())?;
     call.authorize(&KeyRange::from_etcd(&request.key, &request.range_end))?;
     let values = access::values_returned(request.prev_kv, &request.range_end);
     let as_txn = |delete| alone(Request::RequestDeleteRange(delete));
@@ -114,7 +114,7 @@ async fn respond<B: Backend>(call: Call<B>, outcome: TxnOutcome, layout: Layout)
 
 pub async fn compact<B: Backend>(mut call: Call<B>) -> Reply {
     let request: CompactionRequest = call.request().await?;
-    access::require(call.peer.identity.may_write())?;
+    access::require(call.peer.caller.may_write())?;
     // Read first, or a history that takes over meanwhile would inherit the compaction.
     let replacements = call.front.backend.replacements();
     let answer = call

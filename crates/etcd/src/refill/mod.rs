@@ -31,7 +31,7 @@ const PAYLOAD: u32 = 5;
 fn authorized_keys<B>(call: &Call<B>, key: &[u8], range_end: &[u8]) -> Result<KeyRange, Error> {
     tidemark_kv::validate::key(key)?;
     let keys = KeyRange::from_etcd(key, range_end);
-    access::keys(&call.peer.identity, &keys)?;
+    access::keys(&call.peer.caller, &keys)?;
     Ok(keys)
 }
 

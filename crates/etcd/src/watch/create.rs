@@ -164,7 +164,7 @@ impl<B: Backend> WatchStream<B> {
     fn objection(&self, request: &WatchCreateRequest, keys: &KeyRange) -> Option<String> {
         Some(if request.start_revision < 0 {
             Error::Compacted.to_string()
-        } else if let Err(denied) = access::keys(&self.call.peer.identity, keys) {
+        } else if let Err(denied) = access::keys(&self.call.peer.caller, keys) {
             format!("rpc error: code = PermissionDenied desc = {denied}")
         } else if keys.is_empty() {
             "mvcc: watcher range is empty".into()

@@ -75,7 +75,7 @@ async fn answer(script: &Mutex<Script>, request: Request) -> Response<Body> {
     let has_certificate = matches!(peer.certificate, Certificate::Trusted(_));
     script.lock().seen.push(Seen {
         uri: request.uri.path_and_query().unwrap().to_string(),
-        certificate: has_certificate.then(|| peer.identity.name().to_owned()),
+        certificate: has_certificate.then(|| peer.caller.name().to_owned()),
         headers: request.headers.clone(),
     });
     match request.uri.path() {

@@ -1,14 +1,14 @@
 //! Lanes under crowds, floods and greedy clients.
 
 use futures::FutureExt;
-use tidemark_net::Identity;
+use tidemark_net::Caller;
 
 use super::*;
 
 const BULK: usize = 1 << 30;
 
 fn transfer(name: &str) -> Arc<Transfer> {
-    let peer = tidemark_net::Peer::detached(Identity::new(name, []));
+    let peer = tidemark_net::Peer::detached(Caller::new(name, []));
     Transfer::new(Client::of(&peer, ""), peer.connection)
 }
 

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_consensus::{Config, Disk, Fatal, MemoryDisk, Node, Phase, Status};
-use tidemark_net::Identity;
+use tidemark_net::Caller;
 use tokio::sync::watch;
 
 use tokio::time::{sleep, timeout};
@@ -163,11 +163,11 @@ impl Cluster {
     }
 
     pub fn boot(&mut self, member: usize) {
-        self.boot_serving(member, Identity::anonymous());
+        self.boot_serving(member, Caller::anonymous());
     }
 
     /// Starts a member that sees all its callers as `identity`.
-    pub fn boot_serving(&mut self, member: usize, identity: Identity) {
+    pub fn boot_serving(&mut self, member: usize, identity: Caller) {
         assert!(!self.is_running(member));
         let ledger = Ledger::default();
         let (published, error) = (ledger.published.clone(), ledger.error.clone());

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_consensus::Node;
-use tidemark_net::{Dialer, Identity, Peer};
+use tidemark_net::{Caller, Dialer, Peer};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::sync::mpsc;
 use tonic::transport::{Endpoint, Server};
@@ -55,7 +55,7 @@ impl Network {
         &self,
         member: usize,
         node: &Node<usize>,
-        identity: Identity,
+        identity: Caller,
     ) -> impl Future<Output = ()> + use<> {
         let (listener, mut accepted) = mpsc::unbounded_channel();
         self.0.listeners.lock().insert(member, listener);
