@@ -1,6 +1,7 @@
 //! The fleet simulator and promise checker behind `tidemark bench`.
 //!
-//! A *coordinator* loads the store, runs the writers and makes the faults. *Workers*, on this
+//! A *coordinator* plays the phases and makes the faults. *Writers*, in its process or in others,
+//! load the store and keep writing. *Workers*, on this
 //! machine or a thousand others, host the readers and report what each was sent. Once the writes
 //! have stopped, the *checker* rebuilds the store's history from the writers' acknowledgements and
 //! holds every answer and event against it.
@@ -13,6 +14,7 @@ mod clock;
 mod cluster;
 mod coordinator;
 mod dial;
+mod floors;
 mod link;
 mod objects;
 mod observation;
@@ -44,6 +46,7 @@ pub struct Options {
 #[derive(clap::Subcommand, Debug)]
 enum Role {
     Worker(worker::Options),
+    Writer(writer::remote::Options),
 }
 
 #[derive(clap::Args, Debug)]
@@ -54,7 +57,7 @@ struct RunOptions {
     /// List the built-in workloads.
     #[arg(long)]
     list: bool,
-    /// Print each fault's Unix time, name and seconds, for whoever makes them under --observe.
+    /// Print the Unix time, name and seconds of each phase and fault, for whoever makes the faults under --observe.
     #[arg(long, requires = "start_at", help_heading = MANY_MACHINES)]
     timeline: bool,
     /// Multiplies the objects, writes and agents.
@@ -108,6 +111,9 @@ struct RunOptions {
     /// Expect this many workers to connect, and start none here.
     #[arg(long, value_name = "N", help_heading = MANY_MACHINES, requires = "listen")]
     workers: Option<usize>,
+    /// Share the writes among this many processes. With --workers they connect from elsewhere too.
+    #[arg(long, value_name = "N", default_value_t = 0, hide_default_value = true, help_heading = MANY_MACHINES)]
+    writers: u32,
     /// Where workers connect. The link has no authentication, and carries no secrets.
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:0", help_heading = MANY_MACHINES)]
     listen: SocketAddr,
@@ -123,11 +129,15 @@ const OWN_CLUSTER: &str = "A cluster of its own (the default)";
 const OTHER_CLUSTER: &str = "A running cluster";
 const MANY_MACHINES: &str = "Workers on other machines";
 
-/// Runs a coordinator or a worker. Fails if a promise was broken. Needs a multi-threaded runtime.
+/// Runs a coordinator, a worker or a writer. Fails if a promise was broken. Needs a multi-threaded runtime.
 pub async fn run(options: Options, shutdown: CancellationToken) -> Result<()> {
     match options.role {
         Some(Role::Worker(worker)) => shutdown
             .run_until_cancelled(worker::run(worker))
+            .await
+            .unwrap_or(Ok(())),
+        Some(Role::Writer(writer)) => shutdown
+            .run_until_cancelled(writer::remote::run(writer))
             .await
             .unwrap_or(Ok(())),
         None if options.run.list => list_workloads(),
@@ -148,6 +158,9 @@ fn print_timeline(options: &RunOptions) -> Result<()> {
     let mut start = options.start_at.context("--timeline needs --start-at")?;
     let mut waited = None;
     for phase in &workload.phases {
+        if waited.is_none() {
+            println!("{start:.3} phase.{} {}", phase.name, phase.seconds);
+        }
         for fault in &phase.faults {
             if let Some(name) = waited {
                 bail!("phase {name} waits for followers, so later faults have no fixed time");

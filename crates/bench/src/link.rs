@@ -1,7 +1,11 @@
-//! What the coordinator and a worker say to each other: a workload one way, results the other.
+//! What the coordinator says to its workers and writers, and they to it: a workload one way,
+//! results the other.
 //!
-//! A worker opens two connections, so that a large report never delays a question about the
+//! A worker or a writer opens two connections, so that a large report never delays a question about the
 //! acknowledged revision.
+
+use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -17,9 +21,14 @@ use crate::cluster::Endpoints;
 use crate::objects::{Catalog, Revision};
 use crate::observation::Record;
 use crate::usage::Usage;
-use crate::workload::Class;
+use crate::workload::{Class, WriteMix};
+use crate::writer::{Pace, Records};
 
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
+pub const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// A worker or a writer that has not reported for this long is gone.
+pub const SILENCE: Duration = Duration::from_secs(30);
+const REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A report holds a tenth of a second of observations, unless the link was stalled.
 const MAX_FRAME: usize = 256 << 20;
 
@@ -34,6 +43,8 @@ pub struct Hello {
 pub enum Purpose {
     Control { bulk: bool },
     Reports { worker: u32 },
+    WriterControl,
+    WriterReports { writer: u32 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,11 +74,15 @@ pub struct Setup {
     pub endpoints: Endpoints,
 }
 
-/// The agents whose number leaves `position` when divided by `of`.
+/// The agents, or the writes, whose number leaves `position` when divided by `of`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Share {
     pub position: u32,
     pub of: u32,
+}
+
+impl Share {
+    pub const WHOLE: Self = Self { position: 0, of: 1 };
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -79,8 +94,81 @@ pub struct Report {
     pub records: Vec<Record>,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToWriter {
+    Setup {
+        catalog: Catalog,
+        mix: WriteMix,
+        stores: Vec<String>,
+        share: Share,
+    },
+    /// Starts the work of a stage.
+    Reach(Stage),
+    Pace(Pace),
+    AskAcknowledged,
+    /// Answers `AskClock`.
+    Clock(Micros),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum FromWriter {
+    AskClock,
+    /// Answers `AskAcknowledged`.
+    Acknowledged(Revision),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    Connected,
+    /// Its share of the initial objects is in the store.
+    Loaded,
+    /// It has stopped, and each of its writes has been answered or given up.
+    Finished,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct WriterReport {
+    pub at: Micros,
+    pub usage: Option<Usage>,
+    /// With this report, the coordinator has every record of that stage.
+    pub reached: Stage,
+    pub records: Records,
+}
+
 pub struct Inbox(FramedRead<OwnedReadHalf, LengthDelimitedCodec>);
 pub struct Outbox(FramedWrite<OwnedWriteHalf, LengthDelimitedCodec>);
+
+/// Where a worker or a writer finds its coordinator, and how it is let into the cluster.
+#[derive(clap::Args, Debug)]
+pub struct JoinOptions {
+    /// The address that the coordinator was given with --listen.
+    #[arg(long, value_name = "HOST:PORT")]
+    coordinator: String,
+    /// A JSON file with any of ca, cert, key and token, such as cluster.json.
+    #[arg(long, value_name = "FILE")]
+    pub credentials: Option<PathBuf>,
+    /// How many seconds to keep trying to reach the coordinator.
+    #[arg(long, default_value_t = 300)]
+    patience: u64,
+}
+
+pub async fn join(options: &JoinOptions, purpose: Purpose) -> Result<(Inbox, Outbox)> {
+    let deadline = tokio::time::Instant::now() + Duration::from_secs(options.patience);
+    let stream = loop {
+        match TcpStream::connect(&options.coordinator).await {
+            Err(_) if tokio::time::Instant::now() < deadline => {
+                tokio::time::sleep(REDIAL_INTERVAL).await
+            }
+            outcome => {
+                break outcome.with_context(|| format!("connecting to {}", options.coordinator))?;
+            }
+        }
+    };
+    let (inbox, mut outbox) = open(stream)?;
+    let version = VERSION;
+    outbox.send(&Hello { version, purpose }).await?;
+    Ok((inbox, outbox))
+}
 
 pub fn open(stream: TcpStream) -> Result<(Inbox, Outbox)> {
     stream.set_nodelay(true)?;

@@ -7,12 +7,14 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 
+use serde::{Deserialize, Serialize};
+
 use super::model::{Change, Version};
 use super::{Verdict, Violation};
 use crate::clock::Micros;
 use crate::objects::{KeyId, Revision};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Write {
     pub sent: Micros,
     /// When it was acknowledged, or `Micros::MAX`.
@@ -22,7 +24,7 @@ pub struct Write {
     pub effects: Vec<Effect>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Effect {
     pub key: KeyId,
     /// For a put: the object, and a hash of the bytes that stand for it in the store.

@@ -7,6 +7,7 @@ mod stream;
 mod tests;
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 
 use serde::Serialize;
 
@@ -62,6 +63,18 @@ impl Verdict {
         }
     }
 
+    pub fn merge(&mut self, other: Self) {
+        self.answers_checked += other.answers_checked;
+        self.events_checked += other.events_checked;
+        self.bookmarks_checked += other.bookmarks_checked;
+        for (violation, theirs) in other.violations {
+            let ours = self.violations.entry(violation).or_default();
+            ours.count += theirs.count;
+            ours.examples.extend(theirs.examples);
+            ours.examples.truncate(EXAMPLES);
+        }
+    }
+
     pub fn broken_promises(&self) -> u64 {
         self.violations
             .values()
@@ -71,7 +84,7 @@ impl Verdict {
 }
 
 pub struct Checker {
-    model: Model,
+    model: Arc<Model>,
     /// The watches now open.
     streams: HashMap<ReaderId, Stream>,
     verdict: Verdict,
@@ -82,9 +95,18 @@ impl Checker {
         let mut verdict = Verdict::default();
         let model = Model::new(catalog, ledger.history(&mut verdict));
         Self {
-            model,
+            model: Arc::new(model),
             streams: HashMap::new(),
             verdict,
+        }
+    }
+
+    /// A checker of the same history for other readers, which can run beside this one.
+    pub fn sibling(&self) -> Self {
+        Self {
+            model: self.model.clone(),
+            streams: HashMap::new(),
+            verdict: Verdict::default(),
         }
     }
 

@@ -1,7 +1,10 @@
 //! The store's history according to the writers, and what each selector should see of it.
 
 use std::collections::HashMap;
-use std::rc::Rc;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::clock::Micros;
 use crate::objects::{
@@ -10,7 +13,7 @@ use crate::objects::{
 use crate::observation::Event;
 
 /// What a put stored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {
     /// By encoding. It is zero for one that is neither stored nor read.
     pub digests: [u64; 2],
@@ -55,7 +58,7 @@ impl Step {
 
 /// All of a selector's steps since the store was empty, ordered by revision and key.
 #[derive(Clone)]
-pub struct Timeline(pub Rc<[Step]>);
+pub struct Timeline(pub Arc<[Step]>);
 
 impl Timeline {
     /// The position of the first step after `revision`.
@@ -85,7 +88,8 @@ pub struct Model {
     /// The changes into, out of or within each node and each shard.
     by_node: Vec<Vec<u32>>,
     by_shard: Vec<Vec<u32>>,
-    timelines: HashMap<Selector, Timeline>,
+    /// Each is built by the first thread that needs it.
+    timelines: Mutex<HashMap<Selector, Arc<OnceLock<Timeline>>>>,
 }
 
 impl Model {
@@ -134,17 +138,13 @@ impl Model {
             by_key,
             by_node,
             by_shard,
-            timelines: HashMap::new(),
+            timelines: Mutex::default(),
         }
     }
 
-    pub fn timeline(&mut self, selector: Selector) -> Timeline {
-        if let Some(known) = self.timelines.get(&selector) {
-            return known.clone();
-        }
-        let timeline = self.build(selector);
-        self.timelines.insert(selector, timeline.clone());
-        timeline
+    pub fn timeline(&self, selector: Selector) -> Timeline {
+        let slot = self.timelines.lock().entry(selector).or_default().clone();
+        slot.get_or_init(|| self.build(selector)).clone()
     }
 
     fn build(&self, selector: Selector) -> Timeline {

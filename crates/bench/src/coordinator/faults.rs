@@ -12,11 +12,11 @@ use crate::objects::Filter;
 use crate::reader::selection_path;
 use crate::report::Figures;
 use crate::workload::{Fault, FaultKind};
-use crate::writer::Writers;
+use crate::writer::Books;
 
 pub struct Faults<'a> {
     pub servers: &'a [Arc<Server>],
-    pub writers: &'a Writers,
+    pub books: &'a Books,
 }
 
 /// Thaws the process even if the run is interrupted.
@@ -59,7 +59,7 @@ impl Faults<'_> {
     /// Waits until a cache answers a small consistent list, which proves that it has caught up.
     pub async fn wait_until_fresh(&self, cache: &Server) -> Result<()> {
         let largest = self
-            .writers
+            .books
             .catalog
             .collections
             .iter()
@@ -95,11 +95,11 @@ impl Faults<'_> {
                 );
             }
             FaultKind::FreezeLeader => {
-                freeze(stores[self.writers.store.leader().await?], fault.seconds).await?
+                freeze(stores[self.books.store.leader().await?], fault.seconds).await?
             }
             FaultKind::KillLeader | FaultKind::RestartFollower => {
                 let offset = usize::from(fault.kind == FaultKind::RestartFollower);
-                let store = stores[(self.writers.store.leader().await? + offset) % stores.len()];
+                let store = stores[(self.books.store.leader().await? + offset) % stores.len()];
                 crash(&[store], fault.seconds).await?;
                 figures.set(
                     "store_ready_s",

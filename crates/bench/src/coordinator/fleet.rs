@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -11,15 +10,14 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
+use super::writers::Writers;
 use crate::clock;
-use crate::link::{self, AskFloor, Hello, Inbox, Outbox, Purpose, Report, Setup, Share, ToWorker};
+use crate::link::{
+    self, AskFloor, Hello, Inbox, Outbox, Purpose, Report, SILENCE, Setup, Share, ToWorker,
+};
 use crate::objects::Revision;
 use crate::observation::{Observation, ReaderId};
 use crate::workload::Class;
-use crate::writer::Writers;
-
-/// A worker reports ten times a second, so one this silent is gone.
-const SILENCE: Duration = Duration::from_secs(30);
 
 struct Worker {
     bulk: bool,
@@ -89,6 +87,12 @@ impl Fleet {
                 .admit(bulk)
                 .map(|(number, commands)| (number, Some(commands)))?,
             Purpose::Reports { worker } => (worker, None),
+            Purpose::WriterControl => {
+                return self.until_over(self.writers.control(inbox, outbox)).await;
+            }
+            Purpose::WriterReports { writer } => {
+                return self.until_over(self.writers.collect(writer, inbox)).await;
+            }
         };
         let lost = self
             .state
@@ -112,6 +116,10 @@ impl Fleet {
             eprintln!("lost worker {number}: {error:#}");
         }
         Ok(())
+    }
+
+    async fn until_over(&self, work: impl Future<Output = Result<()>>) -> Result<()> {
+        self.over.run_until_cancelled(work).await.unwrap_or(Ok(()))
     }
 
     fn admit(&self, bulk: bool) -> Result<(u32, mpsc::UnboundedReceiver<ToWorker>)> {
@@ -144,7 +152,10 @@ impl Fleet {
                 Some(command) = commands.recv() => command,
                 question = inbox.receive::<AskFloor>() => {
                     question?;
-                    ToWorker::Floor { acknowledged: self.writers.acknowledged(), clock: clock::now() }
+                    let asked = clock::now();
+                    let acknowledged = self.writers.floor().await;
+                    // The worker takes the reading to lie in the middle of its round trip.
+                    ToWorker::Floor { acknowledged, clock: asked.midpoint(clock::now()) }
                 }
             };
             outbox.send(&message).await?;

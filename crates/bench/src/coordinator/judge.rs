@@ -14,7 +14,7 @@ use crate::clock;
 use crate::link::Report;
 use crate::objects::{Filter, Selector};
 use crate::observation::{Answer, Demand, Observation};
-use crate::reader::{Route, Servers, etcd};
+use crate::reader::{Balancer, Route, etcd};
 use crate::report::Measurer;
 
 const DRAIN_POLL_SECONDS: f64 = 0.25;
@@ -24,42 +24,123 @@ const AUDIT_PAGE: u32 = 500;
 const AUDITS_IN_FLIGHT: usize = 12;
 const AUDIT_ATTEMPTS: usize = 30;
 
+/// One thread's part of the judging. All of a worker's reports go to the same judge, in order.
+struct Judge<'a> {
+    checker: Checker,
+    measurer: Measurer<'a>,
+}
+
+impl Judge<'_> {
+    /// Says whether a follower got any further.
+    fn examine(&mut self, worker: u32, frame: &[u8]) -> Result<bool> {
+        let Self { checker, measurer } = self;
+        let report: Report = postcard::from_bytes(frame)?;
+        measurer.worker(worker, &report);
+        let mut progressed = false;
+        for record in &report.records {
+            progressed |= matches!(record.observation, Observation::Event(_))
+                && measurer.must_be_fresh(record.reader);
+            let origin = checker.observe(record);
+            measurer.observe(worker, record, origin, checker.current_until(record.reader));
+        }
+        Ok(progressed)
+    }
+
+    fn is_drained(&self) -> bool {
+        let mut followers = self.measurer.followers();
+        followers.all(|(reader, _)| self.checker.is_caught_up(reader))
+    }
+}
+
+/// Gives each judge its own thread, and the items whose number falls to it.
+fn in_parallel<T: Sync>(
+    judges: &mut [Judge],
+    items: &[(u32, T)],
+    work: impl Fn(&mut Judge, u32, &T) -> Result<bool> + Sync,
+) -> Result<bool> {
+    let (count, work) = (judges.len() as u32, &work);
+    let share = move |position, judge: &mut Judge| {
+        let mut own = items
+            .iter()
+            .filter(|(number, _)| number % count == position);
+        own.try_fold(false, |any, (number, item)| {
+            anyhow::Ok(work(judge, *number, item)? || any)
+        })
+    };
+    block_in_place(|| {
+        std::thread::scope(|scope| {
+            let threads: Vec<_> = (0..)
+                .zip(judges)
+                .map(|(position, judge)| scope.spawn(move || share(position, judge)))
+                .collect();
+            threads.into_iter().try_fold(false, |any, thread| {
+                Ok(thread.join().expect("a judge does not panic")? || any)
+            })
+        })
+    })
+}
+
+/// Goes through the reports that have come in. Says whether a follower got any further.
+fn examine(fleet: &Fleet, judges: &mut [Judge]) -> Result<bool> {
+    let progressed = in_parallel(judges, &fleet.take_reports(), |judge, worker, frame| {
+        judge.examine(worker, frame)
+    })?;
+    let lost = fleet.lost();
+    judges
+        .iter_mut()
+        .for_each(|judge| judge.measurer.forget_workers(&lost));
+    Ok(progressed)
+}
+
 impl Run<'_> {
-    pub(super) async fn judge(
+    /// Takes a measurer that has seen nothing yet.
+    pub(super) async fn judge<'a>(
         &self,
         fleet: &Fleet,
-        measurer: &mut Measurer<'_>,
-    ) -> Result<Verdict> {
-        let mut checker = block_in_place(|| {
-            Checker::new(self.writers.catalog.clone(), &self.writers.ledger.lock())
-        });
-        block_in_place(|| examine(fleet, &mut checker, measurer))?;
+        mut measurer: Measurer<'a>,
+    ) -> Result<(Verdict, Measurer<'a>)> {
+        let books = self.books();
+        let checker = block_in_place(|| Checker::new(books.catalog.clone(), &books.ledger.lock()));
+        let judge = |_| Judge {
+            checker: checker.sibling(),
+            measurer: measurer.clone(),
+        };
+        let mut judges: Vec<_> = (0..std::thread::available_parallelism()?.get())
+            .map(judge)
+            .collect();
+        examine(fleet, &mut judges)?;
         let began = clock::local();
         let mut last_progress = began;
         loop {
             clock::sleep_seconds(DRAIN_POLL_SECONDS).await;
-            if block_in_place(|| examine(fleet, &mut checker, measurer))? {
+            if examine(fleet, &mut judges)? {
                 last_progress = clock::local();
             }
-            let drained = measurer
-                .followers()
-                .all(|(reader, _)| checker.is_caught_up(reader));
             let overdue = |since, times: f64| {
                 clock::seconds(clock::local() - since) > times * self.workload.drain_seconds
             };
-            if drained || overdue(last_progress, 1.0) || overdue(began, LONGEST_DRAIN) {
+            if judges.iter().all(Judge::is_drained)
+                || overdue(last_progress, 1.0)
+                || overdue(began, LONGEST_DRAIN)
+            {
                 break;
             }
         }
-        for answer in self.read_store().await? {
-            checker.audit(&answer);
-        }
-        Ok(checker.finish(
-            measurer
+        let audits: Vec<_> = (0..).zip(self.read_store().await?).collect();
+        in_parallel(&mut judges, &audits, |judge, _, answer| {
+            judge.checker.audit(answer);
+            Ok(false)
+        })?;
+        let mut verdict = checker.finish([]);
+        for judge in judges {
+            let connected = judge
+                .measurer
                 .followers()
-                .filter(|(_, connected)| *connected)
-                .map(|(reader, _)| reader),
-        ))
+                .filter(|(_, connected)| *connected);
+            verdict.merge(judge.checker.finish(connected.map(|(reader, _)| reader)));
+            measurer.merge(judge.measurer);
+        }
+        Ok((verdict, measurer))
     }
 
     /// What the store holds in the end, a namespace at a time.
@@ -68,9 +149,9 @@ impl Run<'_> {
             .servers
             .iter()
             .filter(|server| server.role == Role::Store);
-        let targets: Servers = stores.map(|store| Arc::new(store.target.clone())).collect();
+        let targets = Balancer::new(stores.map(|store| store.target.clone()).collect());
         let mut selectors = Vec::new();
-        for (collection, each) in (0..).zip(&self.writers.catalog.collections) {
+        for (collection, each) in (0..).zip(&self.books().catalog.collections) {
             let namespaces = 0..=each.namespace_of(each.keys.end - 1);
             selectors.extend(namespaces.map(|namespace| Selector {
                 collection,
@@ -81,8 +162,8 @@ impl Run<'_> {
         let read = |(turn, selector): (usize, Selector)| {
             let route = Route::new(targets.clone(), turn as u32);
             let mut client = etcd::Client::new(self.dialer.clone(), route, Arc::default());
-            let collection = self.writers.catalog.collection(selector).clone();
-            let demand = Demand::AtLeast(self.writers.acknowledged());
+            let collection = self.books().catalog.collection(selector).clone();
+            let demand = Demand::AtLeast(self.books().acknowledged());
             tokio::spawn(async move {
                 let mut failure = anyhow!("no attempt");
                 for _ in 0..AUDIT_ATTEMPTS {
@@ -108,21 +189,4 @@ impl Run<'_> {
             .buffer_unordered(AUDITS_IN_FLIGHT);
         reads.map(|joined| joined?).try_collect().await
     }
-}
-
-/// Goes through the reports that have come in. Says whether a follower got any further.
-fn examine(fleet: &Fleet, checker: &mut Checker, measurer: &mut Measurer) -> Result<bool> {
-    let mut progressed = false;
-    for (worker, frame) in fleet.take_reports() {
-        let report: Report = postcard::from_bytes(&frame)?;
-        measurer.worker(worker, &report);
-        for record in &report.records {
-            progressed |= matches!(record.observation, Observation::Event(_))
-                && measurer.must_be_fresh(record.reader);
-            let origin = checker.observe(record);
-            measurer.observe(worker, record, origin, checker.current_until(record.reader));
-        }
-    }
-    measurer.forget_workers(&fleet.lost());
-    Ok(progressed)
 }

@@ -175,18 +175,34 @@ pub fn workers(
         let processes = files.div_ceil(FILES_PER_WORKER);
         let threads = if bulk { cores } else { cores.div_ceil(3) }.min(files);
         for _ in 0..processes {
-            let mut worker = Command::new(std::env::current_exe()?);
-            worker.args(["bench", "worker", &format!("--coordinator={coordinator}")]);
+            let mut worker = subordinate("worker", coordinator, credentials)?;
             worker
                 .arg(format!("--threads={}", threads.div_ceil(processes)))
                 .args(bulk.then_some("--bulk"));
-            if let Some(file) = credentials {
-                worker.arg("--credentials").arg(file);
-            }
-            children.push(worker.stdin(Stdio::null()).kill_on_drop(true).spawn()?);
+            children.push(worker.spawn()?);
         }
     }
     Ok(children)
+}
+
+pub fn writers(
+    count: u32,
+    coordinator: SocketAddr,
+    credentials: Option<&Path>,
+) -> Result<Vec<Child>> {
+    (0..count)
+        .map(|_| Ok(subordinate("writer", coordinator, credentials)?.spawn()?))
+        .collect()
+}
+
+fn subordinate(role: &str, coordinator: SocketAddr, credentials: Option<&Path>) -> Result<Command> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(["bench", role, &format!("--coordinator={coordinator}")]);
+    if let Some(file) = credentials {
+        command.arg("--credentials").arg(file);
+    }
+    command.stdin(Stdio::null()).kill_on_drop(true);
+    Ok(command)
 }
 
 #[cfg(test)]

@@ -6,9 +6,11 @@ mod judge;
 mod launch;
 mod server;
 mod timeline;
+mod writers;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, try_join_all};
@@ -20,16 +22,17 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::{Cluster, Endpoints, Node, read_json};
 use crate::dial::Dialer;
-use crate::link::Setup;
+use crate::link::{Setup, Stage};
 use crate::objects::Catalog;
 use crate::report::{Consumption, Measurer, Outcome, Process, Sort};
 use crate::workload::Workload;
-use crate::writer::{Store, Writers};
+use crate::writer::{Books, Store};
 use crate::{RunOptions, clock, usage};
 use faults::Faults;
 use fleet::Fleet;
 use launch::OwnCluster;
 use server::{Role, Server};
+use writers::Writers;
 
 const POLL_SECONDS: f64 = 0.005;
 const SLOWEST_POLL_SECONDS: f64 = 0.2;
@@ -78,16 +81,25 @@ pub async fn run(
             .iter()
             .map(|store| store.target.clone())
             .collect();
-        let writers = Writers::new(catalog, &workload.writes, Store::new(&dialer, &members))?;
-        Run {
+        let store = Store::new(&dialer, &members);
+        let books = Books::new(catalog, store, options.writers.max(1));
+        let writers = Arc::new(match options.writers {
+            0 => Writers::here(books, &workload.writes)?,
+            count => Writers::elsewhere(books, &workload.writes, &endpoints.stores, count),
+        });
+        let run = Run {
             options,
             workload,
             servers: &servers,
             dialer,
-            writers,
+            writers: writers.clone(),
+        };
+        let bookkeeping = AbortOnDropHandle::new(tokio::spawn(async move { writers.run().await }));
+        tokio::select! {
+            biased;
+            outcome = run.conduct(endpoints, credentials) => outcome,
+            failure = bookkeeping => Err(failure?),
         }
-        .conduct(endpoints, credentials)
-        .await
     };
     let outcome = shutdown
         .run_until_cancelled(attempt)
@@ -137,11 +149,15 @@ struct Run<'a> {
 
 impl Drop for Run<'_> {
     fn drop(&mut self) {
-        self.writers.stop();
+        self.writers.abandon();
     }
 }
 
 impl Run<'_> {
+    fn books(&self) -> &Books {
+        &self.writers.books
+    }
+
     async fn conduct(&self, endpoints: Endpoints, credentials: Option<PathBuf>) -> Result<Outcome> {
         let socket = if self.options.listen.is_ipv4() {
             TcpSocket::new_v4()
@@ -153,18 +169,21 @@ impl Run<'_> {
             .bind(self.options.listen)
             .with_context(|| format!("listening on {}", self.options.listen))?;
         let (address, listener) = (socket.local_addr()?, socket.listen(BACKLOG)?);
-        let local_workers = match self.options.workers {
-            None => launch::workers(self.workload, address, credentials.as_deref())?,
+        let (local_workers, _local_writers) = match self.options.workers {
+            None => (
+                launch::workers(self.workload, address, credentials.as_deref())?,
+                launch::writers(self.options.writers, address, credentials.as_deref())?,
+            ),
             Some(count) => {
                 eprintln!("expecting {count} workers on {address}");
-                Vec::new()
+                Default::default()
             }
         };
         let over = CancellationToken::new();
         let _ends_the_links = over.drop_guard_ref();
         let setup = Setup {
             worker: 0,
-            catalog: self.writers.catalog.clone(),
+            catalog: self.books().catalog.clone(),
             endpoints,
         };
         let classes: Vec<_> = self.workload.phases[0].readers.values().cloned().collect();
@@ -182,39 +201,45 @@ impl Run<'_> {
         self.wait_for_start(&fleet, expected).await?;
         let missing = expected.saturating_sub(fleet.connected() + fleet.lost().len());
 
-        let settling = AbortOnDropHandle::new(tokio::spawn(self.writers.clone().keep_settling()));
+        let settling =
+            AbortOnDropHandle::new(tokio::spawn(self.writers.books.clone().keep_settling()));
         let played = self.play(&fleet).await?;
-        self.writers.stop();
+        self.writers.reach(Stage::Finished).await?;
         eprintln!("checking");
+        let checking_began = clock::local();
         if settling.is_finished() {
             settling.await??;
         }
-        self.writers.finish().await?;
+        self.books().close().await?;
 
         let caches = self
             .servers
             .iter()
             .filter(|server| server.role == Role::Cache);
-        let mut measurer = Measurer::new(
+        let measurer = Measurer::new(
             self.workload,
             played,
             caches
                 .flat_map(|cache| cache.starts.lock().clone())
                 .collect(),
         );
-        let verdict = self.judge(&fleet, &mut measurer).await?;
+        let (verdict, measurer) = self.judge(&fleet, measurer).await?;
         let mut processes: Vec<_> = self
             .servers
             .iter()
             .map(|server| server.as_process())
             .collect();
+        processes.extend(self.writers.processes());
         processes.push(Process {
             name: "coordinator".into(),
             sort: Sort::Simulator,
             consumption: own_consumption.lock().clone(),
         });
-        let mut outcome = measurer.finish(&self.writers, &processes, verdict);
+        let mut outcome = measurer.finish(self.books(), &processes, verdict);
         outcome.run.set("load_s", load_seconds);
+        outcome
+            .run
+            .set("check_s", clock::seconds(clock::local() - checking_began));
         outcome.run.set("workers", fleet.connected() as f64);
         outcome.run.set("workers_missing", missing as f64);
         outcome.run.set("workers_lost", fleet.lost().len() as f64);
@@ -245,7 +270,7 @@ impl Run<'_> {
     async fn load(&self) -> Result<f64> {
         let faults = Faults {
             servers: self.servers,
-            writers: &self.writers,
+            books: self.books(),
         };
         let caches = faults.with_role(Role::Cache);
         let stopped = if self.workload.load_without_caches {
@@ -256,15 +281,20 @@ impl Run<'_> {
         try_join_all(stopped.iter().map(|cache| cache.stop(Signal::SIGKILL))).await?;
         eprintln!(
             "loading {} objects",
-            self.writers
+            self.books()
                 .catalog
                 .collections
                 .iter()
                 .map(|each| each.objects)
                 .sum::<u32>()
         );
+        let patience = Duration::from_secs_f64(self.options.wait_for_workers);
+        tokio::time::timeout(patience, self.writers.reach(Stage::Connected))
+            .await
+            .context("too few writers came")??;
         let began = clock::local();
-        self.writers.load().await.context("loading")?;
+        self.books().open().await.context("loading")?;
+        self.writers.reach(Stage::Loaded).await.context("loading")?;
         let took = clock::seconds(clock::local() - began);
         eprintln!("loaded in {took:.1} s");
         stopped.iter().try_for_each(|cache| cache.start())?;

@@ -14,12 +14,11 @@ const PROGRESS_SECONDS: f64 = 2.0;
 
 impl Run<'_> {
     pub(super) async fn play(&self, fleet: &Fleet) -> Result<Vec<Played>> {
-        let loaded = self.writers.acknowledged();
+        let loaded = self.books().acknowledged();
         let (began, mut played) = (clock::now(), Vec::new());
         // Phases of fixed length keep to one schedule, which an operator's faults can rely on.
         let late = (self.options.start_at).map_or(0.0, |start| clock::unix_seconds() - start);
         let mut due = began - clock::micros(late);
-        self.writers.start();
         for phase in &self.workload.phases {
             let (start, start_unix) = (clock::now(), clock::unix_seconds());
             eprintln!(
@@ -68,7 +67,7 @@ impl Run<'_> {
     async fn play_phase(&self, phase: &Phase, fleet: &Fleet, due: Micros) -> Result<Figures> {
         let faults = Faults {
             servers: self.servers,
-            writers: &self.writers,
+            books: self.books(),
         };
         let made = try_join_all(
             phase
@@ -91,9 +90,9 @@ impl Run<'_> {
         start: Micros,
     ) -> std::convert::Infallible {
         loop {
-            let before = self.writers.acknowledged();
+            let before = self.books().acknowledged();
             clock::sleep_seconds(PROGRESS_SECONDS).await;
-            let rate = (self.writers.acknowledged() - before) as f64 / PROGRESS_SECONDS;
+            let rate = (self.books().acknowledged() - before) as f64 / PROGRESS_SECONDS;
             let (elapsed, waiting) = (clock::seconds(clock::now() - start), fleet.waiting());
             eprintln!(
                 "  {} {elapsed:3.0} s: {rate:6.0} writes/s, {waiting} followers not fresh",

@@ -56,6 +56,7 @@ impl Reader {
         let selector = self.source.adapt(&self.context.catalog, selector);
         self.log.record(Observation::Started(selector));
         let mut position = None;
+        let mut last_cause = None;
         loop {
             let began = clock::local();
             let mut heard = false;
@@ -70,7 +71,12 @@ impl Reader {
             position = position
                 .filter(|_| resumes)
                 .map(|position| position.resume_point(&cause));
-            self.interrupted(cause.clone());
+            // An outage's further tries tell nothing new, and a large fleet makes millions a second.
+            if last_cause.replace(cause.clone()) != Some(Interruption::Unreachable)
+                || cause != Interruption::Unreachable
+            {
+                self.interrupted(cause.clone());
+            }
             // Like client-go, resume at once, unless the watch was short and brought nothing.
             if !(ended && position.is_some() && (heard || clock::local() - began > SECOND)) {
                 clock::sleep_seconds(self.backoff.seconds(class.retry, &cause, &mut self.random))

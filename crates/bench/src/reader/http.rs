@@ -97,6 +97,7 @@ impl Client {
         let mut attempt = Attempt::default();
         while let Some(target) = self.route.next(&mut attempt) {
             let Ok(sender) = self.open(&target).await else {
+                self.route.refused(&attempt);
                 continue;
             };
             self.route.accepted(attempt);

@@ -23,14 +23,14 @@ use tokio_util::sync::CancellationToken;
 
 use crate::clock::{self, Micros};
 use crate::dial::Dialer;
+use crate::floors::Floors;
 use crate::objects::{Catalog, Revision, Selector};
 use crate::observation::{Answer, Demand, Event, Interruption, Observation, ReaderId};
-use crate::worker::Floors;
 use crate::workload::{Action, Class, Protocol};
 pub use kube::selection_path;
 use log::Log;
 pub use log::Recorder;
-pub use route::{Route, Servers};
+pub use route::{Balancer, Route};
 use source::Source;
 
 type Outcome<T> = Result<T, Interruption>;
@@ -52,9 +52,9 @@ pub enum Item {
 pub struct Context {
     pub catalog: Catalog,
     pub dialer: Dialer,
-    pub stores: Servers,
-    pub http: Servers,
-    pub etcd: Servers,
+    pub stores: Arc<Balancer>,
+    pub http: Arc<Balancer>,
+    pub etcd: Arc<Balancer>,
     pub floors: Floors,
     pub connections: Mutex<HashMap<u32, http::SharedConnection>>,
 }

@@ -2,19 +2,56 @@
 //! connections. It makes no health checks, so a server that accepts and cannot answer gets clients.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64};
 
+use crate::clock::{self, Micros};
 use crate::dial::Target;
 
 /// One try and three retries, as in `deploy/haproxy.cfg`.
 const TRIES_PER_ATTEMPT: usize = 4;
 
-/// A server's count of references tells how many of this worker's clients are on it.
-pub type Servers = Arc<[Arc<Target>]>;
+/// While every server refuses, one try in this time goes out and the others fail here, as they
+/// would at a balancer. A fleet's futile tries would otherwise fill the network between test
+/// machines, and each that is lost there costs its client a second.
+const OUTAGE_DIAL_INTERVAL: Micros = 2500;
+
+/// What all of a worker's clients know of one set of servers.
+pub struct Balancer {
+    /// A server's count of references tells how many of this worker's clients are on it.
+    targets: Vec<Arc<Target>>,
+    /// For each server, whether the last try failed.
+    refusing: Vec<AtomicBool>,
+    next_dial_in_outage: AtomicI64,
+}
+
+impl Balancer {
+    pub fn new(targets: Vec<Target>) -> Arc<Self> {
+        Arc::new(Self {
+            refusing: targets.iter().map(|_| AtomicBool::new(false)).collect(),
+            targets: targets.into_iter().map(Arc::new).collect(),
+            next_dial_in_outage: AtomicI64::new(0),
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.targets.is_empty()
+    }
+
+    fn may_dial(&self, now: Micros) -> bool {
+        let take_turn = |next| (now >= next).then_some(now + OUTAGE_DIAL_INTERVAL);
+        self.refusing.iter().any(|refusing| !refusing.load(Relaxed))
+            || self
+                .next_dial_in_outage
+                .fetch_update(Relaxed, Relaxed, take_turn)
+                .is_ok()
+    }
+}
 
 /// One client's choice among the servers.
 pub struct Route {
     pub client: u32,
-    servers: Servers,
+    servers: Arc<Balancer>,
     /// The servers that this client has tried or left. They come last until it has been to all.
     visited: Vec<bool>,
     place: Option<Arc<Target>>,
@@ -25,10 +62,10 @@ pub struct Route {
 pub struct Attempt(Vec<usize>);
 
 impl Route {
-    pub fn new(servers: Servers, client: u32) -> Self {
+    pub fn new(servers: Arc<Balancer>, client: u32) -> Self {
         Self {
             client,
-            visited: vec![false; servers.len()],
+            visited: vec![false; servers.targets.len()],
             servers,
             place: None,
         }
@@ -42,6 +79,9 @@ impl Route {
     /// Moves to the server with the fewest clients, or to none if the attempt is used up.
     pub fn next(&mut self, attempt: &mut Attempt) -> Option<Arc<Target>> {
         self.place = None;
+        if !self.servers.may_dial(clock::local()) {
+            return None;
+        }
         if !self.visited.contains(&false) {
             self.visited.fill(false);
         }
@@ -53,17 +93,27 @@ impl Route {
             .min_by_key(|&server| {
                 (
                     self.visited[server],
-                    Arc::strong_count(&self.servers[server]),
+                    Arc::strong_count(&self.servers.targets[server]),
                 )
             })?;
         attempt.0.push(chosen);
         self.visited[chosen] = true;
-        self.place = Some(self.servers[chosen].clone());
+        self.place = Some(self.servers.targets[chosen].clone());
         self.place.clone()
+    }
+
+    /// The last server tried did not take the connection.
+    pub fn refused(&self, Attempt(tried): &Attempt) {
+        tried
+            .last()
+            .inspect(|&&server| self.servers.refusing[server].store(true, Relaxed));
     }
 
     /// The last server tried took the connection, so the others' refusals are forgotten.
     pub fn accepted(&mut self, Attempt(tried): Attempt) {
+        tried
+            .last()
+            .inspect(|&&server| self.servers.refusing[server].store(false, Relaxed));
         for (server, visited) in self.visited.iter_mut().enumerate() {
             *visited = tried.last() == Some(&server);
         }
@@ -79,7 +129,7 @@ mod tests {
             .map(|port| format!("http://127.0.0.1:{port}"))
             .collect();
         let targets = Target::resolve_all(&urls).await.unwrap();
-        let servers: Servers = targets.into_iter().map(Arc::new).collect();
+        let servers = Balancer::new(targets);
         (0..clients)
             .map(|client| Route::new(servers.clone(), client))
             .collect()
@@ -114,6 +164,18 @@ mod tests {
             clients.iter().all(|each| (90..=110).contains(each)),
             "{clients:?}"
         );
+    }
+
+    #[tokio::test]
+    async fn tries_are_rationed_only_while_every_server_refuses() {
+        let balancer = fleet(2, 1).await.remove(0).servers;
+        let dials = |now| (0..10).filter(|_| balancer.may_dial(now)).count();
+        balancer.refusing[0].store(true, Relaxed);
+        assert_eq!(dials(0), 10);
+        balancer.refusing[1].store(true, Relaxed);
+        assert_eq!([0, 1, OUTAGE_DIAL_INTERVAL].map(dials), [1, 0, 1]);
+        balancer.refusing[0].store(false, Relaxed);
+        assert_eq!(dials(OUTAGE_DIAL_INTERVAL), 10);
     }
 
     #[tokio::test]

@@ -101,6 +101,13 @@ impl Spans {
         }
     }
 
+    pub fn merge(&mut self, other: &Self) {
+        self.finished
+            .add(&other.finished)
+            .expect("the histogram grows as needed");
+        self.endless += other.endless;
+    }
+
     pub fn count(&self) -> u64 {
         self.finished.len() + self.endless
     }

@@ -11,7 +11,7 @@ use crate::clock::{self, Micros, SECOND};
 use crate::link::Report;
 use crate::observation::{Interruption, Observation, ReaderId, Record};
 use crate::workload::{Class, Workload};
-use crate::writer::Writers;
+use crate::writer::Books;
 
 /// A follower may notice that its cache died only this long after the next one started.
 const NOTICE: Micros = SECOND;
@@ -28,6 +28,7 @@ struct PhaseTally {
     floor_wait: Spans,
 }
 
+#[derive(Clone)]
 pub struct Measurer<'a> {
     workload: &'a Workload,
     played: Vec<Played>,
@@ -66,6 +67,26 @@ impl<'a> Measurer<'a> {
             followers: HashMap::new(),
             workers: BTreeMap::new(),
             errors: Vec::new(),
+        }
+    }
+
+    /// Adds what a copy of this measurer saw of other workers.
+    pub fn merge(&mut self, other: Self) {
+        for (ours, theirs) in self.tallies.iter_mut().zip(other.tallies) {
+            ours.timer_lateness.merge(&theirs.timer_lateness);
+            ours.floor_wait.merge(&theirs.floor_wait);
+            for (ours, theirs) in ours.classes.iter_mut().zip(&theirs.classes) {
+                ours.merge(theirs);
+            }
+        }
+        self.followers.extend(other.followers);
+        self.workers.extend(other.workers);
+        other.errors.iter().for_each(|error| self.note_error(error));
+    }
+
+    fn note_error(&mut self, error: &String) {
+        if self.errors.len() < ERRORS_KEPT && !self.errors.contains(error) {
+            self.errors.push(error.clone());
         }
     }
 
@@ -122,11 +143,8 @@ impl<'a> Measurer<'a> {
             ref observation,
         } = *record;
         let current_since = self.follow(worker, record, current_until);
-        if let Observation::Interrupted(Interruption::Failed(error)) = observation
-            && self.errors.len() < ERRORS_KEPT
-            && !self.errors.contains(error)
-        {
-            self.errors.push(error.clone());
+        if let Observation::Interrupted(Interruption::Failed(error)) = observation {
+            self.note_error(error);
         }
         // A change from before the follower's copy was complete is late by nature, and is covered
         // by time to fresh. One that arrives late counts against the phase it was written in.
@@ -232,7 +250,7 @@ impl<'a> Measurer<'a> {
         }
     }
 
-    pub fn finish(mut self, writers: &Writers, processes: &[Process], verdict: Verdict) -> Outcome {
+    pub fn finish(mut self, books: &Books, processes: &[Process], verdict: Verdict) -> Outcome {
         for (reader, (follower, _)) in std::mem::take(&mut self.followers) {
             follower
                 .unfinished()
@@ -251,7 +269,7 @@ impl<'a> Measurer<'a> {
                 );
                 let mut groups = vec![
                     ("faults".into(), played.faults.clone()),
-                    ("writes".into(), summary::writes(writers, &span)),
+                    ("writes".into(), summary::writes(books, &span)),
                 ];
                 for ((name, class), tally) in phase.readers.iter().zip(&tally.classes) {
                     groups.push((name.clone(), tally.figures(class, seconds)));
@@ -290,133 +308,10 @@ impl<'a> Measurer<'a> {
                 }
             });
         let mut run = Figures::default();
-        run.set(
-            "unanswered_writes",
-            writers.ledger.lock().unanswered() as f64,
-        );
+        run.set("unanswered_writes", books.ledger.lock().unanswered() as f64);
         Outcome::new(phases.collect(), run, verdict, self.errors)
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::objects::{Contents, Filter, Selector};
-    use crate::observation::{Answer, Demand};
-
-    const SELECTOR: Selector = Selector {
-        collection: 0,
-        filter: Filter::All,
-        encoding: crate::workload::Encoding::Json,
-    };
-
-    fn synced() -> Observation {
-        Observation::Synced(Answer {
-            selector: SELECTOR,
-            demand: Demand::AtLeast(1),
-            revision: Some(1),
-            contents: Contents::default(),
-        })
-    }
-
-    /// The figures of a phase from 10 s to 20 s, in which caches start at 12 s and 13 s.
-    fn figures(stories: &[&[(Micros, Observation)]]) -> Figures {
-        let workload = crate::workload::load("tidewater", &[], 1.0).unwrap();
-        let phase = |start, end| Played {
-            start: start * SECOND,
-            start_unix: 0.0,
-            end: end * SECOND,
-            faults: Figures::default(),
-        };
-        let mut measurer = Measurer::new(
-            &workload,
-            vec![phase(0, 10), phase(10, 20)],
-            vec![13 * SECOND, 12 * SECOND],
-        );
-        for (index, story) in (0..).zip(stories) {
-            let birth = [
-                (0, Observation::Started(SELECTOR)),
-                (1, synced()),
-                (10, Observation::Interrupted(Interruption::Broken)),
-            ];
-            for (at, observation) in birth
-                .iter()
-                .chain(*story)
-                .cloned()
-                .chain([(30, Observation::Stopped)])
-            {
-                measurer.observe(
-                    0,
-                    &Record {
-                        reader: ReaderId { class: 0, index },
-                        at: at * SECOND,
-                        observation,
-                    },
-                    None,
-                    Micros::MAX,
-                );
-            }
-        }
-        measurer.tallies[1].classes[0].figures(&workload.phases[0].readers["agents"], 10.0)
-    }
-
-    #[test]
-    fn time_to_fresh_runs_from_the_first_cache_start_through_retries_and_a_refused_resume() {
-        let refused = (12, Observation::Interrupted(Interruption::Refused(None)));
-        let resumed = (
-            13,
-            Observation::Watching {
-                selector: SELECTOR,
-                after: 1,
-                asked: 0,
-            },
-        );
-        let figures = figures(&[&[
-            refused,
-            resumed,
-            (13, Observation::Interrupted(Interruption::TooOld)),
-            (15, synced()),
-        ]]);
-        let rounded = |name| figures.get(name).map(f64::round);
-        assert_eq!(
-            (
-                rounded("fresh_max_s"),
-                rounded("interruptions"),
-                rounded("relisted_percent")
-            ),
-            (Some(3.0), Some(1.0), Some(100.0))
-        );
-    }
-
-    #[test]
-    fn a_resume_that_is_sent_on_with_only_a_bookmark_does_not_end_the_interruption() {
-        let watching = Observation::Watching {
-            selector: SELECTOR,
-            after: 1,
-            asked: 0,
-        };
-        let figures = figures(&[&[
-            (12, watching.clone()),
-            (12, Observation::Bookmark(1)),
-            (12, Observation::Interrupted(Interruption::Closed)),
-            (15, watching),
-        ]]);
-        assert_eq!(figures.get("interruptions"), Some(1.0));
-        assert_eq!(
-            figures
-                .get("interruption_max_ms")
-                .map(|ms| (ms / 1e3).round()),
-            Some(5.0)
-        );
-    }
-
-    #[test]
-    fn a_follower_that_never_syncs_under_load_counts_as_infinite() {
-        let figures = figures(&[&[(14, synced())], &[(14, synced())], &[], &[(29, synced())]]);
-        assert_eq!(figures.get("fresh_p50_s").map(f64::round), Some(2.0));
-        assert_eq!(
-            (figures.get("fresh_p99_s"), figures.get("never_fresh")),
-            (Some(f64::INFINITY), Some(2.0))
-        );
-    }
-}
+mod tests;

@@ -24,6 +24,7 @@ const CELL_WIDTH: usize = 33;
 const CELLS_PER_ROW: usize = 3;
 
 /// When a phase ran, and what its faults measured.
+#[derive(Clone)]
 pub struct Played {
     pub start: Micros,
     pub start_unix: f64,

@@ -5,18 +5,18 @@ use std::ops::Range;
 use super::Figures;
 use super::figures::{Spans, Unit};
 use crate::clock::{self, Micros};
-use crate::writer::Writers;
+use crate::writer::Books;
 
 /// Writes due this close to a new term, on either side, are set aside with the election. It covers
 /// an election and one attempt's timeout on the old leader.
 const AROUND_ELECTION: Micros = 3 * clock::SECOND;
 
-pub fn writes(writers: &Writers, span: &Range<Micros>) -> Figures {
+pub fn writes(books: &Books, span: &Range<Micros>) -> Figures {
     let (mut latency, mut calm, mut lateness) =
         (Spans::default(), Spans::default(), Spans::default());
-    let elections = writers.elections.lock();
+    let elections = books.elections.lock();
     let mut acknowledged = vec![span.start, span.end];
-    for sample in writers.samples.lock().iter() {
+    for sample in books.samples.lock().iter() {
         acknowledged.extend(
             sample
                 .latency

@@ -22,6 +22,21 @@ pub struct Tally {
 }
 
 impl Tally {
+    pub fn merge(&mut self, other: &Self) {
+        self.fresh.merge(&other.fresh);
+        self.interruption.merge(&other.interruption);
+        self.relisted += other.relisted;
+        self.delivery.merge(&other.delivery);
+        self.event_lag.merge(&other.event_lag);
+        self.events += other.events;
+        self.reads.merge(&other.reads);
+        self.dropped.merge(&other.dropped);
+        self.refusals += other.refusals;
+        self.too_old += other.too_old;
+        self.errors += other.errors;
+        self.bytes += other.bytes;
+    }
+
     pub fn figures(&self, class: &Class, seconds: f64) -> Figures {
         let mut figures = Figures::default();
         figures.set_unless_zero("readers", class.readers().into());

@@ -36,7 +36,10 @@ const BUILT_IN: &[(&str, &str)] = workloads![
     "direct",
     "stretch",
     "observe",
+    "restarts-timed",
     "large",
+    "million",
+    "million-faults",
     "observe-wide",
 ];
 

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt};
 use tidemark_proto::etcdserverpb::DeleteRangeRequest;
 
 use super::store::{PATIENCE, REQUEST_TIMEOUT};
-use super::{Timeouts, Writers};
+use super::{Books, Timeouts, Writer};
 
 use crate::objects::{Collection, NAMESPACE_PREFIX, namespace_name};
 use crate::workload::Kind;
@@ -28,13 +28,8 @@ fn prefix_end(prefix: &str) -> String {
     format!("{stem}{}", char::from(last.as_bytes()[0] + 1))
 }
 
-impl Writers {
-    pub async fn load(self: &Arc<Self>) -> Result<()> {
-        for collection in &self.catalog.collections {
-            self.clear(collection).await?;
-        }
-        let empty = self.store.revision().await?;
-        self.ledger.lock().excuse(empty);
+impl Writer {
+    pub(super) async fn load(self: &Arc<Self>) -> Result<()> {
         let mut batches = Vec::new();
         for collection in &self.catalog.collections {
             let mut planner = self.planner.lock();
@@ -48,18 +43,34 @@ impl Writers {
             batches.extend(all.chunks(size as usize).map(<[_]>::to_vec));
         }
         let send = |batch: Vec<_>| {
-            let writers = self.clone();
+            let writer = self.clone();
             tokio::spawn(async move {
-                anyhow::Ok(writers.commit(writers.prepare(&batch), LOADING).await?)
+                anyhow::Ok(writer.commit(writer.prepare(&batch), LOADING).await?)
             })
         };
-        let sent = futures::stream::iter(batches)
+        let own = batches
+            .into_iter()
+            .skip(self.share.position as usize)
+            .step_by(self.share.of as usize);
+        let sent = futures::stream::iter(own)
             .map(send)
-            .buffer_unordered(BATCHES_IN_FLIGHT);
+            .buffer_unordered(BATCHES_IN_FLIGHT.div_ceil(self.share.of as usize));
         sent.map(|joined| joined?).try_collect().await
     }
+}
 
-    /// Removes what an earlier run left. Nobody else's objects are ever touched.
+impl Books {
+    /// Removes what an earlier run left, and opens the ledger at the revision after that.
+    pub async fn open(&self) -> Result<()> {
+        for collection in &self.catalog.collections {
+            self.clear(collection).await?;
+        }
+        let empty = self.store.revision().await?;
+        self.ledger.lock().excuse(empty);
+        Ok(())
+    }
+
+    /// Nobody else's objects are ever touched.
     async fn clear(&self, collection: &Collection) -> Result<()> {
         let all = collection.key_prefix();
         let ours = format!("{all}{NAMESPACE_PREFIX}");

@@ -1,7 +1,9 @@
 //! The writers. They keep to their schedule however slow the store is, and record every answer.
 
+mod books;
 mod load;
 mod plan;
+pub mod remote;
 mod settle;
 mod store;
 
@@ -15,6 +17,7 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand_distr::{Distribution, Exp1};
+use serde::{Deserialize, Serialize};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::response_op::Response;
@@ -27,10 +30,12 @@ use tonic::Status;
 use tonic::transport::Channel;
 use twox_hash::XxHash3_64;
 
-use crate::check::{Effect, Ledger, Version, Write};
+use crate::check::{Effect, Version, Write};
 use crate::clock::{self, Micros};
+use crate::link::{Share, Stage};
 use crate::objects::{Catalog, Object, Revision, fingerprint};
 use crate::workload::{Encoding, Phase, WriteMix};
+pub use books::{Books, Records, Sample};
 use plan::{Operation, Planner};
 use store::RETRY_PAUSE;
 pub use store::{REQUEST_TIMEOUT, Store};
@@ -53,19 +58,27 @@ const OFFERED: Timeouts = Timeouts {
     overall: Duration::from_secs(5),
 };
 
-/// How one offered write went.
-#[derive(Clone, Copy)]
-pub struct Sample {
-    pub due: Micros,
-    pub lateness: Micros,
-    /// From when it was due, retries included. `None` if it was never acknowledged.
-    pub latency: Option<Micros>,
+/// How fast all the writers together write.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Pace {
+    /// This many times the workload's rate, however slowly the store answers.
+    Open(f64),
+    /// This many writes at a time, each as soon as the last is answered.
+    Closed(u32),
+}
+
+impl From<&Phase> for Pace {
+    fn from(phase: &Phase) -> Self {
+        match phase.closed_loop_writers {
+            0 => Self::Open(phase.write_factor),
+            writers => Self::Closed(writers),
+        }
+    }
 }
 
 #[derive(Default)]
-struct Pace {
+struct Schedule {
     per_second: f64,
-    compact_keeping_seconds: Option<f64>,
     /// Ends this phase's closed-loop writers.
     over: CancellationToken,
 }
@@ -75,58 +88,76 @@ struct Prepared {
     effects: Vec<Effect>,
 }
 
-pub struct Writers {
-    pub catalog: Catalog,
-    pub store: Store,
-    pub ledger: Mutex<Ledger>,
-    pub samples: Mutex<Vec<Sample>>,
-    /// When each new term was first seen.
-    pub elections: Mutex<Vec<Micros>>,
+/// One process's share of the writes. Every writer draws the same schedule and the same plan from
+/// the seed, and sends only its own turns, so the load is the same however many there are.
+pub struct Writer {
+    catalog: Catalog,
+    store: Store,
+    share: Share,
+    records: Mutex<Records>,
     planner: Mutex<Planner>,
-    pace: Mutex<Pace>,
+    schedule: Mutex<Schedule>,
     in_flight: TaskTracker,
     /// Makes every put's contents unique.
     serial: AtomicU64,
     acknowledged: AtomicI64,
-    term: AtomicU64,
 }
 
-impl Writers {
-    pub fn new(catalog: Catalog, mix: &WriteMix, store: Store) -> Result<Arc<Self>> {
+impl Writer {
+    pub fn new(catalog: Catalog, mix: &WriteMix, store: Store, share: Share) -> Result<Arc<Self>> {
         Ok(Arc::new(Self {
             planner: Mutex::new(Planner::new(&catalog, mix)?),
             catalog,
             store,
-            ledger: Mutex::default(),
-            samples: Mutex::default(),
-            elections: Mutex::default(),
-            pace: Mutex::default(),
+            share,
+            records: Mutex::default(),
+            schedule: Mutex::default(),
             in_flight: TaskTracker::new(),
-            serial: AtomicU64::new(0),
+            serial: AtomicU64::new(share.position.into()),
             acknowledged: AtomicI64::new(0),
-            term: AtomicU64::new(0),
         }))
     }
 
-    /// The newest revision that any writer has been told of.
+    /// The newest revision that this writer has been told of.
     pub fn acknowledged(&self) -> Revision {
         self.acknowledged.load(Ordering::SeqCst)
     }
 
+    pub fn take_records(&self) -> Records {
+        std::mem::take(&mut self.records.lock())
+    }
+
+    /// Does the work that leads to a stage.
+    pub async fn reach(self: &Arc<Self>, stage: Stage) -> Result<()> {
+        match stage {
+            Stage::Connected => {}
+            Stage::Loaded => {
+                self.load().await?;
+                self.start();
+            }
+            Stage::Finished => {
+                self.stop();
+                self.in_flight.wait().await;
+            }
+        }
+        Ok(())
+    }
+
     /// Starts the open-loop schedule, on a thread because the runtime's timer ticks only each
     /// millisecond. It offers nothing until a phase sets a rate.
-    pub fn start(self: &Arc<Self>) {
-        let (writers, runtime, running) = (
+    fn start(self: &Arc<Self>) {
+        let (writer, runtime, running) = (
             self.clone(),
             tokio::runtime::Handle::current(),
             self.in_flight.token(),
         );
         std::thread::spawn(move || {
             let _context = (runtime.enter(), running);
-            let mut random = SmallRng::seed_from_u64(!writers.catalog.seed);
+            let mut random = SmallRng::seed_from_u64(!writer.catalog.seed);
             let mut due = clock::seconds(clock::local());
-            while !writers.in_flight.is_closed() {
-                let per_second = writers.pace.lock().per_second;
+            let mut turn = 0;
+            while !writer.in_flight.is_closed() {
+                let per_second = writer.schedule.lock().per_second;
                 let early = due - clock::seconds(clock::local());
                 if per_second <= 0.0 {
                     std::thread::sleep(PACER_NAP);
@@ -134,9 +165,12 @@ impl Writers {
                 } else if early > 0.0 {
                     std::thread::sleep(PACER_NAP.min(Duration::from_secs_f64(early)));
                 } else {
-                    writers
-                        .in_flight
-                        .spawn(writers.clone().offer(clock::micros(due)));
+                    if turn == writer.share.position {
+                        writer
+                            .in_flight
+                            .spawn(writer.clone().offer(clock::micros(due)));
+                    }
+                    turn = (turn + 1) % writer.share.of;
                     let gap: f64 = Exp1.sample(&mut random);
                     due += gap / per_second;
                 }
@@ -144,32 +178,26 @@ impl Writers {
         });
     }
 
-    pub fn enter(self: &Arc<Self>, phase: &Phase) {
-        let usual: f64 = self
-            .catalog
-            .collections
-            .iter()
-            .map(|collection| collection.writes_per_second)
-            .sum();
-        let per_second = if phase.closed_loop_writers > 0 {
-            0.0
-        } else {
-            usual * phase.write_factor
+    pub fn set_pace(self: &Arc<Self>, pace: Pace) {
+        let collections = self.catalog.collections.iter();
+        let usual: f64 = collections.map(|each| each.writes_per_second).sum();
+        let (per_second, closed_loop) = match pace {
+            Pace::Open(factor) => (usual * factor, 0),
+            Pace::Closed(writers) => (0.0, if usual > 0.0 { writers } else { 0 }),
         };
         let over = CancellationToken::new();
-        let pace = Pace {
+        let schedule = Schedule {
             per_second,
-            compact_keeping_seconds: phase.compact_keeping_seconds,
             over: over.clone(),
         };
-        std::mem::replace(&mut *self.pace.lock(), pace)
+        std::mem::replace(&mut *self.schedule.lock(), schedule)
             .over
             .cancel();
-        for _ in (0..phase.closed_loop_writers).filter(|_| usual > 0.0) {
-            let (writers, over) = (self.clone(), over.clone());
+        for _ in (self.share.position..closed_loop).step_by(self.share.of as usize) {
+            let (writer, over) = (self.clone(), over.clone());
             self.in_flight.spawn(async move {
                 while !over.is_cancelled() {
-                    writers.clone().offer(clock::local()).await;
+                    writer.clone().offer(clock::local()).await;
                 }
             });
         }
@@ -177,26 +205,20 @@ impl Writers {
 
     /// Offers no more writes. Those in flight go on.
     pub fn stop(&self) {
-        std::mem::take(&mut *self.pace.lock()).over.cancel();
+        std::mem::take(&mut *self.schedule.lock()).over.cancel();
         self.in_flight.close();
     }
 
-    /// After `stop`, waits until every write has been acknowledged or looked up.
-    pub async fn finish(&self) -> Result<()> {
-        self.in_flight.wait().await;
-        let last = self.store.revision().await?;
-        self.ledger.lock().excuse(last);
-        self.settle(last).await
-    }
-
+    /// `due` is on this process's own clock.
     async fn offer(self: Arc<Self>, due: Micros) {
+        let lateness = clock::local() - due;
         let mut sample = Sample {
-            due,
-            lateness: clock::local() - due,
+            due: clock::now() - lateness,
+            lateness,
             latency: None,
         };
         if self.in_flight.len() < MAX_IN_FLIGHT {
-            let operations = self.planner.lock().next();
+            let operations = self.planner.lock().next_of(self.share);
             if self
                 .commit(self.prepare(&operations), OFFERED)
                 .await
@@ -205,8 +227,7 @@ impl Writers {
                 sample.latency = Some(clock::local() - due);
             }
         }
-
-        self.samples.lock().push(sample);
+        self.records.lock().samples.push(sample);
     }
 
     fn prepare(&self, operations: &[Operation]) -> Prepared {
@@ -226,7 +247,9 @@ impl Writers {
                     Effect { key: id, put: None },
                 );
             };
-            let serial = self.serial.fetch_add(1, Ordering::Relaxed);
+            let serial = self
+                .serial
+                .fetch_add(self.share.of.into(), Ordering::Relaxed);
             let object = Object::new(collection, self.catalog.seed, id, placement, serial);
             let value = Bytes::from(object.encode(collection.stored));
             let digest = |value: &[u8]| fingerprint(value).expect("objects have names").digest;
@@ -250,7 +273,6 @@ impl Writers {
         Prepared { requests, effects }
     }
 
-    /// Each failed attempt may still be applied, so each goes in the ledger.
     async fn commit(&self, prepared: Prepared, timeouts: Timeouts) -> Result<(), Status> {
         let began = tokio::time::Instant::now();
         loop {
@@ -274,18 +296,15 @@ impl Writers {
                         matches!(&each.response, Some(Response::ResponseDeleteRange(delete)) if delete.deleted == 0)
                     });
                     write.effects.retain(|_| missed.next() != Some(true));
-                    self.ledger.lock().acknowledge(header.revision, write);
                     self.acknowledged
                         .fetch_max(header.revision, Ordering::SeqCst);
-                    if (1..header.raft_term)
-                        .contains(&self.term.fetch_max(header.raft_term, Ordering::Relaxed))
-                    {
-                        self.elections.lock().push(clock::now());
-                    }
+                    let mut records = self.records.lock();
+                    records.acknowledged.push((header.revision, write));
+                    records.term = records.term.max(header.raft_term);
                     return Ok(());
                 }
                 Err(status) => {
-                    self.ledger.lock().give_up(write);
+                    self.records.lock().unanswered.push(write);
                     if began.elapsed() > timeouts.overall {
                         return Err(status);
                     }

@@ -8,6 +8,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Distribution, LogNormal, Zipf};
 
+use crate::link::Share;
 use crate::objects::{Catalog, KeyId, Placement, SHARDS, uid, uid_hash};
 use crate::workload::WriteMix;
 
@@ -100,8 +101,14 @@ impl Planner {
         self.set(key, Some(placement))
     }
 
+    /// Plans one write for every writer, and returns this one's.
+    pub fn next_of(&mut self, share: Share) -> Vec<Operation> {
+        let mut round: Vec<_> = (0..share.of).map(|_| self.next()).collect();
+        round.swap_remove(share.position as usize)
+    }
+
     /// The next write's operations, all on different keys. Empty if nothing is to be written.
-    pub fn next(&mut self) -> Vec<Operation> {
+    fn next(&mut self) -> Vec<Operation> {
         let Some(busyness) = &self.busyness else {
             return Vec::new();
         };

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -13,8 +14,9 @@ use tonic::Status;
 use twox_hash::XxHash3_64;
 
 use super::store::{PATIENCE, REQUEST_TIMEOUT, RETRY_PAUSE};
-use super::{OFFERED, Writers};
+use super::{Books, OFFERED};
 use crate::check::Witnessed;
+use crate::clock::{self, Micros, SECOND};
 use crate::objects::{Revision, key_of};
 use crate::reader::etcd::watch_stream;
 
@@ -22,9 +24,11 @@ const TICK: Duration = Duration::from_secs(1);
 /// By then, every write that was in flight has been answered or given up.
 const TICKS_UNTIL_EXCUSED: usize =
     2 * (OFFERED.overall.as_secs() + OFFERED.attempt.as_secs()) as usize;
+/// Nothing is excused while a writer's records are later than this, as they may hold a failed write.
+const LATEST_RECORDS: Micros = 3 * SECOND;
 const TICKS_REMEMBERED: usize = 600;
 
-impl Writers {
+impl Books {
     /// Settles in the background, and compacts when the phase asks for that. Runs until it fails.
     pub async fn keep_settling(self: Arc<Self>) -> Result<()> {
         // The acknowledged revision at each past tick, the newest first.
@@ -33,10 +37,14 @@ impl Writers {
             past.push_front(self.acknowledged());
             past.truncate(TICKS_REMEMBERED);
             tokio::time::sleep(TICK).await;
-            if let Some(&old) = past.get(TICKS_UNTIL_EXCUSED) {
+            let recent =
+                |until: &AtomicI64| clock::now() - until.load(Ordering::SeqCst) < LATEST_RECORDS;
+            if let Some(&old) = past.get(TICKS_UNTIL_EXCUSED)
+                && self.entered_until.iter().all(recent)
+            {
                 self.ledger.lock().excuse(old);
             }
-            let keep = self.pace.lock().compact_keeping_seconds;
+            let keep = *self.compact_keeping_seconds.lock();
             if keep.is_some() || self.ledger.lock().unanswered() > 0 {
                 self.settle(past[0]).await?;
             }
@@ -58,8 +66,15 @@ impl Writers {
         }
     }
 
+    /// Once every writer's last records are in, accounts for the revisions that remain.
+    pub async fn close(&self) -> Result<()> {
+        let last = self.store.revision().await?;
+        self.ledger.lock().excuse(last);
+        self.settle(last).await
+    }
+
     /// Accounts for every revision up to `limit`.
-    pub async fn settle(&self, limit: Revision) -> Result<()> {
+    async fn settle(&self, limit: Revision) -> Result<()> {
         let mut deadline = tokio::time::Instant::now() + PATIENCE;
         let mut last_start = 0;
         loop {

@@ -1,5 +1,6 @@
 //! Connections to the store's members. Requests are spread over them, as etcd's clients do.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -21,11 +22,12 @@ pub const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// How long the store may be down when the run cannot go on without it.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
+#[derive(Clone)]
 pub struct Store {
     /// Position modulo the number of members is the member.
     channels: Vec<Channel>,
-    shunned_until: Vec<AtomicI64>,
-    turn: AtomicUsize,
+    shunned_until: Arc<[AtomicI64]>,
+    turn: Arc<AtomicUsize>,
 }
 
 impl Store {
@@ -39,7 +41,7 @@ impl Store {
                 .map(|member| dialer.channel(member, None))
                 .collect(),
             shunned_until: members.iter().map(|_| AtomicI64::new(0)).collect(),
-            turn: AtomicUsize::new(0),
+            turn: Arc::default(),
         }
     }
 

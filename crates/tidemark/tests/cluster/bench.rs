@@ -164,6 +164,21 @@ async fn clients_that_resume_need_no_relist_after_every_cache_was_killed() {
 }
 
 #[tokio::test]
+async fn writers_in_other_processes_share_the_load_and_account_for_a_lost_leader() {
+    let results = run(&["failover", TWO_CONTROLLERS, "--writers=3"]).await;
+    results
+        .promises_kept()
+        .expect("sync.writes.per_s", |rate| (70.0..130.0).contains(&rate))
+        .expect("sync.controllers.received_mb", |mb| mb > 1.9 * DATA_MB)
+        .expect("sync.writer-3.peak_mb", |mb| mb > 0.0);
+    assert!(
+        results.json["run"]["unanswered_writes"].as_f64() > Some(0.0),
+        "{}",
+        results.printed
+    );
+}
+
+#[tokio::test]
 async fn losing_the_leader_loses_no_write_and_makes_nobody_relist() {
     let results = run(&["failover", TWO_CONTROLLERS]).await;
     results

@@ -1,17 +1,15 @@
-//! How a reader learns what the writers have had acknowledged, without any clock.
+//! How a reader learns what the writers have had acknowledged, without any clock. A worker asks
+//! the coordinator for its readers, and the coordinator asks remote writers for its workers.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::clock::{self, Micros, OffsetEstimator};
-use crate::link::{AskFloor, Outbox};
 use crate::objects::Revision;
 
-/// With nobody waiting, the coordinator is still asked this often, to keep the clock offset true.
+/// With nobody waiting, a question is still asked this often, to keep the clock offset true.
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -32,6 +30,8 @@ pub struct Floors {
 
 pub struct FloorFetcher {
     waiters: mpsc::UnboundedReceiver<oneshot::Sender<Revision>>,
+    /// Those who wait for the question in flight.
+    sharing: Vec<oneshot::Sender<Revision>>,
     questions: Arc<Mutex<Questions>>,
 }
 
@@ -46,6 +46,7 @@ impl Floors {
             },
             FloorFetcher {
                 waiters: receiver,
+                sharing: Vec::new(),
                 questions,
             },
         )
@@ -71,72 +72,53 @@ impl Floors {
         _ = self.waiters.send(sender);
         match receiver.await {
             Ok(revision) => revision,
-            // The link is gone, so the worker is about to exit.
+            // The link is gone, so the process is about to exit.
             Err(_) => std::future::pending().await,
         }
     }
 }
 
 impl FloorFetcher {
-    /// Readers that wait together share one question. None joins a question already sent, because
-    /// its answer could predate a write that the reader is entitled to see.
-    pub async fn run(
-        mut self,
-        mut outbox: Outbox,
-        mut answers: mpsc::UnboundedReceiver<(Revision, Micros)>,
-    ) -> Result<()> {
-        let mut offset = OffsetEstimator::default();
-        let mut waiting = Vec::<oneshot::Sender<Revision>>::new();
-        loop {
-            let asked = clock::local();
-            self.questions.lock().asked += 1;
-            outbox.send(&AskFloor).await?;
-            let (acknowledged, reading) = answers.recv().await.context("the link was closed")?;
-            offset.observe(asked, reading);
-            self.note_answer(acknowledged);
-            waiting
-                .drain(..)
-                .for_each(|reader| _ = reader.send(acknowledged));
-            let next = self.waiters.recv_many(&mut waiting, usize::MAX);
-            _ = tokio::time::timeout(IDLE_INTERVAL, next).await;
-        }
+    /// To be called before each question is sent. Those who wait by now share it. None joins it
+    /// later, because its answer could predate a write that they are entitled to see.
+    pub fn begin_question(&mut self) {
+        self.questions.lock().asked += 1;
     }
 
-    fn note_answer(&self, acknowledged: Revision) {
-        let mut questions = self.questions.lock();
-        questions.answered += 1;
-        questions.last_answer = acknowledged;
+    /// Hands out the answer, and returns when it is time for the next question.
+    pub async fn answer_and_wait(&mut self, acknowledged: Revision) {
+        {
+            let mut questions = self.questions.lock();
+            questions.answered += 1;
+            questions.last_answer = acknowledged;
+        }
+        for reader in self.sharing.drain(..) {
+            _ = reader.send(acknowledged);
+        }
+        let next = self.waiters.recv_many(&mut self.sharing, usize::MAX);
+        _ = tokio::time::timeout(IDLE_INTERVAL, next).await;
     }
 }
 
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
-    use crate::link;
 
     #[tokio::test]
     async fn a_reader_uses_only_a_question_asked_after_it_was_due() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let worker = TcpStream::connect(listener.local_addr().unwrap())
-            .await
-            .unwrap();
-        let (mut coordinator, _open) = link::open(listener.accept().await.unwrap().0).unwrap();
-        let (floors, fetcher) = Floors::new();
-        let (answer, answers) = mpsc::unbounded_channel();
+        let (floors, mut fetcher) = Floors::new();
         let early = floors.due();
-        tokio::spawn(fetcher.run(link::open(worker).unwrap().1, answers));
-        coordinator.receive::<AskFloor>().await.unwrap();
+        fetcher.begin_question();
 
         let mut late = Box::pin(floors.since(floors.due()));
         assert_eq!((&mut late).now_or_never(), None);
-        answer.send((10, 0)).unwrap();
-        coordinator.receive::<AskFloor>().await.unwrap();
+        fetcher.answer_and_wait(10).await;
+        fetcher.begin_question();
         assert_eq!(floors.since(early).now_or_never(), Some(10));
         assert_eq!((&mut late).now_or_never(), None);
-        answer.send((11, 0)).unwrap();
+        _ = fetcher.answer_and_wait(11).now_or_never();
         assert_eq!(late.await, 11);
     }
 }

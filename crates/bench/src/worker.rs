@@ -1,56 +1,45 @@
 //! A process that hosts readers for a coordinator.
 
-mod floors;
-
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail};
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
-use crate::clock::{self, Micros};
+use crate::clock::{self, Micros, OffsetEstimator};
 use crate::dial::{Dialer, Target};
-use crate::link::{self, Hello, Inbox, Outbox, Purpose, Report, Share, ToWorker};
+use crate::floors::{FloorFetcher, Floors};
+use crate::link::{
+    AskFloor, Inbox, JoinOptions, Outbox, Purpose, REPORT_INTERVAL, Report, Share, ToWorker, join,
+};
 use crate::objects::Revision;
 use crate::observation::ReaderId;
-use crate::reader::{Context, Reader, Recorder, Servers};
+use crate::reader::{Balancer, Context, Reader, Recorder};
 use crate::usage;
 use crate::workload::Class;
-pub use floors::Floors;
 
-const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 const LATENESS_INTERVAL: Duration = Duration::from_millis(50);
-const REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Hosts readers for a coordinator, and exits when that run ends.
 #[derive(clap::Args, Debug)]
 #[command(after_help = "Example:\n  tidemark bench worker --coordinator 10.0.0.9:7500")]
 pub struct Options {
-    /// The address that the coordinator was given with --listen.
-    #[arg(long, value_name = "HOST:PORT")]
-    coordinator: String,
+    #[command(flatten)]
+    join: JoinOptions,
     /// Host the bulk readers (controllers) and no others.
     #[arg(long)]
     bulk: bool,
     /// Threads for readers [default: one for each core].
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
-    /// A JSON file with any of ca, cert, key and token, such as cluster.json.
-    #[arg(long, value_name = "FILE")]
-    credentials: Option<PathBuf>,
-    /// How many seconds to keep trying to reach the coordinator.
-    #[arg(long, default_value_t = 300)]
-    patience: u64,
 }
 
 pub async fn run(options: Options) -> Result<()> {
-    let dialer = Dialer::new(options.credentials.as_deref())?;
-    let (mut inbox, outbox) = join(&options, Purpose::Control { bulk: options.bulk }).await?;
+    let dialer = Dialer::new(options.join.credentials.as_deref())?;
+    let (mut inbox, outbox) = join(&options.join, Purpose::Control { bulk: options.bulk }).await?;
     let ToWorker::Setup(setup) = inbox
         .receive()
         .await
@@ -59,7 +48,7 @@ pub async fn run(options: Options) -> Result<()> {
         bail!("the coordinator sent no workload")
     };
     let (_inbox, reports) = join(
-        &options,
+        &options.join,
         Purpose::Reports {
             worker: setup.worker,
         },
@@ -90,38 +79,32 @@ pub async fn run(options: Options) -> Result<()> {
     // Each runs until its connection closes, which is how the coordinator ends a run.
     let tasks = [
         tokio::spawn(host.obey(inbox, answer)),
-        tokio::spawn(fetcher.run(outbox, answers)),
+        tokio::spawn(ask_for_floors(fetcher, outbox, answers)),
         tokio::spawn(report(lanes, reports)),
     ];
     _ = futures::future::select_all(tasks).await.0?;
     Ok(())
 }
 
-async fn servers(urls: &[String]) -> Result<Servers> {
-    let targets = Target::resolve_all(urls).await?;
-    Ok(targets.into_iter().map(Arc::new).collect())
+async fn servers(urls: &[String]) -> Result<Arc<Balancer>> {
+    Ok(Balancer::new(Target::resolve_all(urls).await?))
 }
 
-async fn join(options: &Options, purpose: Purpose) -> Result<(Inbox, Outbox)> {
-    let deadline = tokio::time::Instant::now() + Duration::from_secs(options.patience);
-    let stream = loop {
-        match TcpStream::connect(&options.coordinator).await {
-            Err(_) if tokio::time::Instant::now() < deadline => {
-                tokio::time::sleep(REDIAL_INTERVAL).await
-            }
-            outcome => {
-                break outcome.with_context(|| format!("connecting to {}", options.coordinator))?;
-            }
-        }
-    };
-    let (inbox, mut outbox) = link::open(stream)?;
-    outbox
-        .send(&Hello {
-            version: link::VERSION,
-            purpose,
-        })
-        .await?;
-    Ok((inbox, outbox))
+/// Each answer also tells the coordinator's clock.
+async fn ask_for_floors(
+    mut fetcher: FloorFetcher,
+    mut outbox: Outbox,
+    mut answers: mpsc::UnboundedReceiver<(Revision, Micros)>,
+) -> Result<()> {
+    let mut offset = OffsetEstimator::default();
+    loop {
+        fetcher.begin_question();
+        let asked = clock::local();
+        outbox.send(&AskFloor).await?;
+        let (acknowledged, reading) = answers.recv().await.context("the link was closed")?;
+        offset.observe(asked, reading);
+        fetcher.answer_and_wait(acknowledged).await;
+    }
 }
 
 /// One thread of readers. A reader stays on its lane, so its observations stay in order.

@@ -1,0 +1,120 @@
+
+use super::*;
+use crate::objects::{Contents, Filter, Selector};
+use crate::observation::{Answer, Demand};
+
+const SELECTOR: Selector = Selector {
+    collection: 0,
+    filter: Filter::All,
+    encoding: crate::workload::Encoding::Json,
+};
+
+fn synced() -> Observation {
+    Observation::Synced(Answer {
+        selector: SELECTOR,
+        demand: Demand::AtLeast(1),
+        revision: Some(1),
+        contents: Contents::default(),
+    })
+}
+
+/// The figures of a phase from 10 s to 20 s, in which caches start at 12 s and 13 s.
+fn figures(stories: &[&[(Micros, Observation)]]) -> Figures {
+    let workload = crate::workload::load("tidewater", &[], 1.0).unwrap();
+    let phase = |start, end| Played {
+        start: start * SECOND,
+        start_unix: 0.0,
+        end: end * SECOND,
+        faults: Figures::default(),
+    };
+    let mut measurer = Measurer::new(
+        &workload,
+        vec![phase(0, 10), phase(10, 20)],
+        vec![13 * SECOND, 12 * SECOND],
+    );
+    for (index, story) in (0..).zip(stories) {
+        let birth = [
+            (0, Observation::Started(SELECTOR)),
+            (1, synced()),
+            (10, Observation::Interrupted(Interruption::Broken)),
+        ];
+        for (at, observation) in birth
+            .iter()
+            .chain(*story)
+            .cloned()
+            .chain([(30, Observation::Stopped)])
+        {
+            measurer.observe(
+                0,
+                &Record {
+                    reader: ReaderId { class: 0, index },
+                    at: at * SECOND,
+                    observation,
+                },
+                None,
+                Micros::MAX,
+            );
+        }
+    }
+    measurer.tallies[1].classes[0].figures(&workload.phases[0].readers["agents"], 10.0)
+}
+
+#[test]
+fn time_to_fresh_runs_from_the_first_cache_start_through_retries_and_a_refused_resume() {
+    let refused = (12, Observation::Interrupted(Interruption::Refused(None)));
+    let resumed = (
+        13,
+        Observation::Watching {
+            selector: SELECTOR,
+            after: 1,
+            asked: 0,
+        },
+    );
+    let figures = figures(&[&[
+        refused,
+        resumed,
+        (13, Observation::Interrupted(Interruption::TooOld)),
+        (15, synced()),
+    ]]);
+    let rounded = |name| figures.get(name).map(f64::round);
+    assert_eq!(
+        (
+            rounded("fresh_max_s"),
+            rounded("interruptions"),
+            rounded("relisted_percent")
+        ),
+        (Some(3.0), Some(1.0), Some(100.0))
+    );
+}
+
+#[test]
+fn a_resume_that_is_sent_on_with_only_a_bookmark_does_not_end_the_interruption() {
+    let watching = Observation::Watching {
+        selector: SELECTOR,
+        after: 1,
+        asked: 0,
+    };
+    let figures = figures(&[&[
+        (12, watching.clone()),
+        (12, Observation::Bookmark(1)),
+        (12, Observation::Interrupted(Interruption::Closed)),
+        (15, watching),
+    ]]);
+    assert_eq!(figures.get("interruptions"), Some(1.0));
+    assert_eq!(
+        figures
+            .get("interruption_max_ms")
+            .map(|ms| (ms / 1e3).round()),
+        Some(5.0)
+    );
+}
+
+#[test]
+fn a_follower_that_never_syncs_under_load_counts_as_infinite() {
+    let figures = figures(&[&[(14, synced())], &[(14, synced())], &[], &[(29, synced())]]);
+    assert_eq!(figures.get("fresh_p50_s").map(f64::round), Some(2.0));
+    assert_eq!(
+        (figures.get("fresh_p99_s"), figures.get("never_fresh")),
+        (Some(f64::INFINITY), Some(2.0))
+    );
+}
