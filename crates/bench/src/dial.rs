@@ -1,5 +1,7 @@
 //! Opens connections to the cluster: plain or TLS by the URL's scheme, for HTTP or gRPC.
 
+mod socket;
+
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
@@ -15,7 +17,6 @@ use nix::sys::socket::{setsockopt, sockopt};
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use socket2::{SockRef, TcpKeepalive};
 use tokio::io::BufReader;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
@@ -24,22 +25,18 @@ use tokio_util::either::Either;
 use tonic::transport::{Channel, Endpoint};
 
 use crate::cluster::{Credentials, read_json};
+use socket::Socket;
 
 /// Allows for one lost SYN.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Starts after the same idle time as Go's.
-const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
-    .with_time(Duration::from_secs(15))
-    .with_interval(Duration::from_secs(2))
-    .with_retries(3);
 /// Go's HTTP/2 client allows as much.
 pub const STREAM_WINDOW: u32 = 4 << 20;
 pub const CONNECTION_WINDOW: u32 = 1 << 30;
 /// Each connection keeps its buffer, and touching gigabytes of new memory would slow a storm.
 pub const SMALL_READ_BYTES: usize = 32 << 10;
 
-pub type Stream = Either<TcpStream, Box<TlsStream<BufReader<TcpStream>>>>;
+pub type Stream = Either<Socket, Box<TlsStream<BufReader<Socket>>>>;
 
 /// A URL, resolved once.
 #[derive(Clone, Debug)]
@@ -94,7 +91,6 @@ impl Target {
         }
         let stream = tokio::time::timeout(CONNECT_TIMEOUT, socket.connect(self.address)).await??;
         stream.set_nodelay(true)?;
-        SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
         Ok(stream)
     }
 }
@@ -158,6 +154,7 @@ impl Dialer {
         http2: bool,
         read_bytes: usize,
     ) -> io::Result<Stream> {
+        let stream = socket::watch_over(stream)?;
         let Some(name) = target.tls_name.clone() else {
             return Ok(Either::Left(stream));
         };

@@ -125,11 +125,12 @@ impl Checker {
             Observation::Watching {
                 selector, after, ..
             } => {
-                // A follower that resumes relies on having had everything up to there.
-                if let Some(stream) = self.streams.get_mut(&reader) {
-                    stream.require_through(*after, &mut self.verdict);
+                // A follower that resumes relies on having had everything up to there. If it has
+                // not, the server can still say "too old"; anything else that it sends shows the gap.
+                let stream = self.streams.get(&reader);
+                if !stream.is_some_and(|stream| stream.lacks_any_through(*after)) {
+                    self.open(reader, *selector, *after);
                 }
-                self.open(reader, *selector, *after);
             }
             Observation::Event(event) => {
                 self.verdict.events_checked += 1;

@@ -35,6 +35,10 @@ impl Stream {
         self.next == self.timeline.0.len()
     }
 
+    pub fn lacks_any_through(&self, revision: Revision) -> bool {
+        self.next < self.timeline.after(revision)
+    }
+
     /// The origin of the first event that is still due.
     pub fn next_due(&self) -> Option<Origin> {
         self.timeline.0.get(self.next).map(|step| step.origin)

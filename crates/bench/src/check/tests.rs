@@ -249,13 +249,16 @@ fn a_bookmark_that_overtakes_an_event_or_goes_back_is_caught() {
 }
 
 #[test]
-fn resuming_past_half_a_revision_is_a_gap_and_resuming_before_it_is_not() {
+fn resuming_past_half_a_revision_is_a_gap_unless_the_server_says_too_old() {
     let resume = |after| Observation::Watching {
         selector: NODE_1,
         after,
         asked: 0,
     };
     assert_eq!(planted(|run| run[3] = resume(6)), [Gap]);
+    assert_eq!(planted(|run| _ = run.splice(3.., [resume(6)])), [Gap]);
+    let too_old = Observation::Interrupted(Interruption::TooOld);
+    assert_eq!(planted(|run| _ = run.splice(3.., [resume(6), too_old])), []);
     assert_eq!(
         planted(|run| _ = run.splice(3..3, [resume(5), event(Modified, 1, 6, 60)])),
         []

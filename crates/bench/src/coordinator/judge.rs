@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Result, anyhow};
 use futures::{StreamExt, TryStreamExt};
 use tokio::task::block_in_place;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Run;
 use super::fleet::Fleet;
@@ -100,6 +101,7 @@ impl Run<'_> {
         mut measurer: Measurer<'a>,
     ) -> Result<(Verdict, Measurer<'a>)> {
         let books = self.books();
+        let audits = AbortOnDropHandle::new(tokio::spawn(self.read_store()));
         let checker = block_in_place(|| Checker::new(books.catalog.clone(), &books.ledger.lock()));
         let judge = |_| Judge {
             checker: checker.sibling(),
@@ -126,7 +128,7 @@ impl Run<'_> {
                 break;
             }
         }
-        let audits: Vec<_> = (0..).zip(self.read_store().await?).collect();
+        let audits: Vec<_> = (0..).zip(audits.await??).collect();
         in_parallel(&mut judges, &audits, |judge, _, answer| {
             judge.checker.audit(answer);
             Ok(false)
@@ -144,7 +146,7 @@ impl Run<'_> {
     }
 
     /// What the store holds in the end, a namespace at a time.
-    async fn read_store(&self) -> Result<Vec<Answer>> {
+    fn read_store(&self) -> impl Future<Output = Result<Vec<Answer>>> + use<> {
         let stores = self
             .servers
             .iter()
@@ -159,11 +161,12 @@ impl Run<'_> {
                 encoding: each.stored,
             }));
         }
-        let read = |(turn, selector): (usize, Selector)| {
+        let (dialer, books) = (self.dialer.clone(), self.writers.books.clone());
+        let read = move |(turn, selector): (usize, Selector)| {
             let route = Route::new(targets.clone(), turn as u32);
-            let mut client = etcd::Client::new(self.dialer.clone(), route, Arc::default());
-            let collection = self.books().catalog.collection(selector).clone();
-            let demand = Demand::AtLeast(self.books().acknowledged());
+            let mut client = etcd::Client::new(dialer.clone(), route, Arc::default());
+            let collection = books.catalog.collection(selector).clone();
+            let demand = Demand::AtLeast(books.acknowledged());
             tokio::spawn(async move {
                 let mut failure = anyhow!("no attempt");
                 for _ in 0..AUDIT_ATTEMPTS {
@@ -187,6 +190,6 @@ impl Run<'_> {
         let reads = futures::stream::iter(selectors.into_iter().enumerate())
             .map(read)
             .buffer_unordered(AUDITS_IN_FLIGHT);
-        reads.map(|joined| joined?).try_collect().await
+        reads.map(|joined| joined?).try_collect()
     }
 }

@@ -2,52 +2,25 @@
 
 use std::convert::Infallible;
 
-use super::source::Watch;
+use super::source::{Source, Watch};
 use super::{Item, Outcome, Reader};
-use crate::clock::{self, SECOND};
+use crate::clock::{self, Micros, SECOND};
 use crate::objects::{Contents, Revision, Selector};
 use crate::observation::{Answer, Demand, EventKind, Interruption, Observation};
 use crate::workload::{AfterBreak, Initial};
 
 const STALL_POLL_SECONDS: f64 = 0.25;
 
-/// How far a follower has got.
-#[derive(Clone, Copy)]
-struct Position {
-    /// Everything up to here has arrived.
-    complete: Revision,
-    /// The last revision heard of, which may have more events to come.
-    latest: Revision,
-}
+/// client-go takes a watch that ends sooner, with nothing in it, for a failure.
+const SHORTEST_WATCH: Micros = SECOND;
 
-impl Position {
-    fn at(revision: Revision) -> Self {
-        Self {
-            complete: revision,
-            latest: revision,
-        }
-    }
-
-    fn pass(&mut self, item: &Item) {
-        match *item {
-            Item::Bookmark { revision, .. } => *self = Self::at(revision),
-            Item::Event(event) => {
-                *self = Self {
-                    complete: event.object.revision - 1,
-                    latest: event.object.revision,
-                }
-            }
-        }
-    }
-
-    /// A server never closes a stream among one revision's events, but a connection can break there.
-    fn resume_point(self, cause: &Interruption) -> Self {
-        Self::at(if *cause == Interruption::Closed {
-            self.latest
-        } else {
-            self.complete
-        })
-    }
+/// How far one attempt got.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    NoWatch,
+    /// A watch that was asked for at this time was accepted, and has brought nothing.
+    Silent(Micros),
+    Heard,
 }
 
 impl Reader {
@@ -55,30 +28,34 @@ impl Reader {
         let selector = self.context.catalog.selector(&self.class, self.id.index);
         let selector = self.source.adapt(&self.context.catalog, selector);
         self.log.record(Observation::Started(selector));
+        // The revision of the last list, event or bookmark. Like a stock informer, the follower
+        // resumes from there even if that revision had more events to come.
         let mut position = None;
         let mut last_cause = None;
         loop {
-            let began = clock::local();
-            let mut heard = false;
-            let Err(cause) = self.attempt(selector, &mut position, &mut heard).await;
+            let mut progress = Progress::NoWatch;
+            let Err(cause) = self.attempt(selector, &mut position, &mut progress).await;
             let class = self.current_class();
             let ended = matches!(cause, Interruption::Closed | Interruption::Broken);
-            let resumable =
-                ended || matches!(cause, Interruption::Unreachable | Interruption::Refused(_));
-            // No client relists after a clean close, which is how kube-apiserver sheds a slow watcher.
-            let resumes = cause == Interruption::Closed
-                || (resumable && class.after_break == AfterBreak::Resume);
-            position = position
-                .filter(|_| resumes)
-                .map(|position| position.resume_point(&cause));
+            let too_short = matches!(progress, Progress::Silent(asked) if clock::local() - asked < SHORTEST_WATCH);
+            let resumes = match cause {
+                _ if ended && too_short && matches!(self.source, Source::Kube(_)) => false,
+                // No client relists after a clean close, which is how servers shed a watcher.
+                Interruption::Closed => true,
+                Interruption::Broken | Interruption::Unreachable | Interruption::Refused(_) => {
+                    class.after_break == AfterBreak::Resume
+                }
+                _ => false,
+            };
+            position = position.filter(|_| resumes);
             // An outage's further tries tell nothing new, and a large fleet makes millions a second.
             if last_cause.replace(cause.clone()) != Some(Interruption::Unreachable)
                 || cause != Interruption::Unreachable
+                || progress != Progress::NoWatch
             {
                 self.interrupted(cause.clone());
             }
-            // Like client-go, resume at once, unless the watch was short and brought nothing.
-            if !(ended && position.is_some() && (heard || clock::local() - began > SECOND)) {
+            if !(ended && position.is_some() && progress != Progress::NoWatch && !too_short) {
                 clock::sleep_seconds(self.backoff.seconds(class.retry, &cause, &mut self.random))
                     .await;
             }
@@ -88,28 +65,29 @@ impl Reader {
     async fn attempt(
         &mut self,
         selector: Selector,
-        position: &mut Option<Position>,
-        heard: &mut bool,
+        position: &mut Option<Revision>,
+        progress: &mut Progress,
     ) -> Outcome<Infallible> {
         let mut items = Vec::new();
-        let (mut watch, position) = match position {
-            Some(position) => (
-                self.watch_after(selector, position.complete).await?,
-                position,
+        let (after, stream) = match *position {
+            Some(revision) => (revision, None),
+            None => self.sync(selector, &mut items).await?,
+        };
+        *position = Some(after);
+        let asked = clock::local();
+        let mut watch;
+        (watch, *progress) = match stream {
+            Some(stream) => (stream, Progress::Heard),
+            None => (
+                self.watch_after(selector, after).await?,
+                Progress::Silent(asked),
             ),
-            None => {
-                let (revision, watch) = self.sync(selector, &mut items).await?;
-                let position = position.insert(Position::at(revision));
-                match watch {
-                    Some(watch) => (watch, position),
-                    None => (self.watch_after(selector, revision).await?, position),
-                }
-            }
         };
         let mut outcome = Ok(());
         loop {
-            *heard |= !items.is_empty();
-            items.iter().for_each(|item| position.pass(item));
+            if let Some(last) = items.last() {
+                (*position, *progress) = (Some(last.revision()), Progress::Heard);
+            }
             self.log.record_items(&mut items);
             outcome?;
             outcome = watch.read(&mut items).await;

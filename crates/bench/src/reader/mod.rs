@@ -48,6 +48,15 @@ pub enum Item {
     },
 }
 
+impl Item {
+    fn revision(&self) -> Revision {
+        match *self {
+            Self::Event(event) => event.object.revision,
+            Self::Bookmark { revision, .. } => revision,
+        }
+    }
+}
+
 /// What all the readers of one worker share.
 pub struct Context {
     pub catalog: Catalog,
@@ -222,10 +231,7 @@ impl Reader {
         let mut items = Vec::new();
         loop {
             let outcome = watch.read(&mut items).await;
-            let reached = items.last().map(|item| match *item {
-                Item::Event(event) => event.object.revision,
-                Item::Bookmark { revision, .. } => revision,
-            });
+            let reached = items.last().map(Item::revision);
             self.log.record_items(&mut items);
             outcome?;
             if reached >= Some(until) {

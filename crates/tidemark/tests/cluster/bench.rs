@@ -150,6 +150,17 @@ async fn a_rolling_restart_makes_nobody_relist() {
 
 #[tokio::test]
 async fn clients_that_resume_need_no_relist_after_every_cache_was_killed() {
+    let results = run(&["restarts", TWO_CONTROLLERS, "--set=writes.transaction=0"]).await;
+    results
+        .promises_kept()
+        .expect("resume.agents.interruptions", |count| count >= AGENTS)
+        .nobody_relisted("resume")
+        .expect("relist.agents.synced", |synced| synced >= AGENTS);
+}
+
+/// A client whose last revision held several of its events may be told "too old".
+#[tokio::test]
+async fn clients_that_resume_among_transactions_miss_nothing() {
     let results = run(&[
         "tidewater",
         TWO_CONTROLLERS,
@@ -159,8 +170,7 @@ async fn clients_that_resume_need_no_relist_after_every_cache_was_killed() {
     .await;
     results
         .promises_kept()
-        .expect("restart.agents.interruptions", |count| count >= AGENTS)
-        .nobody_relisted("restart");
+        .expect("restart.agents.interruptions", |count| count >= AGENTS);
 }
 
 #[tokio::test]

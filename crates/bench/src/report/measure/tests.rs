@@ -1,4 +1,3 @@
-
 use super::*;
 use crate::objects::{Contents, Filter, Selector};
 use crate::observation::{Answer, Demand};
