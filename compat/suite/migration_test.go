@@ -14,7 +14,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"k8s.io/apimachinery/pkg/labels"
+	"k8s.io/client-go/informers"
+	"k8s.io/client-go/kubernetes"
+	"k8s.io/client-go/tools/clientcmd"
 
 	"tidemark/compat/internal/cluster"
 	"tidemark/compat/internal/harness"
@@ -203,18 +208,24 @@ func TestImportFailsWhileEtcdTakesWritesButNotWhileLeasesEnd(t *testing.T) {
 	require.NoError(t, err, report)
 }
 
-// kube-apiserver and a watching kubectl run throughout. Each source is cut off from its writers by
+// kube-apiserver and a stock informer run throughout. Each source is cut off from its writers by
 // restarting it on another port, and the copy then takes over the address that they know.
 func TestKubeAPIServerComesOutRightAfterMovingInAndOut(t *testing.T) {
 	t.Parallel()
 	etcd := harness.StartEtcd(t, 1)[0]
 	public, private := etcd.Endpoint, harness.NewCache(t).HTTP
-	server := harness.StartAPIServer(t, []string{public}, "--storage-media-type=application/vnd.kubernetes.protobuf")
+	server := harness.StartAPIServer(t, []string{public}, "--storage-media-type=application/vnd.kubernetes.protobuf", "--etcd-compaction-interval=2s")
 	kubectl := func(args string) (string, error) {
 		return harness.Run(t, "", harness.Kubectl(t, server.Kubeconfig, strings.Fields(args)...)...)
 	}
 	harness.Eventually(t, func() error { _, err := kubectl("create namespace demo"); return err })
 	configMaps := server.HTTP + "/api/v1/namespaces/demo/configmaps"
+
+	config, err := clientcmd.BuildConfigFromFlags("", server.Kubeconfig)
+	require.NoError(t, err)
+	factory := informers.NewSharedInformerFactory(kubernetes.NewForConfigOrDie(config), 0)
+	followed := factory.Core().V1().ConfigMaps().Lister().ConfigMaps("demo")
+	factory.Start(t.Context().Done())
 
 	var names []string
 	// useAs creates an object, changes the oldest, and expects both from every kind of read.
@@ -242,9 +253,23 @@ func TestKubeAPIServerComesOutRightAfterMovingInAndOut(t *testing.T) {
 				return nil
 			})
 		}
-		watch := harness.Background(t, "kubectl", harness.Kubectl(t, server.Kubeconfig, "get", "configmaps", "-n", "demo", "-w", "-o", `jsonpath={.metadata.labels.seen}{"\n"}`)...)
-		harness.MustRun(t, "", harness.Kubectl(t, server.Kubeconfig, "label", "-n", "demo", "configmap", name, "seen=in-"+name)...)
-		watch.AwaitOutput("in-" + name)
+		harness.Eventually(t, func() error {
+			held, err := followed.List(labels.Everything())
+			oldest, missing := followed.Get(names[0])
+			if err != nil || missing != nil || len(held) != len(names) || oldest.Labels["last"] != name {
+				return fmt.Errorf("after %s the informer holds %v", name, held)
+			}
+			return nil
+		})
+		// kube-apiserver remembers where it last compacted, and must go on from the new revisions.
+		storage := harness.PlainEtcdClient(t, public)
+		now := allKeys(t, storage).Header.Revision
+		harness.Eventually(t, func() error {
+			if _, err := storage.Get(t.Context(), "none", clientv3.WithRev(now)); !errors.Is(err, rpctypes.ErrCompacted) {
+				return fmt.Errorf("after %s, revision %d is not compacted: %v", name, now, err)
+			}
+			return nil
+		})
 	}
 	useAs("a-etcd")
 	version := func() string {
