@@ -7,6 +7,7 @@
 
 mod cache;
 mod etcd_side;
+mod gateway;
 mod handoff;
 mod http;
 mod metrics;

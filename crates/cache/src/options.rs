@@ -15,7 +15,7 @@ pub struct Options {
     #[arg(long, value_name = "HOST:PORT")]
     pub etcd_listen: Option<String>,
     /// A TOML file that declares further collections and indexes
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", conflicts_with = "kubeconfig")]
     pub collections: Option<PathBuf>,
     /// How the cache behaves.
     #[command(flatten)]
@@ -23,6 +23,39 @@ pub struct Options {
     /// Its credentials.
     #[command(flatten)]
     pub security: SecurityArgs,
+    /// The authority of --upstream's servers, if that is not --ca
+    #[arg(long, value_name = "FILE")]
+    pub upstream_ca: Option<PathBuf>,
+    /// The certificate to show to --upstream, if that is not --cert
+    #[arg(long, value_name = "FILE", requires = "upstream_key")]
+    pub upstream_cert: Option<PathBuf>,
+    /// The key of that certificate
+    #[arg(long, value_name = "FILE", requires = "upstream_cert")]
+    pub upstream_key: Option<PathBuf>,
+    /// Whether and how it stands in front of kube-apiserver.
+    #[command(flatten)]
+    pub gateway: tidemark_gateway::Options,
+}
+
+impl Options {
+    /// What the keys of all collections start with.
+    pub(crate) fn root(&self) -> &str {
+        let prefix = Some(self.settings.mirror.prefix.as_str());
+        prefix
+            .filter(|prefix| !prefix.is_empty())
+            .unwrap_or("/registry/")
+    }
+
+    /// The credentials for the store, if they are not those that the cache serves with.
+    pub(crate) fn upstream_security(&self) -> Option<SecurityArgs> {
+        let own = self.security.clone();
+        (self.upstream_ca.is_some() || self.upstream_cert.is_some()).then(|| SecurityArgs {
+            ca: self.upstream_ca.clone().or(own.ca),
+            cert: self.upstream_cert.clone().or(own.cert),
+            key: self.upstream_key.clone().or(own.key),
+            ..own
+        })
+    }
 }
 
 /// What a cache needs to know, apart from its sockets and files.

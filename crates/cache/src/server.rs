@@ -3,10 +3,13 @@
 use std::sync::Arc;
 
 use anyhow::Context;
+use axum::Router;
 use axum::extract::Request;
 use axum::routing::get;
 use futures::future::try_join;
 use prometheus_client::registry::Registry;
+use serde_json::json;
+use tidemark_gateway::Gateway;
 use tidemark_kube::Catalog;
 use tidemark_mirror::Need;
 use tidemark_net::{Peer, monitoring, serve};
@@ -14,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::metrics::Exporter;
 use crate::timing::READINESS_TIMEOUT;
-use crate::{Cache, Options, Unproven};
+use crate::{Cache, Options, Unproven, gateway};
 
 /// Runs one cache until `shutdown`.
 pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Result<()> {
@@ -22,13 +25,22 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     let catalog = read_catalog(&options)?;
     // Before anything slow: a client that is held is served sooner than one that is refused.
     let listener = security.bind(options.listen.as_str())?;
+    let listener = match options.gateway.kubeconfig {
+        Some(_) => listener.open_to_all(),
+        None => listener,
+    };
     tracing::info!(address = %listener.local_addr(), "serving the Kubernetes read API");
     let etcd_listener = options
         .etcd_listen
         .as_deref()
         .map(|address| security.bind(address))
         .transpose()?;
-    let (cache, upkeep) = Cache::new(options.settings, catalog, security.dialer(), rand::random())?;
+    let dialer = match options.upstream_security() {
+        Some(own) => own.load_for_dialing()?.dialer(),
+        None => security.dialer(),
+    };
+    let (cache, upkeep) = Cache::new(options.settings.clone(), catalog, dialer, rand::random())?;
+    let gateway = gateway::start(&options, &security, &cache)?;
 
     let mut registry = Registry::default();
     registry.register_collector(Box::new(Exporter(cache.clone())));
@@ -40,20 +52,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
         tracing::info!(address = %listener.local_addr(), "serving etcd v3");
         serve(listener, etcd_routes, shutdown.clone()).await
     };
-    let (checked, reported) = (cache.clone(), cache.clone());
-    let routes = monitoring::routes(registry, move || check_ready(checked.clone()))
-        .route(
-            "/tidemark/status",
-            get(async move || serde_json::json!(reported.mirror.report()).to_string()),
-        )
-        .fallback(async move |request: Request| {
-            let (request, _) = request.into_parts();
-            let peer = request
-                .extensions
-                .get::<Peer>()
-                .expect("the server adds it");
-            cache.http().respond(peer, &request).await
-        });
+    let routes = http_routes(cache, gateway, registry);
     tokio::select! {
         biased;
         untrusted = upkeep => Err(untrusted),
@@ -61,10 +60,43 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     }
 }
 
+fn http_routes(cache: Arc<Cache>, gateway: Option<Arc<Gateway>>, mut registry: Registry) -> Router {
+    if let Some(gateway) = &gateway {
+        gateway.register(&mut registry);
+    }
+    let readiness = {
+        let (cache, gateway) = (cache.clone(), gateway.clone());
+        move || check_ready(cache.clone(), gateway.clone())
+    };
+    let status = {
+        let (cache, gateway) = (cache.clone(), gateway.clone());
+        async move || {
+            let mut report = json!(cache.mirror.report());
+            if let Some(gateway) = &gateway {
+                report["gateway"] = json!(gateway.report());
+            }
+            report.to_string()
+        }
+    };
+    let own = monitoring::routes(registry, readiness).route("/tidemark/status", get(status));
+    match gateway {
+        Some(gateway) => gateway::routes(gateway, own),
+        None => own.fallback(async move |request: Request| {
+            let (request, _) = request.into_parts();
+            let peer = request.extensions.get::<Peer>();
+            cache
+                .http()
+                .respond(peer.expect("the server adds it"), &request)
+                .await
+        }),
+    }
+}
+
 fn read_catalog(options: &Options) -> anyhow::Result<Catalog> {
-    let root = Some(options.settings.mirror.prefix.as_str())
-        .filter(|prefix| !prefix.is_empty())
-        .unwrap_or("/registry/");
+    let root = options.root();
+    if options.gateway.kubeconfig.is_some() {
+        return Ok(gateway::catalog(root, &[])?);
+    }
     let Some(path) = &options.collections else {
         return Ok(Catalog::new(root, "")?);
     };
@@ -73,7 +105,7 @@ fn read_catalog(options: &Options) -> anyhow::Result<Catalog> {
 }
 
 /// Ready means able to prove freshness, so the check is a proof.
-async fn check_ready(cache: Arc<Cache>) -> Result<(), String> {
+async fn check_ready(cache: Arc<Cache>, gateway: Option<Arc<Gateway>>) -> Result<(), String> {
     if cache.hand_off.is_evacuating() {
         return Err("the cache is sending its watchers to others".to_owned());
     }
@@ -83,5 +115,6 @@ async fn check_ready(cache: Arc<Cache>) -> Result<(), String> {
             .unwrap_or(Err(Unproven::Stale)),
         false => Err(Unproven::Filling),
     };
-    proof.map(drop).map_err(|why| why.to_string())
+    proof.map_err(|why| why.to_string())?;
+    gateway.map_or(Ok(()), |gateway| gateway.check_ready())
 }

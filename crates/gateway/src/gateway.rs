@@ -38,7 +38,7 @@ pub struct Gateway {
 }
 
 /// The gateway's condition, for `tidemark status`.
-#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Report {
     /// Each kube-apiserver.
     pub apiservers: Vec<ServerReport>,

@@ -12,8 +12,10 @@ use tidemark_net::Peer;
 pub struct Kind {
     /// Empty for the core group.
     pub group: String,
-    /// The version that is stored.
+    /// The version that is served.
     pub version: String,
+    /// Other versions whose stored objects need no conversion to be served as that one.
+    pub equivalent_versions: Vec<String>,
     /// Such as `Pod`.
     pub kind: String,
     /// Such as `pods`.

@@ -19,7 +19,7 @@ use tonic::transport::Channel;
 
 use crate::manifest::{self, Manifest};
 
-const DEFAULT_ENDPOINT: &str = "http://127.0.0.1:7400";
+pub const DEFAULT_ENDPOINT: &str = "http://127.0.0.1:7400";
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 

@@ -5,6 +5,7 @@ mod cli;
 mod client;
 mod config;
 mod endpoints;
+mod gateway_status;
 mod logging;
 mod manifest;
 mod migrate;
@@ -75,7 +76,7 @@ async fn run(cli: Cli) -> anyhow::Result<()> {
     match cli.command {
         Command::Up(options) => up::run(options, &cli.logging, on_signal()?).await,
         Command::Bench(options) => tidemark_bench::run(*options, on_signal()?).await,
-        Command::Cache(options) => tidemark_cache::run(options, on_server_signal()?).await,
+        Command::Cache(options) => tidemark_cache::run(*options, on_server_signal()?).await,
         Command::Store(options) => tidemark_store::run(options, on_server_signal()?).await,
         Command::Backup(options) => operate::backup(options).await,
         Command::Restore(options) => operate::restore(options).await,

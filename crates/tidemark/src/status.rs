@@ -15,7 +15,8 @@ use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
 use tidemark_proto::etcdserverpb::{Member, MemberListRequest, StatusRequest, StatusResponse};
 use tokio::time::timeout;
 
-use crate::endpoints::{ANSWER_TIMEOUT, Endpoints, explain, fetch};
+use crate::endpoints::{ANSWER_TIMEOUT, DEFAULT_ENDPOINT, Endpoints, explain, fetch};
+use crate::gateway_status;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -34,13 +35,20 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     } else {
         &options.cache_urls
     };
+    let gateways = gateway_status::fetch_all(&cluster.security, caches).await;
+    // Behind a gateway lies the cluster's own etcd, which is not at our default address.
+    let endpoints = match cluster.endpoints == [DEFAULT_ENDPOINT] && !gateways.is_empty() {
+        true => &[],
+        false => &cluster.endpoints[..],
+    };
     let (mut stores, caches) = tokio::join!(
-        store_rows(&cluster.security, &cluster.endpoints),
+        store_rows(&cluster.security, endpoints),
         join_all(caches.iter().map(|url| cache_row(&cluster.security, url))),
     );
     stores.sort_by(|one, other| one.cells.cmp(&other.cells));
     // A closed pipe ends the command as a success, so it must not hide the verdict.
-    let printed = print_tables(&stores, &caches);
+    let printed =
+        print_tables(&stores, &caches).and_then(|()| gateway_status::print_all(&gateways));
     let unready = stores
         .iter()
         .chain(&caches)
@@ -55,10 +63,12 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
 }
 
 fn print_tables(stores: &[Row], caches: &[Row]) -> std::io::Result<()> {
-    print(
-        ["STORE", "URL", "ROLE", "TERM", "REVISION", "DATA", "STATE"],
-        &Vec::from_iter(stores.iter().map(Row::texts)),
-    )?;
+    if !stores.is_empty() {
+        print(
+            ["STORE", "URL", "ROLE", "TERM", "REVISION", "DATA", "STATE"],
+            &Vec::from_iter(stores.iter().map(Row::texts)),
+        )?;
+    }
     if !caches.is_empty() {
         writeln!(stdout())?;
         print(

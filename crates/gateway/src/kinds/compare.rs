@@ -204,7 +204,12 @@ impl<'a> Page<'a> {
     }
 
     fn require_equal(&self, theirs: &Self) -> Result<(), Failure> {
-        let as_json = |item| serde_json::from_slice::<Value>(item).ok();
+        // The list states its items' type, which kube-apiserver does not repeat for built-in kinds.
+        let as_json = |item| {
+            let mut object = serde_json::from_slice::<serde_json::Map<_, _>>(item).ok()?;
+            object.retain(|member, _| member != "kind" && member != "apiVersion");
+            Some(Value::Object(object))
+        };
         let is_same = |ours, theirs| {
             ours == theirs || as_json(ours).is_some_and(|ours| Some(ours) == as_json(theirs))
         };

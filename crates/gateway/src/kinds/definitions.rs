@@ -93,6 +93,7 @@ fn plan(definition: &Value) -> Plan {
         prefix: format!("{group}/{plural}/"),
         group,
         version: string(&stored["name"]),
+        equivalent_versions: Vec::new(),
         kind: string(&names["kind"]),
         plural,
         namespaced: spec["scope"] == "Namespaced",

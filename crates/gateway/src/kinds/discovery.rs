@@ -61,7 +61,10 @@ fn obstacle(kind: &Kind, document: &Value) -> Option<Reason> {
     let Some(resource) = resources.find(|resource| resource["name"] == kind.plural) else {
         return Some(Reason::NotServed);
     };
-    if resource["storageVersionHash"] != storage_version_hash(kind) {
+    let mut readable = kind.equivalent_versions.iter().chain([&kind.version]);
+    if !readable
+        .any(|version| resource["storageVersionHash"] == storage_version_hash(kind, version))
+    {
         return Some(Reason::Converted);
     }
     // A new claim is stored with no phase, so a comparison of the older ones would mislead.
@@ -69,8 +72,8 @@ fn obstacle(kind: &Kind, document: &Value) -> Option<Reason> {
         .then_some(Reason::ChangedOnRead("gives a new claim its phase"))
 }
 
-fn storage_version_hash(kind: &Kind) -> String {
-    let name = format!("{}/{}/{}", kind.group, kind.version, kind.kind);
+fn storage_version_hash(kind: &Kind, version: &str) -> String {
+    let name = format!("{}/{version}/{}", kind.group, kind.kind);
     STANDARD.encode(&digest(&SHA256, name.as_bytes()).as_ref()[..8])
 }
 

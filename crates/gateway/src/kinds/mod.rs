@@ -175,6 +175,13 @@ impl Surveyor {
             self.definitions.refresh(&shared.servers),
             discovery::listable_kinds(any_server)
         )?;
+        // A definition may bear the name of a built-in kind, which the cache looks for elsewhere.
+        let is_free = |name: &str| {
+            built_in
+                .iter()
+                .all(|plan| plan.candidate.kind.resource() != name)
+        };
+        self.definitions.0.retain(|name, _| is_free(name));
         let custom = Vec::from_iter(self.definitions.0.values().map(|(_, plan)| plan.clone()));
 
         // Of several plans for one resource, the last counts.

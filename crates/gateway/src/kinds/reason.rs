@@ -65,7 +65,7 @@ impl Reason {
 impl fmt::Display for Reason {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Equal(releases) => write!(out, "equal to kube-apiserver {releases}"),
+            Self::Equal(releases) => write!(out, "the same as from kube-apiserver {releases}"),
             Self::Comparing => write!(out, "not yet compared with kube-apiserver"),
             Self::ComparingAgain => write!(out, "being compared again after a change"),
             Self::NotServed => write!(out, "kube-apiserver does not serve it"),

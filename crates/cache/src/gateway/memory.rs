@@ -1,0 +1,191 @@
+//! The cache as the gateway sees it: its reads, its kinds and its stored values.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use http::Response;
+use http::request::Parts;
+use tidemark_gateway::{Kind, Memory, Position, State};
+use tidemark_history::{KeyRange, Revision, Topic};
+use tidemark_kube::{Catalog, CatalogError, Continue, Definition, Request};
+use tidemark_mirror::View;
+use tidemark_mirror::selection::Selection;
+use tidemark_net::Peer;
+
+use crate::Cache;
+
+/// Rights are decided from the state, so this bounds how long a revoked one can go on working.
+const MAX_STALENESS_SECONDS: f64 = 2.0;
+
+/// Every kind that is built into Kubernetes, and these custom ones.
+pub fn catalog(root: &str, custom: &[Kind]) -> Result<Catalog, CatalogError> {
+    // The etcd API guards secrets only under the usual root, so no other may hold them.
+    let is_allowed =
+        |kind: &&Definition| kind.plural != "secrets" || root.trim_end_matches('/') == "/registry";
+    let built_in = Definition::all_built_in()
+        .iter()
+        .filter(is_allowed)
+        .cloned();
+    let custom = custom.iter().map(|kind| Definition {
+        prefix: Some(kind.prefix.clone()),
+        selectable: kind.selectable.clone(),
+        ..Definition::new(
+            &kind.group,
+            &kind.version,
+            &kind.kind,
+            &kind.plural,
+            kind.namespaced,
+        )
+    });
+    Catalog::of(root, built_in.chain(custom))
+}
+
+pub struct GatewayMemory {
+    cache: Arc<Cache>,
+    /// What all of Kubernetes' keys start with. Ends in `/`.
+    root: Arc<str>,
+    built_in: Vec<Kind>,
+}
+
+impl GatewayMemory {
+    /// The cache's catalog holds the built-in kinds, and no custom ones yet.
+    pub fn new(cache: Arc<Cache>, root: &str) -> Self {
+        let root = format!("{}/", root.trim_end_matches('/'));
+        let catalog = cache.mirror.catalog();
+        let built_in = catalog.collections().iter().map(|collection| Kind {
+            group: collection.group.clone(),
+            version: collection.version.clone(),
+            kind: collection.kind.clone(),
+            plural: collection.plural.clone(),
+            namespaced: collection.namespaced,
+            prefix: collection.prefix[root.len()..].to_owned(),
+            selectable: Vec::new(),
+            equivalent_versions: Definition::built_in(&collection.group, &collection.plural)
+                .map(|definition| definition.equivalent_versions.clone())
+                .unwrap_or_default(),
+        });
+        Self {
+            built_in: built_in.collect(),
+            root: root.into(),
+            cache,
+        }
+    }
+}
+
+#[async_trait::async_trait]
+impl Memory for GatewayMemory {
+    async fn read(&self, peer: &Peer, user: &str, request: &Parts) -> Response<Body> {
+        let http = self.cache.http();
+        http.deliver(
+            peer,
+            request,
+            http.serve_authorized(peer, user, request).await,
+        )
+    }
+
+    fn built_in_kinds(&self) -> Vec<Kind> {
+        self.built_in.clone()
+    }
+
+    async fn set_custom_kinds(&self, kinds: &[Kind]) -> anyhow::Result<()> {
+        catalog(&self.root, kinds)?;
+        anyhow::bail!("it cannot add a collection while it runs")
+    }
+
+    fn state(&self) -> Option<Box<dyn State>> {
+        let mirror = &self.cache.mirror;
+        let report = mirror.report();
+        (report.filled && report.staleness_seconds <= MAX_STALENESS_SECONDS).then(|| {
+            Box::new(Stored {
+                view: mirror.history().view(),
+                catalog: mirror.catalog(),
+                root: self.root.clone(),
+            }) as _
+        })
+    }
+
+    fn is_own_token(&self, token: &str) -> bool {
+        Continue::decode(token).is_ok()
+    }
+}
+
+struct Stored {
+    view: Arc<View>,
+    catalog: Arc<Catalog>,
+    root: Arc<str>,
+}
+
+impl Stored {
+    fn absolute(&self, key: &str) -> Vec<u8> {
+        [self.root.as_bytes(), key.as_bytes()].concat()
+    }
+
+    fn relative(&self, key: &[u8]) -> String {
+        String::from_utf8_lossy(&key[self.root.len()..]).into_owned()
+    }
+}
+
+impl State for Stored {
+    fn position(&self) -> Position {
+        Position {
+            history: self.view.identity.0,
+            revision: self.view.revision().0,
+        }
+    }
+
+    fn revision_of(&self, key: &str) -> Option<i64> {
+        Some(self.view.head.get(&self.absolute(key))?.mod_revision.0)
+    }
+
+    fn value(&self, key: &str) -> Option<Vec<u8>> {
+        Some(
+            self.view
+                .head
+                .get(&self.absolute(key))?
+                .value
+                .read()
+                .to_vec(),
+        )
+    }
+
+    fn keys(&self, prefix: &str) -> Vec<String> {
+        let records = self
+            .view
+            .head
+            .range(&KeyRange::prefix(&self.absolute(prefix)));
+        records.map(|record| self.relative(&record.key)).collect()
+    }
+
+    fn changed_keys(&self, prefix: &str, since: Position) -> Option<Vec<String>> {
+        let (view, after) = (&self.view, Revision(since.revision));
+        if since.history != view.identity.0 || after < view.floor || after > view.revision() {
+            return None;
+        }
+        let range = KeyRange::prefix(&self.absolute(prefix));
+        let topic = Topic::of_range(&range);
+        let events = view.events(after, view.revision());
+        let keys = events
+            .filter(|event| event.may_concern(topic))
+            .map(|event| &event.record.key);
+        Some(
+            keys.filter(|key| range.contains(key))
+                .map(|key| self.relative(key))
+                .collect(),
+        )
+    }
+
+    fn any_pod(&self, node: &str, namespace: &str, test: &dyn Fn(&[u8]) -> bool) -> bool {
+        let path = format!("/api/v1/namespaces/{namespace}/pods");
+        let query = format!("fieldSelector=spec.nodeName={node}");
+        let Ok(Request::Read(read)) = Request::parse(&self.catalog, "GET", &path, &query, "")
+        else {
+            return false;
+        };
+        let mut is_found = false;
+        Selection::new(&self.view, self.view.head.clone(), &read).advance(usize::MAX, |pod| {
+            is_found = test(&pod.value.read());
+            !is_found
+        });
+        is_found
+    }
+}

@@ -1,0 +1,63 @@
+//! Puts a cache behind a gateway, in front of kube-apiserver.
+
+mod memory;
+
+use std::sync::Arc;
+
+use anyhow::ensure;
+use axum::Router;
+use axum::extract::Request;
+use axum::middleware::{Next, from_fn};
+use http::Extensions;
+use tidemark_gateway::Gateway;
+use tidemark_net::{Peer, Security};
+
+use self::memory::GatewayMemory;
+pub use self::memory::catalog;
+use crate::{Cache, Options};
+
+/// The gateway that `options` ask for, if any.
+pub fn start(
+    options: &Options,
+    security: &Security,
+    cache: &Arc<Cache>,
+) -> anyhow::Result<Option<Arc<Gateway>>> {
+    if options.gateway.kubeconfig.is_none() {
+        return Ok(None);
+    }
+    ensure!(
+        options.security.cert.is_some(),
+        "--kubeconfig needs --ca, --cert and --key"
+    );
+    let memory = Arc::new(GatewayMemory::new(cache.clone(), options.root()));
+    Gateway::start(&options.gateway, security, memory).map(Some)
+}
+
+/// Gives the gateway every path but the cache's own. The port takes callers with no certificate,
+/// so all of those but the health checks are guarded.
+pub fn routes(gateway: Arc<Gateway>, own: Router) -> Router {
+    let guard = gateway.clone();
+    let guard = move |request: Request, next: Next| {
+        let gateway = guard.clone();
+        async move {
+            let (request, body) = request.into_parts();
+            if !matches!(request.uri.path(), "/livez" | "/readyz" | "/healthz")
+                && let Some(refusal) = gateway
+                    .guard_monitoring(peer(&request.extensions), &request)
+                    .await
+            {
+                return refusal;
+            }
+            next.run(Request::from_parts(request, body)).await
+        }
+    };
+    own.route_layer(from_fn(guard))
+        .fallback(async move |request: Request| {
+            let peer = peer(request.extensions()).clone();
+            gateway.respond(&peer, request).await
+        })
+}
+
+fn peer(extensions: &Extensions) -> &Peer {
+    extensions.get().expect("the server adds it")
+}
