@@ -272,6 +272,7 @@ impl Actor {
             .scenario
             .forgetting
             .is_some_and(|limits| limits.trims_window());
+        let mut has_had_news = false;
         loop {
             let message = match self.next_message(&mut lines).await {
                 Ok(Some(message)) => message,
@@ -297,13 +298,14 @@ impl Actor {
                     Position { revision, source }
                 }
                 // A cache that sends a client on repeats the client's revision, and vouches for nothing.
-                (&Message::Mark(revision), _) if revision != position.revision => {
+                (&Message::Mark(revision), _) if has_had_news || revision != from.revision => {
                     self.log.count(Count::Bookmarks);
                     let source = Source::Bookmark;
                     Position { revision, source }
                 }
                 _ => *position,
             };
+            has_had_news |= matches!(message, Message::Change(_));
             self.log.receive(message);
             self.note_position(query, *position);
         }
