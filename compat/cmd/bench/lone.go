@@ -3,9 +3,11 @@ package main
 import (
 	"bytes"
 	"context"
+	"encoding/pem"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	goruntime "runtime"
 	"slices"
 	"time"
@@ -14,11 +16,12 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apiserver/pkg/util/flushwriter"
 	"k8s.io/client-go/rest"
 )
 
-// lone times one controller on running servers, in turn with the same controller reading from memory.
-// The second is what its own decoding and bookkeeping cost, which no server can take away.
+// lone times one controller on running servers, in turn with two floors that no server can get below: the same
+// controller reading a prepared answer from its own memory, and from a server that only writes that answer out.
 func (s *storm) lone(controller func(context.Context, *rest.Config) client, connect func() *rest.Config) {
 	const rounds = 5
 	sync := func(config *rest.Config, stopWrites func() time.Duration) float64 {
@@ -32,19 +35,28 @@ func (s *storm) lone(controller func(context.Context, *rest.Config) client, conn
 		one.check(s)
 		return seconds
 	}
-	var served, replayed []float64
+	noWrites := func() time.Duration { return 0 }
+	var served, decoded, received []float64
 	for range rounds {
 		recording := s.recordPods()
-		replayed = append(replayed, sync(&rest.Config{Host: "https://memory.invalid", Transport: recording}, func() time.Duration { return 0 }))
+		decoded = append(decoded, sync(&rest.Config{Host: "https://memory.invalid", Transport: recording}, noWrites))
+		ideal := httptest.NewUnstartedServer(recording)
+		ideal.EnableHTTP2 = true
+		ideal.StartTLS()
+		authority := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: ideal.Certificate().Raw})
+		received = append(received, sync(&rest.Config{Host: ideal.URL, TLSClientConfig: rest.TLSClientConfig{CAData: authority}}, noWrites))
+		ideal.Close()
 		served = append(served, sync(connect(), s.churn()))
-		// The collector's pace depends on the size of the heap, so both runs must have the recording in it.
+		// The collector's pace depends on the size of the heap, so every run must have the recording in it.
 		goruntime.KeepAlive(recording)
 	}
-	for i, times := range [][]float64{served, replayed} {
+	report := func(name string, times []float64) {
 		slices.Sort(times)
-		row := []string{"lone: controller fresh", "lone: its decoding alone"}[i]
-		s.record(row+", median (range), s", "%.2f (%.2f-%.2f)", quantile(times, 0.5), times[0], quantile(times, 1))
+		s.record("lone: "+name+", median (range), s", "%.2f (%.2f-%.2f)", quantile(times, 0.5), times[0], quantile(times, 1))
 	}
+	report("controller fresh", served)
+	report("its decoding alone", decoded)
+	report("its decoding, TLS and HTTP/2 alone", received)
 }
 
 // recording answers a streaming list, or a list and a watch, from protobuf that was rendered beforehand.
@@ -77,16 +89,28 @@ func (s *storm) recordPods() *recording {
 	return &recording{stream.Bytes(), encode(protobuf.Serializer, list)}
 }
 
-func (r *recording) RoundTrip(request *http.Request) (*http.Response, error) {
+func (r *recording) body(request *http.Request) io.Reader {
 	// A watch stays open, and silent, until its client stops.
 	silence, end := io.Pipe()
 	context.AfterFunc(request.Context(), func() { end.Close() })
-	var body io.Reader = bytes.NewReader(r.list)
-	if query := request.URL.Query(); query.Has("sendInitialEvents") {
-		body = io.MultiReader(bytes.NewReader(r.stream), silence)
-	} else if query.Has("watch") {
-		body = silence
+	switch query := request.URL.Query(); {
+	case query.Has("sendInitialEvents"):
+		return io.MultiReader(bytes.NewReader(r.stream), silence)
+	case query.Has("watch"):
+		return silence
+	default:
+		return bytes.NewReader(r.list)
 	}
+}
+
+func (r *recording) RoundTrip(request *http.Request) (*http.Response, error) {
 	header := http.Header{"Content-Type": {runtime.ContentTypeProtobuf}}
-	return &http.Response{StatusCode: http.StatusOK, Header: header, Body: io.NopCloser(body), Request: request}, nil
+	return &http.Response{StatusCode: http.StatusOK, Header: header, Body: io.NopCloser(r.body(request)), Request: request}, nil
+}
+
+func (r *recording) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	response.Header().Set("Content-Type", runtime.ContentTypeProtobuf)
+	response.(http.Flusher).Flush()
+	// An error means that the client has stopped.
+	_, _ = io.Copy(flushwriter.Wrap(response), r.body(request))
 }
