@@ -256,6 +256,46 @@ async fn every_read_path_gives_right_answers() {
 }
 
 #[tokio::test]
+async fn every_read_path_gives_right_answers_in_protobuf() {
+    let results = run(&["paths", "--set=encoding=protobuf"]).await;
+    results.promises_kept();
+    assert_eq!(results.json["server_errors"], serde_json::json!([]));
+}
+
+#[tokio::test]
+async fn objects_stored_in_one_encoding_are_right_in_the_other_across_a_restart() {
+    for (stored, read) in [("protobuf", "json"), ("json", "protobuf")] {
+        run(&[
+            "tidewater",
+            TWO_CONTROLLERS,
+            "--set=phase.steady.seconds=1",
+            &format!("--set=encoding={stored}"),
+            &format!("--set=clients.encoding={read}"),
+        ])
+        .await
+        .promises_kept()
+        .expect("restart.agents.synced", |synced| synced == AGENTS);
+    }
+}
+
+#[tokio::test]
+async fn twenty_shards_together_read_the_collection_once() {
+    let results = run(&[
+        "tidewater",
+        "--set=phase.steady.seconds=1",
+        "--set=readers.controllers.select=uid-range",
+        "--set=readers.controllers.shards=20",
+    ])
+    .await;
+    results
+        .promises_kept()
+        .expect("restart.controllers.synced", |synced| synced == 20.0)
+        .expect("restart.controllers.received_mb", |mb| {
+            (0.9 * DATA_MB..5.0 * DATA_MB).contains(&mb)
+        });
+}
+
+#[tokio::test]
 async fn many_watches_collections_and_selectors_survive_a_restart() {
     for workload in ["ten-watches", "collections", "selectors"] {
         run(&[workload, TWO_CONTROLLERS, "--set=phase.steady.seconds=1"])
