@@ -96,6 +96,10 @@ impl Backend for EtcdSide {
         true
     }
 
+    fn names_history(&self) -> bool {
+        self.0.mirror.names_history()
+    }
+
     fn replacements(&self) -> u64 {
         self.0.mirror.replacements()
     }

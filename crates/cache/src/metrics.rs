@@ -127,6 +127,11 @@ impl Collector for Exporter {
                 &mirror.refills,
             ),
             (
+                "subsets",
+                "Small parts of the state fetched for clients that came during the first fill.",
+                &mirror.subsets,
+            ),
+            (
                 "backfilled_events",
                 "Older events fetched for resuming clients.",
                 &mirror.backfilled,

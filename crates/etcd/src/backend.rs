@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use tidemark_history::{Indexes, KeyRange, Reader, Revision};
+use tidemark_history::{HistoryId, Indexes, KeyRange, Reader, Record, Revision};
 use tidemark_kv::TxnOutcome;
 use tidemark_proto::etcdserverpb as pb;
 use tokio::sync::watch;
@@ -71,8 +71,32 @@ pub trait Backend: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// Whether the store takes a new identity for every new history, as ours does and etcd does not.
+    fn names_history(&self) -> bool {
+        true
+    }
+
+    /// At the latest revision, up to `most` records: the objects of `owner`, and the values of their
+    /// kind that cannot be decoded. `None` if there are more, or no index has this `definition`.
+    async fn owned(
+        &self,
+        _definition: &str,
+        _owner: &[u8],
+        _most: usize,
+    ) -> Option<Found<<Self::Indexes as Indexes>::Note>> {
+        None
+    }
+
     /// Who decides writes.
     fn authority(&self) -> Authority;
+}
+
+/// Some of the records that are live at one revision, in key order.
+#[allow(missing_docs)]
+pub struct Found<N> {
+    pub identity: HistoryId,
+    pub revision: Revision,
+    pub records: Vec<Arc<Record<N>>>,
 }
 
 /// The parts of a response header that name the server.

@@ -52,8 +52,13 @@ pub fn routes<B: Backend>(
         front.method(Other, "/etcdserverpb.Maintenance/MoveLeader", admin::move_leader),
         front.method(Other, "/tidemark.v1.Barrier/Probe", kv::probe),
         front.method(Other, "/tidemark.v1.Refill/Split", refill::split),
-        front.method(Other, "/tidemark.v1.Refill/Scan", move |call| {
-            refill::scan(call, frames.clone())
+        front.method(Other, "/tidemark.v1.Refill/Scan", {
+            let frames = frames.clone();
+            move |call| refill::scan(call, frames.clone())
+        }),
+        front.method(Other, "/tidemark.v1.Refill/Select", refill::select),
+        front.method(Other, "/tidemark.v1.Refill/Changes", move |call| {
+            refill::changes(call, frames.clone())
         }),
         front.method(Write, "/v3lockpb.Lock/Lock", lock::lock),
         front.method(Write, "/v3lockpb.Lock/Unlock", lock::unlock),

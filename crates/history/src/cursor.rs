@@ -35,9 +35,19 @@ impl<I: Indexes> Reader<I> {
     /// Follows the events on `topic` after revision `after` of the history `identity`. The
     /// revision may be in the future. If it is too old, the first read says so.
     pub fn watch(&self, identity: HistoryId, topic: Topic, after: Revision) -> Cursor<I> {
-        let (serial, subscription) = self
-            .hub
-            .subscribe(topic, after, |view| view.identity == identity);
+        self.watch_in_group(None, topic, after, |view| view.identity == identity)
+    }
+
+    /// The same for a cursor that [`crate::History::orphan`] can end with the rest of its group. It
+    /// is too old from the start unless `can_follow` holds for the latest view.
+    pub fn watch_in_group(
+        &self,
+        group: Option<u64>,
+        topic: Topic,
+        after: Revision,
+        can_follow: impl FnOnce(&View<I>) -> bool,
+    ) -> Cursor<I> {
+        let (serial, subscription) = self.hub.subscribe(group, topic, after, can_follow);
         Cursor {
             hub: self.hub.clone(),
             topic,
@@ -150,13 +160,10 @@ impl<I: Indexes> Cursor<I> {
         if after < view.floor && after < last {
             return Err(too_old);
         }
-        let start = view.end_of(after);
-        for (place, event) in (start..).zip(view.window.slice(start..view.end_of(last))) {
+        let positions = view.end_of(after)..view.end_of(last.min(through));
+        for (place, event) in view.search(self.topic, positions) {
             if event.revision > through {
                 break;
-            }
-            if !event.may_concern(self.topic) {
-                continue;
             }
             let flow = visit(event);
             if flow != Flow::More {

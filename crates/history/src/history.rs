@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use crate::subscriptions::Hub;
-use crate::topic::TopicFilter;
 use crate::{Event, HistoryId, Indexes, Reader, Record, Revision, Snapshot, Topic, Tree, View};
 
 /// The most events that rewinding to a past revision undoes. Each checkpoint keeps the tree nodes
@@ -22,14 +21,31 @@ pub struct History<I: Indexes = ()> {
 impl<I: Indexes> History<I> {
     /// Starts from one state, with an empty window. `indexes` must describe `head`.
     pub fn new(identity: HistoryId, head: Snapshot<I::Note>, indexes: I) -> Self {
+        Self::starting(identity, head, true, indexes)
+    }
+
+    /// Starts after `revision` with no state, so that changes can be followed before there is one.
+    pub fn without_state(identity: HistoryId, revision: Revision, indexes: I) -> Self {
+        Self::starting(
+            identity,
+            Snapshot::from_sorted(revision, []),
+            false,
+            indexes,
+        )
+    }
+
+    fn starting(identity: HistoryId, head: Snapshot<I::Note>, is_whole: bool, indexes: I) -> Self {
         let draft = View {
             identity,
             floor: head.revision,
             compacted: Revision(0),
             head,
+            is_whole,
             indexes,
             window_bytes: 0,
             window: Tree::default(),
+            first_serial: 0,
+            blocks: Arc::default(),
             checkpoints: Tree::default(),
             rewound: Arc::default(),
         };
@@ -57,34 +73,93 @@ impl<I: Indexes> History<I> {
     /// Applies a new version or a tombstone, and returns the version that it replaced. Its
     /// revision is either above the head, or that of the unpublished change before it.
     pub fn change(&mut self, record: Arc<Record<I::Note>>) -> Option<Arc<Record<I::Note>>> {
-        let revision = record.mod_revision;
+        assert!(self.draft.is_whole, "a history without a state was changed");
+        self.open(record.mod_revision);
+        let version = (!record.is_tombstone()).then(|| record.clone());
+        let previous = self.draft.head.set(&record.key, version);
+        self.push(record, previous.clone());
+        self.events_since_checkpoint += 1;
+        previous
+    }
+
+    /// Like [`History::change`] for a history without a state, which has to be told what was replaced.
+    pub fn pass_on(
+        &mut self,
+        record: Arc<Record<I::Note>>,
+        previous: Option<Arc<Record<I::Note>>>,
+    ) {
+        assert!(!self.draft.is_whole, "a change would have missed the state");
+        self.open(record.mod_revision);
+        self.push(record, previous);
+    }
+
+    /// Moves the head to the revision of a change, unless the change before it did.
+    fn open(&mut self, revision: Revision) {
         if self
             .touched
             .last()
-            .is_none_or(|&(_, open)| open != revision)
+            .is_some_and(|&(_, open)| open == revision)
         {
-            let head = self.draft.revision();
-            assert!(
-                revision > head,
-                "a change at revision {revision} follows revision {head}"
-            );
-            self.advance(revision - 1);
-            if self.events_since_checkpoint >= EVENTS_PER_CHECKPOINT {
-                self.draft.checkpoints.push(self.draft.head.clone());
-                self.events_since_checkpoint = 0;
-            }
-            self.draft.head.revision = revision;
+            return;
         }
-        let version = (!record.is_tombstone()).then(|| record.clone());
-        let previous = self.draft.head.set(&record.key, version);
-        let event = event(&self.draft.indexes, record, previous.clone(), |topic| {
+        let head = self.draft.revision();
+        assert!(
+            revision > head,
+            "a change at revision {revision} follows revision {head}"
+        );
+        self.advance(revision - 1);
+        if self.events_since_checkpoint >= EVENTS_PER_CHECKPOINT {
+            self.draft.checkpoints.push(self.draft.head.clone());
+            self.events_since_checkpoint = 0;
+        }
+        self.draft.head.revision = revision;
+    }
+
+    fn push(&mut self, record: Arc<Record<I::Note>>, previous: Option<Arc<Record<I::Note>>>) {
+        let (view, revision) = (&mut self.draft, record.mod_revision);
+        let event = Event::reporting_topics(&view.indexes, record, previous, |topic| {
             self.touched.push((topic, revision));
         });
-        self.draft.indexes.update(&event);
-        self.draft.window_bytes += event.bytes();
-        self.draft.window.push(event);
-        self.events_since_checkpoint += 1;
-        previous
+        if view.is_whole {
+            view.indexes.update(&event);
+        }
+        view.indexes.remember(&event);
+        view.window_bytes += event.bytes();
+        view.window.push(event);
+    }
+
+    /// Makes `head` the whole state, under the same window and cursors. `indexes` must describe it.
+    pub fn set_state(&mut self, head: Snapshot<I::Note>, indexes: I) {
+        let view = &mut self.draft;
+        assert_eq!(
+            head.revision,
+            view.revision(),
+            "the state is of another revision"
+        );
+        (view.head, view.indexes, view.is_whole) = (head, indexes, true);
+        (view.checkpoints, view.rewound) = Default::default();
+    }
+
+    /// Replaces the indexes, and those of the window's events for which `revise` gives another of
+    /// the same revision. It is for changes to what is noted of values, not to the values.
+    pub fn revise(
+        &mut self,
+        head: Snapshot<I::Note>,
+        indexes: I,
+        mut revise: impl FnMut(&I, &Event<I::Note>) -> Option<Event<I::Note>>,
+    ) {
+        let is_whole = self.draft.is_whole;
+        self.set_state(head, indexes);
+        let view = &mut self.draft;
+        (view.is_whole, view.blocks) = (is_whole, Arc::default());
+        for (position, old) in view.window.clone().iter().enumerate() {
+            if let Some(new) = revise(&view.indexes, old) {
+                assert_eq!(new.revision, old.revision, "an event was moved");
+                view.indexes.remember(&new);
+                view.window_bytes = view.window_bytes + new.bytes() - old.bytes();
+                view.window.replace(position, new);
+            }
+        }
     }
 
     /// Records that nothing else changed up to `revision`.
@@ -107,7 +182,9 @@ impl<I: Indexes> History<I> {
             .is_some_and(|event| event.revision <= view.floor)
         {
             view.window_bytes -= view.window.remove(0).bytes();
+            view.first_serial += 1;
         }
+        view.blocks.forget_before(view.first_serial);
         while view
             .checkpoints
             .get(0)
@@ -127,19 +204,32 @@ impl<I: Indexes> History<I> {
         floor: Revision,
         changes: impl IntoIterator<Item = (Arc<Record<I::Note>>, Option<Arc<Record<I::Note>>>)>,
     ) {
+        let indexes = self.draft.indexes.clone();
+        let event = |(record, previous)| Event::new(&indexes, record, previous);
+        self.prepend_events(floor, changes.into_iter().map(event));
+    }
+
+    /// The same, for events that were built elsewhere.
+    pub fn prepend_events(
+        &mut self,
+        floor: Revision,
+        events: impl IntoIterator<Item = Event<I::Note>>,
+    ) {
+        let view = &mut self.draft;
         let mut lowest = floor + 1;
-        for (position, (record, previous)) in changes.into_iter().enumerate() {
-            let (revision, highest) = (record.mod_revision, self.draft.floor);
+        for (position, event) in events.into_iter().enumerate() {
+            let (revision, highest) = (event.revision, view.floor);
             assert!(
                 (lowest..=highest).contains(&revision),
                 "an older change at revision {revision} is outside {lowest}..={highest}"
             );
             lowest = revision;
-            let event = event(&self.draft.indexes, record, previous, |_| {});
-            self.draft.window_bytes += event.bytes();
-            self.draft.window.insert(position, event);
+            view.indexes.remember(&event);
+            view.window_bytes += event.bytes();
+            view.window.insert(position, event);
+            view.first_serial -= 1;
         }
-        self.draft.floor = self.draft.floor.min(floor);
+        view.floor = view.floor.min(floor);
     }
 
     /// Adds states from the part of the window that [`History::prepend`] added, oldest first, so
@@ -153,6 +243,13 @@ impl<I: Indexes> History<I> {
     pub fn publish(&mut self) {
         self.hub
             .publish(self.draft.clone(), &mut std::mem::take(&mut self.touched));
+    }
+
+    /// Publishes, and makes every cursor too old that is in a group for which `is_ended` holds.
+    /// Nothing may have been changed since the last publication.
+    pub fn orphan(&mut self, is_ended: impl Fn(u64) -> bool) {
+        assert!(self.touched.is_empty(), "there are unpublished changes");
+        self.hub.publish_orphaning(self.draft.clone(), is_ended);
     }
 
     /// Takes over the contents of `other`, which was built aside, and publishes them. Cursors go
@@ -174,33 +271,5 @@ impl<I: Indexes> History<I> {
         self.draft = other.draft;
         self.hub
             .publish_replacement(self.draft.clone(), is_continued);
-    }
-}
-
-/// Builds an event, and reports each of its topics.
-fn event<I: Indexes>(
-    indexes: &I,
-    record: Arc<Record<I::Note>>,
-    previous: Option<Arc<Record<I::Note>>>,
-    mut report: impl FnMut(Topic),
-) -> Event<I::Note> {
-    let mut topics = TopicFilter::default();
-    let mut found = |topic| {
-        topics.insert(topic);
-        report(topic);
-    };
-    Topic::of_key(&record.key).for_each(&mut found);
-    for version in previous
-        .iter()
-        .chain([&record])
-        .filter(|version| !version.is_tombstone())
-    {
-        indexes.topics(version, &mut found);
-    }
-    Event {
-        revision: record.mod_revision,
-        record,
-        previous,
-        topics,
     }
 }

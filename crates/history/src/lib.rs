@@ -9,6 +9,7 @@ mod history;
 mod key_range;
 mod record;
 mod runway;
+mod search;
 mod snapshot;
 mod subscriptions;
 mod topic;

@@ -43,8 +43,11 @@ pub trait Indexes: Clone + Send + Sync + 'static {
     /// Whatever was learnt from a value when it arrived.
     type Note: Send + Sync + 'static;
 
-    /// Accounts for one change.
+    /// Accounts for one change to the head.
     fn update(&mut self, event: &Event<Self::Note>);
+
+    /// Notes an event that enters the window, at either end, whether or not it changes the head.
+    fn remember(&mut self, _event: &Event<Self::Note>) {}
 
     /// Reports the topics of a live record, beyond those that follow from its key.
     /// [`Topic::EVERY`] brings its event to every cursor. Called before [`Indexes::update`].
@@ -128,6 +131,39 @@ impl<N> Clone for Event<N> {
 }
 
 impl<N> Event<N> {
+    /// The change from `previous` to `record`, on the topics that `indexes` gives them.
+    pub fn new(
+        indexes: &impl Indexes<Note = N>,
+        record: Arc<Record<N>>,
+        previous: Option<Arc<Record<N>>>,
+    ) -> Self {
+        Self::reporting_topics(indexes, record, previous, |_| {})
+    }
+
+    pub(crate) fn reporting_topics(
+        indexes: &impl Indexes<Note = N>,
+        record: Arc<Record<N>>,
+        previous: Option<Arc<Record<N>>>,
+        mut report: impl FnMut(Topic),
+    ) -> Self {
+        let mut topics = TopicFilter::default();
+        let mut found = |topic| {
+            topics.insert(topic);
+            report(topic);
+        };
+        Topic::of_key(&record.key).for_each(&mut found);
+        let versions = previous.iter().chain([&record]);
+        for version in versions.filter(|version| !version.is_tombstone()) {
+            indexes.topics(version, &mut found);
+        }
+        Self {
+            revision: record.mod_revision,
+            record,
+            previous,
+            topics,
+        }
+    }
+
     /// The key's version after the event; `None` when it was deleted.
     pub fn current(&self) -> Option<&Arc<Record<N>>> {
         Some(&self.record).filter(|record| !record.is_tombstone())

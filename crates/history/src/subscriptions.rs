@@ -20,6 +20,7 @@ pub(crate) struct Mailbox {
     pub unread: Option<(Revision, Revision)>,
     /// The history was swapped for another, so the revisions above mean nothing.
     pub orphaned: bool,
+    pub group: Option<u64>,
     pub waker: Option<Waker>,
 }
 
@@ -63,6 +64,7 @@ impl<I: Indexes> Hub<I> {
 
     pub fn subscribe(
         &self,
+        group: Option<u64>,
         topic: Topic,
         after: Revision,
         belongs: impl FnOnce(&View<I>) -> bool,
@@ -73,6 +75,7 @@ impl<I: Indexes> Hub<I> {
         *subscription.mailbox.lock() = Mailbox {
             unread: (after < view.revision()).then(|| (after + 1, view.revision())),
             orphaned: !belongs(&view),
+            group,
             waker: None,
         };
         registry.next_serial += 1;
@@ -127,6 +130,19 @@ impl<I: Indexes> Hub<I> {
                     mailbox.widen(old.revision() + 1, head);
                 }
                 marked.push(subscription.clone());
+            }
+        });
+    }
+
+    /// Publishes a view with no new events, in which the cursors of some groups cannot go on.
+    pub fn publish_orphaning(&self, view: View<I>, is_ended: impl Fn(u64) -> bool) {
+        self.publish_after_marking(view, |registry, marked| {
+            for subscription in registry.by_topic.values() {
+                let mut mailbox = subscription.mailbox.lock();
+                if mailbox.group.is_some_and(&is_ended) {
+                    mailbox.orphaned = true;
+                    marked.push(subscription.clone());
+                }
             }
         });
     }

@@ -54,6 +54,18 @@ fn directories(key: &[u8]) -> impl Iterator<Item = &[u8]> {
 pub(crate) struct TopicFilter([u64; 4]);
 
 impl TopicFilter {
+    pub(crate) const BITS: usize = 256;
+
+    pub(crate) fn words(self) -> [u64; 4] {
+        self.0
+    }
+
+    /// The places of the bits that `topic` sets.
+    pub(crate) fn bits_of(topic: Topic) -> [usize; 4] {
+        let masks = Self::bits(topic);
+        std::array::from_fn(|word| word * 64 + masks[word].trailing_zeros() as usize)
+    }
+
     pub(crate) fn insert(&mut self, topic: Topic) {
         for (word, bit) in self.0.iter_mut().zip(Self::bits(topic)) {
             *word |= if topic == Topic::EVERY { u64::MAX } else { bit };

@@ -5,7 +5,8 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
-use crate::{Event, HistoryId, Indexes, Iter, Revision, Snapshot, Tree};
+use crate::search::Blocks;
+use crate::{Event, HistoryId, Indexes, Iter, Revision, Snapshot, Topic, Tree};
 
 /// Past states kept for readers that come back page after page.
 const REWOUND_KEPT: usize = 64;
@@ -36,6 +37,9 @@ pub struct View<I: Indexes = ()> {
     pub identity: HistoryId,
     /// The newest state.
     pub head: Snapshot<I::Note>,
+    /// Whether `head` holds every key. If not, `indexes` describes none of it, and there are no past
+    /// states. The window is exact either way.
+    pub is_whole: bool,
     /// Derived from `head`.
     pub indexes: I,
     /// The window holds every event after this revision.
@@ -46,6 +50,9 @@ pub struct View<I: Indexes = ()> {
     pub window_bytes: usize,
     /// In revision order, and within a revision in the order of the changes.
     pub(crate) window: Tree<Event<I::Note>>,
+    /// The serial number of the window's first event. The events after it count up from there.
+    pub(crate) first_serial: i64,
+    pub(crate) blocks: Arc<Blocks>,
     /// States within the window, in revision order, which bound the cost of rewinding.
     pub(crate) checkpoints: Tree<Snapshot<I::Note>>,
     /// Shared by all views of one history.
@@ -67,6 +74,7 @@ impl<I: Indexes> Clone for View<I> {
             head: self.head.clone(),
             indexes: self.indexes.clone(),
             window: self.window.clone(),
+            blocks: self.blocks.clone(),
             checkpoints: self.checkpoints.clone(),
             rewound: self.rewound.clone(),
             ..*self
@@ -88,6 +96,17 @@ impl<I: Indexes> View<I> {
     /// The window's events with revisions above `after` and up to `through`.
     pub fn events(&self, after: Revision, through: Revision) -> Iter<'_, Event<I::Note>> {
         self.window.slice(self.end_of(after)..self.end_of(through))
+    }
+
+    /// Those of [`View::events`] that may be on `topic`. It costs little for the others.
+    pub fn events_on(
+        &self,
+        topic: Topic,
+        after: Revision,
+        through: Revision,
+    ) -> impl Iterator<Item = &Event<I::Note>> {
+        let positions = self.end_of(after)..self.end_of(through);
+        self.search(topic, positions).map(|(_, event)| event)
     }
 
     /// The position in the window that follows the events up to `revision`.
@@ -122,6 +141,10 @@ impl<I: Indexes> View<I> {
         if revision == self.revision() {
             return Ok(self.head.clone());
         }
+        assert!(
+            self.is_whole,
+            "revision {revision} was asked of a partial state"
+        );
         let mut state = self.nearest_state_from(revision);
         if state.revision > revision {
             for event in self.events(revision, state.revision).rev() {

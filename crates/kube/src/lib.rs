@@ -36,6 +36,7 @@ mod definition;
 mod discovery;
 mod format;
 mod json;
+mod owner;
 mod protobuf;
 mod render;
 mod request;

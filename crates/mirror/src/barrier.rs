@@ -7,14 +7,11 @@ use std::collections::VecDeque;
 
 use tidemark_history::{HistoryId, Revision};
 
-use crate::ticks::{Ticks, seconds};
+use crate::ticks::Ticks;
+use crate::timing::{FILL_TIMEOUT, PROOF_TIMEOUT};
 
-/// Forgetting an answer is safe: a later one releases the same reads.
+/// At this many, every other answer is forgotten. That is safe, since the next releases the same reads.
 const MAX_ANSWERS: usize = 4096;
-/// Outlasts an election, and a feed's move to another member after it.
-const PATIENCE: Ticks = seconds(3);
-/// A refused client backs off for longer than a refill takes, so a filling cache holds it instead.
-const PATIENCE_WHILE_FILLING: Ticks = seconds(15);
 
 /// Why a read could not be proven fresh. Asking again later may work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,30 +31,52 @@ pub enum Unproven {
 
 /// What a probe found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Mark {
-    /// Counts the histories that this cache has seen, from 1. Revisions compare only within one.
+pub struct Probed {
+    /// Counts the histories that this mirror has seen, from 1. Revisions compare only within one.
     pub era: u64,
     pub identity: HistoryId,
     pub revision: Revision,
-    /// The cached keys did not change between this and `revision`.
+    /// The mirrored keys did not change between this and `revision`.
     pub quiet_after: Revision,
 }
 
-/// A probe that has been sent.
+/// A probe that has been sent, and what the mirror knew then.
 #[derive(Clone, Copy, Debug)]
 pub struct Probe {
     number: u64,
     sent: Ticks,
-    /// The store had reached this before the probe was sent.
-    known: Revision,
-    /// The cache had every change up to this one then.
+    /// Zero for the first probe.
+    pub era: u64,
+    pub identity: HistoryId,
+    /// The store had reached this.
+    pub known: Revision,
+    /// The mirror had every change up to this one.
     pub applied: Revision,
 }
 
-impl Probe {
-    pub fn is_first(self) -> bool {
-        self.number == 1
+/// What readers see of the present era, and up to which revision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holding {
+    Nothing,
+    /// The changes, but no state yet.
+    Window(Revision),
+    State(Revision),
+}
+
+impl Holding {
+    fn revision(self) -> Option<Revision> {
+        match self {
+            Self::Nothing => None,
+            Self::Window(revision) | Self::State(revision) => Some(revision),
+        }
     }
+}
+
+/// What the mirror must hold before a read may go ahead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wants {
+    Window,
+    State,
 }
 
 struct Waiter<W> {
@@ -69,14 +88,14 @@ struct Waiter<W> {
 
 /// Holds reads of type `W` in order of arrival. One probe is in flight at a time.
 pub struct Barrier<W> {
-    waiting: VecDeque<Waiter<W>>,
+    /// One queue for each of [`Wants`].
+    waiting: [VecDeque<Waiter<W>>; 2],
     max_waiting: usize,
     probes_sent: u64,
     /// Answers of this era that are not applied yet, in ascending order of probe and revision.
     answers: VecDeque<(Probe, Revision)>,
-    latest: Mark,
-    /// `None` until the cache holds a state of this era.
-    applied: Option<Revision>,
+    latest: Probed,
+    holding: Holding,
     /// The newest probe whose answer is applied.
     proven: Option<Probe>,
     now: Ticks,
@@ -85,29 +104,29 @@ pub struct Barrier<W> {
 impl<W> Barrier<W> {
     pub fn new(max_waiting: usize) -> Self {
         Self {
-            waiting: VecDeque::new(),
+            waiting: Default::default(),
             max_waiting,
             probes_sent: 0,
             answers: VecDeque::new(),
-            latest: Mark::default(),
-            applied: None,
+            latest: Probed::default(),
+            holding: Holding::Nothing,
             proven: None,
             now: 0,
         }
     }
 
     /// Queues a read, or refuses it at once if it could only time out.
-    pub fn arrive(&mut self, read: W) -> Result<(), Unproven> {
-        if self.waiting.len() >= self.max_waiting {
+    pub fn arrive(&mut self, wants: Wants, read: W) -> Result<(), Unproven> {
+        if self.waiting() >= self.max_waiting {
             return Err(Unproven::Crowded);
         }
-        if self.is_filled() && self.staleness() > PATIENCE {
+        if self.is_filled() && self.staleness() > PROOF_TIMEOUT {
             return Err(Unproven::Stale);
         }
         // Not the probe in flight: the store may have answered it before a write that this read
         // has to see.
         let probe = self.probes_sent + 1;
-        self.waiting.push_back(Waiter {
+        self.waiting[wants as usize].push_back(Waiter {
             probe,
             arrived: self.now,
             read,
@@ -118,93 +137,127 @@ impl<W> Barrier<W> {
     /// Call before sending a probe.
     pub fn begin_probe(&mut self) -> Probe {
         self.probes_sent += 1;
-        let known = self.latest.revision.max(self.applied.unwrap_or_default());
+        self.trial_probe()
+    }
+
+    /// A probe that only tries a member out. Its answer must not be given to [`Barrier::answer`].
+    pub fn trial_probe(&self) -> Probe {
+        let applied = self.holding.revision().unwrap_or_default();
         Probe {
             number: self.probes_sent,
             sent: self.now,
-            known,
-            applied: self.applied.unwrap_or_default(),
+            era: self.latest.era,
+            identity: self.latest.identity,
+            known: self.latest.revision.max(applied),
+            applied,
         }
     }
 
-    /// Takes a probe's answer. One from another history starts a new era, which the cache must
-    /// fill again for.
-    pub fn answer(&mut self, probe: Probe, identity: HistoryId, revision: Revision) -> Mark {
+    /// Takes a probe's answer. One from another history starts a new era, which the mirror must
+    /// fill again for. `is_replaced` says that it is another although the identity is the same.
+    pub fn answer(
+        &mut self,
+        probe: Probe,
+        identity: HistoryId,
+        revision: Revision,
+        is_replaced: bool,
+    ) -> Probed {
         // A member that lags cannot answer a probe, so a lower answer is no lag: the store was
         // restored from a backup under its old identity.
-        if self.latest.era == 0 || identity != self.latest.identity || revision < probe.known {
+        let is_replaced = is_replaced || revision < probe.known;
+        if self.latest.era == 0 || identity != self.latest.identity || is_replaced {
             self.latest.era += 1;
             self.answers.clear();
-            self.applied = None;
+            self.holding = Holding::Nothing;
         }
-        self.latest = Mark {
+        self.latest = Probed {
             era: self.latest.era,
             identity,
             revision,
             quiet_after: revision,
         };
+        // Forgetting the oldest instead would forget each just before a lagging feed reached it.
         if self.answers.len() == MAX_ANSWERS {
-            self.answers.pop_front();
+            self.answers = self.answers.drain(..).step_by(2).collect();
         }
         self.answers.push_back((probe, revision));
         self.latest
     }
 
-    /// Notes the revision that readers now see, or with `None` that the cache is filling again.
-    pub fn apply(&mut self, era: u64, revision: Option<Revision>) {
+    /// Notes what readers now see.
+    pub fn hold(&mut self, era: u64, holding: Holding) {
         if era == self.latest.era {
-            self.applied = revision;
+            self.holding = holding;
         }
     }
 
-    /// Takes out the reads that may go ahead, oldest first.
+    /// Takes out the reads that may go ahead, oldest first among those that want the same.
     pub fn release(&mut self) -> Vec<W> {
-        while let Some((probe, _)) = self
-            .answers
-            .pop_front_if(|(_, at)| Some(*at) <= self.applied)
-        {
+        let applied = self.holding.revision();
+        while let Some((probe, _)) = self.answers.pop_front_if(|(_, at)| Some(*at) <= applied) {
             self.proven = Some(probe);
         }
         let proven = self.proven.map_or(0, |probe| probe.number);
-        self.take_while(|waiter| waiter.probe <= proven)
+        let mut released = Vec::new();
+        for wants in [Wants::Window, Wants::State] {
+            if self.meets(wants) {
+                released.extend(self.take_while(wants, |waiter| waiter.probe <= proven));
+            }
+        }
+        released
     }
 
     /// Lets one tick pass, and takes out the reads that have waited too long.
-    pub fn tick(&mut self) -> (Vec<W>, Unproven) {
+    pub fn tick(&mut self) -> Vec<(W, Unproven)> {
         self.now += 1;
         let now = self.now;
-        // A read held through a refill gets the usual patience for the catch-up after it.
-        let (patience, why) = match self.is_filled() {
-            true if self.staleness() > PATIENCE => (PATIENCE, Unproven::Stale),
-            true => (PATIENCE_WHILE_FILLING, Unproven::Stale),
-            false => (PATIENCE_WHILE_FILLING, Unproven::Filling),
+        // A read held through a fill gets the usual time for the catch-up after it.
+        let (timeout, why) = match self.is_filled() {
+            true if self.staleness() > PROOF_TIMEOUT => (PROOF_TIMEOUT, Unproven::Stale),
+            true => (FILL_TIMEOUT, Unproven::Stale),
+            false => (FILL_TIMEOUT, Unproven::Filling),
         };
-        (
-            self.take_while(|waiter| now - waiter.arrived > patience),
-            why,
-        )
+        let mut expired = Vec::new();
+        for wants in [Wants::Window, Wants::State] {
+            let reads = self.take_while(wants, |waiter| now - waiter.arrived > timeout);
+            expired.extend(reads.map(|read| (read, why)));
+        }
+        expired
     }
 
-    /// Whether the cache holds a state of the store's present history.
+    pub fn holding(&self) -> Holding {
+        self.holding
+    }
+
+    /// Whether the mirror holds a state of the store's present history.
     pub fn is_filled(&self) -> bool {
-        self.applied.is_some()
+        self.meets(Wants::State)
     }
 
-    /// How long ago the cache's state was last known to be the store's.
+    /// How long ago the mirror was last known to be level with the store.
     pub fn staleness(&self) -> Ticks {
         self.now - self.proven.map_or(0, |probe| probe.sent)
     }
 
     pub fn waiting(&self) -> usize {
-        self.waiting.len()
+        self.waiting.iter().map(VecDeque::len).sum()
     }
 
-    fn take_while(&mut self, done: impl Fn(&Waiter<W>) -> bool) -> Vec<W> {
-        let count = self.waiting.partition_point(done);
-        self.waiting
-            .drain(..count)
-            .map(|waiter| waiter.read)
-            .collect()
+    fn meets(&self, wants: Wants) -> bool {
+        matches!(
+            (self.holding, wants),
+            (Holding::State(_), _) | (Holding::Window(_), Wants::Window)
+        )
+    }
+
+    fn take_while(
+        &mut self,
+        wants: Wants,
+        done: impl Fn(&Waiter<W>) -> bool,
+    ) -> impl Iterator<Item = W> {
+        let queue = &mut self.waiting[wants as usize];
+        let count = queue.partition_point(done);
+        queue.drain(..count).map(|waiter| waiter.read)
     }
 }
 
@@ -218,24 +271,24 @@ mod tests {
     fn filled_at(revision: i64) -> Barrier<&'static str> {
         let mut barrier = Barrier::new(MAX_WAITING);
         probe(&mut barrier, STORE, revision);
-        barrier.apply(1, Some(Revision(revision)));
+        barrier.hold(1, Holding::State(Revision(revision)));
         barrier.release();
         barrier
     }
 
-    fn probe(barrier: &mut Barrier<&str>, identity: HistoryId, revision: i64) -> Mark {
+    fn probe(barrier: &mut Barrier<&str>, identity: HistoryId, revision: i64) -> Probed {
         let probe = barrier.begin_probe();
-        barrier.answer(probe, identity, Revision(revision))
+        barrier.answer(probe, identity, Revision(revision), false)
     }
 
     #[test]
     fn a_read_never_joins_a_probe_in_flight() {
         let mut barrier = filled_at(10);
-        barrier.arrive("early").unwrap();
+        barrier.arrive(Wants::State, "early").unwrap();
         let in_flight = barrier.begin_probe();
-        barrier.arrive("late").unwrap();
-        barrier.arrive("later").unwrap();
-        barrier.answer(in_flight, STORE, Revision(10));
+        barrier.arrive(Wants::State, "late").unwrap();
+        barrier.arrive(Wants::State, "later").unwrap();
+        barrier.answer(in_flight, STORE, Revision(10), false);
         assert_eq!(barrier.release(), ["early"]);
         probe(&mut barrier, STORE, 10);
         assert_eq!(barrier.release(), ["late", "later"]);
@@ -245,11 +298,11 @@ mod tests {
     fn reads_leave_in_order_as_their_revisions_are_applied() {
         let mut barrier = filled_at(10);
         for (read, revision) in [("a", 12), ("b", 15), ("c", 15)] {
-            barrier.arrive(read).unwrap();
+            barrier.arrive(Wants::State, read).unwrap();
             probe(&mut barrier, STORE, revision);
         }
         for (applied, released) in [(11, &[][..]), (14, &["a"]), (15, &["b", "c"])] {
-            barrier.apply(1, Some(Revision(applied)));
+            barrier.hold(1, Holding::State(Revision(applied)));
             assert_eq!(barrier.release(), released);
         }
     }
@@ -258,11 +311,11 @@ mod tests {
     fn a_replaced_history_proves_nothing_until_it_is_filled() {
         for (identity, revision) in [(HistoryId(8), 10), (STORE, 9)] {
             let mut barrier = filled_at(10);
-            barrier.arrive("read").unwrap();
+            barrier.arrive(Wants::State, "read").unwrap();
             assert_eq!(probe(&mut barrier, identity, revision).era, 2);
-            barrier.apply(1, Some(Revision(99)));
+            barrier.hold(1, Holding::State(Revision(99)));
             assert!(barrier.release().is_empty());
-            barrier.apply(2, Some(Revision(revision)));
+            barrier.hold(2, Holding::State(Revision(revision)));
             assert_eq!(barrier.release(), ["read"]);
         }
     }
@@ -271,29 +324,58 @@ mod tests {
     fn events_that_overtake_a_probe_are_no_restore() {
         let mut barrier = filled_at(10);
         let in_flight = barrier.begin_probe();
-        barrier.apply(1, Some(Revision(20)));
-        assert_eq!(barrier.answer(in_flight, STORE, Revision(11)).era, 1);
+        barrier.hold(1, Holding::State(Revision(20)));
+        assert_eq!(barrier.answer(in_flight, STORE, Revision(11), false).era, 1);
     }
 
     #[test]
     fn a_cut_off_cache_times_reads_out_and_then_refuses_them_early() {
         let mut barrier = filled_at(10);
-        barrier.arrive("read").unwrap();
-        assert!((0..PATIENCE).all(|_| barrier.tick().0.is_empty()));
-        assert_eq!(barrier.tick(), (vec!["read"], Unproven::Stale));
-        assert_eq!(barrier.arrive("next"), Err(Unproven::Stale));
+        barrier.arrive(Wants::State, "read").unwrap();
+        assert!((0..PROOF_TIMEOUT).all(|_| barrier.tick().is_empty()));
+        assert_eq!(barrier.tick(), [("read", Unproven::Stale)]);
+        assert_eq!(barrier.arrive(Wants::State, "next"), Err(Unproven::Stale));
         probe(&mut barrier, STORE, 10);
         barrier.release();
-        assert_eq!(barrier.arrive("healed"), Ok(()));
+        assert_eq!(barrier.arrive(Wants::State, "healed"), Ok(()));
     }
 
     #[test]
     fn a_filling_cache_holds_a_bounded_number_of_reads_for_a_bounded_time() {
         let mut barrier = Barrier::new(MAX_WAITING);
-        (0..MAX_WAITING).for_each(|read| barrier.arrive(read).unwrap());
-        assert_eq!(barrier.arrive(0), Err(Unproven::Crowded));
-        assert!((0..PATIENCE_WHILE_FILLING).all(|_| barrier.tick().0.is_empty()));
-        let (expired, why) = barrier.tick();
-        assert_eq!((expired.len(), why), (MAX_WAITING, Unproven::Filling));
+        (0..MAX_WAITING).for_each(|read| barrier.arrive(Wants::State, read).unwrap());
+        assert_eq!(barrier.arrive(Wants::State, 0), Err(Unproven::Crowded));
+        assert!((0..FILL_TIMEOUT).all(|_| barrier.tick().is_empty()));
+        let expired = (0..MAX_WAITING).map(|read| (read, Unproven::Filling));
+        assert_eq!(barrier.tick(), Vec::from_iter(expired));
+    }
+
+    #[test]
+    fn a_window_releases_only_the_reads_that_need_no_state() {
+        let mut barrier = Barrier::new(MAX_WAITING);
+        barrier.arrive(Wants::State, "list").unwrap();
+        barrier.arrive(Wants::Window, "resume").unwrap();
+        probe(&mut barrier, STORE, 10);
+        barrier.hold(1, Holding::Window(Revision(10)));
+        assert_eq!(barrier.release(), ["resume"]);
+        barrier.hold(1, Holding::State(Revision(12)));
+        assert_eq!(barrier.release(), ["list"]);
+    }
+
+    #[test]
+    fn reads_keep_leaving_behind_a_feed_that_lags_by_more_probes_than_are_remembered() {
+        const LAG: i64 = 2 * MAX_ANSWERS as i64;
+        let mut barrier = filled_at(10);
+        barrier.max_waiting = usize::MAX;
+        for revision in 11..10 * LAG {
+            barrier.arrive(Wants::State, "read").unwrap();
+            probe(&mut barrier, STORE, revision);
+            barrier.hold(1, Holding::State(Revision((revision - LAG).max(10))));
+            barrier.release();
+            assert!(
+                barrier.waiting() < LAG as usize * 11 / 10,
+                "at revision {revision}"
+            );
+        }
     }
 }

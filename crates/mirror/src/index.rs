@@ -53,8 +53,13 @@ pub fn foreign_topic(collection: &Collection) -> Topic {
     kind_topic(collection, 4).and(b"foreign")
 }
 
+/// The group that the cursors of a collection's watchers are in.
+pub fn group_of(collection: &Collection) -> u64 {
+    kind_topic(collection, 0).0
+}
+
 fn kind_topic(collection: &Collection, kind: u64) -> Topic {
-    Topic(kind << 32 | collection.index as u64)
+    Topic(collection.id.0 ^ kind)
 }
 
 /// It names a key and not a version, so most writes leave the index alone.
@@ -95,16 +100,17 @@ impl IndexPart {
 /// Which keys are on each topic at the head of the history.
 #[derive(Clone)]
 pub struct Index {
-    catalog: Arc<Catalog>,
+    /// Every record of the view was decoded under this.
+    pub(crate) catalog: Arc<Catalog>,
     /// Each sorted by topic, then key.
     shards: Arc<[Tree<Posting>]>,
-    /// No event after this revision replaced an unreadable value.
+    /// No event of the window after this revision replaced an unreadable value.
     pub last_healed: Revision,
 }
 
 impl Index {
-    /// Joins the parts of the state at `revision`, given in key order, on all cores.
-    pub fn assemble(catalog: Arc<Catalog>, parts: Vec<IndexPart>, revision: Revision) -> Self {
+    /// Joins the parts of a state, given in key order, on all cores.
+    pub fn assemble(catalog: Arc<Catalog>, parts: Vec<IndexPart>) -> Self {
         let mut runs: Vec<Vec<Vec<Posting>>> = vec![Vec::new(); SHARDS];
         for IndexPart(part) in parts {
             runs.iter_mut()
@@ -122,17 +128,30 @@ impl Index {
         Self {
             catalog,
             shards: shards.into(),
-            last_healed: revision,
+            last_healed: Revision(0),
         }
+    }
+
+    /// Whether the view's records were decoded as `collection` says. They are not once it has been
+    /// removed from the catalog, or redefined.
+    pub fn decodes(&self, collection: &Collection) -> bool {
+        let held = self.catalog.collection_of(collection.prefix.as_bytes());
+        held.is_some_and(|held| held.id == collection.id)
+    }
+
+    /// Takes over what `other` knows of the window, when this index replaces it.
+    pub fn take_over_window(&mut self, other: &Self) {
+        self.last_healed = other.last_healed;
+    }
+
+    /// The collections that hold a value in a foreign encoding.
+    pub fn foreign_collections(&self) -> impl Iterator<Item = &Collection> {
+        let collections = self.catalog.collections().iter().map(|it| &**it);
+        collections.filter(|it| self.all_keys(foreign_topic(it)).next().is_some())
     }
 
     /// Accounts for `record`, a new version or a tombstone, taking the place of `previous`.
     pub fn change(&mut self, previous: Option<&Record>, record: &Record) {
-        if let Some(Decoded::Malformed(_) | Decoded::Foreign(_)) =
-            previous.and_then(|old| old.note.as_ref())
-        {
-            self.last_healed = self.last_healed.max(record.mod_revision);
-        }
         let key = &record.key;
         let before = previous
             .map(|old| topics_of(&self.catalog, old))
@@ -235,6 +254,13 @@ impl Indexes for Index {
 
     fn update(&mut self, event: &Event) {
         self.change(event.previous.as_deref(), &event.record);
+    }
+
+    fn remember(&mut self, event: &Event) {
+        let replaced = event.previous.as_ref().and_then(|old| old.note.as_ref());
+        if replaced.is_some_and(|old| !matches!(old, Decoded::Object(_))) {
+            self.last_healed = self.last_healed.max(event.revision);
+        }
     }
 
     fn topics(&self, record: &Record, mut found: impl FnMut(Topic)) {

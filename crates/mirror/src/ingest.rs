@@ -1,27 +1,31 @@
-//! The only writer of the cache's history: fills it, applies the feed, and bounds the window.
+//! The only writer of the mirror's history: fills it, applies the feed, and bounds the window.
+//!
+//! A mirror that has never had a state publishes its window from the first moment, since a watch
+//! that resumes needs nothing else. A later fill leaves the old state in place until the new one is
+//! exact, so a reader that has seen a whole view never finds a partial one after it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::{FutureExt, Stream, StreamExt};
 use tidemark_history::{History, Revision};
+use tidemark_kube::Catalog;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::Mirror;
-use crate::barrier::Mark;
-use crate::index::Index;
+use crate::barrier::{Holding, Probed};
+use crate::change::Change;
+use crate::fill::Fill;
+use crate::index::{Index, group_of};
 use crate::mirror::Reach;
-use crate::upstream::{Batch, Compacted, Past, backfill, intake, refill};
+use crate::redecode::Redecoder;
+use crate::timing::{REFILL_DELAY, TRIM_INTERVAL};
+use crate::upstream::{Backfill, Batch, Compacted, Copy, Past, Witness, fetch_subsets, intake};
 
-/// A cache that is catching up publishes at least this often, and lets other tasks run.
+/// A mirror that is catching up publishes at least this often, and lets other tasks run.
 const MAX_UNPUBLISHED_EVENTS: usize = 512;
-/// Often, so that each trim frees little and delays no event.
-const TRIM_INTERVAL: Duration = Duration::from_millis(50);
-/// A fill from the same mark would probably fail as the last did, but an idle store gives no other.
-const NEWER_MARK_PATIENCE: Duration = Duration::from_secs(1);
 
 trait Feed: Stream<Item = Result<Batch, Compacted>> + Unpin {
     async fn batch(&mut self) -> Result<Batch, Compacted> {
@@ -33,96 +37,121 @@ impl<S: Stream<Item = Result<Batch, Compacted>> + Unpin> Feed for S {}
 
 /// Keeps `history` a copy of upstream's for good, filling it again whenever it must.
 pub async fn run(mirror: Arc<Mirror>, mut history: History<Index>) -> anyhow::Error {
-    const SENDER: &str = "the cache holds the sender";
-    let mut probed = mirror.upstream.subscribe();
-    let mut era = 0;
-    let mut lineage = Lineage::default();
+    const SENDER: &str = "the mirror holds the sender";
+    let mut probed = mirror.probed.subscribe();
+    let (mut era, mut oldest) = (1, Some(Revision(1)));
     loop {
-        let start = *probed.wait_for(|mark| mark.era > 0).await.expect(SENDER);
+        let start = *probed
+            .wait_for(|probed| probed.era > 0)
+            .await
+            .expect(SENDER);
         if start.era != era {
             mirror.window_lost.send_replace(None);
-            lineage = Lineage::after(
-                lineage.replacements + u64::from(history.draft().revision() > Revision(0)),
-            );
+            (era, oldest) = (start.era, None);
         }
-        era = start.era;
         let mut ingest = Ingest {
             mirror: &mirror,
             history: &mut history,
             start,
-            lineage: &mut lineage,
+            began: Instant::now(),
+            oldest: &mut oldest,
+            through: start.revision,
+            fill: Some(Fill::begin(&mirror, start)),
+            fetching_subsets: JoinSet::new(),
+            backfill: None,
             ages: VecDeque::new(),
         };
         tokio::select! {
             biased;
-            () = probed.wait_for(|mark| mark.era != start.era).map(drop) => {
+            () = probed.wait_for(|probed| probed.era != start.era).map(drop) => {
                 tracing::warn!("the store's history was replaced; filling again, and watchers must list again");
             }
             Compacted = ingest.follow() => {
                 tracing::warn!("the store has compacted the changes that come next; filling again, and sending watchers elsewhere");
                 // Otherwise they have been sent already, or belong to the history before.
-                if mirror.is_filled() {
+                if mirror.has_window() {
                     mirror.window_lost.send_replace(Some(Instant::now()));
                 }
             }
         }
-        mirror.note_applied(start.era, None);
+        drop(ingest);
+        mirror.note_holding(start.era, Holding::Nothing);
         mirror.request_probe();
-        let newer = probed.wait_for(|mark| *mark != start).map(drop);
-        _ = tokio::time::timeout(NEWER_MARK_PATIENCE, newer).await;
+        let newer = probed.wait_for(|probed| *probed != start).map(drop);
+        _ = tokio::time::timeout(REFILL_DELAY, newer).await;
     }
 }
 
-/// What all the fills of one era share.
-#[derive(Default)]
-struct Lineage {
-    replacements: u64,
-    /// The window is never extended below this. After a replacement it is the first state that was
-    /// held, since a client with a lower revision may have it from the replaced history.
-    oldest: Option<Revision>,
-}
-
-impl Lineage {
-    fn after(replacements: u64) -> Self {
-        Self {
-            replacements,
-            oldest: (replacements == 0).then_some(Revision(1)),
-        }
-    }
-}
-
+/// One fill, and the following of the feed after it.
 struct Ingest<'a> {
     mirror: &'a Arc<Mirror>,
     history: &'a mut History<Index>,
-    start: Mark,
-    lineage: &'a mut Lineage,
+    start: Probed,
+    began: Instant,
+    /// The window is never extended below this. After a replacement it is the first revision that
+    /// was served, since a client with a lower one may have it from the replaced history.
+    oldest: &'a mut Option<Revision>,
+    /// Every change up to here has been taken from the feed.
+    through: Revision,
+    /// `None` once the state is exact.
+    fill: Option<Fill>,
+    fetching_subsets: JoinSet<()>,
+    /// `None` while the window cannot be extended.
+    backfill: Option<Backfill>,
     /// When the head stood at which revision, oldest first.
     ages: VecDeque<(Instant, Revision)>,
 }
 
 impl Ingest<'_> {
     async fn follow(&mut self) -> Compacted {
-        let mut feed = pin!(intake(self.mirror, self.start));
-        if let Err(compacted) = self.fill(&mut feed).await {
-            return compacted;
+        let (mirror, start) = (self.mirror.clone(), self.start);
+        *mirror.members.witness.lock() = Witness::new(start.era, start.revision);
+        if self.history.draft().is_whole {
+            // The old window is of no more use, and the new copy needs the room.
+            self.history.trim(self.history.draft().revision());
+            self.history.publish();
+        } else {
+            let index = Index::assemble(mirror.decoding(), Vec::new());
+            self.serve(History::without_state(
+                start.identity,
+                start.revision,
+                index,
+            ));
+            let fetching = async move { match fetch_subsets(&mirror, start).await {} };
+            self.fetching_subsets.spawn(fetching);
         }
+        let mut feed = pin!(intake(self.mirror, start));
         let mut reach = self.mirror.reach.subscribe();
-        reach.mark_changed();
-        let mut backfills = JoinSet::new();
+        let mut decoding = self.mirror.decoding.subscribe();
+        decoding.mark_changed();
         let mut trims = tokio::time::interval(TRIM_INTERVAL);
         trims.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
+            if let Some(copy) = self
+                .fill
+                .as_mut()
+                .and_then(|fill| fill.finish(self.through))
+            {
+                self.install(copy);
+            }
+            if let (Some(backfill), Some(wanted)) =
+                (&mut self.backfill, reach.borrow_and_update().wanted)
+            {
+                backfill.reach_for(wanted);
+            }
             tokio::select! {
                 biased;
-                _ = trims.tick() => self.trim(),
-                Some(past) = backfills.join_next() => self.prepend(past.expect("a backfill does not panic")),
-                _ = reach.changed(), if backfills.is_empty() => {
-                    if let Reach { extensible: true, wanted: Some(wanted), .. } = *reach.borrow()
-                        && wanted < self.history.draft().floor
-                    {
-                        let floor = self.history.draft().floor;
-                        let oldest = self.lineage.oldest.expect("it has filled");
-                        backfills.spawn(backfill(self.mirror.clone(), self.start.identity, oldest..floor, wanted));
+                _ = trims.tick(), if self.is_serving() => self.trim(),
+                () = when_present(self.fill.as_mut().map(Fill::worked)) => {
+                    // Its answer makes the feed ask for progress, should the range be quiet.
+                    self.mirror.request_probe();
+                }
+                past = when_present(self.backfill.as_mut().map(Backfill::next)) => self.prepend(past),
+                _ = reach.changed() => {}
+                _ = decoding.changed() => {
+                    let (from, to) = (&self.catalog(), &self.mirror.decoding());
+                    if !Arc::ptr_eq(from, to) {
+                        Redecoder { from, to }.history(self.history);
                     }
                 }
                 batch = feed.batch() => if let Err(compacted) = self.apply(batch, &mut feed).await {
@@ -132,51 +161,65 @@ impl Ingest<'_> {
         }
     }
 
-    /// Replaces the history with an exact state. Readers keep the old one until then.
-    async fn fill(&mut self, feed: &mut impl Feed) -> Result<(), Compacted> {
-        let began = Instant::now();
-        // The old window is of no more use, and the new copy needs the room.
-        self.history.trim(self.history.draft().revision());
-        self.history.publish();
-        // Only each key's last, since the copy may take any time while the feed goes on.
-        let mut changes = BTreeMap::new();
-        let mut through = self.start.revision;
-        let mut copying = pin!(refill(self.mirror, self.start).fuse());
-        let mut copy = None;
-        let copy = loop {
-            if let Some(copy) =
-                copy.take_if(|copy: &mut crate::upstream::Copy| copy.newest() <= through)
-            {
-                break copy;
-            }
-            tokio::select! {
-                biased;
-                finished = &mut copying => {
-                    copy = Some(finished);
-                    // Its answer makes the feed ask for progress, should the range be quiet.
-                    self.mirror.request_probe();
-                }
-                batch = feed.batch() => {
-                    let batch = batch?;
-                    changes.extend(batch.records.into_iter().map(|last| (last.key.clone(), last)));
-                    through = batch.through;
-                }
-            }
-        };
-        let copied = began.elapsed();
-        let (state, index) = copy.make_exact(self.mirror, changes, through);
-        let (objects, bytes) = (state.records().len(), state.bytes());
+    fn catalog(&self) -> Arc<Catalog> {
+        self.history.draft().indexes.catalog.clone()
+    }
+
+    /// Whether the published window is the one that this feed extends.
+    fn is_serving(&self) -> bool {
+        self.fill.is_none() || !self.history.draft().is_whole
+    }
+
+    /// Publishes a history that does not continue the last one.
+    fn serve(&mut self, history: History<Index>) {
+        let floor = history.draft().floor;
+        let oldest = *self.oldest.get_or_insert(floor);
+        self.backfill =
+            (oldest < floor).then(|| Backfill::new(self.mirror, self.start, oldest, floor));
         self.mirror.reach.send_replace(Reach {
             wanted: None,
-            extensible: *self.lineage.oldest.get_or_insert(through) < through,
-            replacements: self.lineage.replacements,
+            is_extensible: self.backfill.is_some(),
+            era: self.start.era,
         });
-        self.history
-            .restart(History::new(self.start.identity, state, index));
-        self.mirror.note_applied(self.start.era, Some(through));
+        self.history.restart(history);
+        self.note_holding();
+    }
+
+    /// Publishes the exact state.
+    fn install(&mut self, copy: Copy) {
+        let Copy {
+            mut state,
+            mut index,
+            ..
+        } = copy;
+        let (from, to) = (&index.catalog.clone(), &self.catalog());
+        Redecoder { from, to }.state(&mut state, &mut index);
+        let (objects, bytes) = (state.records().len(), state.bytes());
+        self.fill = None;
+        if self.history.draft().is_whole {
+            self.serve(History::new(self.start.identity, state, index));
+        } else {
+            index.take_over_window(&self.history.draft().indexes);
+            // A value in a foreign encoding could match any selector, which watchers that began
+            // without a state could not be told.
+            let unreadable = Vec::from_iter(index.foreign_collections().map(group_of));
+            self.history.set_state(state, index);
+            self.history.orphan(|group| unreadable.contains(&group));
+            self.note_holding();
+        }
+        self.fetching_subsets.abort_all();
+        self.mirror.demand.close();
         self.mirror.metrics.refills.inc();
-        tracing::info!(revision = through.0, objects, bytes, ?copied, took = ?began.elapsed(), "filled");
-        Ok(())
+        tracing::info!(revision = self.through.0, objects, bytes, took = ?self.began.elapsed(), "filled");
+    }
+
+    fn note_holding(&self) {
+        let view = self.history.draft();
+        let holding = match view.is_whole {
+            true => Holding::State(view.revision()),
+            false => Holding::Window(view.revision()),
+        };
+        self.mirror.note_holding(self.start.era, holding);
     }
 
     /// Applies a batch and those that are ready behind it, then publishes them together.
@@ -189,67 +232,106 @@ impl Ingest<'_> {
         let mut events = 0;
         let window_bytes = self.history.draft().window_bytes;
         while let Some(Ok(batch)) = next {
-            events += batch.records.len();
-            batch
-                .records
-                .into_iter()
-                .for_each(|record| _ = self.history.change(record));
-            self.history.advance(batch.through);
-            next = if events < MAX_UNPUBLISHED_EVENTS {
-                feed.batch().now_or_never()
-            } else {
-                None
-            };
+            events += batch.changes.len();
+            self.mirror.members.witness.lock().extend(&batch);
+            let (from, to) = (&batch.catalog, &self.catalog());
+            for change in batch.changes {
+                self.change(change, Redecoder { from, to });
+            }
+            self.through = batch.through;
+            next = (events < MAX_UNPUBLISHED_EVENTS)
+                .then(|| feed.batch().now_or_never())
+                .flatten();
         }
-        self.history.publish();
-        self.mirror
-            .note_applied(self.start.era, Some(self.history.draft().revision()));
-        self.mirror.metrics.events.inc_by(events as u64);
-        let replaced = self.history.draft().window_bytes - window_bytes;
-        self.mirror.metrics.replaced_bytes.inc_by(replaced as u64);
+        if self.is_serving() {
+            self.history.advance(self.through);
+            self.history.publish();
+            self.note_holding();
+            let replaced = self.history.draft().window_bytes - window_bytes;
+            self.mirror.metrics.events.inc_by(events as u64);
+            self.mirror.metrics.replaced_bytes.inc_by(replaced as u64);
+        }
         if events >= MAX_UNPUBLISHED_EVENTS {
             tokio::task::yield_now().await;
         }
         next.transpose().map(drop)
     }
 
+    fn change(&mut self, Change { record, previous }: Change, to_history: Redecoder) {
+        let Some(fill) = &mut self.fill else {
+            self.history.change(to_history.record(record));
+            return;
+        };
+        let to_fill = Redecoder {
+            to: &fill.catalog,
+            ..to_history
+        };
+        let held = fill.note(to_fill.record(record.clone()));
+        if !self.history.draft().is_whole {
+            // Both are the same version, and the one that is held is in the window already.
+            let held = held.filter(|_| Arc::ptr_eq(&fill.catalog, to_history.to));
+            let previous = previous.map(|sent| held.unwrap_or_else(|| to_history.record(sent)));
+            self.history.pass_on(to_history.record(record), previous);
+        }
+    }
+
     fn trim(&mut self) {
         let (now, settings) = (Instant::now(), &self.mirror.settings);
-        let limit = settings.window_limit(self.history.draft().head.bytes());
-        let mut floor = self.history.draft().floor_to_fit(limit);
+        let (view, head) = (self.history.draft(), self.history.draft().revision());
+        let mut floor = view.floor_to_fit(settings.window_limit(view.head.bytes()));
         while let Some((_, aged)) = self
             .ages
             .pop_front_if(|(at, _)| now - *at >= settings.window_age)
         {
-            floor = floor.max(aged);
+            // A watch may start from the head only if it is known to hold at most one event.
+            let is_worth_keeping = aged == head && view.events(head - 1, head).len() <= 1;
+            floor = floor.max(aged - i64::from(is_worth_keeping));
         }
-        let head = self.history.draft().revision();
         if self.ages.back().is_none_or(|&(_, last)| last < head) {
             self.ages.push_back((now, head));
         }
-        if floor > self.history.draft().floor {
+        if floor > view.floor {
             self.history.trim(floor);
             self.history.publish();
             // What a backfill fetched now would be trimmed at once.
-            self.mirror
-                .reach
-                .send_if_modified(|reach| std::mem::take(&mut reach.extensible));
+            self.stop_backfill();
         }
     }
 
     fn prepend(&mut self, past: Past) {
-        // Otherwise a trim has moved the floor that it was read up to.
-        if !self.mirror.reach.borrow().extensible {
-            return;
-        }
         self.mirror
             .metrics
             .backfilled
-            .inc_by(past.changes.len() as u64);
-        self.history.prepend(past.floor, past.changes);
+            .inc_by(past.events.len() as u64);
+        let (from, to) = (&past.catalog, &self.catalog());
+        let index = self.history.draft().indexes.clone();
+        let current = |event| {
+            Redecoder { from, to }
+                .event(&index, &event)
+                .unwrap_or(event)
+        };
+        self.history
+            .prepend_events(past.floor, past.events.into_iter().map(current));
         self.history.publish();
-        self.mirror
-            .reach
-            .send_modify(|reach| reach.extensible = !past.is_oldest);
+        // Wakes the clients that wait, to see whether the window has reached them.
+        self.mirror.reach.send_modify(|_| {});
+        if past.is_oldest {
+            self.stop_backfill();
+        }
+    }
+
+    fn stop_backfill(&mut self) {
+        if self.backfill.take().is_some() {
+            self.mirror
+                .reach
+                .send_modify(|reach| reach.is_extensible = false);
+        }
+    }
+}
+
+async fn when_present<T>(work: Option<impl Future<Output = T>>) -> T {
+    match work {
+        Some(work) => work.await,
+        None => std::future::pending().await,
     }
 }

@@ -5,14 +5,20 @@
 //! nothing of the clients that read it, and runs as well on a simulated network and clock.
 
 mod barrier;
+mod change;
+mod fill;
 mod index;
 mod ingest;
 mod metrics;
 mod mirror;
 mod need;
+mod redecode;
 pub mod selection;
 mod settings;
+mod subset;
 pub mod ticks;
+mod timing;
+mod upkeep;
 mod upstream;
 
 pub use barrier::Unproven;

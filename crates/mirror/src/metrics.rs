@@ -15,6 +15,8 @@ pub struct Metrics {
     pub replaced_bytes: Counter,
     /// Complete copies taken from upstream.
     pub refills: Counter,
+    /// Subsets fetched for clients that came before the fill had ended.
+    pub subsets: Counter,
     /// Older events fetched for resuming clients.
     pub backfilled: Counter,
     /// Times that the upstream watch was reopened.
@@ -29,6 +31,7 @@ impl Default for Metrics {
             events: Counter::default(),
             replaced_bytes: Counter::default(),
             refills: Counter::default(),
+            subsets: Counter::default(),
             backfilled: Counter::default(),
             feed_moves: Counter::default(),
         }

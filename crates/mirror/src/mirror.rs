@@ -1,35 +1,25 @@
-//! The mirror's public face: its views, the ways to wait for them, and its status.
+//! The mirror's public face: its views, its watches, and its status.
 
-use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use tidemark_history::{History, HistoryId, KeyRange, Reader, Revision};
-use tidemark_kube::Catalog;
+use tidemark_history::{Cursor, History, HistoryId, KeyRange, Reader, Revision};
+use tidemark_kube::{Catalog, Read};
 use tidemark_net::Dialer;
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{Instant, MissedTickBehavior, timeout};
+use tokio::time::{Instant, timeout};
 use tonic::transport::Channel;
 
-use crate::barrier::{Barrier, Mark, Unproven};
-use crate::index::{Index, Snapshot, View};
-use crate::ticks::{TICK, Ticks, seconds};
+use crate::barrier::{Barrier, Holding, Probed, Unproven, Wants};
+use crate::index::{Index, View, foreign_topic, group_of};
+use crate::selection::watch_topic;
+use crate::subset::{Demand, Subset, view_of};
+use crate::timing::{CUT_OFF, FILL_TIMEOUT, duration_of};
 use crate::upstream::Members;
-use crate::{Metrics, Need, Settings};
-
-/// How long to wait for somebody else's write, before making one to reach a later revision.
-const WAIT_FOR_A_WRITE: Duration = Duration::from_millis(20);
-/// A reader gives up on a later revision after this long.
-const ADVANCE_TIMEOUT: Duration = Duration::from_secs(1);
-/// With no reads at all, probes still measure the lag and move a quiet cache's revision forward.
-const HEARTBEAT: Ticks = 2;
-/// After this long without proof, watchers are sent off to find a better cache.
-const CUT_OFF: Ticks = seconds(10);
-
-const HOMECOMING_INTERVAL: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(20);
+use crate::{Metrics, Need, Settings, upkeep};
 
 /// Waking a read can cost a system call, so a longer run is split between tasks.
 const WOKEN_BY_ONE_TASK: usize = 16;
@@ -39,34 +29,34 @@ type Release = oneshot::Sender<Result<(), Unproven>>;
 /// A copy of upstream's keys under one prefix.
 pub struct Mirror {
     pub(crate) settings: Settings,
-    pub(crate) catalog: Arc<Catalog>,
-    /// Until the first fill it shows an empty state of no history, which is never served.
+    /// What values are decoded under as they arrive. The history takes on a new one a little later.
+    pub(crate) decoding: watch::Sender<Arc<Catalog>>,
+    /// Until the first probe is answered it shows a window of no history, which is never served.
     pub(crate) history: Reader<Index>,
     pub(crate) members: Members,
     /// The answer to the latest probe.
-    pub(crate) upstream: watch::Sender<Mark>,
+    pub(crate) probed: watch::Sender<Probed>,
+    pub(crate) names_history: AtomicBool,
     pub(crate) reach: watch::Sender<Reach>,
+    pub(crate) demand: Demand,
     /// The opposite of [`Mirror::is_cut_off`] as of the last tick, for streams that wait on it.
     pub(crate) in_touch: watch::Sender<bool>,
     /// When the window was last lost to compaction, within the present history.
     pub(crate) window_lost: watch::Sender<Option<Instant>>,
-    /// Held by the one reader that is bringing about a later revision for all.
-    advancing: tokio::sync::Mutex<()>,
     pub(crate) metrics: Metrics,
-    barrier: Mutex<Barrier<Release>>,
-    probe_wanted: Notify,
-    random: Mutex<SmallRng>,
+    pub(crate) barrier: Mutex<Barrier<Release>>,
+    pub(crate) probe_wanted: Notify,
 }
 
 /// How far back the window may be extended, and how far clients want it.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Reach {
-    /// The lowest revision that a client waits to resume from.
+    /// The lowest revision that a client has waited to resume from.
     pub wanted: Option<Revision>,
     /// Whether upstream may still have events from before the window.
-    pub extensible: bool,
-    /// How many histories the cache held before this one. Clients may still have their revisions.
-    pub replacements: u64,
+    pub is_extensible: bool,
+    /// The era of the published history. It changes just before that history is published.
+    pub era: u64,
 }
 
 /// A cache's condition, as `/tidemark/status` gives it.
@@ -92,7 +82,7 @@ pub struct Report {
 }
 
 impl Mirror {
-    /// Makes an empty cache, and the future that fills it and keeps it fresh. That future ends
+    /// Makes an empty mirror, and the future that fills it and keeps it fresh. That future ends
     /// only if upstream cannot be trusted. `seed` decides everything random.
     pub fn new(
         settings: Settings,
@@ -102,108 +92,115 @@ impl Mirror {
     ) -> anyhow::Result<(Arc<Self>, impl Future<Output = anyhow::Error> + Send)> {
         let mut random = SmallRng::seed_from_u64(seed);
         let catalog = Arc::new(catalog);
-        let empty = Snapshot::from_sorted(Revision(0), []);
-        let index = Index::assemble(catalog.clone(), Vec::new(), empty.revision);
-        let history = History::new(HistoryId(0), empty, index);
+        let index = Index::assemble(catalog.clone(), Vec::new());
+        let history = History::without_state(HistoryId(0), Revision(0), index);
+        let home = random.random_range(0..settings.upstream.len());
         let mirror = Arc::new(Self {
-            members: Members::new(
-                &settings,
-                dialer,
-                random.random_range(0..settings.upstream.len()),
-            )?,
+            members: Members::new(&settings, dialer, home)?,
             barrier: Mutex::new(Barrier::new(settings.max_waiting_reads)),
+            demand: Demand::new(settings.max_waiting_reads),
             history: history.reader(),
             settings,
-            catalog,
-            upstream: watch::Sender::default(),
+            decoding: watch::Sender::new(catalog),
+            probed: watch::Sender::default(),
+            names_history: false.into(),
             reach: watch::Sender::default(),
             in_touch: watch::Sender::new(true),
             window_lost: watch::Sender::default(),
-            advancing: tokio::sync::Mutex::default(),
             metrics: Metrics::default(),
             probe_wanted: Notify::new(),
-            random: Mutex::new(random),
         });
-        Ok((mirror.clone(), mirror.maintain(history)))
+        Ok((mirror.clone(), upkeep::run(mirror, history, random)))
     }
 
-    /// Waits for a view that holds every write acknowledged before this call.
-    pub async fn fresh_view(&self, _need: Need<'_>) -> Result<Arc<View>, Unproven> {
-        let arrived = Instant::now();
-        let (release, released) = oneshot::channel();
-        self.barrier.lock().arrive(release)?;
-        self.request_probe();
-        let outcome = released.await.unwrap_or(Err(Unproven::Stale));
-        self.metrics
-            .barrier_wait
-            .observe(arrived.elapsed().as_secs_f64());
-        outcome.map(|()| self.history.view())
-    }
-
-    /// A true state of the store's present history, however stale. Waits only while filling.
-    pub async fn any_view(&self, need: Need<'_>) -> Result<Arc<View>, Unproven> {
-        if self.is_filled() {
-            Ok(self.history.view())
-        } else {
-            self.fresh_view(need).await
+    /// Waits for a view that meets `need` and holds every write acknowledged before this call.
+    pub async fn fresh_view(&self, need: Need<'_>) -> Result<Arc<View>, Unproven> {
+        match need {
+            Need::Changes => self.prove(Wants::Window).await,
+            Need::ObjectsOf(read) if !self.history.view().is_whole => {
+                let early = timeout(duration_of(FILL_TIMEOUT), self.fresh_subset(read));
+                // Boxed, since every read's future would otherwise carry its size for good.
+                match Box::pin(early).await.unwrap_or(Err(Unproven::Filling))? {
+                    Some(view) => Ok(view),
+                    None => self.prove(Wants::State).await,
+                }
+            }
+            Need::ObjectsOf(_) | Need::Everything => self.prove(Wants::State).await,
         }
+    }
+
+    /// A view of the store's present history that meets `need`, however stale. It waits only while
+    /// the mirror fills.
+    pub async fn any_view(&self, need: Need<'_>) -> Result<Arc<View>, Unproven> {
+        let holding = self.barrier.lock().holding();
+        match (holding, need) {
+            (Holding::State(_), _) | (Holding::Window(_), Need::Changes) => Ok(self.history.view()),
+            _ => self.fresh_view(need).await,
+        }
+    }
+
+    /// Follows the changes after `after` that `read` may select. `view` is the one that the caller
+    /// has checked for unreadable values.
+    pub fn watch(&self, view: &View, read: &Read, after: Revision) -> Cursor<Index> {
+        let (topic, collection) = (watch_topic(view, read, after), read.collection());
+        let can_follow = |latest: &View| {
+            let hides_foreign = || {
+                latest
+                    .indexes
+                    .all_keys(foreign_topic(collection))
+                    .next()
+                    .is_some()
+            };
+            latest.identity == view.identity
+                && latest.indexes.decodes(collection)
+                && (view.is_whole || !hides_foreign())
+        };
+        (self.history).watch_in_group(Some(group_of(collection)), topic, after, can_follow)
     }
 
     /// Extends the window back to `revision` if upstream still has those events, and returns a
     /// view from after the attempt. It waits for as long as upstream is unreachable.
     pub async fn reach_back(&self, revision: Revision) -> Arc<View> {
-        let is_settled = |reach: &Reach| !reach.extensible || self.history.view().floor <= revision;
         let mut changes = self.reach.subscribe();
-        while !is_settled(&changes.borrow_and_update()) {
+        loop {
+            let is_extensible = changes.borrow_and_update().is_extensible;
+            match self.history.view() {
+                view if !is_extensible || view.floor <= revision => return view,
+                _ => {}
+            }
             self.reach.send_if_modified(|reach| {
                 let is_lower = reach.wanted.is_none_or(|wanted| revision < wanted);
                 is_lower.then(|| reach.wanted = Some(revision)).is_some()
             });
-            changes.changed().await.expect("the cache holds the sender");
-        }
-        self.history.view()
-    }
-
-    /// Waits until the mirror is past `revision`, and says whether it got there within a second.
-    /// If nobody else writes, it makes one write outside the collections, for all who wait.
-    pub async fn advance_past(&self, revision: Revision) -> bool {
-        let is_past = |view: &View| view.revision() > revision;
-        let advance = async {
-            let _turn = self.advancing.lock().await;
-            let written = self.history.wait_until(is_past);
-            if timeout(WAIT_FOR_A_WRITE, written).await.is_ok() {
-                return;
-            }
-            // The store may be further already, with writes that do not concern this mirror.
-            if self
-                .fresh_view(Need::Changes)
+            changes
+                .changed()
                 .await
-                .is_ok_and(|view| !is_past(&view))
-                && self.members.preferred().raise_revision().await
-            {
-                _ = self.fresh_view(Need::Changes).await;
-            }
-        };
-        if !is_past(&self.history.view()) {
-            _ = timeout(ADVANCE_TIMEOUT, advance).await;
+                .expect("the mirror holds the sender");
         }
-        is_past(&self.history.view())
     }
 
-    /// The published history. Only a view from [`Mirror::fresh_view`] or [`Mirror::any_view`] is
-    /// known to hold a state.
+    /// The published history. Its views hold a state only once a call with [`Need::Everything`] has
+    /// returned.
     pub fn history(&self) -> &Reader<Index> {
         &self.history
     }
 
     /// The collections whose values are decoded.
     pub fn catalog(&self) -> Arc<Catalog> {
-        self.catalog.clone()
+        self.history.view().indexes.catalog.clone()
+    }
+
+    /// Decodes values under another catalog, and returns once views have it. Only the keys of
+    /// collections that differ are decoded again, and only their watchers are ended.
+    pub async fn replace_catalog(&self, catalog: Catalog) {
+        self.decoding.send_replace(Arc::new(catalog));
+        let is_adopted = |view: &View| Arc::ptr_eq(&view.indexes.catalog, &self.decoding.borrow());
+        self.history.wait_until(is_adopted).await;
     }
 
     /// The keys that the mirror copies.
     pub fn keys(&self) -> &KeyRange {
-        &self.members.range
+        &self.members.keys
     }
 
     /// What the mirror has counted.
@@ -213,12 +210,17 @@ impl Mirror {
 
     /// The store's revision, as of the latest probe.
     pub fn probed_revision(&self) -> Revision {
-        self.upstream.borrow().revision
+        self.probed.borrow().revision
     }
 
-    /// How many histories the mirror held before this one. Clients may still have their revisions.
+    /// How many histories the mirror followed before this one. Clients may still have their revisions.
     pub fn replacements(&self) -> u64 {
-        self.reach.borrow().replacements
+        self.reach.borrow().era.saturating_sub(1)
+    }
+
+    /// Whether the store behind this mirror takes a new identity for every new history.
+    pub fn names_history(&self) -> bool {
+        self.names_history.load(Relaxed)
     }
 
     /// Follows the opposite of [`Mirror::is_cut_off`].
@@ -244,11 +246,10 @@ impl Mirror {
         self.members.preferred().dial()
     }
 
-    /// The cache's present condition.
+    /// The mirror's present condition.
     pub fn report(&self) -> Report {
         let view = self.history.view();
-        let probed = self.upstream.borrow().revision;
-        let watchers = self.history.cursors();
+        let (probed, watchers) = (self.probed_revision(), self.history.cursors());
         let barrier = self.barrier.lock();
         Report {
             filled: barrier.is_filled(),
@@ -256,7 +257,7 @@ impl Mirror {
             home: self.members.home().url.clone(),
             revision: view.revision().0,
             lag_revisions: (probed.0 - view.revision().0).max(0),
-            staleness_seconds: TICK.as_secs_f64() * barrier.staleness() as f64,
+            staleness_seconds: duration_of(barrier.staleness()).as_secs_f64(),
             objects: view.head.records().len(),
             live_bytes: view.head.bytes(),
             window_floor: view.floor.0,
@@ -272,87 +273,75 @@ impl Mirror {
         self.barrier.lock().is_filled()
     }
 
-    /// Whether the cache has gone so long without proof that its watchers are better off elsewhere.
+    /// Whether its window follows the store's present history, with or without a state.
+    pub fn has_window(&self) -> bool {
+        self.barrier.lock().holding() != Holding::Nothing
+    }
+
+    /// Whether the mirror has gone so long without proof that its watchers are better off elsewhere.
     pub fn is_cut_off(&self) -> bool {
         self.barrier.lock().staleness() > CUT_OFF
     }
 
-    pub(crate) fn request_probe(&self) {
+    /// A fresh view of what `read` selects, if the store will send that ahead of the rest.
+    async fn fresh_subset(&self, read: &Read) -> Result<Option<Arc<View>>, Unproven> {
+        if !self.has_window() {
+            self.prove(Wants::Window).await?;
+        }
+        let (subset, topics) = Subset::of(read);
+        let Some(fetched) = self.demand.fetch(subset).await else {
+            return Ok(None);
+        };
+        // This probe is sent after the subset was read, so it also brings the window that far.
+        let view = self.prove(Wants::Window).await?;
+        Ok(match view.is_whole {
+            true => Some(view),
+            false
+                if self.reach.borrow().era == fetched.era
+                    && fetched.catalog.get(read.collection().id).is_some() =>
+            {
+                view_of(&view, fetched.objects, &topics)
+            }
+            false => None,
+        })
+    }
+
+    async fn prove(&self, wants: Wants) -> Result<Arc<View>, Unproven> {
+        let arrived = Instant::now();
+        let (release, released) = oneshot::channel();
+        self.barrier.lock().arrive(wants, release)?;
+        self.request_probe();
+        let outcome = released.await.unwrap_or(Err(Unproven::Stale));
+        (self.metrics.barrier_wait).observe(arrived.elapsed().as_secs_f64());
+        let view = outcome.map(|()| self.history.view())?;
+        assert!(
+            view.is_whole || wants == Wants::Window,
+            "a read was released before the fill"
+        );
+        Ok(view)
+    }
+
+    /// Has the next probe sent as soon as the one in flight is answered.
+    pub fn request_probe(&self) {
         self.probe_wanted.notify_one();
     }
 
-    /// Tells the barrier what readers now see; `None` when a refill begins.
-    pub(crate) fn note_applied(&self, era: u64, revision: Option<Revision>) {
-        self.release_after(|barrier| barrier.apply(era, revision));
+    pub(crate) fn decoding(&self) -> Arc<Catalog> {
+        self.decoding.borrow().clone()
     }
 
-    fn release_after<T>(&self, change: impl FnOnce(&mut Barrier<Release>) -> T) -> T {
+    /// Tells the barrier what readers now see.
+    pub(crate) fn note_holding(&self, era: u64, holding: Holding) {
+        self.release_after(|barrier| barrier.hold(era, holding));
+    }
+
+    pub(crate) fn release_after<T>(&self, change: impl FnOnce(&mut Barrier<Release>) -> T) -> T {
         let mut barrier = self.barrier.lock();
         let result = change(&mut barrier);
         let released = barrier.release();
         drop(barrier);
         wake(released);
         result
-    }
-
-    async fn maintain(self: Arc<Self>, history: History<Index>) -> anyhow::Error {
-        // Separate tasks, so that a busy ingest delays no probe. Dropping the set stops them.
-        let mut tasks = tokio::task::JoinSet::new();
-        tasks.spawn(self.clone().send_probes());
-        tasks.spawn(self.clone().keep_house());
-        tasks.spawn(self.clone().return_home());
-        let packing =
-            tidemark_net::threads::run_pooled(tidemark_kv::keep_packed(self.history.clone()));
-        tasks.spawn(async { match packing.await {} });
-        tasks.spawn(crate::ingest::run(self, history));
-        tasks
-            .join_next()
-            .await
-            .expect("there are tasks")
-            .unwrap_or_else(Into::into)
-    }
-
-    async fn send_probes(self: Arc<Self>) -> anyhow::Error {
-        loop {
-            let probe = self.barrier.lock().begin_probe();
-            self.metrics.probes.inc();
-            let answer = match self.members.probe(probe.is_first(), probe.applied).await {
-                Ok(answer) => answer,
-                Err(untrusted) => return untrusted.into(),
-            };
-            let mut mark = self
-                .release_after(|barrier| barrier.answer(probe, answer.identity, answer.revision));
-            mark.quiet_after = answer.quiet_after;
-            self.upstream
-                .send_if_modified(|known| std::mem::replace(known, mark) != mark);
-            self.probe_wanted.notified().await;
-        }
-    }
-
-    async fn return_home(self: Arc<Self>) -> anyhow::Error {
-        loop {
-            let pause = self.random.lock().random_range(HOMECOMING_INTERVAL);
-            tokio::time::sleep(pause).await;
-            self.members.try_home().await;
-        }
-    }
-
-    async fn keep_house(self: Arc<Self>) -> anyhow::Error {
-        let mut ticker = tokio::time::interval(TICK);
-        ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut now: Ticks = 0;
-        loop {
-            ticker.tick().await;
-            now += 1;
-            if now.is_multiple_of(HEARTBEAT) {
-                self.request_probe();
-            }
-            let (expired, why) = self.barrier.lock().tick();
-            expired.into_iter().for_each(|read| _ = read.send(Err(why)));
-            let in_touch = !self.is_cut_off();
-            self.in_touch
-                .send_if_modified(|was| std::mem::replace(was, in_touch) != in_touch);
-        }
     }
 }
 

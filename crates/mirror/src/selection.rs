@@ -37,7 +37,7 @@ impl Selection {
     pub fn new(view: &View, snapshot: Snapshot, read: &Read) -> Self {
         let positions = snapshot.positions(&key_range(read));
         let indexed = narrowest_term(view, read)
-            .filter(|&(count, _)| count * LOOKUP_COST < positions.len())
+            .filter(|&(count, _)| view.is_whole && count * LOOKUP_COST < positions.len())
             .map(|(_, topic)| candidates(view, snapshot.revision, topic, read));
         Self {
             filter: (!read.selector.takes_whole_range()).then(|| read.selector.clone()),
@@ -201,8 +201,7 @@ pub fn watch_topic(view: &View, read: &Read, after: Revision) -> Topic {
     let prefix = read.collection().prefix.as_bytes();
     let (topic, healed) = (foreign_topic(read.collection()), view.indexes.last_healed);
     let meets_foreign = view
-        .events(after, healed)
-        .filter(|event| event.may_concern(topic))
+        .events_on(topic, after, healed)
         .filter_map(|event| event.previous.as_ref())
         .any(|old| matches!(old.note, Some(Decoded::Foreign(_))) && old.key.starts_with(prefix));
     if meets_foreign {
@@ -270,8 +269,11 @@ fn maybe_on_topic<'a>(
         .indexes
         .all_keys(topic)
         .chain(changed_in(view, healed, topic));
-    keys.filter(|key| key.starts_with(read.collection().prefix.as_bytes()))
-        .filter_map(|key| snapshot.get(key))
+    // A partial state has no index, and is small.
+    let unindexed = (!view.is_whole).then(|| snapshot.records().iter());
+    keys.filter_map(|key| snapshot.get(key))
+        .chain(unindexed.into_iter().flatten())
+        .filter(|record| record.key.starts_with(read.collection().prefix.as_bytes()))
 }
 
 /// The error of an answer that would have to hold `record`.
@@ -282,7 +284,7 @@ pub fn unreadable(record: &Record) -> Status {
     )
 }
 
-fn key_range(read: &Read) -> KeyRange {
+pub(crate) fn key_range(read: &Read) -> KeyRange {
     KeyRange {
         start: read.keys.start.clone().into(),
         end: Some(read.keys.end.clone().into()),
@@ -290,14 +292,13 @@ fn key_range(read: &Read) -> KeyRange {
 }
 
 fn narrowest_term(view: &View, read: &Read) -> Option<(usize, Topic)> {
-    let topics = read
-        .selector
-        .terms()
-        .filter_map(|term| term_topic(read.collection(), term));
     let keys = &*read.keys.start..&*read.keys.end;
-    topics
-        .map(|topic| (view.indexes.count(topic, keys.clone()), topic))
-        .min()
+    // Without a state every count is zero, and the kind of term decides.
+    let ranked = read.selector.terms().filter_map(|term| {
+        let topic = term_topic(read.collection(), term)?;
+        Some((view.indexes.count(topic, keys.clone()), term.kind, topic))
+    });
+    ranked.min().map(|(count, _, topic)| (count, topic))
 }
 
 /// Includes every key of the request's range that was on `topic` at `revision`.
@@ -311,8 +312,6 @@ fn candidates(view: &View, revision: Revision, topic: Topic, read: &Read) -> Pos
 
 /// The index describes only the head. A key that has left a topic since did so in an event.
 fn changed_in(view: &View, span: Range<Revision>, topic: Topic) -> impl Iterator<Item = &Key> {
-    let events = view.events(span.start, span.end);
-    events
-        .filter(move |event| event.may_concern(topic))
-        .map(|event| &event.record.key)
+    let events = view.events_on(topic, span.start, span.end);
+    events.map(|event| &event.record.key)
 }

@@ -28,7 +28,8 @@ const CONNECTION_WINDOW_BYTES: u32 = 128 << 20;
 #[derive(Clone)]
 pub struct Dialer(Arc<Dial>);
 
-type Dial = dyn Fn(&str) -> anyhow::Result<Channel> + Send + Sync;
+/// The flag says whether the channel may connect again.
+type Dial = dyn Fn(&str, bool) -> anyhow::Result<Channel> + Send + Sync;
 
 impl Default for Dialer {
     fn default() -> Self {
@@ -39,17 +40,25 @@ impl Default for Dialer {
 impl Dialer {
     /// A dialer whose channels come from `dial`, such as those of a simulated network.
     pub fn from_fn(dial: impl Fn(&str) -> Channel + Send + Sync + 'static) -> Self {
-        Self(Arc::new(move |url| Ok(dial(url))))
+        Self(Arc::new(move |url, _| Ok(dial(url))))
     }
 
     pub(crate) fn over_tcp(security: Security) -> Self {
-        Self(Arc::new(move |url| channel(&security, url)))
+        Self(Arc::new(move |url, reconnects| {
+            channel(&security, url, reconnects)
+        }))
     }
 
     /// A channel with a connection of its own, made on first use and again whenever it breaks.
     /// Fails only if the URL is malformed or does not fit this process's credentials.
     pub fn channel(&self, url: &str) -> anyhow::Result<Channel> {
-        (self.0)(url)
+        (self.0)(url, true)
+    }
+
+    /// The same, but over TCP it fails for good once its connection breaks. So all its answers come
+    /// from one run of one server.
+    pub fn single_connection(&self, url: &str) -> anyhow::Result<Channel> {
+        (self.0)(url, false)
     }
 }
 
@@ -69,14 +78,19 @@ pub fn endpoint(url: &str) -> anyhow::Result<Endpoint> {
     )
 }
 
-fn channel(security: &Security, url: &str) -> anyhow::Result<Channel> {
+fn channel(security: &Security, url: &str, reconnects: bool) -> anyhow::Result<Channel> {
     let target = security.target(url)?;
     let endpoint = endpoint(&target.to_string())?;
     let security = security.clone();
+    let mut may_connect = true;
     Ok(
         endpoint.connect_with_connector_lazy(tower::service_fn(move |_| {
             let (security, target) = (security.clone(), target.clone());
+            let is_allowed = std::mem::replace(&mut may_connect, reconnects);
             async move {
+                if !is_allowed {
+                    return Err(BoxError::from("the connection was closed"));
+                }
                 let greeting = Greeted::wait(security.connect_to(&target).await?);
                 let io = tokio::time::timeout(PING_INTERVAL + PING_TIMEOUT, greeting).await??;
                 Ok::<_, BoxError>(TokioIo::new(io))

@@ -11,6 +11,7 @@ mod first_revision;
 mod member;
 mod metrics;
 mod operator;
+mod owners;
 mod process;
 mod replica;
 pub mod restore;

@@ -11,7 +11,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_consensus::{self as consensus, Phase};
-use tidemark_etcd::{Authority, Backend, Error, Responder, Store, Upstream};
+use tidemark_etcd::{Authority, Backend, Error, Found, Responder, Store, Upstream};
 use tidemark_history::{Reader, Revision};
 use tidemark_kv::TxnOutcome;
 use tidemark_kv::query::header;
@@ -28,6 +28,7 @@ use crate::admission::{Admission, BYTES_PER_ITEM, live_bytes};
 use crate::backup;
 use crate::expiry::Countdowns;
 use crate::member::Member;
+use crate::owners::Owners;
 use crate::replica::Reply;
 use crate::substitutes::Substitutes;
 
@@ -42,6 +43,7 @@ pub(crate) struct Service(pub Arc<Requests>);
 pub(crate) struct Requests {
     pub member: Arc<Member>,
     pub admission: Admission,
+    pub owners: Arc<Owners>,
     pub write_seconds: Histogram,
     countdowns: Mutex<Countdowns>,
     lease_ids: Mutex<SmallRng>,
@@ -58,6 +60,7 @@ impl Service {
         substitutes: Arc<Substitutes>,
     ) -> Self {
         Self(Arc::new(Requests {
+            owners: Arc::new(Owners::new(member.published.history().clone())),
             admission: Admission::new(member.published.clone(), quota_bytes),
             member,
             write_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 15)),
@@ -105,6 +108,10 @@ impl Backend for Service {
 
     async fn barrier(&self) -> Result<(), Status> {
         self.0.member.barrier().await
+    }
+
+    async fn owned(&self, definition: &str, owner: &[u8], most: usize) -> Option<Found<()>> {
+        self.0.owners.find(definition, owner, most).await
     }
 
     fn has_leader(&self) -> watch::Receiver<bool> {

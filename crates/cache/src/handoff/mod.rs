@@ -77,7 +77,7 @@ impl HandOff {
         Condition {
             now: Instant::now(),
             window_lost,
-            floor: mirror.is_filled().then(|| mirror.history().view().floor),
+            floor: mirror.has_window().then(|| mirror.history().view().floor),
             store_revision: mirror.probed_revision(),
             is_cut_off: mirror.is_cut_off(),
         }

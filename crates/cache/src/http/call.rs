@@ -73,11 +73,19 @@ impl Call {
                 self.transfer.connection.close_gracefully();
             }
         });
-        self.hold(proof).await
+        self.decodable(self.hold(proof).await?)
     }
 
     pub async fn any_view(&self, need: Need<'_>) -> Result<Arc<View>, Status> {
-        self.hold(self.api.mirror.any_view(need)).await
+        self.decodable(self.hold(self.api.mirror.any_view(need)).await?)
+    }
+
+    /// The catalog may have been replaced since the request was parsed.
+    fn decodable(&self, view: Arc<View>) -> Result<Arc<View>, Status> {
+        match view.indexes.decodes(self.read.collection()) {
+            true => Ok(view),
+            false => Err(self.retry_later("the collection's definition has just changed")),
+        }
     }
 
     /// `view`, or a later one if that has not reached `revision`.
@@ -116,7 +124,7 @@ impl Call {
         drop(view);
         let extended = timeout(BACKFILL_TIMEOUT, self.api.mirror.reach_back(revision));
         let why = "the cache is still fetching older events";
-        self.hold(async { extended.await.or(Err(why)) }).await
+        self.decodable(self.hold(async { extended.await.or(Err(why)) }).await?)
     }
 
     /// Fails if the collection is empty only because its keys lie under an earlier default prefix.

@@ -11,7 +11,7 @@ use tidemark_history::Revision;
 use tidemark_kube::{Read, Status};
 use tidemark_mirror::selection::watch_topic;
 use tidemark_mirror::{Need, Snapshot, View};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Call;
 use super::watch::concerns;
@@ -82,6 +82,8 @@ impl Call {
     async fn later_resumable_state(&self, first: &View) -> Option<(Arc<View>, Snapshot)> {
         let mirror = &self.api.mirror;
         let replacements = mirror.replacements();
+        // A mirror that has just started does not know the events of its first revision yet.
+        _ = timeout(ADVANCE_TIMEOUT, mirror.reach_back(first.revision() - 1)).await;
         let point = self.resume_point_from(first.revision()).await?;
         let mut view = self.any_view(Need::ObjectsOf(&self.read)).await.ok()?;
         let mut state = view.head.clone();

@@ -29,6 +29,8 @@ pub async fn probe<B: Backend>(mut call: Call<B>) -> Reply {
             ProbeResponse {
                 header: call.front.header(view.identity, view.revision()),
                 quiet_after: quiet_after(&view, &keys, Revision(request.known)).0,
+                names_history: call.front.backend.names_history(),
+                replacements: call.front.backend.replacements(),
             }
         }
     };

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidemark_history::Revision;
 use tidemark_kv::block::{self, Entry, TARGET_BYTES};
 use tidemark_kv::packed;
 use tokio::sync::OnceCell;
@@ -28,15 +29,42 @@ pub fn ends_block(last: &Entry, length: usize) -> bool {
     length >= 2 * TARGET_BYTES || (length >= TARGET_BYTES / 4 && is_landmark())
 }
 
-/// Decides a block's contents exactly. Of two snapshots of one history, the later can differ
-/// between two keys only by a put, which raises `newest`, or else by deletions, which lower `count`.
+/// Decides a block's contents exactly, within one history.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-struct Name {
-    lineage: Lineage,
-    newest: i64,
-    count: usize,
-    keys: Arc<[Box<[u8]>; 2]>,
+pub enum Contents {
+    /// Of two snapshots, the later can differ between two keys only by a put, which raises `newest`,
+    /// or else by deletions, which lower `count`.
+    Records {
+        newest: i64,
+        count: usize,
+        first_and_last: [Bytes; 2],
+    },
+    /// One block of the events in a range of keys and a run of revisions.
+    Events {
+        keys: (Bytes, Bytes),
+        after: Revision,
+        through: Revision,
+        nth: usize,
+    },
 }
+
+impl Contents {
+    /// `entries` must be consecutive in some snapshot.
+    pub fn of_records(entries: &[Entry<'_>]) -> Self {
+        let key_of = |entry: Option<&Entry>| Bytes::copy_from_slice(entry.map_or(&[], |it| it.key));
+        Self::Records {
+            newest: entries
+                .iter()
+                .map(|entry| entry.mod_revision)
+                .max()
+                .unwrap_or(0),
+            count: entries.len(),
+            first_and_last: [entries.first(), entries.last()].map(key_of),
+        }
+    }
+}
+
+type Name = (Lineage, Contents);
 
 /// The frames of the scans now running. They are freed shortly after the last one ends.
 #[derive(Default)]
@@ -60,6 +88,17 @@ pub struct Frame {
     pub raw_length: usize,
 }
 
+impl Frame {
+    pub fn new(entries: &[Entry<'_>], scratch: &mut Vec<u8>) -> Self {
+        scratch.clear();
+        packed::write(entries, scratch);
+        Self {
+            payload: block::compress(scratch).into(),
+            raw_length: scratch.len(),
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Frames(Mutex<Kept>);
 
@@ -72,26 +111,15 @@ struct Kept {
 }
 
 impl Frames {
-    /// The zstd frame of `entries`, which are consecutive in some snapshot of the history.
+    /// The frame of `entries`, which are what `contents` says.
     pub async fn compress(
         &self,
         lineage: Lineage,
+        contents: Contents,
         entries: &[Entry<'_>],
         scratch: &mut Vec<u8>,
     ) -> Frame {
-        let name = Name {
-            lineage,
-            newest: entries
-                .iter()
-                .map(|entry| entry.mod_revision)
-                .max()
-                .unwrap_or(0),
-            count: entries.len(),
-            keys: Arc::new(
-                [entries.first(), entries.last()]
-                    .map(|entry| entry.map_or(&[][..], |entry| entry.key).into()),
-            ),
-        };
+        let name = (lineage, contents);
         let cell = self
             .0
             .lock()
@@ -100,14 +128,9 @@ impl Frames {
             .or_default()
             .clone();
         let compress = async {
-            scratch.clear();
-            packed::write(entries, scratch);
-            let payload = block::compress(scratch);
-            self.0.lock().account_for(name, payload.len());
-            Frame {
-                payload: payload.into(),
-                raw_length: scratch.len(),
-            }
+            let frame = Frame::new(entries, scratch);
+            self.0.lock().account_for(name, frame.payload.len());
+            frame
         };
         cell.get_or_init(|| compress).await.clone()
     }

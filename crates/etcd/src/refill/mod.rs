@@ -1,6 +1,8 @@
-//! Split and Scan, with which a cache copies a key range over many streams at once.
+//! The calls that fill a cache. With Split and Scan it copies a key range over many streams at once.
 
+mod changes;
 mod frames;
+mod select;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,8 +23,10 @@ use crate::call::Call;
 use crate::front::{Front, Lineage};
 use crate::grpc::{self, Outlet, Reply};
 use crate::{access, bulk};
-use frames::Frames;
+pub use changes::changes;
 pub use frames::SharedFrames;
+use frames::{Contents, Frame, Frames};
+pub use select::select;
 
 const MAX_PARTS: u32 = 4096;
 /// `Block.payload`.
@@ -130,24 +134,36 @@ async fn send_blocks<N>(
                 break;
             }
         }
-        let frame = frames.compress(lineage, &entries, &mut scratch).await;
-        let block = Block {
-            header,
-            revision: snapshot.revision.0,
-            count: entries.len() as u32,
-            raw_length: frame.raw_length as u32,
-            payload: Bytes::new(),
-        };
-        grpc::put_prefix(
-            &mut outlet.buffer,
-            block.encoded_len() + field_len(frame.payload.len()),
-        )?;
-        block.encode_raw(&mut outlet.buffer);
-        put_field(&mut outlet.buffer, PAYLOAD, frame.payload.len());
-        outlet.send(frame.payload).await?;
+        let contents = Contents::of_records(&entries);
+        let frame = frames
+            .compress(lineage, contents, &entries, &mut scratch)
+            .await;
+        send_block(outlet, header, snapshot.revision, entries.len(), frame).await?;
         if records.len() == 0 {
             return Ok(());
         }
         tokio::task::yield_now().await;
     }
+}
+
+/// Sends a block whose payload leaves from where it lies.
+async fn send_block(
+    outlet: &mut Outlet,
+    header: Option<ResponseHeader>,
+    revision: Revision,
+    count: usize,
+    frame: Frame,
+) -> Result<(), Status> {
+    let block = Block {
+        header,
+        revision: revision.0,
+        count: count as u32,
+        raw_length: frame.raw_length as u32,
+        ..Block::default()
+    };
+    let length = block.encoded_len() + field_len(frame.payload.len());
+    grpc::put_prefix(&mut outlet.buffer, length)?;
+    block.encode_raw(&mut outlet.buffer);
+    put_field(&mut outlet.buffer, PAYLOAD, frame.payload.len());
+    outlet.send(frame.payload).await
 }

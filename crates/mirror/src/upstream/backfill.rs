@@ -1,175 +1,235 @@
-//! Fetches events from before a new cache's window, so that its clients can resume.
+//! Fetches events from before a new mirror's window, so that its clients can resume.
+//!
+//! The past is cut into segments at fixed revisions. Several are read at once, the newest first, and
+//! only as far back as some client wants. Mirrors that restart together ask the same member for the
+//! same segment, so it compresses each only once.
 
-use std::collections::{HashMap, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
-use tidemark_history::{HistoryId, Key, Revision};
-use tidemark_proto::mvccpb::KeyValue;
+use anyhow::{Context, ensure};
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use tidemark_history::Revision;
+use tidemark_kube::Catalog;
+use tidemark_proto::tidemark::v1::{Block, ChangesRequest};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::Streaming;
 
-use super::members::Member;
-use super::watch::{Change, Update, Watch};
-use super::{Patience, RETRY_PAUSE};
+use super::retry::Patience;
+use super::source::Source;
+use super::watch::{Update, Watch};
 use crate::Mirror;
-use crate::index::{Record, admit};
+use crate::barrier::Probed;
+use crate::change::Changes;
+use crate::index::Event;
+use crate::timing::ETCD_PAST_SILENCE;
 
-/// A watch runs only forwards, so the window grows in steps: the nearest clients go first, and one
-/// that asks for the distant past costs no more than the window can hold.
-const STEP_REVISIONS: i64 = 8192;
-const PATIENCE: Patience = Patience(Duration::from_secs(1));
-const PROGRESS_RETRY: Duration = Duration::from_millis(20);
+/// etcd sends a watch that is catching up this many revisions at a time, ten times a second.
+const SEGMENT_REVISIONS: i64 = 1000;
+const SEGMENTS_AT_ONCE: usize = 12;
+/// etcd loads a segment whole for every attempt, so one that keeps failing is given up as too old.
+const MAX_PLAIN_ATTEMPTS: u32 = 3;
 
-/// The changes after `floor`, up to the window's present floor.
+/// The events after `floor`, up to the floor of the piece before.
 pub struct Past {
     pub floor: Revision,
-    /// Each with the version that it replaced.
-    pub changes: Vec<(Arc<Record>, Option<Arc<Record>>)>,
+    pub events: Vec<Event>,
+    /// What they were decoded under.
+    pub catalog: Arc<Catalog>,
     /// Upstream has nothing usable before `floor`, or the window has no room for it.
     pub is_oldest: bool,
 }
 
-/// Takes one step back from the end of `missing` towards `wanted`. It keeps trying until a member
-/// answers.
-pub async fn backfill(
+/// The segments that are being read, and the connections that read them.
+pub struct Backfill {
     mirror: Arc<Mirror>,
-    identity: HistoryId,
-    missing: Range<Revision>,
-    wanted: Revision,
-) -> Past {
-    let (oldest, floor) = (missing.start, missing.end);
-    // Clients return over a while, each from a little further back, so a step has a least length.
-    let target = wanted
-        .min(floor - STEP_REVISIONS / 8)
-        .max(floor - STEP_REVISIONS)
-        .max(oldest);
-    let room = {
-        let view = mirror.history.view();
-        let limit = mirror.settings.window_limit(view.head.bytes());
-        limit.saturating_sub(view.window_bytes)
-    };
-    let mut step = Step {
-        mirror: &mirror,
-        identity,
-        after: target,
-        floor,
-        room,
-        patience: PATIENCE,
-    };
-    let mut member = mirror.members.preferred();
-    let changes = loop {
-        match step.read(member).await {
-            Ok(changes) => break changes,
-            Err(failure) => {
-                tracing::debug!(member = member.url, "cannot read older events: {failure:#}")
-            }
+    start: Probed,
+    /// Nothing up to this revision is fetched.
+    oldest: Revision,
+    /// Everything after this revision is in the window or being read.
+    asked_after: Revision,
+    /// Newest first. Each gives back its source, with the turn that it was made for.
+    reading: FuturesOrdered<AbortOnDropHandle<(Past, usize, Source)>>,
+    idle: Vec<(usize, Source)>,
+}
+
+impl Backfill {
+    /// For a window that now starts after `floor`.
+    pub fn new(mirror: &Arc<Mirror>, start: Probed, oldest: Revision, floor: Revision) -> Self {
+        Self {
+            mirror: mirror.clone(),
+            start,
+            oldest,
+            asked_after: floor,
+            reading: FuturesOrdered::new(),
+            idle: Vec::new(),
         }
-        tokio::time::sleep(RETRY_PAUSE).await;
-        member = mirror.members.instead_of(member);
-    };
-    // Compaction takes previous values away before it takes events, and a selector needs them.
-    let incomplete = changes.iter().rev().find(|Change { version, previous }| {
-        previous.is_none() && version.create_revision != version.mod_revision
-    });
-    let reached = incomplete.map_or(step.after, |change| Revision(change.version.mod_revision));
-    let usable = changes.partition_point(|change| change.version.mod_revision <= reached.0);
-    let is_oldest = reached > target || reached <= oldest;
-    Past {
-        floor: reached,
-        changes: share_versions(&mirror, floor, &changes[usable..]),
-        is_oldest,
+    }
+
+    /// Begins to read the next segments on the way back to `wanted`.
+    pub fn reach_for(&mut self, wanted: Revision) {
+        while self.asked_after > wanted.max(self.oldest) && self.reading.len() < SEGMENTS_AT_ONCE {
+            let number = (self.asked_after.0 - 1) / SEGMENT_REVISIONS;
+            let after = Revision(number * SEGMENT_REVISIONS).max(self.oldest);
+            let segment = Segment {
+                after,
+                through: std::mem::replace(&mut self.asked_after, after),
+                is_oldest: after == self.oldest,
+                plain_attempts: 0,
+            };
+            let turn = number as usize % self.mirror.members.count();
+            let mut source = match self.idle.iter().position(|(own, _)| *own == turn) {
+                Some(position) => self.idle.swap_remove(position).1,
+                None => Source::new(&self.mirror, self.start, self.mirror.members.in_turn(turn)),
+            };
+            let reading = async move { (segment.read(&mut source).await, turn, source) };
+            (self.reading).push_back(AbortOnDropHandle::new(tokio::spawn(reading)));
+        }
+    }
+
+    /// The next piece of the past, once one has been asked for. Cancelling it loses nothing.
+    pub async fn next(&mut self) -> Past {
+        let Some(read) = self.reading.next().await else {
+            return std::future::pending().await;
+        };
+        let (past, turn, source) = read.expect("reading a segment does not panic");
+        self.idle.push((turn, source));
+        past
     }
 }
 
-struct Step<'a> {
-    mirror: &'a Mirror,
-    identity: HistoryId,
-    /// Rises if upstream turns out to be compacted, or the changes do not fit.
+struct Segment {
     after: Revision,
-    floor: Revision,
-    /// The bytes of replaced versions that the window can still take.
-    room: usize,
-    patience: Patience,
+    through: Revision,
+    is_oldest: bool,
+    plain_attempts: u32,
 }
 
-impl Step<'_> {
-    async fn read(&mut self, member: &Member) -> anyhow::Result<Vec<Change>> {
-        'reopen: while self.after < self.floor {
-            let range = &self.mirror.members.range;
-            let mut watch = self
-                .patience
-                .wait(Watch::open(member, range, self.identity, self.after, true))
-                .await?;
-            let (mut found, mut bytes) = (VecDeque::new(), 0);
-            loop {
-                match self.patience.wait(next_with_progress(&mut watch)).await? {
+impl Segment {
+    async fn read(mut self, source: &mut Source) -> Past {
+        let view = source.mirror.history.view();
+        let limit = source.mirror.settings.window_limit(view.head.bytes());
+        let (room, indexes) = (
+            limit.saturating_sub(view.window_bytes),
+            view.indexes.clone(),
+        );
+        drop(view);
+        let changes = loop {
+            let mut changes = Changes::new(indexes.catalog.clone());
+            match self.try_read(source, &mut changes, room).await {
+                Ok(()) => break changes,
+                Err(failure) if self.plain_attempts == MAX_PLAIN_ATTEMPTS => {
+                    let through = self.through.0;
+                    tracing::warn!(through, "giving up on older events: {failure:#}");
+                    changes.incomplete = Some(self.through);
+                    break changes;
+                }
+                Err(failure) => source.move_on("read older events", &failure).await,
+            }
+        };
+        let floor = changes.incomplete.unwrap_or(self.after);
+        let usable = changes
+            .all
+            .into_iter()
+            .filter(|change| change.record.mod_revision > floor);
+        Past {
+            floor,
+            events: Vec::from_iter(usable.map(|it| Event::new(&indexes, it.record, it.previous))),
+            catalog: changes.catalog,
+            is_oldest: self.is_oldest || floor > self.after,
+        }
+    }
+
+    async fn try_read(
+        &mut self,
+        source: &mut Source,
+        changes: &mut Changes,
+        room: usize,
+    ) -> anyhow::Result<()> {
+        let (key, range_end) = source.mirror.keys().to_etcd();
+        let request = ChangesRequest {
+            key,
+            range_end,
+            after: self.after.0,
+            through: self.through.0,
+        };
+        match source
+            .call(|mut client| async move { client.changes(request).await })
+            .await?
+        {
+            Some(blocks) => self.read_blocks(source, blocks, changes, room).await,
+            None => self.read_watch(source, changes, room).await,
+        }
+    }
+
+    async fn read_blocks(
+        &self,
+        source: &mut Source,
+        mut blocks: Streaming<Block>,
+        changes: &mut Changes,
+        room: usize,
+    ) -> anyhow::Result<()> {
+        let mut lowest = self.after + 1;
+        while let Some(block) = source.patience.wait(blocks.message()).await? {
+            if Revision(block.revision) > self.after {
+                let compacted = Revision(block.revision).min(self.through);
+                changes.incomplete = changes.incomplete.max(Some(compacted));
+            }
+            let mut records = source.read_block(&block, &changes.catalog)?.into_iter();
+            while let Some(record) = records.next() {
+                let revision = record.mod_revision;
+                ensure!(
+                    (lowest..=self.through).contains(&revision),
+                    "it sent revision {revision} out of order"
+                );
+                lowest = revision;
+                let previous = match record.version {
+                    1 => None,
+                    _ => Some(records.next().context("it sent no previous version")?),
+                };
+                changes.push(record, |_| previous);
+                changes.shrink_to(room);
+            }
+            source.mirror.demand.note_backlog();
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(())
+    }
+
+    async fn read_watch(
+        &mut self,
+        source: &mut Source,
+        changes: &mut Changes,
+        room: usize,
+    ) -> anyhow::Result<()> {
+        let (mirror, mut after) = (source.mirror.clone(), self.after);
+        let (channel, identity) = (source.channel().await?, source.start.identity);
+        while after < self.through {
+            let opening = Watch::open(channel.clone(), mirror.keys(), identity, after, true);
+            let mut watch = source.patience.wait(opening).await?;
+            self.plain_attempts += u32::from(after == self.after);
+            while after < self.through {
+                let mut patience = Patience(ETCD_PAST_SILENCE);
+                match patience.wait(watch.next_or_progress()).await? {
                     Update::Compacted(oldest) => {
-                        self.after = (oldest - 1).max(self.after + 1).min(self.floor);
-                        continue 'reopen;
+                        after = (oldest - 1).clamp(after + 1, self.through);
+                        changes.incomplete = Some(after);
+                        break;
                     }
-                    Update::Changes { changes, through } => {
-                        found.extend(
-                            changes
-                                .into_iter()
-                                .filter(|change| change.version.mod_revision <= self.floor.0)
-                                .inspect(|change| bytes += replaced_bytes(change)),
-                        );
-                        // The rest of a revision that is cut here is left out by the caller.
-                        while let Some(oldest) = found.pop_front_if(|_| bytes > self.room) {
-                            bytes -= replaced_bytes(&oldest);
-                            self.after = Revision(oldest.version.mod_revision);
+                    Update::Events { events, through } => {
+                        let wanted = events
+                            .iter()
+                            .filter(|it| it.version.mod_revision <= self.through.0);
+                        for event in wanted {
+                            changes.push_event(event);
+                            changes.shrink_to(room);
                         }
-                        if through >= self.floor {
-                            return Ok(found.into());
-                        }
+                        mirror.demand.note_backlog();
+                        after = through;
                     }
                 }
             }
         }
-        Ok(Vec::new())
+        Ok(())
     }
-}
-
-fn replaced_bytes(change: &Change) -> usize {
-    let previous = change.previous.as_ref();
-    previous.map_or(0, |old| old.key.len() + old.value.len())
-}
-
-/// On a quiet range only progress shows that no more events are coming.
-async fn next_with_progress(watch: &mut Watch) -> anyhow::Result<Update> {
-    loop {
-        watch.request_progress();
-        if let Ok(update) = tokio::time::timeout(PROGRESS_RETRY, watch.next()).await {
-            return update;
-        }
-    }
-}
-
-/// Most versions arrive twice, as one event's value and the next one's previous value, or are in
-/// the cache already. This keeps each once.
-fn share_versions(
-    mirror: &Mirror,
-    floor: Revision,
-    changes: &[Change],
-) -> Vec<(Arc<Record>, Option<Arc<Record>>)> {
-    let at_floor = mirror.history.view().snapshot_at(floor).ok();
-    let mut seen: HashMap<Key, Arc<Record>> = HashMap::new();
-    let record = |version: &KeyValue| {
-        let known = at_floor.as_ref().and_then(|state| state.get(&version.key));
-        let stamp = (version.mod_revision, version.version);
-        known
-            .filter(|known| (known.mod_revision.0, known.version) == stamp)
-            .cloned()
-            .unwrap_or_else(|| admit(&mirror.catalog, version.into()))
-    };
-    let pairs = changes.iter().map(|change| {
-        let current = record(&change.version);
-        // etcd can change a key twice in one revision, and its `prev_kv` then skips the first change.
-        let previous = match seen.insert(current.key.clone(), current.clone()) {
-            Some(earlier) => Some(earlier).filter(|earlier| !earlier.is_tombstone()),
-            None => change.previous.as_ref().map(record),
-        };
-        (current, previous)
-    });
-    pairs.collect()
 }

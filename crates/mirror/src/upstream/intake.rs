@@ -9,7 +9,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::feed::{Batch, Compacted, feed};
 use crate::Mirror;
-use crate::barrier::Mark;
+use crate::barrier::Probed;
 
 /// A batch is about 64 KiB, or one revision.
 const BATCHES_AHEAD: usize = 32;
@@ -17,10 +17,11 @@ const BATCHES_AHEAD: usize = 32;
 /// Every change after `start`, once and in order. It never ends, but nothing follows an error.
 pub fn intake(
     mirror: &Arc<Mirror>,
-    start: Mark,
+    start: Probed,
 ) -> impl Stream<Item = Result<Batch, Compacted>> + Send + use<> {
     let (sender, mut batches) = mpsc::channel(BATCHES_AHEAD);
-    let (mut probed, mirror) = (mirror.upstream.subscribe(), mirror.clone());
+    let catalog = mirror.decoding.subscribe();
+    let (mut probes, mirror) = (mirror.probed.subscribe(), mirror.clone());
     // A task of its own, so that one batch is decoded while the one before is applied.
     let decoder = AbortOnDropHandle::new(tokio::spawn(async move {
         let mut feed = pin!(feed(&mirror, start));
@@ -35,20 +36,21 @@ pub fn intake(
         let _decoder = decoder;
         let mut through = start.revision;
         loop {
-            let is_within_reach = |mark: &Mark| {
-                mark.era == start.era && (mark.quiet_after..mark.revision).contains(&through)
+            let is_within_reach = |probed: &Probed| {
+                probed.era == start.era && (probed.quiet_after..probed.revision).contains(&through)
             };
             let batch = tokio::select! {
                 biased;
                 batch = batches.recv() => batch.expect("the feed has no end"),
-                Ok(mark) = probed.wait_for(is_within_reach).map_ok(|mark| *mark) => Ok(Batch {
-                    records: Vec::new(),
-                    through: mark.revision,
+                Ok(probed) = probes.wait_for(is_within_reach).map_ok(|probed| *probed) => Ok(Batch {
+                    changes: Vec::new(),
+                    catalog: catalog.borrow().clone(),
+                    through: probed.revision,
                 }),
             };
             match batch {
                 // Only servers that contradict each other could cause this, and a refill settles it.
-                Ok(Batch { records, .. }) if records.first().is_some_and(|first| first.mod_revision <= through) => {
+                Ok(Batch { changes, .. }) if changes.first().is_some_and(|first| first.record.mod_revision <= through) => {
                     yield Err(Compacted);
                 }
                 Ok(batch) if batch.through <= through => {}

@@ -10,19 +10,19 @@ const FIRST_SAFE: [[u64; 3]; 3] = [[3, 4, 42], [3, 5, 28], [3, 6, 9]];
     "{url} runs etcd {version}, whose progress notifications or linearizable reads are unsafe, so \
      freshness cannot be proven; the first good version is {}.{}.{}", .needed[0], .needed[1], .needed[2]
 )]
-pub struct UnsafeVersion {
+pub struct Unsuitable {
     url: String,
     version: String,
     needed: [u64; 3],
 }
 
-pub fn check(url: &str, version: &str) -> Result<(), UnsafeVersion> {
+pub fn check(url: &str, version: &str) -> Result<(), Unsuitable> {
     let mut numbers = version
         .split(['.', '-', '+'])
         .map(|part| part.parse().unwrap_or(0));
     let found: [u64; 3] = std::array::from_fn(|_| numbers.next().unwrap_or(0));
     match FIRST_SAFE.into_iter().find(|safe| found[..2] <= safe[..2]) {
-        Some(needed) if found < needed => Err(UnsafeVersion {
+        Some(needed) if found < needed => Err(Unsuitable {
             url: url.into(),
             version: version.into(),
             needed,

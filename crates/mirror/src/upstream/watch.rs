@@ -8,51 +8,54 @@ use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{
     WatchCreateRequest, WatchProgressRequest, WatchRequest, WatchResponse,
 };
-use tidemark_proto::mvccpb::{Event, KeyValue};
+use tidemark_proto::mvccpb::Event;
 use tonic::Streaming;
 use tonic::codec::CompressionEncoding;
+use tonic::transport::Channel;
 
-use super::members::Member;
 use super::revision_in;
+use crate::change::RawEvent;
+use crate::timing::PROGRESS_RETRY;
 
 pub struct Watch {
+    /// Whether events bring the versions that they replaced.
+    pub with_previous: bool,
     requests: mpsc::Sender<WatchRequest>,
     responses: Streaming<WatchResponse>,
     identity: HistoryId,
     /// Every event up to this revision has been returned.
     through: Revision,
+    /// The events of a later revision that the next fragment may add to.
+    unfinished: Vec<RawEvent>,
 }
 
 pub enum Update {
-    /// All changes since the last update, up to `through`. Progress alone has none.
-    Changes {
-        changes: Vec<Change>,
+    /// All events since the last update, up to `through`. Progress alone has none.
+    Events {
+        events: Vec<RawEvent>,
         through: Revision,
     },
     /// The member has no events from before this revision.
     Compacted(Revision),
 }
 
-pub struct Change {
-    pub version: KeyValue,
-    pub previous: Option<KeyValue>,
-}
-
 impl Watch {
-    /// Watches `range` for the changes after `after`.
+    /// Watches `keys` for the changes after `after`.
     pub async fn open(
-        member: &Member,
-        range: &KeyRange,
+        channel: Channel,
+        keys: &KeyRange,
         identity: HistoryId,
         after: Revision,
-        prev_kv: bool,
+        with_previous: bool,
     ) -> anyhow::Result<Self> {
-        let (key, range_end) = range.to_etcd();
+        let (key, range_end) = keys.to_etcd();
         let create = WatchCreateRequest {
             key,
             range_end,
             start_revision: (after + 1).0,
-            prev_kv,
+            prev_kv: with_previous,
+            // etcd puts up to a thousand revisions in one response, and fails if that passes 2 GiB.
+            fragment: true,
             ..WatchCreateRequest::default()
         };
         let (mut requests, outgoing) = mpsc::channel(2);
@@ -63,15 +66,17 @@ impl Watch {
         request
             .metadata_mut()
             .insert("hasleader", "true".try_into()?);
-        let mut client = WatchClient::new(member.connect().await?)
+        let mut client = WatchClient::new(channel)
             .max_decoding_message_size(usize::MAX)
             .accept_compressed(CompressionEncoding::Zstd);
         let responses = client.watch(request).await?.into_inner();
         Ok(Self {
+            with_previous,
             requests,
             responses,
             identity,
             through: after,
+            unfinished: Vec::new(),
         })
     }
 
@@ -82,6 +87,17 @@ impl Watch {
         _ = self.requests.try_send(WatchRequest {
             request_union: request,
         });
+    }
+
+    /// Like [`Watch::next`], but keeps asking for progress. On a quiet range, only that shows that
+    /// no more events are coming.
+    pub async fn next_or_progress(&mut self) -> anyhow::Result<Update> {
+        loop {
+            self.request_progress();
+            if let Ok(update) = tokio::time::timeout(PROGRESS_RETRY, self.next()).await {
+                return update;
+            }
+        }
     }
 
     /// The next response that adds anything. Cancelling it loses nothing.
@@ -95,41 +111,46 @@ impl Watch {
             if response.canceled {
                 bail!("the watch was cancelled: {}", response.cancel_reason);
             }
-            // Only in a progress notification does the header say what has been delivered.
-            if response.events.is_empty() && !response.created && header_revision > self.through {
-                self.through = header_revision;
-                return Ok(Update::Changes {
-                    changes: Vec::new(),
-                    through: self.through,
-                });
-            }
-            if !response.events.is_empty() {
-                return self.check_order(response.events);
+            let through = match self.take_in_order(response.events)? {
+                Some(last) if response.fragment => last - 1,
+                Some(last) => last,
+                // Only in a progress notification does the header say what has been delivered.
+                None if !response.created && self.unfinished.is_empty() => header_revision,
+                None => continue,
+            };
+            if through > self.through {
+                self.through = through;
+                let whole =
+                    (self.unfinished).partition_point(|it| it.version.mod_revision <= through.0);
+                let events = self.unfinished.drain(..whole).collect();
+                return Ok(Update::Events { events, through });
             }
         }
     }
 
-    fn check_order(&mut self, events: Vec<Event>) -> anyhow::Result<Update> {
-        // A response holds whole revisions, so its first is above the last one's.
-        let mut lowest = self.through + 1;
-        let mut changes = Vec::with_capacity(events.len());
+    /// Adds a response's events to those that are held, and returns the revision of its last.
+    fn take_in_order(&mut self, events: Vec<Event>) -> anyhow::Result<Option<Revision>> {
+        let mut last = None;
         for Event { kv, prev_kv, .. } in events {
             let version = kv.context("an event has no key")?;
-            let revision = Revision(version.mod_revision);
+            let held = self
+                .unfinished
+                .last()
+                .map(|it| Revision(it.version.mod_revision));
+            let (revision, lowest) = (
+                Revision(version.mod_revision),
+                held.unwrap_or(self.through + 1),
+            );
             ensure!(
                 revision >= lowest,
                 "revision {revision} arrived when {lowest} or later was due"
             );
-            lowest = revision;
-            changes.push(Change {
+            last = Some(revision);
+            self.unfinished.push(RawEvent {
                 version,
                 previous: prev_kv,
             });
         }
-        self.through = lowest;
-        Ok(Update::Changes {
-            changes,
-            through: self.through,
-        })
+        Ok(last)
     }
 }

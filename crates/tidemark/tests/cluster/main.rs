@@ -18,6 +18,7 @@ mod odd_upstreams;
 mod overtaken;
 mod runbook;
 mod security;
+mod starting;
 mod store;
 mod supervisor;
 mod up;

@@ -1,19 +1,14 @@
 //! A cache behind a server that works only in part, or whose history is large or gets replaced.
 
-use std::ops::ControlFlow::{self, Break, Continue};
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
-use futures::future::{BoxFuture, ready};
+use futures::future::ready;
 use futures::{FutureExt, stream};
-use hyper::body::Incoming;
-use hyper_util::rt::{TokioExecutor, TokioIo};
 use tidemark_proto::etcdserverpb::{RangeRequest, WatchRequest, WatchResponse};
-use tokio::net::TcpListener;
-use tonic::body::Body;
 use tonic::{Status, Streaming};
 use tonic_prost::ProstCodec;
-use tower::ServiceExt;
 
 use crate::harness::*;
 
@@ -21,40 +16,6 @@ const PODS: &str = "/api/v1/pods";
 const MIB: usize = 1 << 20;
 /// Several times an idle cache, and well below what [`rewrite_a_large_pod`] writes.
 const MEMORY_CAP: u64 = 256 << 20;
-
-type Answer = BoxFuture<'static, http::Response<Body>>;
-
-/// Starts a cache behind a server that passes calls on to the store, unless `answer` takes them.
-async fn start_cache_behind(
-    cluster: &mut Cluster,
-    answer: impl Fn(http::Request<Body>) -> ControlFlow<Answer, http::Request<Body>>
-    + Clone
-    + Send
-    + 'static,
-) {
-    let store = &cluster.stores[0];
-    let channel = store.etcd().channel;
-    let listener = TcpListener::bind((store.ip, 0)).await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    let service = hyper::service::service_fn(move |request: http::Request<Incoming>| {
-        let (own, channel) = (answer(request.map(Body::new)), channel.clone());
-        async move {
-            match own {
-                Break(answer) => Ok(answer.await),
-                Continue(request) => channel.oneshot(request).await,
-            }
-        }
-    });
-    tokio::spawn(async move {
-        loop {
-            let (socket, _) = listener.accept().await.unwrap();
-            socket.set_nodelay(true).unwrap();
-            let server = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
-            tokio::spawn(server.serve_connection(TokioIo::new(socket), service.clone()));
-        }
-    });
-    cluster.add_cache(&url, &[]).start();
-}
 
 /// Writes one pod again and again, and returns the revisions.
 async fn rewrite_a_large_pod(store: &Etcd) -> Vec<i64> {
@@ -98,11 +59,11 @@ async fn a_watch_that_ends_compacted_is_followed_by_a_fill_although_nothing_is_w
     };
     let watches = Arc::new(AtomicUsize::new(0));
     let (opened, scans_wait) = (watches.clone(), watches.clone());
-    start_cache_behind(&mut cluster, move |request| {
+    start_cache_behind(&mut cluster, &[], move |request| {
         let path = request.uri().path();
         // So that the first fill cannot finish before its watch has ended.
         if path.ends_with("/Scan") && scans_wait.load(SeqCst) < 2 {
-            return Break(ready(Status::unavailable("").into_http()).boxed());
+            return refuse(Status::unavailable(""));
         }
         if !path.ends_with("/Watch") || opened.fetch_add(1, SeqCst) > 0 {
             return Continue(request);
@@ -125,12 +86,15 @@ async fn a_fill_whose_scans_fail_keeps_one_version_of_what_is_written_meanwhile(
     let mut cluster = Cluster::start(1, 0).await;
     let is_failing = Arc::new(AtomicBool::new(true));
     let refuses = is_failing.clone();
-    start_cache_behind(&mut cluster, move |request| {
-        match request.uri().path().ends_with("/Scan") && refuses.load(SeqCst) {
-            true => Break(ready(Status::unavailable("").into_http()).boxed()),
+    // The window is kept during a fill too, so it is small here and all else counts against the cap.
+    start_cache_behind(
+        &mut cluster,
+        &["--window-bytes", "16MiB"],
+        move |request| match request.uri().path().ends_with("/Scan") && refuses.load(SeqCst) {
+            true => refuse(Status::unavailable("")),
             false => Continue(request),
-        }
-    })
+        },
+    )
     .await;
     let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
     until("the cache's watch", async || {
@@ -188,7 +152,7 @@ async fn a_resume_that_waits_for_older_events_while_the_history_is_replaced_is_t
 /// As when etcd is restored under its old cluster id.
 #[tokio::test]
 async fn a_compaction_is_forgotten_with_the_history_that_it_was_made_in() {
-    let cluster = Cluster::start(1, 1).await;
+    let cluster = start_as_if_on_etcd(&[]).await;
     let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
     let kept = store.etcd().put_pod("kept", "n1").await;
     store.kill();
@@ -250,7 +214,7 @@ async fn until_it_lists_nothing(cache: &Node) {
 /// Otherwise its next page would wait for that revision, and come from the new history.
 #[tokio::test]
 async fn a_token_has_expired_if_the_store_went_back_under_the_same_identity() {
-    let cluster = Cluster::start(1, 1).await;
+    let cluster = start_as_if_on_etcd(&[]).await;
     let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
     store.kill();
     let empty = store.copy_disk();

@@ -14,7 +14,7 @@ use http::Response;
 use tidemark_history::{Cursor, Revision};
 use tidemark_kube::WatchStart;
 use tidemark_kube::{EventType, Renderer, Status};
-use tidemark_mirror::selection::{Selection, Unreadable, watch_topic};
+use tidemark_mirror::selection::{Selection, Unreadable};
 use tidemark_mirror::{Index, Need, Unproven, View};
 use tokio::time::sleep;
 
@@ -209,6 +209,5 @@ fn start_at(call: &Call, view: &View, revision: Revision) -> Start {
 }
 
 fn cursor(call: &Call, view: &View, after: Revision) -> Cursor<Index> {
-    let topic = watch_topic(view, &call.read, after);
-    call.api.mirror.history().watch(view.identity, topic, after)
+    call.api.mirror.watch(view, &call.read, after)
 }

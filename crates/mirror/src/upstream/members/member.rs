@@ -1,7 +1,7 @@
 //! One upstream server: its connections, and its revision probe.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 
 use anyhow::Context;
 use parking_lot::Mutex;
@@ -9,64 +9,76 @@ use tidemark_history::{HistoryId, KeyRange, Revision};
 use tidemark_net::Dialer;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
-use tidemark_proto::etcdserverpb::{PutRequest, RangeRequest, ResponseHeader, StatusRequest};
-use tidemark_proto::tidemark::v1::ProbeRequest;
+use tidemark_proto::etcdserverpb::{RangeRequest, StatusRequest};
 use tidemark_proto::tidemark::v1::barrier_client::BarrierClient;
+use tidemark_proto::tidemark::v1::{ProbeRequest, ProbeResponse};
 use tokio::time::timeout;
 use tonic::Code;
 use tonic::transport::Channel;
 
+use crate::timing::PROBE_TIMEOUT;
 use crate::upstream::version;
 
-/// Written, with no value, to move an idle store to a new revision. It lies in no collection.
-const REVISION_KEY: &str = "/tidemark-revision";
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-
 /// What a member said to a probe.
+#[derive(Clone, Copy, Debug)]
 pub struct Answer {
     pub identity: HistoryId,
     pub revision: Revision,
-    /// The cached keys did not change between this and `revision`.
+    /// The mirrored keys did not change between this and `revision`.
     pub quiet_after: Revision,
+    /// Whether the store takes a new identity for every new history, as ours does and etcd does not.
+    pub names_history: bool,
+    /// Whether the member is a cache, and no member of the store.
+    pub is_cache: bool,
+    /// How many histories such a cache held before this one.
+    pub replacements: u64,
+    /// Whether the history is known, or has to be assumed, to be another under the same identity.
+    pub is_replaced: bool,
+}
+
+/// One connection. It fails rather than reconnect, since it might then reach another history.
+pub struct Connection {
+    pub channel: Channel,
+    /// Counts the mirror's connections, in the order in which they were made.
+    pub serial: u64,
+    /// The era, and the member's count of replacements, when a probe on it was last trusted.
+    pub trusted_at: Mutex<Option<(u64, u64)>>,
+    /// The member does not know Tidemark's own probe, as etcd does not.
+    lacks_probe: AtomicBool,
 }
 
 pub struct Member {
     pub url: String,
     pub(super) position: usize,
     dialer: Dialer,
+    /// Shared by all members: the serial number of the latest connection.
+    connections: Arc<AtomicU64>,
     /// For probes alone, so that none queues behind a stream or a client's calls.
-    control: Mutex<Channel>,
+    pub(super) control: Mutex<Option<Arc<Connection>>>,
     passing_on: Mutex<Channel>,
-    has_safe_version: AtomicBool,
-    is_cache: AtomicBool,
-    /// It does not know Tidemark's own probe, as etcd does not.
-    lacks_probe: AtomicBool,
+    /// It has answered with a history other than the mirror's, and not with the mirror's since.
+    pub(super) has_diverged: AtomicBool,
     /// So that a member that stays down is logged once.
-    is_failing: AtomicBool,
+    pub(super) is_failing: AtomicBool,
 }
 
 impl Member {
-    pub(super) fn new(url: &str, position: usize, dialer: &Dialer) -> anyhow::Result<Self> {
+    pub(super) fn new(
+        url: &str,
+        position: usize,
+        dialer: &Dialer,
+        connections: &Arc<AtomicU64>,
+    ) -> anyhow::Result<Self> {
         Ok(Self {
             url: url.to_owned(),
             position,
             dialer: dialer.clone(),
-            control: Mutex::new(dialer.channel(url)?),
+            connections: connections.clone(),
+            control: Mutex::default(),
             passing_on: Mutex::new(dialer.channel(url)?),
-            has_safe_version: false.into(),
-            is_cache: false.into(),
-            lacks_probe: false.into(),
+            has_diverged: false.into(),
             is_failing: false.into(),
         })
-    }
-
-    /// As of its latest answer to a probe.
-    pub fn is_cache(&self) -> bool {
-        self.is_cache.load(Relaxed)
-    }
-
-    fn control(&self) -> Channel {
-        self.control.lock().clone()
     }
 
     /// The connection that clients' calls share.
@@ -74,114 +86,107 @@ impl Member {
         self.passing_on.lock().clone()
     }
 
-    /// A new connection.
+    /// A new channel for clients' calls.
     pub fn dial(&self) -> Channel {
-        self.dialer
-            .channel(&self.url)
-            .expect("the URL was accepted at the start")
+        (self.dialer.channel(&self.url)).expect("the URL was accepted at the start")
     }
 
-    /// A new connection to a member whose version is safe.
-    pub async fn connect(&self) -> anyhow::Result<Channel> {
-        let channel = self.dial();
-        self.check_version(channel.clone()).await?;
-        Ok(channel)
+    /// A new connection, to a server whose version is safe.
+    pub(super) async fn connect(&self) -> anyhow::Result<Connection> {
+        let channel = self.dialer.single_connection(&self.url)?;
+        let mut client = MaintenanceClient::new(channel.clone());
+        let status = client.status(StatusRequest {}).await?;
+        version::check(&self.url, &status.get_ref().version)?;
+        Ok(Connection {
+            channel,
+            serial: self.connections.fetch_add(1, SeqCst) + 1,
+            trusted_at: Mutex::default(),
+            lacks_probe: false.into(),
+        })
     }
 
-    /// Makes a write whose only effect is a new revision, and says whether that worked.
-    pub async fn raise_revision(&self) -> bool {
-        let request = PutRequest {
-            key: REVISION_KEY.into(),
-            ..PutRequest::default()
-        };
-        let written = KvClient::new(self.passing_on()).put(request).await;
-        if let Err(failure) = &written {
-            let cause = failure.message();
-            tracing::warn!(member = self.url, "cannot write {REVISION_KEY}: {cause}");
+    /// The connection for probes, made anew if it was lost.
+    pub(super) async fn control(&self) -> anyhow::Result<Arc<Connection>> {
+        if let Some(control) = self.control.lock().clone() {
+            return Ok(control);
         }
-        written.is_ok()
+        let connection = Arc::new(self.connect().await?);
+        Ok(self.control.lock().get_or_insert(connection).clone())
     }
 
-    async fn check_version(&self, channel: Channel) -> anyhow::Result<()> {
-        if !self.has_safe_version.load(Relaxed) {
-            let status = MaintenanceClient::new(channel)
-                .status(StatusRequest {})
-                .await?;
-            version::check(&self.url, &status.get_ref().version)?;
-            self.has_safe_version.store(true, Relaxed);
-        }
-        Ok(())
-    }
-
-    /// The header of a linearizable read, and since when `range` is unchanged if the member says.
-    async fn read_revision(
+    /// Reads the revision linearizably, and returns the connection that it came over.
+    pub(super) async fn probe(
         &self,
-        range: &KeyRange,
+        keys: &KeyRange,
         applied: Revision,
-    ) -> Result<(Option<ResponseHeader>, Option<i64>), tonic::Status> {
-        let (key, range_end) = range.to_etcd();
+    ) -> anyhow::Result<(Answer, Arc<Connection>)> {
+        let probing = async {
+            let control = self.control().await?;
+            let answer = control.probe(keys, applied).await.inspect_err(|failure| {
+                // A refusal from the server has no source. Anything else has broken the connection.
+                if std::error::Error::source(failure).is_some() {
+                    self.control
+                        .lock()
+                        .take_if(|held| Arc::ptr_eq(held, &control));
+                }
+            })?;
+            let header = answer.header.context("a response has no header")?;
+            let is_cache = header.member_id == 0;
+            let answer = Answer {
+                identity: HistoryId(header.cluster_id),
+                revision: Revision(header.revision),
+                quiet_after: Revision(answer.quiet_after),
+                // A member of our store names its history, whether or not its version says so.
+                names_history: answer.names_history
+                    || !(is_cache || control.lacks_probe.load(Relaxed)),
+                is_cache,
+                replacements: answer.replacements,
+                is_replaced: false,
+            };
+            Ok((answer, control))
+        };
+        timeout(PROBE_TIMEOUT, probing).await.inspect_err(|_| {
+            // The connections may have died without a reset.
+            *self.control.lock() = None;
+            *self.passing_on.lock() = self.dial();
+        })?
+    }
+}
+
+impl Connection {
+    async fn probe(&self, keys: &KeyRange, applied: Revision) -> tonic::Result<ProbeResponse> {
+        let (key, range_end) = keys.to_etcd();
         if !self.lacks_probe.load(Relaxed) {
             let request = ProbeRequest {
                 key,
                 range_end,
                 known: applied.0,
             };
-            match BarrierClient::new(self.control()).probe(request).await {
-                Ok(answer) => {
-                    return Ok((answer.get_ref().header, Some(answer.get_ref().quiet_after)));
-                }
+            match BarrierClient::new(self.channel.clone())
+                .probe(request)
+                .await
+            {
                 Err(refusal) if refusal.code() == Code::Unimplemented => {
                     self.lacks_probe.store(true, Relaxed)
                 }
-                Err(failure) => return Err(failure),
+                answer => return answer.map(tonic::Response::into_inner),
             }
         }
         // Any one key will do, and an absent one makes the answer small.
         let request = RangeRequest {
-            key: [&range.start[..], b"tidemark-probe"].concat().into(),
+            key: [&keys.start[..], b"tidemark-probe"].concat().into(),
             count_only: true,
             ..RangeRequest::default()
         };
-        let answer = KvClient::new(self.control()).range(request).await?;
-        Ok((answer.get_ref().header, None))
-    }
-
-    pub(super) async fn probe(
-        &self,
-        range: &KeyRange,
-        applied: Revision,
-    ) -> anyhow::Result<Answer> {
-        let linearizable_read = async {
-            self.check_version(self.control()).await?;
-            let (header, quiet_after) = self.read_revision(range, applied).await?;
-            let header = header.context("a response has no header")?;
-            self.is_cache.store(header.member_id == 0, Relaxed);
-            Ok(Answer {
-                identity: HistoryId(header.cluster_id),
-                revision: Revision(header.revision),
-                quiet_after: Revision(quiet_after.unwrap_or(header.revision)),
-            })
-        };
-        let answer: anyhow::Result<_> = match timeout(PROBE_TIMEOUT, linearizable_read).await {
-            Ok(answer) => answer,
-            Err(silence) => {
-                // The connections may have died without a reset.
-                *self.control.lock() = self.dial();
-                *self.passing_on.lock() = self.dial();
-                Err(silence.into())
-            }
-        };
-        let was_failing = self.is_failing.swap(answer.is_err(), Relaxed);
-        if let Err(error) = &answer {
-            // It may come back as another program.
-            self.has_safe_version.store(false, Relaxed);
-            self.lacks_probe.store(false, Relaxed);
-            if !was_failing {
-                // The whole chain says the same several times, over several lines.
-                let cause = error.root_cause();
-                tracing::warn!(member = self.url, "no answer to a revision probe: {cause}");
-            }
-        }
-        answer
+        let header = KvClient::new(self.channel.clone())
+            .range(request)
+            .await?
+            .into_inner()
+            .header;
+        Ok(ProbeResponse {
+            header,
+            quiet_after: header.map_or(0, |header| header.revision),
+            ..ProbeResponse::default()
+        })
     }
 }

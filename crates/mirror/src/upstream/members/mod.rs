@@ -1,55 +1,72 @@
 //! The upstream servers, and which of them to ask.
 
+mod continuity;
 mod member;
+mod trust;
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use tidemark_history::{KeyRange, Revision};
+use parking_lot::Mutex;
+use tidemark_history::KeyRange;
 use tidemark_net::Dialer;
-use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
 
+pub use self::continuity::Witness;
 pub use self::member::{Answer, Member};
-use super::version::UnsafeVersion;
+use self::trust::Vouched;
+use super::version::Unsuitable;
 use crate::Settings;
-
-/// A probe that has no answer after this long is also sent to the next member.
-const HEDGE_DELAY: Duration = Duration::from_millis(50);
+use crate::barrier::Probe;
+use crate::timing::{HEDGE_DELAY, PROBE_TIMEOUT};
 
 pub struct Members {
-    all: Vec<Member>,
+    all: Vec<Arc<Member>>,
+    /// Positions in `all`, in the order of the URLs, which is alike on every mirror.
+    by_url: Vec<usize>,
     /// The one that answered the latest probe.
     preferred: AtomicUsize,
-    /// Chosen at random, and returned to after trouble. Otherwise every cache would end up on
+    /// Chosen at random, and returned to after trouble. Otherwise every mirror would end up on
     /// whichever member was the last one standing.
     home: usize,
     /// Tells the feed that the home member answers.
     home_answered: Notify,
-    /// The cached keys.
-    pub range: KeyRange,
+    /// The serial number of the latest connection to any member.
+    connections: Arc<AtomicU64>,
+    vouched: watch::Sender<Vouched>,
+    pub witness: Mutex<Witness>,
+    /// The mirrored keys.
+    pub keys: KeyRange,
 }
 
 impl Members {
     pub fn new(settings: &Settings, dialer: Dialer, home: usize) -> anyhow::Result<Self> {
-        let member = |(position, url): (usize, &String)| Member::new(url, position, &dialer);
+        let (urls, connections) = (&settings.upstream, Arc::default());
+        let member = |at: usize| Member::new(&urls[at], at, &dialer, &connections).map(Arc::new);
+        let mut by_url = Vec::from_iter(0..urls.len());
+        by_url.sort_by_key(|&at| &urls[at]);
         Ok(Self {
-            all: settings
-                .upstream
-                .iter()
-                .enumerate()
-                .map(member)
-                .collect::<Result<_, _>>()?,
+            all: (0..urls.len()).map(member).collect::<Result<_, _>>()?,
+            by_url,
             preferred: home.into(),
             home,
             home_answered: Notify::new(),
-            range: KeyRange::prefix(settings.prefix.as_bytes()),
+            connections,
+            vouched: watch::Sender::default(),
+            witness: Mutex::default(),
+            keys: KeyRange::prefix(settings.prefix.as_bytes()),
         })
     }
 
-    pub fn preferred(&self) -> &Member {
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn preferred(&self) -> &Arc<Member> {
         &self.all[self.preferred.load(Relaxed)]
     }
 
@@ -57,38 +74,44 @@ impl Members {
         &self.all[self.home]
     }
 
-    /// Every member in turn, without end, from `skip` after the preferred one.
-    pub fn rotation(&self, skip: usize) -> impl Iterator<Item = &Member> {
-        self.all
-            .iter()
-            .cycle()
-            .skip(self.preferred.load(Relaxed) + skip)
+    /// Every member in turn, without end, from the preferred one.
+    pub fn rotation(&self) -> impl Iterator<Item = &Arc<Member>> {
+        self.all.iter().cycle().skip(self.preferred.load(Relaxed))
     }
 
-    /// Deals turns out to the members, alike on every cache whatever the order of its list.
-    pub fn is_turn_of(&self, member: &Member, turn: usize) -> bool {
-        let rank = self
-            .all
-            .iter()
-            .filter(|other| other.url < member.url)
-            .count();
-        turn % self.all.len() == rank
+    /// Deals turns out to the members, alike on every mirror. One that fails is stood in for.
+    pub fn in_turn(&self, turn: usize) -> &Arc<Member> {
+        let member = &self.all[self.by_url[turn % self.all.len()]];
+        match member.is_failing.load(Relaxed) {
+            true => self.instead_of(member),
+            false => member,
+        }
     }
 
     /// Where to go when `failed` has let a stream down.
-    pub fn instead_of(&self, failed: &Member) -> &Member {
+    pub fn instead_of(&self, failed: &Member) -> &Arc<Member> {
         let next = &self.all[(failed.position + 1) % self.all.len()];
         Some(self.preferred())
             .filter(|member| member.position != failed.position)
             .unwrap_or(next)
     }
 
-    /// Prefers the home member again, if it answers. Not if it is a cache: two that name each
-    /// other would keep forming a cycle.
-    pub async fn try_home(&self) {
-        let home = self.home();
-        // Claiming to know everything spares the member its search of recent events.
-        if home.probe(&self.range, Revision(i64::MAX)).await.is_ok() && !home.is_cache() {
+    /// Connects to every member that has no connection for probes. The next probe vouches for those,
+    /// so that a move to another member has nothing to prove.
+    pub async fn connect_all(&self) {
+        let connecting = self.all.iter().map(|member| async {
+            if let Ok(Ok(_)) = timeout(PROBE_TIMEOUT, member.control()).await {
+                member.is_failing.store(false, Relaxed);
+            }
+        });
+        join_all(connecting).await;
+    }
+
+    /// Prefers the home member again, if it answers `probe` with the mirror's history. Not if it is
+    /// a cache: two that name each other would keep forming a cycle.
+    pub async fn try_home(&self, probe: Probe) {
+        let answer = self.ask(self.home(), probe).await;
+        if answer.is_ok_and(|answer| !answer.is_cache && !answer.is_replaced) {
             self.preferred.store(self.home, Relaxed);
             self.home_answered.notify_one();
         }
@@ -105,22 +128,22 @@ impl Members {
         }
     }
 
-    /// Asks until some member gives the store's current revision. An unsafe member is an error
-    /// while `starting`, and later only skipped.
-    pub async fn probe(&self, starting: bool, applied: Revision) -> Result<Answer, UnsafeVersion> {
-        let keep_asking = |(turn, member): (u32, &'_ Member)| {
+    /// Asks until some member gives the store's current revision. An unsuitable member is an error
+    /// for the first probe, and later only skipped.
+    pub async fn probe(&self, probe: Probe) -> Result<Answer, Unsuitable> {
+        let keep_asking = |(turn, member): (u32, &'_ Arc<Member>)| {
             let member = &self.all[member.position];
             async move {
                 if turn > 0 {
                     sleep(HEDGE_DELAY * turn).await;
                 }
                 loop {
-                    match member.probe(&self.range, applied).await {
+                    match self.ask(member, probe).await {
                         Ok(answer) => {
                             self.preferred.store(member.position, Relaxed);
                             return Ok(answer);
                         }
-                        Err(error) if starting && error.is::<UnsafeVersion>() => {
+                        Err(error) if probe.era == 0 && error.is::<Unsuitable>() => {
                             return Err(error.downcast().expect("just checked"));
                         }
                         Err(_) => sleep(HEDGE_DELAY).await,
@@ -131,9 +154,27 @@ impl Members {
         let mut attempts = FuturesUnordered::new();
         attempts.extend(
             (0..)
-                .zip(self.rotation(0).take(self.all.len()))
+                .zip(self.rotation().take(self.all.len()))
                 .map(keep_asking),
         );
         attempts.next().await.expect("there is a member")
+    }
+
+    async fn ask(&self, member: &Member, probe: Probe) -> anyhow::Result<Answer> {
+        let answer = async {
+            let (answer, connection) = member.probe(&self.keys, probe.applied).await?;
+            self.verify(member, &connection, probe, answer).await
+        };
+        let answer = answer.await;
+        let was_failing = member.is_failing.swap(answer.is_err(), Relaxed);
+        if let (Err(error), false) = (&answer, was_failing) {
+            // The whole chain says the same several times, over several lines.
+            let cause = error.root_cause();
+            tracing::warn!(
+                member = member.url,
+                "no answer to a revision probe: {cause}"
+            );
+        }
+        answer
     }
 }

@@ -6,6 +6,7 @@
 
 mod cluster;
 mod etcd;
+mod go_between;
 mod http;
 mod node;
 mod process;
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 pub use cluster::{Builder, Cluster};
 pub use etcd::{Etcd, Watch, prefix_end};
+pub use go_between::{refuse, start_as_if_on_etcd, start_cache_behind};
 pub use http::{Events, Http, Reply};
 pub use node::Node;
 pub use process::{Output, Process, tidemark};

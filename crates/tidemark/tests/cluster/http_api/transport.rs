@@ -4,6 +4,8 @@ use std::io::{Read, Write};
 
 use http_body_util::BodyExt;
 
+use crate::harness::start_as_if_on_etcd;
+
 use super::*;
 use crate::harness::{Cluster, Http, patiently};
 
@@ -82,10 +84,7 @@ async fn a_large_list_is_the_same_however_it_travels() {
 /// An older disk keeps the store's identity, so the same keys come again at the same revisions.
 #[tokio::test]
 async fn nothing_prepared_for_a_replaced_history_is_sent_again() {
-    let cluster = Cluster::builder()
-        .cache_args(&["--gzip", "always"])
-        .start()
-        .await;
+    let cluster = start_as_if_on_etcd(&["--gzip", "always"]).await;
     let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
     store.kill();
     let empty = store.copy_disk();

@@ -1,0 +1,98 @@
+//! Changes, with which a starting cache fetches the recent past for the watchers that resume.
+//!
+//! A watch would send the same events. But these blocks hold values as they are packed in memory,
+//! and are compressed once for all the caches that restart together.
+
+use std::sync::Arc;
+
+use tidemark_history::{Event, KeyRange, Revision};
+use tidemark_kv::block::{Entry, TARGET_BYTES};
+use tidemark_net::threads;
+use tidemark_proto::tidemark::v1::ChangesRequest;
+use tonic::Status;
+
+use super::frames::{Contents, SharedFrames};
+use super::{authorized_keys, send_block, view_from};
+use crate::backend::Backend;
+use crate::bulk;
+use crate::call::Call;
+use crate::grpc::Reply;
+
+const MAX_REVISIONS: i64 = 4096;
+
+pub async fn changes<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -> Reply {
+    let request: ChangesRequest = call.request().await?;
+    let keys = authorized_keys(&call, &request.key, &request.range_end)?;
+    let (after, through) = (Revision(request.after), Revision(request.through));
+    if !(after..=after + MAX_REVISIONS).contains(&through) {
+        let excess = format!("tidemark: a call may ask for 0 to {MAX_REVISIONS} revisions");
+        return Err(Status::invalid_argument(excess));
+    }
+    if let Some(upstream) = call.front.upstream_for(&keys) {
+        return call.pipe(&*upstream, request).await;
+    }
+    let slot = call.front.scans.take(&call.peer, 1).await?;
+    view_from(&call.front, through).await?;
+    call.front.backend.reach_back(after).await;
+    let view = view_from(&call.front, through).await?;
+    // A compaction keeps the events of its own revision, as it does for a watch.
+    let after = after
+        .max(view.floor)
+        .max(call.front.compacted(&view) - 1)
+        .min(through);
+    let header = call.front.header(view.identity, view.revision());
+    let lineage = (view.identity.0, call.front.backend.replacements());
+    let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
+    let frames = frames.join();
+    threads::pool().spawn(async move {
+        let in_range = |event: &&Event<_>| keys.contains(&event.record.key);
+        let events = Vec::from_iter(view.events(after, through).filter(in_range).cloned());
+        drop(view);
+        let sending = async {
+            let (mut events, mut scratch) = (events.iter(), Vec::new());
+            for nth in 0.. {
+                let entries = next_block(&mut events);
+                let contents = contents(&keys, after, through, nth);
+                let frame = frames
+                    .compress(lineage, contents, &entries, &mut scratch)
+                    .await;
+                send_block(&mut outlet, header, after, entries.len(), frame).await?;
+                if events.len() == 0 {
+                    break;
+                }
+                tokio::task::yield_now().await;
+            }
+            Ok(())
+        };
+        let outcome = bulk::within_lifetime(sending).await;
+        outlet.finish(outcome).await;
+        drop((slot, events));
+        frames.linger().await;
+    });
+    Ok(response)
+}
+
+/// Each event's version, followed by the one that it replaced unless it created its key.
+fn next_block<'a, N>(events: &mut std::slice::Iter<'a, Event<N>>) -> Vec<Entry<'a>> {
+    let (mut entries, mut length) = (Vec::new(), 0);
+    while length < TARGET_BYTES
+        && let Some(event) = events.next()
+    {
+        let previous = event.previous.iter().filter(|_| event.record.version != 1);
+        for version in [&event.record].into_iter().chain(previous) {
+            let entry = Entry::from(&**version);
+            length += entry.encoded_len();
+            entries.push(entry);
+        }
+    }
+    entries
+}
+
+fn contents(keys: &KeyRange, after: Revision, through: Revision, nth: usize) -> Contents {
+    Contents::Events {
+        keys: keys.to_etcd(),
+        after,
+        through,
+        nth,
+    }
+}

@@ -1,0 +1,114 @@
+//! Finds a topic's events in a long run of the window without testing each one.
+//!
+//! Every event carries a Bloom filter of its topics. After a restart, thousands of watchers each
+//! search the same seconds of events for their own few. So the filters of a block of events are
+//! turned on their side, once, into one bitmap for each filter bit. Four of those bitmaps then say
+//! which events of the block may be on a topic, 64 events at a time.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::RwLock;
+
+use crate::topic::TopicFilter;
+use crate::{Event, Indexes, Topic, View};
+
+/// A block's bitmaps take 32 bytes for each event, and only once somebody has searched it.
+const BLOCK_EVENTS: usize = 512;
+
+/// One bit for each event of a block.
+type Bitmap = [u64; BLOCK_EVENTS / 64];
+
+/// For each bit of a filter, the events whose filters have it.
+struct Block(Box<[Bitmap]>);
+
+/// The blocks that have been searched, by number. All views of one history share them, since an
+/// event keeps its serial number while the window moves.
+#[derive(Default)]
+pub(crate) struct Blocks(RwLock<BTreeMap<i64, Arc<OnceLock<Block>>>>);
+
+impl Block {
+    fn new(filters: impl Iterator<Item = TopicFilter>) -> Self {
+        let mut bitmaps = vec![Bitmap::default(); TopicFilter::BITS];
+        for (event, filter) in filters.enumerate() {
+            for bit in set_bits(filter.words()) {
+                bitmaps[bit][event / 64] |= 1 << (event % 64);
+            }
+        }
+        Self(bitmaps.into())
+    }
+
+    fn events_on(&self, topic: Topic) -> Bitmap {
+        let bitmaps = TopicFilter::bits_of(topic).map(|bit| &self.0[bit]);
+        std::array::from_fn(|word| bitmaps.iter().fold(!0, |all, bitmap| all & bitmap[word]))
+    }
+}
+
+impl Blocks {
+    fn events_on(&self, number: i64, topic: Topic, build: impl FnOnce() -> Block) -> Bitmap {
+        if let Some(block) = self.0.read().get(&number).and_then(|cell| cell.get()) {
+            return block.events_on(topic);
+        }
+        let cell = self.0.write().entry(number).or_default().clone();
+        cell.get_or_init(build).events_on(topic)
+    }
+
+    /// Forgets the blocks that end before the event with this serial number.
+    pub(crate) fn forget_before(&self, serial: i64) {
+        let first_kept = serial.div_euclid(BLOCK_EVENTS as i64);
+        let is_stale = |blocks: &BTreeMap<i64, _>| blocks.range(..first_kept).next().is_some();
+        if is_stale(&self.0.read()) {
+            self.0.write().retain(|&number, _| number >= first_kept);
+        }
+    }
+}
+
+impl<I: Indexes> View<I> {
+    /// The events at these positions of the window that may be on `topic`, with their positions.
+    pub(crate) fn search(
+        &self,
+        topic: Topic,
+        positions: Range<usize>,
+    ) -> impl Iterator<Item = (usize, &Event<I::Note>)> {
+        let into_block = |position: usize| {
+            (self.first_serial + position as i64).rem_euclid(BLOCK_EVENTS as i64) as usize
+        };
+        let Range { start, end } = positions.start..positions.end.max(positions.start);
+        // The events before the first whole block and after the last are tested one by one.
+        let blocks_start = end.min(start + (BLOCK_EVENTS - into_block(start)) % BLOCK_EVENTS);
+        let blocks_end = blocks_start.max(end.saturating_sub(into_block(end)));
+        let one_by_one = move |run: Range<usize>| {
+            let events = run.clone().zip(self.window.slice(run));
+            events.filter(move |(_, event)| event.may_concern(topic))
+        };
+        let in_block = move |first: usize| {
+            let mut events = self.window.slice(first..first + BLOCK_EVENTS);
+            let number = (self.first_serial + first as i64) / BLOCK_EVENTS as i64;
+            let build = || Block::new(events.clone().map(|event| event.topics));
+            let mut next = 0;
+            set_bits(self.blocks.events_on(number, topic, build)).map(move |place| {
+                let skipped = place - std::mem::replace(&mut next, place + 1);
+                let event = events.nth(skipped).expect("the block is whole");
+                (first + place, event)
+            })
+        };
+        let blocks = (blocks_start..blocks_end).step_by(BLOCK_EVENTS);
+        one_by_one(start..blocks_start)
+            .chain(blocks.flat_map(in_block))
+            .chain(one_by_one(blocks_end..end))
+    }
+}
+
+/// The places of the bits that are set, in ascending order.
+fn set_bits<const WORDS: usize>(mut words: [u64; WORDS]) -> impl Iterator<Item = usize> {
+    let mut word = 0;
+    std::iter::from_fn(move || {
+        while *words.get(word)? == 0 {
+            word += 1;
+        }
+        let bit = words[word].trailing_zeros() as usize;
+        words[word] &= words[word] - 1;
+        Some(word * 64 + bit)
+    })
+}

@@ -1,0 +1,92 @@
+//! Decodes upstream's events, and pairs each with the version that it replaced.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use tidemark_history::{Key, Revision};
+use tidemark_kube::Catalog;
+use tidemark_proto::mvccpb::KeyValue;
+
+use crate::index::{Record, admit};
+
+/// An event as upstream sent it.
+pub struct RawEvent {
+    pub version: KeyValue,
+    pub previous: Option<KeyValue>,
+}
+
+/// A new version of a key, or its tombstone.
+pub struct Change {
+    pub record: Arc<Record>,
+    /// `None` if the key was created, or if nobody asked for it.
+    pub previous: Option<Arc<Record>>,
+}
+
+/// A run of changes, oldest first.
+pub struct Changes {
+    pub catalog: Arc<Catalog>,
+    pub all: VecDeque<Change>,
+    /// The latest revision with an update or a deletion whose previous version is unknown.
+    /// Compaction takes those away before it takes the events, and a selector needs them.
+    pub incomplete: Option<Revision>,
+    /// The memory of the previous versions in `all`.
+    pub replaced_bytes: usize,
+    /// The last version of each key in the run.
+    latest: HashMap<Key, Arc<Record>>,
+}
+
+impl Changes {
+    pub fn new(catalog: Arc<Catalog>) -> Self {
+        Self {
+            catalog,
+            all: VecDeque::new(),
+            incomplete: None,
+            replaced_bytes: 0,
+            latest: HashMap::new(),
+        }
+    }
+
+    /// Adds an event without its previous version.
+    pub fn push_alone(&mut self, event: &RawEvent) {
+        self.all.push_back(Change {
+            record: admit(&self.catalog, (&event.version).into()),
+            previous: None,
+        });
+    }
+
+    /// Adds an event from a watch that asked for previous versions.
+    pub fn push_event(&mut self, event: &RawEvent) {
+        let record = admit(&self.catalog, (&event.version).into());
+        self.push(record, |catalog| {
+            Some(admit(catalog, event.previous.as_ref()?.into()))
+        });
+    }
+
+    /// Adds a change. `sent` is asked for its previous version only if that is not in this run. That
+    /// keeps each version once, and is also what makes it right: etcd can change a key twice in one
+    /// revision, and what it then sends as the previous version skips the first change.
+    pub fn push(
+        &mut self,
+        record: Arc<Record>,
+        sent: impl FnOnce(&Catalog) -> Option<Arc<Record>>,
+    ) {
+        let previous = match self.latest.insert(record.key.clone(), record.clone()) {
+            Some(earlier) => Some(earlier).filter(|earlier| !earlier.is_tombstone()),
+            None => sent(&self.catalog),
+        };
+        if previous.is_none() && record.version != 1 {
+            self.incomplete = Some(record.mod_revision);
+        }
+        self.replaced_bytes += previous.as_ref().map_or(0, |old| old.bytes());
+        self.all.push_back(Change { record, previous });
+    }
+
+    /// Drops the oldest changes until their previous versions take at most `max_bytes`, and counts
+    /// their revisions as incomplete.
+    pub fn shrink_to(&mut self, max_bytes: usize) {
+        while let Some(oldest) = self.all.pop_front_if(|_| self.replaced_bytes > max_bytes) {
+            self.replaced_bytes -= oldest.previous.map_or(0, |old| old.bytes());
+            self.incomplete = self.incomplete.max(Some(oldest.record.mod_revision));
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! Turns a copy of the keys, read over many revisions, into the exact state at one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidemark_history::{Key, Revision};
+use tidemark_kube::Catalog;
+use tidemark_net::threads;
+use tokio::task::JoinSet;
+
+use crate::Mirror;
+use crate::barrier::Probed;
+use crate::index::Record;
+use crate::upstream::{Copy, refill};
+
+/// The feed waits while the last changes are replayed over the copy, for about 2 µs each.
+const MAX_FINAL_CHANGES: usize = 2048;
+/// If writes come faster than they can be replayed, the feed has to wait after all.
+const MAX_ROUNDS: usize = 8;
+
+type LastChanges = BTreeMap<Key, Arc<Record>>;
+
+/// One fill, from its start until its state is exact.
+pub struct Fill {
+    /// The copy and the changes stay decoded under this, even if the mirror takes on another.
+    pub catalog: Arc<Catalog>,
+    /// Each key's last change that the copy has not had yet. Only the last, since a copy may take
+    /// any time while the feed goes on.
+    changes: LastChanges,
+    /// Holds the copy while it is being read, or while changes are replayed over it.
+    working: JoinSet<Copy>,
+    copy: Option<Copy>,
+    rounds: usize,
+}
+
+impl Fill {
+    pub fn begin(mirror: &Arc<Mirror>, start: Probed) -> Self {
+        let (catalog, mut working) = (mirror.decoding(), JoinSet::new());
+        working.spawn(refill(mirror.clone(), start, catalog.clone()));
+        Self {
+            catalog,
+            changes: LastChanges::new(),
+            working,
+            copy: None,
+            rounds: 0,
+        }
+    }
+
+    /// Takes the feed's next change. Returns the key's version before it, if that is still at hand.
+    pub fn note(&mut self, record: Arc<Record>) -> Option<Arc<Record>> {
+        self.changes.insert(record.key.clone(), record)
+    }
+
+    /// Waits until the work in the background has come to a stop. Cancelling it loses nothing.
+    pub async fn worked(&mut self) {
+        match self.working.join_next().await {
+            Some(copy) => self.copy = Some(copy.expect("a refill does not panic")),
+            None => std::future::pending().await,
+        }
+    }
+
+    /// The state at `through`, up to which the feed has been noted, if it can be had now.
+    pub fn finish(&mut self, through: Revision) -> Option<Copy> {
+        let mut copy = self.copy.take_if(|copy| copy.newest <= through)?;
+        let changes = std::mem::take(&mut self.changes);
+        if changes.len() > MAX_FINAL_CHANGES && self.rounds < MAX_ROUNDS {
+            self.rounds += 1;
+            self.working.spawn(threads::run_alone(async move {
+                replay(&mut copy, changes);
+                copy
+            }));
+            return None;
+        }
+        replay(&mut copy, changes);
+        copy.state.revision = through;
+        Some(copy)
+    }
+}
+
+fn replay(copy: &mut Copy, changes: LastChanges) {
+    for (key, last) in changes {
+        let version = (!last.is_tombstone()).then(|| last.clone());
+        let previous = copy.state.set(&key, version);
+        copy.index.change(previous.as_deref(), &last);
+    }
+}

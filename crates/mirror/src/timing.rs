@@ -1,0 +1,84 @@
+//! Every pause and timeout of the mirror, and the relations that must hold between them.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::ticks::{TICK, Ticks, seconds};
+
+// Reads.
+
+/// How long a read waits for proof. It outlasts an election, and the feed's move after that.
+pub const PROOF_TIMEOUT: Ticks = seconds(3);
+/// A refused client backs off for longer than most fills take, so a filling mirror holds it instead.
+pub const FILL_TIMEOUT: Ticks = seconds(15);
+/// After this long without proof, the mirror's watchers are better off elsewhere.
+pub const CUT_OFF: Ticks = seconds(10);
+
+// Probes.
+
+/// With no reads at all, probes still measure the lag and move a quiet mirror's revision forward.
+pub const HEARTBEAT: Ticks = 2;
+/// A probe that has no answer after this long is also sent to the next member.
+pub const HEDGE_DELAY: Duration = Duration::from_millis(50);
+/// A connection that leaves a probe unanswered for this long is given up.
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a new connection may take to replay the mirror's latest events.
+pub const REPLAY_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often the mirror tries its home member again, and connects to those that it has lost.
+pub const HOMECOMING_INTERVAL: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(20);
+
+// The feed.
+
+/// How long a member may stay silent about a revision that the store is known to have.
+pub const FEED_SILENCE: Duration = Duration::from_millis(300);
+/// A member that does deliver gets this many times as long to reach that revision.
+pub const TRICKLE_FACTOR: u32 = 5;
+/// A member that was also beaten to the latest probe is probably frozen, and gets this fraction.
+pub const SUSPECT_DIVISOR: u32 = 6;
+/// etcd may drop a request for progress, so it is repeated this often.
+pub const PROGRESS_RETRY: Duration = Duration::from_millis(20);
+/// etcd serves a watch that is catching up only this often.
+const ETCD_CATCH_UP_INTERVAL: Duration = Duration::from_millis(100);
+
+// Bulk reads: the refill, subsets and older events.
+
+/// How long to wait for a member's next message before trying another member.
+pub const BULK_SILENCE: Duration = Duration::from_secs(1);
+/// The same for older events from etcd, which loads a thousand revisions before it sends any.
+pub const ETCD_PAST_SILENCE: Duration = Duration::from_secs(8);
+/// Each of those waits doubles when it runs out, up to this.
+pub const MAX_SILENCE: Duration = Duration::from_secs(30);
+/// Between a failure and the next attempt, so that dead members are not dialled in a tight loop.
+pub const RETRY_PAUSE: Duration = Duration::from_millis(25);
+/// The refill gives way until clients have not had to queue for this long.
+pub const LULL: Duration = Duration::from_millis(50);
+/// A fill from the same revision would probably fail as the last did, so the next one waits this
+/// long for a later revision. An idle store gives none.
+pub const REFILL_DELAY: Duration = Duration::from_secs(1);
+
+// The window.
+
+/// Often, so that each trim frees little and delays no event.
+pub const TRIM_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The time that so many ticks take.
+pub const fn duration_of(ticks: Ticks) -> Duration {
+    Duration::from_millis(ticks * TICK.as_millis() as u64)
+}
+
+const _: () = {
+    let proof_timeout = duration_of(PROOF_TIMEOUT).as_millis();
+    // An idle mirror proves itself many times before it would count as stale.
+    assert!(HEARTBEAT * 10 <= PROOF_TIMEOUT);
+    // Reads are refused before watchers are sent away, and held longest during a fill.
+    assert!(PROOF_TIMEOUT < CUT_OFF && PROOF_TIMEOUT < FILL_TIMEOUT);
+    // A read outlasts the move away from a member that only trickles.
+    assert!(FEED_SILENCE.as_millis() * (TRICKLE_FACTOR as u128) < proof_timeout);
+    // A healthy etcd member is not left for its slow way of catching up.
+    assert!(ETCD_CATCH_UP_INTERVAL.as_millis() * 2 < FEED_SILENCE.as_millis());
+    // Even a suspect member is asked for progress again before it is left.
+    assert!(PROGRESS_RETRY.as_millis() < FEED_SILENCE.as_millis() / SUSPECT_DIVISOR as u128);
+    // All five members of a large store are asked long before a read gives up.
+    assert!(HEDGE_DELAY.as_millis() * 10 < proof_timeout);
+    assert!(REPLAY_TIMEOUT.as_millis() < proof_timeout);
+};

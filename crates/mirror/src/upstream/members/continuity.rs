@@ -1,0 +1,148 @@
+//! Finds out whether a server still has the history that the mirror applied.
+//!
+//! etcd keeps its cluster id when it is restored from a backup, and may have passed the mirror's
+//! revision again by the time they reconnect. So a new connection has to replay the mirror's latest
+//! events. They must be the same, and there must be no others up to the mirror's revision, which
+//! progress notifications may have carried far past its last event.
+
+use std::collections::VecDeque;
+
+use tidemark_history::{HistoryId, KeyRange, Revision};
+use tidemark_kv::block::Entry;
+use tonic::transport::Channel;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::upstream::Batch;
+use crate::upstream::watch::{Update, Watch};
+
+/// These bound what a replay costs. The latest event is kept whatever its size.
+const MAX_EVENTS: usize = 64;
+const MAX_BYTES: usize = 256 << 10;
+
+/// The mirror's latest events, in short.
+#[derive(Clone, Default)]
+pub struct Witness {
+    pub era: u64,
+    /// Oldest first. Only the first revision may lack some of its events.
+    events: VecDeque<Digest>,
+    bytes: usize,
+    /// No event follows those up to here.
+    through: Revision,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Digest {
+    revision: Revision,
+    hash: u64,
+    bytes: usize,
+}
+
+/// How a server's history compares with the mirror's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Same,
+    Differs,
+    /// The mirror has seen no event that the server has not compacted.
+    Unknown,
+}
+
+impl From<Entry<'_>> for Digest {
+    fn from(entry: Entry<'_>) -> Self {
+        let seed = xxh3_64(entry.key) ^ entry.create_revision as u64 ^ (entry.version as u64) << 32;
+        Self {
+            revision: Revision(entry.mod_revision),
+            hash: xxh3_64_with_seed(&entry.value.read(), seed),
+            bytes: entry.encoded_len(),
+        }
+    }
+}
+
+impl Witness {
+    pub fn new(era: u64, through: Revision) -> Self {
+        Self {
+            era,
+            through,
+            ..Self::default()
+        }
+    }
+
+    pub fn extend(&mut self, batch: &Batch) {
+        if batch.changes.len() > MAX_EVENTS {
+            *self = Self::new(self.era, self.through);
+        }
+        for change in &batch.changes[batch.changes.len().saturating_sub(MAX_EVENTS)..] {
+            let digest = Digest::from(Entry::from(&*change.record));
+            self.bytes += digest.bytes;
+            self.events.push_back(digest);
+        }
+        while self.events.len() > MAX_EVENTS || (self.events.len() > 1 && self.bytes > MAX_BYTES) {
+            self.bytes -= self.events.pop_front().expect("there are several").bytes;
+        }
+        self.through = batch.through;
+    }
+
+    /// Has the server replay these events. It must have reached the mirror's revision.
+    pub async fn compare(
+        mut self,
+        channel: &Channel,
+        keys: &KeyRange,
+        identity: HistoryId,
+    ) -> anyhow::Result<Verdict> {
+        'reopen: while let Some(first) = self.events.front().map(|event| event.revision) {
+            let mut watch = Watch::open(channel.clone(), keys, identity, first - 1, false).await?;
+            let mut replayed = Vec::new();
+            loop {
+                match watch.next_or_progress().await? {
+                    Update::Compacted(oldest) => {
+                        self.events
+                            .retain(|event| event.revision >= oldest.max(first + 1));
+                        continue 'reopen;
+                    }
+                    Update::Events { events, through } => {
+                        let digests = events
+                            .iter()
+                            .map(|it| Digest::from(Entry::from(&it.version)));
+                        replayed.extend(digests.filter(|event| event.revision <= self.through));
+                        if through >= self.through {
+                            return Ok(self.judge(&replayed));
+                        }
+                    }
+                }
+            }
+        }
+        Ok(Verdict::Unknown)
+    }
+
+    fn judge(&mut self, replayed: &[Digest]) -> Verdict {
+        let own = &*self.events.make_contiguous();
+        match replayed.strip_suffix(own) {
+            Some(before) if before.iter().all(|event| event.revision == own[0].revision) => {
+                Verdict::Same
+            }
+            _ => Verdict::Differs,
+        }
+    }
+}
+
+#[test]
+fn only_the_same_events_and_no_others_are_the_same_history() {
+    let digests = |events: &[(i64, u64)]| {
+        Vec::from_iter(events.iter().map(|&(revision, hash)| Digest {
+            revision: Revision(revision),
+            hash,
+            bytes: 0,
+        }))
+    };
+    let mut witness = Witness::new(1, Revision(20));
+    witness.events = digests(&[(5, 1), (7, 2)]).into();
+    for (replayed, verdict) in [
+        (&[(5, 1), (7, 2)][..], Verdict::Same),
+        (&[(5, 9), (5, 1), (7, 2)], Verdict::Same),
+        (&[(5, 1), (7, 3)], Verdict::Differs),
+        (&[(7, 2)], Verdict::Differs),
+        (&[(5, 1), (6, 9), (7, 2)], Verdict::Differs),
+        (&[(5, 1), (7, 2), (15, 9)], Verdict::Differs),
+    ] {
+        assert_eq!(witness.judge(&digests(replayed)), verdict, "{replayed:?}");
+    }
+}

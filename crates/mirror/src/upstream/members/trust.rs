@@ -1,0 +1,166 @@
+//! Decides whether a connection leads to the history that the mirror holds.
+//!
+//! A history is replaced only while its servers are down, so one connection sees one history. A
+//! connection is trusted if a trusted one answered a probe after it was made, or else once it has
+//! replayed the mirror's latest events.
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use anyhow::{bail, ensure};
+use tokio::time::timeout;
+use tonic::transport::Channel;
+
+use super::Members;
+use super::continuity::Verdict;
+use super::member::{Answer, Connection, Member};
+use crate::Mirror;
+use crate::barrier::Probe;
+use crate::timing::REPLAY_TIMEOUT;
+use crate::upstream::retry::Patience;
+
+/// The connections that a trusted probe has outlasted.
+#[derive(Clone, Copy, Default)]
+pub struct Vouched {
+    era: u64,
+    /// The serial numbers above `after` and up to `through`.
+    after: u64,
+    through: u64,
+}
+
+impl Members {
+    /// The serial number of the latest connection. Read it before a probe is sent.
+    pub fn latest_connection(&self) -> u64 {
+        self.connections.load(SeqCst)
+    }
+
+    /// Notes that a probe which was sent after connection `through` was made has found `era`.
+    pub fn vouch(&self, era: u64, through: u64) {
+        self.vouched.send_if_modified(|vouched| {
+            let is_news = (era, through) != (vouched.era, vouched.through);
+            // Before the first era there is no other history that a connection could lead to.
+            if era != vouched.era && vouched.era != 0 {
+                vouched.after = self.latest_connection();
+                self.all
+                    .iter()
+                    .for_each(|member| member.has_diverged.store(false, Relaxed));
+            }
+            (vouched.era, vouched.through) = (era, through);
+            is_news
+        });
+    }
+
+    /// Passes on an answer that can be believed, marked if it comes from a replaced history.
+    pub(super) async fn verify(
+        &self,
+        member: &Member,
+        connection: &Connection,
+        probe: Probe,
+        mut answer: Answer,
+    ) -> anyhow::Result<Answer> {
+        if probe.era > 0 && answer.identity == probe.identity {
+            let verdict = self.compare(connection, probe, answer).await?;
+            answer.is_replaced = match verdict {
+                Verdict::Same => false,
+                // Our store never goes back under one identity, so this member is at fault.
+                Verdict::Differs if answer.names_history => {
+                    *connection.trusted_at.lock() = None;
+                    let fault = "its history is not the one that this cache has followed";
+                    if !member.has_diverged.swap(true, Relaxed) {
+                        let (member, known, revision) =
+                            (&member.url, probe.known.0, answer.revision.0);
+                        tracing::error!(
+                            member,
+                            known,
+                            revision,
+                            "{fault}, so it proves nothing; if the store was set back on purpose, restart the cache and its clients"
+                        );
+                    }
+                    bail!(fault);
+                }
+                Verdict::Differs => true,
+                Verdict::Unknown if answer.names_history => member.has_diverged.load(Relaxed),
+                Verdict::Unknown => {
+                    let others = self
+                        .all
+                        .iter()
+                        .filter(|other| other.position != member.position);
+                    let mut others = others.filter_map(|other| other.control.lock().clone());
+                    ensure!(
+                        !others.any(|other| self.is_trusted(&other, probe.era, 0)),
+                        "its history cannot be checked before another member has answered"
+                    );
+                    true
+                }
+            };
+        }
+        // The barrier begins a new era for an answer from any other history.
+        let is_same = probe.era > 0 && answer.identity == probe.identity && !answer.is_replaced;
+        let era = probe.era + u64::from(!is_same);
+        *connection.trusted_at.lock() = Some((era, answer.replacements));
+        member.has_diverged.fetch_and(!is_same, Relaxed);
+        Ok(answer)
+    }
+
+    async fn compare(
+        &self,
+        connection: &Connection,
+        probe: Probe,
+        answer: Answer,
+    ) -> anyhow::Result<Verdict> {
+        // A member that lags cannot answer a probe, so a lower revision is no lag.
+        if answer.revision < probe.known {
+            return Ok(Verdict::Differs);
+        }
+        let has_diverged = || {
+            self.all
+                .iter()
+                .any(|member| member.has_diverged.load(Relaxed))
+        };
+        let is_checked = *connection.trusted_at.lock() == Some((probe.era, answer.replacements));
+        if is_checked
+            || (self.is_trusted(connection, probe.era, answer.replacements) && !has_diverged())
+        {
+            return Ok(Verdict::Same);
+        }
+        let witness = self.witness.lock().clone();
+        if witness.era != probe.era {
+            return Ok(Verdict::Unknown);
+        }
+        let replay = witness.compare(&connection.channel, &self.keys, probe.identity);
+        timeout(REPLAY_TIMEOUT, replay)
+            .await
+            .unwrap_or(Ok(Verdict::Unknown))
+    }
+
+    /// A cache upstream can take on another history without closing its connections, and counts those.
+    fn is_trusted(&self, connection: &Connection, era: u64, replacements: u64) -> bool {
+        let vouched = *self.vouched.borrow();
+        let is_vouched = vouched.era == era
+            && (vouched.after + 1..=vouched.through).contains(&connection.serial);
+        *connection.trusted_at.lock() == Some((era, replacements))
+            || (is_vouched && replacements == 0)
+    }
+}
+
+impl Mirror {
+    /// A new connection to `member` that leads to the history of `era`. If the history has been
+    /// replaced it never completes, and the caller's fill is ended instead.
+    pub(in crate::upstream) async fn connect(
+        &self,
+        member: &Member,
+        era: u64,
+        patience: &mut Patience,
+    ) -> anyhow::Result<Channel> {
+        let connection = patience.wait(member.connect()).await?;
+        let mut vouched = self.members.vouched.subscribe();
+        self.request_probe();
+        _ = vouched
+            .wait_for(|vouched| vouched.era == era && vouched.through >= connection.serial)
+            .await;
+        ensure!(
+            !member.has_diverged.load(Relaxed),
+            "its history is not this cache's"
+        );
+        Ok(connection.channel)
+    }
+}

@@ -1,0 +1,106 @@
+//! Fetches the subsets that clients wait for while the mirror fills.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use futures::future::select_all;
+use tidemark_history::{KeyRange, Revision};
+use tidemark_net::threads;
+use tidemark_proto::tidemark::v1::{self as pb, SelectRequest};
+
+use super::source::Source;
+use crate::Mirror;
+use crate::barrier::Probed;
+use crate::index::Snapshot;
+use crate::subset::{Fetched, Subset, Waiters};
+
+/// Each has one call under way, which bounds what a mirror's clients can cost the store.
+const STREAMS: usize = 9;
+const SUBSETS_PER_CALL: usize = 64;
+
+/// Runs until it is dropped.
+pub async fn fetch_subsets(mirror: &Arc<Mirror>, start: Probed) -> Infallible {
+    let streams = mirror.members.rotation().take(STREAMS).map(|member| {
+        let source = Source::new(mirror, start, member);
+        // Threads of their own keep these ahead of the thousands of tasks that wait for them.
+        Box::pin(threads::run_alone(keep_fetching(source)))
+    });
+    select_all(streams).await.0
+}
+
+async fn keep_fetching(mut source: Source) -> Infallible {
+    loop {
+        let mut batch = source.mirror.demand.take(SUBSETS_PER_CALL).await;
+        while let Err(failure) = fetch(&mut source, &mut batch).await {
+            source.move_on("fetch clients' objects", &failure).await;
+        }
+    }
+}
+
+/// Takes each subset out of `batch` as it delivers it.
+async fn fetch(source: &mut Source, batch: &mut VecDeque<(Subset, Waiters)>) -> anyhow::Result<()> {
+    // The window holds every event from here on, which will bring a subset up to date.
+    let min_revision = source.mirror.history.view().revision();
+    let request = SelectRequest {
+        subsets: batch.iter().map(|(subset, _)| subset.into()).collect(),
+        min_revision: min_revision.0,
+    };
+    let call = source.call(|mut client| async move { client.select(request).await });
+    let Some(mut blocks) = call.await? else {
+        return Ok(());
+    };
+    let is_backlog = batch.len() > 1;
+    while let Some((subset, _)) = batch.front() {
+        let block = source.patience.wait(blocks.message()).await?;
+        let block = block.context("it left a subset out")?;
+        if block.declined {
+            batch.pop_front();
+            continue;
+        }
+        let revision = Revision(block.revision);
+        let catalog = source.mirror.decoding();
+        let records = source.read_block(&block, &catalog)?;
+        let keys = KeyRange::from_etcd(&subset.key, &subset.range_end);
+        ensure!(
+            revision >= min_revision,
+            "it is still at revision {revision}"
+        );
+        ensure!(
+            records.is_sorted_by(|a, b| a.key < b.key)
+                && records.iter().all(|record| keys.contains(&record.key)),
+            "it sent other keys than those asked for, in order"
+        );
+        let fetched = Fetched {
+            era: source.start.era,
+            catalog,
+            objects: Snapshot::from_sorted(revision, records),
+        };
+        let (_, waiters) = batch.pop_front().expect("it was just seen");
+        for waiter in waiters {
+            _ = waiter.send(fetched.clone());
+        }
+        source.mirror.metrics.subsets.inc();
+        if is_backlog {
+            source.mirror.demand.note_backlog();
+        }
+    }
+    // Reading to the end closes the stream without a reset, of which a server tolerates only so many.
+    _ = source.patience.wait(blocks.message()).await;
+    Ok(())
+}
+
+impl From<&Subset> for pb::Subset {
+    fn from(subset: &Subset) -> Self {
+        let owner = subset.owner.clone();
+        let (owner_definition, owner) =
+            owner.map(|it| (it.definition, it.name)).unwrap_or_default();
+        Self {
+            key: subset.key.clone(),
+            range_end: subset.range_end.clone(),
+            owner_definition,
+            owner,
+        }
+    }
+}

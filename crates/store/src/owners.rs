@@ -1,0 +1,199 @@
+//! An index of the built-in kinds by owner, so that a starting cache can fetch one node's pods.
+//!
+//! It trails the history on the threads for heavy work, and no write waits for it. Nothing else in
+//! the store reads it: without it, a cache only has to wait for its whole copy.
+
+use std::collections::{BTreeMap, HashMap};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_etcd::Found;
+use tidemark_history::{Key, KeyRange, Origin, Reader, Record, Revision, Topic, View};
+use tidemark_kube::{Catalog, Collection, decode};
+use tokio::sync::Mutex;
+use tokio::task::coop::consume_budget;
+
+/// Shorter than the wait before values are packed, so that few have to be unpacked for this.
+const CATCH_UP_INTERVAL: Duration = Duration::from_millis(100);
+/// The index is built in steps, each from the latest view, so that it holds on to no old one.
+const RECORDS_PER_STEP: usize = 4096;
+
+pub(crate) struct Owners {
+    history: Reader,
+    kinds: Vec<Kind>,
+    index: Mutex<Option<Index>>,
+}
+
+/// A collection whose objects name their owners.
+struct Kind {
+    collection: Arc<Collection>,
+    definition: String,
+    keys: KeyRange,
+}
+
+struct Index {
+    origin: Origin<()>,
+    /// Every event up to here has been applied, and then so many more.
+    revision: Revision,
+    later_events: usize,
+    /// The keys from this one on have not been read yet, unless an event brought them.
+    unread: Option<Bytes>,
+    /// The live records of each owner, and the unreadable ones of each kind. Two owners may share
+    /// a group by chance, which is harmless because the cache tests what it is sent.
+    groups: HashMap<Topic, BTreeMap<Key, Arc<Record>>>,
+}
+
+impl Kind {
+    fn group(&self, owner: Option<&[u8]>) -> Topic {
+        let kind = Topic(0).and(&self.keys.start);
+        owner.map_or(kind, |owner| kind.and(owner))
+    }
+
+    /// `None` for an object without an owner, which no cache asks for.
+    fn group_of(&self, record: &Record) -> Option<Topic> {
+        let decoded = decode(&self.collection, &record.value.read());
+        match decoded.owner(&self.collection, &record.key) {
+            Some([]) => None,
+            owner => Some(self.group(owner)),
+        }
+    }
+}
+
+impl Owners {
+    pub fn new(history: Reader) -> Self {
+        let catalog = Catalog::new("/registry/", "").expect("the built-in kinds are valid");
+        let owned = catalog
+            .collections()
+            .iter()
+            .filter(|it| it.has_owner_in_value());
+        let kinds = owned.map(|collection| Kind {
+            definition: collection.owner_definition(),
+            keys: KeyRange::prefix(collection.prefix.as_bytes()),
+            collection: collection.clone(),
+        });
+        Self {
+            history,
+            kinds: kinds.collect(),
+            index: Mutex::default(),
+        }
+    }
+
+    /// Builds the index and keeps it close to the head, until it is dropped.
+    pub async fn keep_up(self: Arc<Self>) -> Infallible {
+        loop {
+            let mut held = self.index.lock().await;
+            let (view, index) = self.catch_up(&mut held).await;
+            let is_building = index.read_further(&self.kinds, &view).await;
+            drop((view, held));
+            if !is_building {
+                tokio::time::sleep(CATCH_UP_INTERVAL).await;
+            }
+        }
+    }
+
+    /// The objects of `owner` and all unreadable values of their kind, at the latest revision. `None`
+    /// if there are more than `most`, the definition is not ours, or the index is still being built.
+    pub async fn find(&self, definition: &str, owner: &[u8], most: usize) -> Option<Found<()>> {
+        let kind = self
+            .kinds
+            .iter()
+            .find(|kind| kind.definition == definition)?;
+        let mut held = self.index.lock().await;
+        let (view, index) = self.catch_up(&mut held).await;
+        let groups = [Some(owner), None].map(|owner| index.groups.get(&kind.group(owner)));
+        let count: usize = groups.iter().flatten().map(|group| group.len()).sum();
+        if index.unread.is_some() || owner.is_empty() || count > most {
+            return None;
+        }
+        let of_kind = groups
+            .into_iter()
+            .flatten()
+            .flatten()
+            .filter(|(key, _)| kind.keys.contains(key));
+        let mut records = Vec::from_iter(of_kind.map(|(_, record)| record.clone()));
+        drop(held);
+        records.sort_by(|a, b| a.key.cmp(&b.key));
+        Some(Found {
+            identity: view.identity,
+            revision: view.revision(),
+            records,
+        })
+    }
+
+    /// Brings the index to the latest view. If this is cancelled, the next call goes on from there.
+    async fn catch_up<'a>(&self, held: &'a mut Option<Index>) -> (Arc<View>, &'a mut Index) {
+        let view = self.history.view();
+        held.take_if(|index| index.origin != view.origin() || index.revision < view.floor);
+        let index = held.get_or_insert_with(|| Index {
+            origin: view.origin(),
+            revision: view.revision(),
+            later_events: 0,
+            unread: Some(Bytes::new()),
+            groups: HashMap::new(),
+        });
+        for event in view
+            .events(index.revision, view.revision())
+            .skip(index.later_events)
+        {
+            index.later_events += 1;
+            if let Some(kind) = self
+                .kinds
+                .iter()
+                .find(|kind| kind.keys.contains(&event.record.key))
+            {
+                index.change(kind, event.previous.as_deref(), event.current());
+                consume_budget().await;
+            }
+        }
+        (index.revision, index.later_events) = (view.revision(), 0);
+        (view, index)
+    }
+}
+
+impl Index {
+    fn change(&mut self, kind: &Kind, previous: Option<&Record>, current: Option<&Arc<Record>>) {
+        let replaced = current.and_then(|record| {
+            let group = self.groups.entry(kind.group_of(record)?).or_default();
+            group.insert(record.key.clone(), record.clone())
+        });
+        // Most writes keep the owner, and then the previous version need not be decoded.
+        if let (None, Some(previous)) = (replaced, previous)
+            && let Some(name) = kind.group_of(previous)
+            && let Some(group) = self.groups.get_mut(&name)
+            && group
+                .get(&previous.key)
+                .is_some_and(|held| held.mod_revision == previous.mod_revision)
+        {
+            group.remove(&previous.key);
+            if group.is_empty() {
+                self.groups.remove(&name);
+            }
+        }
+    }
+
+    /// Adds the next records of `view`, which must be at the index's revision. Returns whether any
+    /// are left after those.
+    async fn read_further(&mut self, kinds: &[Kind], view: &View) -> bool {
+        let Some(from) = self.unread.clone() else {
+            return false;
+        };
+        let unread = kinds.iter().flat_map(|kind| {
+            let start = from.clone().max(kind.keys.start.clone());
+            let rest = KeyRange {
+                start,
+                ..kind.keys.clone()
+            };
+            view.head.range(&rest).map(move |record| (kind, record))
+        });
+        let step = Vec::from_iter(unread.take(RECORDS_PER_STEP));
+        for &(kind, record) in &step {
+            self.change(kind, None, Some(record));
+            consume_budget().await;
+        }
+        let last = step.get(RECORDS_PER_STEP - 1);
+        self.unread = last.map(|(_, record)| KeyRange::successor(&record.key));
+        self.unread.is_some()
+    }
+}

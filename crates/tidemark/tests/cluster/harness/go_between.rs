@@ -1,0 +1,69 @@
+//! A server between a cache and its store, which answers some calls itself.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use hyper::body::Incoming;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use tokio::net::TcpListener;
+use tonic::Status;
+use tonic::body::Body;
+use tower::ServiceExt;
+
+use super::Cluster;
+
+pub type Answer = BoxFuture<'static, http::Response<Body>>;
+
+/// Starts a cache behind a server that passes calls on to the store, unless `answer` takes them.
+pub async fn start_cache_behind(
+    cluster: &mut Cluster,
+    arguments: &[&str],
+    answer: impl Fn(http::Request<Body>) -> ControlFlow<Answer, http::Request<Body>>
+    + Clone
+    + Send
+    + 'static,
+) {
+    let store = &cluster.stores[0];
+    let channel = store.etcd().channel;
+    let listener = TcpListener::bind((store.ip, 0)).await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let service = hyper::service::service_fn(move |request: http::Request<Incoming>| {
+        let (own, channel) = (answer(request.map(Body::new)), channel.clone());
+        async move {
+            match own {
+                Break(answer) => Ok(answer.await),
+                Continue(request) => channel.oneshot(request).await,
+            }
+        }
+    });
+    tokio::spawn(async move {
+        loop {
+            let (socket, _) = listener.accept().await.unwrap();
+            socket.set_nodelay(true).unwrap();
+            let server = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
+            tokio::spawn(server.serve_connection(TokioIo::new(socket), service.clone()));
+        }
+    });
+    cluster.add_cache(&url, arguments).start();
+}
+
+/// Refuses a call with `status`.
+pub fn refuse<T>(status: Status) -> ControlFlow<Answer, T> {
+    Break(ready(status.into_http()).boxed())
+}
+
+/// One store, and a cache that takes it for etcd, since none of Tidemark's own calls reach it. An
+/// older disk is then what a restored etcd is: another history under the same identity.
+pub async fn start_as_if_on_etcd(cache_arguments: &[&str]) -> Cluster {
+    let mut cluster = Cluster::start(1, 0).await;
+    start_cache_behind(&mut cluster, cache_arguments, |request| {
+        match request.uri().path().starts_with("/tidemark.") {
+            true => refuse(Status::unimplemented("")),
+            false => Continue(request),
+        }
+    })
+    .await;
+    cluster.ready().await;
+    cluster
+}
