@@ -61,3 +61,41 @@ queue. A reader now uses any question asked since its attempt was due, and waits
 - **Compressibility.** The first pods compressed 5.9 times with zlib-rs at level 1 in 64 KB blocks. With
   more per-pod secrets they are within 4.5 to 5.5 there (a test holds that), and 5.9 with GNU `gzip -1`.
   Sizes over 8,000 pods: least 2,678, median 4,223, mean 5,000, p99 15,641 bytes.
+
+## Protobuf
+
+At first an outside Go program turned each JSON object into protobuf for the peer. That cost a pipe round trip for each
+write, needed Go, and left the store's final contents unchecked, since the checker could not read them.
+
+| Option | Why not, or why |
+| --- | --- |
+| Convert with the servers' own tables | The checker would share the code that it judges |
+| Decode what arrives, and compare values | A full decode of 200 GB in each restart of Large, on one-core machines |
+| **Write each object by hand in both encodings, as a fixed point of Go's codec** | A reader still only hashes bytes. Chosen |
+
+A version of an object has one digest for each encoding in use, so a conversion is checked byte for byte too. Against
+kube-apiserver 1.34.3 all three new pairs of stored and served encoding matched on the first run, and so did our own servers.
+
+## A resume that was only accepted
+
+A resume used to count as fresh when the server accepted the watch. That was near enough while a cache accepted nothing
+before it had caught up, but it would reward a cache that accepts at once and delivers later. The checker knows when each
+write was acknowledged, so a resume now counts only when the reader has every event acknowledged before its request.
+
+## Writers on several machines
+
+One process writes 15,000 pods a second on 2.1 cores, beside the coordinator's other work. Million needs 50,000 writes, and
+900 workers asking for floors.
+
+| Option | Why not, or why |
+| --- | --- |
+| The coordinator plans, and others only send | Two more hops in every write's latency |
+| Each writer owns a share of the keys | The hottest keys would be as many as the writers, so the load would change with their number |
+| **Every writer draws the same plan from the seed, and sends every nth write** | The same load for any number. Planning is cheap. Chosen |
+
+A floor must cover every write acknowledged to any writer. Having writers push their newest revision would leave the floor a
+millisecond or two behind, which is about the lag of a cache with no barrier at all. So the coordinator asks all writers after
+a worker's question has arrived, sharing rounds by the same rule and the same code as a worker's readers.
+
+Checking stays on the coordinator, one thread for each core, as it happens after the last write and disturbs no figure. Million
+at a tenth was checked in 10 s, the read-back of the store included.
