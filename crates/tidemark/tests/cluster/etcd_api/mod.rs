@@ -2,6 +2,7 @@
 
 mod access;
 mod chain;
+mod heavy_calls;
 mod leases;
 mod locks;
 mod operations;
