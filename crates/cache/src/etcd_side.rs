@@ -25,25 +25,36 @@ const PROBE_WAIT: Duration = Duration::from_millis(200);
 
 impl Cache {
     /// The etcd v3 API. Reads and watches under the prefix are answered from memory; everything
-    /// else is passed upstream.
+    /// else is passed upstream. `advertised_urls` are what MemberList gives, if there are any.
     pub fn etcd_routes(
         self: &Arc<Self>,
+        advertised_urls: Vec<String>,
         registry: &mut Registry,
         shutdown: CancellationToken,
     ) -> Router {
-        tidemark_etcd::routes(Arc::new(EtcdSide(self.clone())), registry, shutdown)
+        tidemark_etcd::routes(
+            Arc::new(EtcdSide {
+                cache: self.clone(),
+                advertised_urls,
+            }),
+            registry,
+            shutdown,
+        )
     }
 }
 
 #[derive(Clone)]
-struct EtcdSide(Arc<Cache>);
+struct EtcdSide {
+    cache: Arc<Cache>,
+    advertised_urls: Vec<String>,
+}
 
 #[async_trait]
 impl Backend for EtcdSide {
     type Indexes = Index;
 
     fn history(&self) -> &Reader<Index> {
-        self.0.mirror.history()
+        self.cache.mirror.history()
     }
 
     /// A cache is no member, and has no term.
@@ -52,14 +63,14 @@ impl Backend for EtcdSide {
     }
 
     fn is_serving(&self) -> bool {
-        self.0.mirror.is_filled()
+        self.cache.mirror.is_filled()
     }
 
     async fn ready(&self) -> Result<(), Status> {
-        if !self.0.mirror.is_filled() && self.refers(Revision(0)).await {
+        if !self.cache.mirror.is_filled() && self.refers(Revision(0)).await {
             return Err(Error::Unhealthy.into());
         }
-        self.0
+        self.cache
             .mirror
             .any_view(Need::Everything)
             .await
@@ -68,7 +79,7 @@ impl Backend for EtcdSide {
     }
 
     async fn barrier(&self) -> Result<(), Status> {
-        self.0
+        self.cache
             .mirror
             .fresh_view(Need::Everything)
             .await
@@ -77,19 +88,19 @@ impl Backend for EtcdSide {
     }
 
     fn has_leader(&self) -> watch::Receiver<bool> {
-        self.0.mirror.in_touch()
+        self.cache.mirror.in_touch()
     }
 
     async fn reach_back(&self, revision: Revision) {
-        self.0.mirror.reach_back(revision).await;
+        self.cache.mirror.reach_back(revision).await;
     }
 
     async fn evacuated_since(&self, arrived: Instant) {
-        self.0.hand_off.evacuated_since(arrived).await;
+        self.cache.hand_off.evacuated_since(arrived).await;
     }
 
     async fn refers(&self, after: Revision) -> bool {
-        let Resume::SendOn(pause) = self.0.hand_off.resume(after) else {
+        let Resume::SendOn(pause) = self.cache.hand_off.resume(after) else {
             return false;
         };
         sleep(pause).await;
@@ -97,15 +108,19 @@ impl Backend for EtcdSide {
     }
 
     fn names_history(&self) -> bool {
-        self.0.mirror.names_history()
+        self.cache.mirror.names_history()
     }
 
     fn replacements(&self) -> u64 {
-        self.0.mirror.replacements()
+        self.cache.mirror.replacements()
     }
 
     fn keys(&self) -> KeyRange {
-        self.0.mirror.keys().clone()
+        self.cache.mirror.keys().clone()
+    }
+
+    fn advertised_urls(&self) -> Vec<String> {
+        self.advertised_urls.clone()
     }
 
     fn authority(&self) -> Authority {
@@ -116,17 +131,17 @@ impl Backend for EtcdSide {
 #[async_trait]
 impl Upstream for EtcdSide {
     fn channel(&self) -> Channel {
-        self.0.mirror.shared_channel()
+        self.cache.mirror.shared_channel()
     }
 
     fn dedicated_channel(&self) -> Channel {
-        self.0.mirror.dedicated_channel()
+        self.cache.mirror.dedicated_channel()
     }
 
     /// The channels lead to whichever member answered the latest probe, so this starts one.
     async fn find_another(&self) {
         sleep(RESEND_PAUSE).await;
-        _ = timeout(PROBE_WAIT, self.0.mirror.fresh_view(Need::Changes)).await;
+        _ = timeout(PROBE_WAIT, self.cache.mirror.fresh_view(Need::Changes)).await;
     }
 }
 

@@ -14,6 +14,10 @@ pub struct Options {
     /// Where to serve etcd v3, if anywhere
     #[arg(long, value_name = "HOST:PORT")]
     pub etcd_listen: Option<String>,
+    /// The client URLs that MemberList gives there, such as those of all caches or of their
+    /// balancer [default: the URL that the client used]
+    #[arg(long, value_name = "URL,..", value_delimiter = ',', value_parser = tidemark_net::parse_url, requires = "etcd_listen")]
+    pub etcd_advertise_urls: Vec<String>,
     /// A TOML file that declares further collections and indexes
     #[arg(long, value_name = "FILE", conflicts_with = "kubeconfig")]
     pub collections: Option<PathBuf>,

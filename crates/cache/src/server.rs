@@ -44,7 +44,11 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
 
     let mut registry = Registry::default();
     registry.register_collector(Box::new(Exporter(cache.clone())));
-    let etcd_routes = cache.etcd_routes(&mut registry, shutdown.clone());
+    let etcd_routes = cache.etcd_routes(
+        options.etcd_advertise_urls.clone(),
+        &mut registry,
+        shutdown.clone(),
+    );
     let serve_etcd = async {
         let Some(listener) = etcd_listener else {
             return Ok(());

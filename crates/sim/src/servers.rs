@@ -109,7 +109,8 @@ impl Boot {
         let catalog = Catalog::new("/registry/", "")?;
         let (cache, upkeep) =
             Cache::new(settings, catalog, self.network.dialer(self.host), self.seed)?;
-        let etcd_side = cache.etcd_routes(&mut Registry::default(), self.shutdown.clone());
+        let etcd_side =
+            cache.etcd_routes(Vec::new(), &mut Registry::default(), self.shutdown.clone());
         let http_side = Router::new().fallback(async move |request: Request<Body>| {
             let (request, _) = request.into_parts();
             cache

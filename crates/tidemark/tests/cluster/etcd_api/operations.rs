@@ -52,10 +52,19 @@ async fn health_follows_the_majority() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_client_that_syncs_its_endpoints_stays_with_the_caches() {
-    let cluster = chain(Cluster::builder()).await;
+    let mut cluster = chain(Cluster::builder()).await;
     let upstream = cluster.stores[0].proxied_url.clone();
+    let advertised = ["http://one.example:2379", "http://two.example:2379"];
+    cluster
+        .add_cache(&upstream, &["--etcd-advertise-urls", &advertised.join(",")])
+        .start();
+    cluster.ready().await;
     let own = |cache: usize| vec![cluster.caches[cache].etcd_url.as_str()];
-    for (cache, expected) in cluster.caches.iter().zip([own(0), own(1)]) {
+    for (cache, expected) in cluster
+        .caches
+        .iter()
+        .zip([own(0), own(1), advertised.into()])
+    {
         let mut client = ClusterClient::new(cache.etcd().channel);
         let listed = client.member_list(MemberListRequest::default()).await;
         let [member] = &listed.unwrap().into_inner().members[..] else {
