@@ -17,10 +17,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	appsv1 "k8s.io/api/apps/v1"
+	batchv1 "k8s.io/api/batch/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	"k8s.io/apimachinery/pkg/api/meta"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/runtime/serializer/protobuf"
 	"k8s.io/client-go/kubernetes/scheme"
 	"k8s.io/utils/ptr"
@@ -57,8 +59,8 @@ func TestRandomObjectsOfEveryKind(t *testing.T) {
 				// An answer in the stored encoding is what was written. One in the other encoding is
 				// what Go makes of the stored bytes, which may differ: a nil can come back empty.
 				asJSON, asProtobuf := toJSON(t, object), toProtobuf(t, object)
-				checkAnswers(t, ask(t, kind, asJSON), object, decode(t, asJSON))
-				checkAnswers(t, ask(t, kind, asProtobuf), decode(t, asProtobuf), object)
+				checkAnswers(t, ask(t, kind, asJSON), object, decode(t, asJSON), true)
+				checkAnswers(t, ask(t, kind, asProtobuf), decode(t, asProtobuf), object, false)
 			}
 		})
 	}
@@ -77,10 +79,14 @@ func decode(t *testing.T, stored []byte) runtime.Object {
 	return object
 }
 
-func checkAnswers(t *testing.T, answers map[string][]byte, inJSON, inProtobuf runtime.Object) {
+func checkAnswers(t *testing.T, answers map[string][]byte, inJSON, inProtobuf runtime.Object, isStoredAsJSON bool) {
 	for encoding, object := range map[string]runtime.Object{"JSON": inJSON, "protobuf": inProtobuf} {
 		object = object.DeepCopyObject()
 		object.(metav1.Object).SetResourceVersion("7")
+		// kube-apiserver applies this default when it reads a job.
+		if job, ok := object.(*batchv1.Job); ok && len(job.Labels) == 0 {
+			job.Labels = job.Spec.Template.Labels
+		}
 		kind := object.GetObjectKind().GroupVersionKind()
 		list, err := scheme.Scheme.New(kind.GroupVersion().WithKind(kind.Kind + "List"))
 		require.NoError(t, err)
@@ -88,12 +94,12 @@ func checkAnswers(t *testing.T, answers map[string][]byte, inJSON, inProtobuf ru
 		partial := &metav1.PartialObjectMetadata{ObjectMeta: *metadata}
 		partial.SetGroupVersionKind(metav1.SchemeGroupVersion.WithKind("PartialObjectMetadata"))
 
-		checkFormat(t, answers, "Object", encoding, object, list)
-		checkFormat(t, answers, "Metadata", encoding, partial, &metav1.PartialObjectMetadataList{})
+		checkFormat(t, answers, "Object", encoding, object, list, isStoredAsJSON)
+		checkFormat(t, answers, "Metadata", encoding, partial, &metav1.PartialObjectMetadataList{}, isStoredAsJSON)
 	}
 }
 
-func checkFormat(t *testing.T, answers map[string][]byte, shape, encoding string, object, list runtime.Object) {
+func checkFormat(t *testing.T, answers map[string][]byte, shape, encoding string, object, list runtime.Object, isStoredAsJSON bool) {
 	kind := object.GetObjectKind().GroupVersionKind()
 	// A continue token is ours to spell.
 	var page struct{ Metadata metav1.ListMeta }
@@ -109,6 +115,13 @@ func checkFormat(t *testing.T, answers map[string][]byte, shape, encoding string
 	}
 	if encoding == "JSON" {
 		require.Equal(t, values(t, toJSON(t, object)), values(t, answers[shape+" JSON get"]), shape)
+		// Only an object that was stored as JSON names its type in a list.
+		if shape == "Object" && !isStoredAsJSON {
+			require.NoError(t, meta.EachListItem(list, func(item runtime.Object) error {
+				item.GetObjectKind().SetGroupVersionKind(schema.GroupVersionKind{})
+				return nil
+			}))
+		}
 		require.Equal(t, values(t, toJSON(t, list)), values(t, answers[shape+" JSON list"]), shape)
 		return
 	}

@@ -39,6 +39,10 @@ pub struct Collection {
     pub shared: bool,
     /// Whether it could hold a key under `/registry/secrets/`, so that reading it takes the grant.
     pub secret: bool,
+    /// Whether its kind is none of Kubernetes' own.
+    pub(crate) is_custom: bool,
+    /// Whether an object with no labels is served with those of its pod template.
+    pub(crate) inherits_labels: bool,
     pub(crate) api_version: String,
     /// Objects stored under these are served as `api_version`.
     pub(crate) equivalent_api_versions: Vec<String>,

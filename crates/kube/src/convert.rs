@@ -112,7 +112,7 @@ pub(crate) fn convert(
     let mut source = Vec::with_capacity(stored.value.len() + 256);
     let (value, twin) = match layout {
         Layout::Json(layout) => {
-            write_json(&mut source, collection, layout, stored, shape);
+            write_json(&mut source, collection, layout, stored, shape, false);
             let object = protobuf::from_json(message, &source)?;
             source.clear();
             Type::new("", "").wrap(&mut source, &object);
@@ -122,8 +122,8 @@ pub(crate) fn convert(
         Layout::Protobuf(layout) => {
             layout.write(&mut source, collection, stored, is_whole);
             let json = protobuf::to_json(message, &source)?;
-            let twin = json::decode(collection, &json)?.layout;
-            (json, twin)
+            let twin = json::decode(collection, &json)?;
+            (twin.replacement().map_or(json, <[u8]>::to_vec), twin.layout)
         }
     };
     Ok(Twin {

@@ -109,6 +109,8 @@ impl Definition {
         let Some(known) = Self::built_in(&self.group, &self.plural).cloned() else {
             return self;
         };
+        let mut equivalents = known.equivalent_versions;
+        equivalents.push(known.version.clone());
         for (own, known) in [
             (&mut self.version, known.version),
             (&mut self.kind, known.kind),
@@ -132,6 +134,10 @@ impl Definition {
             (&mut self.aliases, known.aliases),
         ] {
             *own = known.into_iter().chain(std::mem::take(own)).collect();
+        }
+        // Equivalence holds among all of the versions, whichever of them is served.
+        if equivalents.contains(&self.version) {
+            self.equivalent_versions.extend(equivalents);
         }
         if self.columns.is_empty() {
             self.columns = known.columns;
@@ -231,6 +237,8 @@ impl Definition {
                 .map(|it| (it.trim_end_matches('/').into(), under_root(&it))),
             namespaced,
             shared: self.shared,
+            is_custom: message.is_none() && Self::built_in(&self.group, &self.plural).is_none(),
+            inherits_labels: (api_version.as_str(), self.kind.as_str()) == ("batch/v1", "Job"),
             api_version,
             equivalent_api_versions,
             short_names: self.short_names.clone(),
@@ -249,7 +257,7 @@ impl Definition {
         })
     }
 
-    fn api_version(&self, version: &str) -> String {
+    pub(crate) fn api_version(&self, version: &str) -> String {
         match self.group.as_str() {
             "" => version.into(),
             group => format!("{group}/{version}"),

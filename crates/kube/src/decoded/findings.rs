@@ -73,6 +73,7 @@ impl Findings<'_> {
         Object {
             summary: self.summary(collection),
             layout,
+            replacement: None,
             conversions: Conversions::default(),
         }
     }

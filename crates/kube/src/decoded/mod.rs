@@ -2,11 +2,13 @@
 
 mod defect;
 mod findings;
+mod job_labels;
 mod span;
 
 pub use self::defect::{Defect, ForeignEncoding, OtherType};
 pub(crate) use self::findings::{Findings, Text};
 use self::findings::{Summary, unpack};
+use self::job_labels::with_template_labels;
 pub(crate) use self::span::Span;
 use crate::collection::{Collection, FieldId};
 use crate::convert::Conversions;
@@ -17,19 +19,45 @@ use crate::{json, protobuf};
 
 /// Reads what selectors and rendering need from `value`, checking all of it.
 pub fn decode(collection: &Collection, value: &[u8]) -> Decoded {
-    let object = if value.starts_with(MAGIC) {
-        match collection.message {
-            Some(message) => protobuf::decode(collection, message, value),
-            None => return Decoded::Foreign(ForeignEncoding::Protobuf),
-        }
+    let foreign = if value.starts_with(MAGIC) && collection.message.is_none() {
+        ForeignEncoding::Protobuf
     } else if value.starts_with(b"k8s:enc:") {
-        return Decoded::Foreign(ForeignEncoding::Encrypted);
+        ForeignEncoding::Encrypted
     } else if value.starts_with(b"\xd9\xd9\xf7") {
-        return Decoded::Foreign(ForeignEncoding::Cbor);
+        ForeignEncoding::Cbor
     } else {
-        json::decode(collection, value)
+        return decode_object(collection, value).map_or_else(Decoded::Malformed, Decoded::Object);
     };
-    object.map_or_else(Decoded::Malformed, Decoded::Object)
+    Decoded::Foreign(foreign)
+}
+
+fn decode_object(collection: &Collection, value: &[u8]) -> Result<Object, Defect> {
+    let object = decode_either(collection, value)?;
+    let has_labels = || unpack(&object.summary.strings).count() > collection.fields.len();
+    if collection.inherits_labels
+        && !has_labels()
+        && let Some(labelled) = with_template_labels(object.replacement().unwrap_or(value))
+    {
+        return decode_instead(collection, labelled);
+    }
+    Ok(object)
+}
+
+/// Decodes a corrected copy of a value, and keeps it to be served in the value's place.
+pub(crate) fn decode_instead(
+    collection: &Collection,
+    corrected: Vec<u8>,
+) -> Result<Object, Defect> {
+    let mut object = decode_either(collection, &corrected)?;
+    object.replacement.get_or_insert(Box::new(corrected));
+    Ok(object)
+}
+
+fn decode_either(collection: &Collection, value: &[u8]) -> Result<Object, Defect> {
+    match collection.message.filter(|_| value.starts_with(MAGIC)) {
+        Some(message) => protobuf::decode(collection, message, value),
+        None => json::decode(collection, value),
+    }
 }
 
 /// The outcome of [`decode`].
@@ -48,7 +76,19 @@ pub enum Decoded {
 pub struct Object {
     summary: Summary,
     pub(crate) layout: Layout,
+    /// Served in place of the stored value. The layout then refers to this.
+    #[expect(
+        clippy::box_collection,
+        reason = "nearly always absent, so only its inline size counts"
+    )]
+    replacement: Option<Box<Vec<u8>>>,
     pub(crate) conversions: Conversions,
+}
+
+impl Object {
+    pub(crate) fn replacement(&self) -> Option<&[u8]> {
+        self.replacement.as_deref().map(Vec::as_slice)
+    }
 }
 
 /// Where the parts of a value lie that are changed on the way out.

@@ -6,7 +6,7 @@ use super::paths::{PathTree, Required, Role};
 use super::repair::{mend_unicode, repair};
 use super::scanner::{Scan, Scanner};
 use crate::collection::Collection;
-use crate::decoded::{self, Defect, Findings, Object, Span, Text};
+use crate::decoded::{self, Defect, Findings, Object, Span, Text, decode_instead};
 
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
@@ -35,15 +35,6 @@ pub(crate) fn decode(collection: &Collection, value: &[u8]) -> Result<Object, De
     }
     found.require_type(collection)?;
     Ok(found.into_object(collection, decoded::Layout::Json(layout)))
-}
-
-/// Decodes a corrected copy of a value, and keeps it to be served in the value's place.
-fn decode_instead(collection: &Collection, corrected: Vec<u8>) -> Result<Object, Defect> {
-    let mut object = decode(collection, &corrected)?;
-    if let decoded::Layout::Json(layout) = &mut object.layout {
-        layout.repaired.get_or_insert(Box::new(corrected));
-    }
-    Ok(object)
 }
 
 /// The collection's fields in `value`.

@@ -1,6 +1,6 @@
 //! Writes a stored object out as a few copies around the revision.
 
-use tidemark_history::{Contents, Revision};
+use tidemark_history::Revision;
 
 use super::paths::Required;
 use crate::collection::Collection;
@@ -18,12 +18,6 @@ pub(crate) struct Layout {
     pub(super) multiline: bool,
     /// One bit for each [`Required`] member that the object has.
     present: u8,
-    /// Stands in for the stored value, which the spans then do not refer to.
-    #[expect(
-        clippy::box_collection,
-        reason = "nearly always absent, so only its inline size counts"
-    )]
-    pub(super) repaired: Option<Box<Vec<u8>>>,
 }
 
 impl Layout {
@@ -35,21 +29,20 @@ impl Layout {
         self.present & 1 << member as u8 == 0
     }
 
-    fn bytes<'a>(&'a self, stored: Stored<'a>) -> Contents<'a> {
-        match &self.repaired {
-            Some(repaired) => Contents::Borrowed(repaired),
-            None => stored.value.read(),
-        }
-    }
-
-    /// Appends the whole object, on one line.
-    pub(crate) fn write_object(&self, out: &mut Vec<u8>, collection: &Collection, stored: Stored) {
-        let bytes = &*self.bytes(stored);
+    /// Appends the whole object, on one line. A type that it lacks is added if it `needs_type`.
+    pub(crate) fn write_object(
+        &self,
+        out: &mut Vec<u8>,
+        collection: &Collection,
+        stored: Stored,
+        needs_type: bool,
+    ) {
+        let bytes = &*stored.value.read();
         out.push(b'{');
-        if self.lacks(Required::Kind) {
+        if needs_type && self.lacks(Required::Kind) {
             write_member(out, "kind", collection.kind.as_bytes());
         }
-        if self.lacks(Required::ApiVersion) {
+        if needs_type && self.lacks(Required::ApiVersion) {
             write_member(out, "apiVersion", collection.api_version.as_bytes());
         }
         if let Some(metadata) = self.metadata {
@@ -70,7 +63,7 @@ impl Layout {
         collection: &Collection,
         stored: Stored,
     ) {
-        self.copy_metadata(out, collection, stored, &self.bytes(stored));
+        self.copy_metadata(out, collection, stored, &stored.value.read());
     }
 
     fn copy_metadata(

@@ -17,7 +17,7 @@ pub(crate) struct Type<'a> {
 }
 
 /// The type and the object in `value`, which starts with [`MAGIC`].
-pub(super) fn open(value: &[u8]) -> Result<(Type<'_>, &[u8]), Invalid> {
+pub(crate) fn open(value: &[u8]) -> Result<(Type<'_>, &[u8]), Invalid> {
     let [kind, object] = wire::first_fields(&value[MAGIC.len()..])?;
     let [api_version, kind] = wire::first_strings(kind.ok_or(Invalid)?.bytes()?)?;
     Ok((Type { api_version, kind }, object.ok_or(Invalid)?.bytes()?))

@@ -252,3 +252,53 @@ impl Schema {
         MessageId(self.messages.len() as u16 - 1)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Definition;
+
+    /// `assumed` holds the pairs that are being compared already, since a message may contain itself.
+    fn is_same(a: MessageId, b: MessageId, assumed: &mut Vec<(MessageId, MessageId)>) -> bool {
+        if a == b || assumed.contains(&(a, b)) {
+            return true;
+        }
+        assumed.push((a, b));
+        let (a, b) = (a.get(), b.get());
+        let mut has_counterpart = |own: &Field| {
+            let Some(other) = b.position(own.number).map(|position| b.fields[position]) else {
+                return false;
+            };
+            (own.name, own.count, own.is_optional) == (other.name, other.count, other.is_optional)
+                && match (own.kind, other.kind) {
+                    (Type::Message(own), Type::Message(other)) => is_same(own, other, assumed),
+                    (own, other) => own == other,
+                }
+        };
+        a.form == b.form
+            && a.fields.len() == b.fields.len()
+            && a.fields.iter().all(&mut has_counterpart)
+    }
+
+    #[test]
+    fn built_in_kinds_are_in_the_table_and_their_equivalent_versions_have_the_same_fields() {
+        // These two are stored as JSON, and their Go types are not in k8s.io/api.
+        let is_elsewhere = |kind: &str| matches!(kind, "CustomResourceDefinition" | "APIService");
+        for kind in Definition::all_built_in()
+            .iter()
+            .filter(|it| !is_elsewhere(&it.kind))
+        {
+            let message = |version| {
+                MessageId::of_kind(&kind.api_version(version), &kind.kind).expect(&kind.kind)
+            };
+            let own = message(&kind.version);
+            for version in &kind.equivalent_versions {
+                assert!(
+                    is_same(own, message(version), &mut Vec::new()),
+                    "{} {version}",
+                    kind.kind
+                );
+            }
+        }
+    }
+}

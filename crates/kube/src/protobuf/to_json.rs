@@ -104,6 +104,8 @@ impl<'a> Writer<'a> {
             return self.members(inlined.get(), payload.bytes()?);
         }
         let is_empty = match field.count {
+            // Go writes every such field that it knows, so the writer's release did not have this one.
+            Count::Value if found.is_none() && field.kind != Type::Bytes => return Ok(()),
             Count::Value => payload.is_zero(),
             _ => found.is_none(),
         };
@@ -117,7 +119,6 @@ impl<'a> Writer<'a> {
             (Some(found), Count::List) => self.elements(field, found, *b"[]")?,
             (Some(found), Count::Map) => self.elements(field, found, *b"{}")?,
             (Some(_), _) => self.value(field.kind, payload)?,
-            (None, Count::Value) if field.kind != Type::Bytes => self.value(field.kind, payload)?,
             (None, _) => self.out.extend_from_slice(b"null"),
         }
         self.out.push(b',');

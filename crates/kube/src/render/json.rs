@@ -4,7 +4,8 @@ use tidemark_history::Revision;
 
 use super::{ListMeta, Stored, type_of};
 use crate::collection::Collection;
-use crate::format::{IncludeObject, Shape};
+use crate::decoded::Decoded;
+use crate::format::{Encoding, IncludeObject, Shape};
 use crate::json::{self, Layout, write_revision, write_type};
 use crate::status::Status;
 use crate::table;
@@ -36,6 +37,11 @@ impl Framer<'_> {
         } else {
             write_type(out, &format!("{kind}List"), api_version);
             write_list_metadata(out, meta);
+            // kube-apiserver's lists of custom resources always have it, and clients rely on that.
+            if meta.next.is_none() && self.collection.is_custom && self.shape == Shape::Object {
+                out.pop();
+                out.extend_from_slice(br#","continue":""}"#);
+            }
             out.extend_from_slice(b",\"items\":[");
         }
     }
@@ -51,9 +57,15 @@ impl Framer<'_> {
         if !is_first {
             out.push(b',');
         }
+        // kube-apiserver names no type in the items of a list. What was stored as JSON keeps its own.
+        let is_converted = matches!(stored.decoded, Decoded::Object(object) if object.layout.encoding() != Encoding::Json);
+        self.item(out, layout, stored, !is_converted, now);
+    }
+
+    fn item(&self, out: &mut Vec<u8>, layout: &Layout, stored: Stored, needs_type: bool, now: i64) {
         match self.shape {
             Shape::Table(include) => self.row(out, layout, stored, include, now),
-            shape => write_shape(out, self.collection, layout, stored, shape),
+            shape => write_shape(out, self.collection, layout, stored, shape, needs_type),
         }
     }
 
@@ -77,7 +89,7 @@ impl Framer<'_> {
             };
             self.list_head(out, &meta);
         }
-        self.list_item(out, layout, stored, true, now);
+        self.item(out, layout, stored, true, now);
         if is_table {
             out.extend_from_slice(b"]}");
         }
@@ -91,7 +103,8 @@ impl Framer<'_> {
         include: IncludeObject,
         now: i64,
     ) {
-        let write = |out: &mut _, shape| write_shape(out, self.collection, layout, stored, shape);
+        let write =
+            |out: &mut _, shape| write_shape(out, self.collection, layout, stored, shape, true);
         // Cells are computed from the object as a client would get it.
         let start = out.len();
         write(out, Shape::Object);
@@ -116,6 +129,7 @@ pub(crate) fn write_shape(
     layout: &Layout,
     stored: Stored,
     shape: Shape,
+    needs_type: bool,
 ) {
     if shape == Shape::Metadata {
         let (api_version, kind) = type_of(collection, shape);
@@ -123,7 +137,7 @@ pub(crate) fn write_shape(
         layout.write_metadata(out, collection, stored);
         out.push(b'}');
     } else {
-        layout.write_object(out, collection, stored);
+        layout.write_object(out, collection, stored, needs_type);
     }
 }
 

@@ -228,6 +228,8 @@ impl Renderer {
         let Decoded::Object(object) = stored.decoded else {
             return Err(Status::unreadable(stored.key, stored.decoded));
         };
+        let value = object.replacement().map_or(stored.value, ValueRef::Slice);
+        let stored = Stored { value, ..stored };
         if object.layout.encoding() == self.format.encoding {
             return Ok(write(&object.layout, stored));
         }

@@ -207,3 +207,30 @@ proptest! {
         check(pods(), &value);
     }
 }
+
+#[test]
+fn a_job_with_no_labels_is_selected_by_those_of_its_template() {
+    let catalog = Catalog::new(
+        "/registry/",
+        "[[collection]]\ngroup = 'batch'\nplural = 'jobs'",
+    )
+    .unwrap();
+    let list = read_from(&catalog, "/apis/batch/v1/jobs?labelSelector=a=b", "");
+    let in_json = br#"{"spec":{"template":{"metadata":{"labels":{"a":"b"}}}}}"#;
+    let in_protobuf = b"k8s\0\x0a\x0f\x0a\x08batch/v1\x12\x03Job\x12\x0e\x12\x0c\x32\x0a\x0a\x08\x5a\x06\x0a\x01a\x12\x01b";
+    for value in [&in_json[..], in_protobuf] {
+        assert!(
+            list.selector
+                .matches(b"", &decode(list.collection(), value))
+        );
+        let job = served(list.collection(), value, Shape::Object, Encoding::Json).unwrap();
+        let job: Value = serde_json::from_slice(&job).unwrap();
+        assert_eq!(job["metadata"]["labels"], json!({"a": "b"}));
+    }
+}
+
+#[test]
+fn a_field_that_is_newer_than_the_writer_is_left_out_of_json() {
+    let pod = served(pods(), &wrapped(b""), Shape::Object, Encoding::Json).unwrap();
+    assert!(!String::from_utf8(pod).unwrap().contains("status"));
+}
