@@ -121,12 +121,12 @@ impl Gateway {
     /// Ready means that callers can be passed on, and that no read waits for a comparison.
     pub fn check_ready(&self) -> Result<(), String> {
         let servers = self.servers.reports.borrow();
-        if servers.iter().all(|server| server.problem.is_some()) {
-            let problem = servers.first().and_then(|server| server.problem.as_deref());
-            return Err(format!(
-                "cannot use kube-apiserver: {}",
-                problem.unwrap_or("it has not answered yet")
-            ));
+        let problems: Option<Vec<_>> = servers
+            .iter()
+            .map(|server| server.problem.clone())
+            .collect();
+        if let Some(problems) = problems {
+            return Err(format!("cannot use kube-apiserver: {}", problems[0]));
         }
         self.routes.check_started()
     }

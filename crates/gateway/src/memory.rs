@@ -1,11 +1,14 @@
 //! What the gateway needs from the cache behind it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use http::Response;
 use http::request::Parts;
 use tidemark_net::Peer;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// A kind of object in the one version that the cache can serve.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -73,6 +76,9 @@ pub trait Memory: Send + Sync + 'static {
     /// The newest state. There is none while the cache fills, or has lost touch with the store.
     fn state(&self) -> Option<Box<dyn State>>;
 
+    /// Waits until the state holds every write that was acknowledged before this call.
+    async fn prove_fresh(&self) -> anyhow::Result<()>;
+
     /// Whether a cache issued this continue token, so that kube-apiserver could not read it.
     fn is_own_token(&self, token: &str) -> bool;
 }
@@ -106,6 +112,18 @@ pub trait State: Send {
 
     /// Whether `test` holds for the value of some pod in `namespace` that is bound to `node`.
     fn any_pod(&self, node: &str, namespace: &str, test: &dyn Fn(&[u8]) -> bool) -> bool;
+}
+
+/// Waits until the cache has a state.
+pub(crate) async fn current_state(memory: &dyn Memory) -> Box<dyn State> {
+    loop {
+        if let Some(state) = memory.state() {
+            return state;
+        }
+        if memory.prove_fresh().await.is_err() {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
 }
 
 pub(crate) type SharedMemory = Arc<dyn Memory>;

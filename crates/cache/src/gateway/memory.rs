@@ -8,8 +8,8 @@ use http::request::Parts;
 use tidemark_gateway::{Kind, Memory, Position, State};
 use tidemark_history::{KeyRange, Revision, Topic};
 use tidemark_kube::{Catalog, CatalogError, Continue, Definition, Request};
-use tidemark_mirror::View;
 use tidemark_mirror::selection::Selection;
+use tidemark_mirror::{Need, View};
 use tidemark_net::Peer;
 
 use crate::Cache;
@@ -102,6 +102,11 @@ impl Memory for GatewayMemory {
                 root: self.root.clone(),
             }) as _
         })
+    }
+
+    async fn prove_fresh(&self) -> anyhow::Result<()> {
+        self.cache.mirror.fresh_view(Need::Everything).await?;
+        Ok(())
     }
 
     fn is_own_token(&self, token: &str) -> bool {

@@ -43,7 +43,7 @@ pub struct ServerReport {
 
 pub struct ApiServers {
     servers: Vec<Server>,
-    /// The latest check of each server, in the same order. Empty before the first.
+    /// The latest check of each server, in the same order.
     pub reports: watch::Sender<Vec<ServerReport>>,
     turn: AtomicUsize,
     files: Files,
@@ -68,9 +68,15 @@ impl ApiServers {
         }
         let credentials = Arc::new(ArcSwap::from_pointee(credentials));
         let server = |url: &String| Server::new(url, security.clone(), credentials.clone());
+        let servers: Vec<_> = urls.iter().map(server).collect::<Result<_, _>>()?;
+        let unchecked = servers.iter().map(|server| ServerReport {
+            url: server.url.clone(),
+            version: String::new(),
+            problem: Some("it has not answered yet".into()),
+        });
         Ok(Self {
-            servers: urls.iter().map(server).collect::<Result<_, _>>()?,
-            reports: watch::Sender::default(),
+            reports: watch::Sender::new(unchecked.collect()),
+            servers,
             turn: AtomicUsize::new(0),
             files,
             credentials,
@@ -108,30 +114,35 @@ impl ApiServers {
         all.filter(|(version, _)| !version.is_empty()).collect()
     }
 
-    pub fn is_any_ready(&self) -> bool {
-        !self.by_version().is_empty()
-    }
-
     /// Keeps checking the servers, and following the files that hold our credentials.
     pub async fn keep_checking(&self) {
+        // Each on its own, so that one that hangs does not delay the news of the others.
+        let checks = (0..self.servers.len()).map(|index| self.keep_checking_one(index));
+        let reloads = async {
+            loop {
+                sleep(CHECK_INTERVAL).await;
+                self.reload();
+            }
+        };
+        tokio::join!(join_all(checks), reloads);
+    }
+
+    async fn keep_checking_one(&self, index: usize) {
         loop {
-            let reports = join_all(self.servers.iter().map(check)).await;
-            self.reports.send_if_modified(|known| {
-                for report in reports.iter().filter(|report| !known.contains(report)) {
-                    let ServerReport { url, version, .. } = report;
-                    match &report.problem {
-                        Some(problem) => tracing::warn!(url, problem, "cannot use kube-apiserver"),
-                        None => tracing::info!(url, version, "kube-apiserver is ready"),
-                    }
+            let report = check(&self.servers[index]).await;
+            if report != self.reports.borrow()[index] {
+                let ServerReport { url, version, .. } = &report;
+                match &report.problem {
+                    Some(problem) => tracing::warn!(url, problem, "cannot use kube-apiserver"),
+                    None => tracing::info!(url, version, "kube-apiserver is ready"),
                 }
-                std::mem::replace(known, reports.clone()) != reports
-            });
-            sleep(match self.is_any_ready() {
-                true => CHECK_INTERVAL,
-                false => CHECK_INTERVAL_WHILE_DOWN,
-            })
-            .await;
-            self.reload();
+                self.reports.send_modify(|reports| reports[index] = report);
+            }
+            let pause = match self.by_version().is_empty() {
+                true => CHECK_INTERVAL_WHILE_DOWN,
+                false => CHECK_INTERVAL,
+            };
+            sleep(pause).await;
         }
     }
 

@@ -116,18 +116,14 @@ impl Comparison<'_> {
     /// The store's revision at some moment during this call. If kube-apiserver's namespaces are not
     /// there, the cache looks in the wrong place, and its agreeing on an empty kind means nothing.
     async fn store_revision(&self) -> Result<i64, Failure> {
-        let namespaces = "/api/v1/namespaces?limit=1";
-        let answer = self.ours(namespaces, &format!("{PROTOBUF},{JSON}")).await;
+        self.memory.prove_fresh().await?;
         let state = self
             .memory
             .state()
             .context("the cache has lost the store")?;
-        match answer {
-            Err(Failure::Undecided(why)) => Err(why.into()),
-            _ if state.revision_of("namespaces/default").is_none() => {
-                Err(Failure::Found(Reason::Elsewhere))
-            }
-            _ => Ok(state.position().revision),
+        match state.revision_of("namespaces/default") {
+            Some(_) => Ok(state.position().revision),
+            None => Err(Failure::Found(Reason::Elsewhere)),
         }
     }
 

@@ -64,16 +64,6 @@ struct Shared {
 }
 
 impl Shared {
-    /// Waits until the cache has a state.
-    async fn filled(&self) -> Position {
-        loop {
-            if let Some(position) = self.memory.state().map(|state| state.position()) {
-                return position;
-            }
-            sleep(POLL_INTERVAL).await;
-        }
-    }
-
     async fn turn(&self, extent: Extent) -> SemaphorePermit<'_> {
         let turns = match extent {
             Extent::Sample => &self.samples,

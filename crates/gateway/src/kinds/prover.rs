@@ -12,6 +12,7 @@ use super::reason::Reason;
 use super::{Candidate, Shared};
 use crate::Position;
 use crate::apiservers::Server;
+use crate::memory::current_state;
 
 /// kube-apiserver applies a changed definition a moment after storing it. A comparison before
 /// that would be with the old one.
@@ -103,7 +104,7 @@ impl Prover {
     async fn prove(&self, extent: Extent) -> Result<Position, Reason> {
         let mut pause = FIRST_RETRY;
         loop {
-            let since = self.shared.filled().await;
+            let since = current_state(&*self.shared.memory).await.position();
             let comparing = async {
                 let servers = self.shared.servers.by_version();
                 for release in self.releases.split(' ') {

@@ -7,20 +7,23 @@ mod rbac;
 mod reviews;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use prometheus_client::metrics::counter::Counter;
 
 use self::rbac::Bindings;
 use self::reviews::Reviews;
-use crate::Authorizer;
 use crate::apiservers::ApiServers;
 use crate::attributes::Attributes;
 use crate::caller::{Credential, User};
 use crate::kinds::Routes;
-use crate::memory::{SharedMemory, resource_name};
+use crate::memory::{SharedMemory, current_state, resource_name};
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
+use crate::{Authorizer, State};
+
+const LAG_PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Rights {
     pub reviews: Reviews,
@@ -76,8 +79,19 @@ impl Rights {
         if !self.routes.is_from_memory("pods").await? {
             return Ok(false);
         }
-        let state = self.memory.state();
-        Ok(state.is_some_and(|state| node::allows(&*state, node, read)))
+        Ok(node::allows(&*self.state().await?, node, read))
+    }
+
+    /// A cache that lags waits to catch up. Falling back on reviews would hand a fleet's reads to
+    /// kube-apiserver just when the control plane is overloaded.
+    async fn state(&self) -> Result<Box<dyn State>, Refusal> {
+        let waiting = tokio::time::timeout(LAG_PATIENCE, current_state(&*self.memory));
+        let refusal = |_| {
+            Refusal::RetryLater(
+                "the cache is too far behind the store to know the caller's rights".into(),
+            )
+        };
+        waiting.await.map_err(refusal)
     }
 
     async fn rbac_allows(&self, user: &User, read: &Attributes) -> Result<bool, Refusal> {
@@ -93,6 +107,7 @@ impl Rights {
                 return Ok(false);
             }
         }
+        drop(self.state().await?);
         // Each state is taken under the lock, so that the index is never ahead of it.
         let bindings = self.bindings.read();
         if let Some(state) = self.memory.state().filter(|state| bindings.is_at(&**state)) {

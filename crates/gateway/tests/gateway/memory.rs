@@ -81,6 +81,11 @@ impl Memory for FakeMemory {
         (!contents.is_filling).then(|| Box::new(contents) as _)
     }
 
+    async fn prove_fresh(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(!self.0.lock().is_filling, "it is filling");
+        Ok(())
+    }
+
     fn is_own_token(&self, token: &str) -> bool {
         token == "ours"
     }
