@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -271,6 +272,12 @@ impl Mirror {
     /// Whether the mirror holds the whole state of the store's present history.
     pub fn is_filled(&self) -> bool {
         self.barrier.lock().is_filled()
+    }
+
+    /// Whether it is filled, and has proven itself fresh within this long.
+    pub fn is_current_within(&self, limit: Duration) -> bool {
+        let barrier = self.barrier.lock();
+        barrier.is_filled() && duration_of(barrier.staleness()) <= limit
     }
 
     /// Whether its window follows the store's present history, with or without a state.

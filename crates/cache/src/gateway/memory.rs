@@ -1,6 +1,7 @@
 //! The cache as the gateway sees it: its reads, its kinds and its stored values.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use http::Response;
@@ -15,7 +16,7 @@ use tidemark_net::Peer;
 use crate::Cache;
 
 /// Rights are decided from the state, so this bounds how long a revoked one can go on working.
-const MAX_STALENESS_SECONDS: f64 = 2.0;
+const MAX_STALENESS: Duration = Duration::from_secs(2);
 
 /// Every kind that is built into Kubernetes, and these custom ones.
 pub fn catalog(root: &str, custom: &[Kind]) -> Result<Catalog, CatalogError> {
@@ -88,20 +89,20 @@ impl Memory for GatewayMemory {
     }
 
     async fn set_custom_kinds(&self, kinds: &[Kind]) -> anyhow::Result<()> {
-        catalog(&self.root, kinds)?;
-        anyhow::bail!("it cannot add a collection while it runs")
+        let catalog = catalog(&self.root, kinds)?;
+        self.cache.mirror.replace_catalog(catalog).await;
+        Ok(())
     }
 
     fn state(&self) -> Option<Box<dyn State>> {
         let mirror = &self.cache.mirror;
-        let report = mirror.report();
-        (report.filled && report.staleness_seconds <= MAX_STALENESS_SECONDS).then(|| {
-            Box::new(Stored {
-                view: mirror.history().view(),
-                catalog: mirror.catalog(),
-                root: self.root.clone(),
-            }) as _
-        })
+        let is_current = mirror.is_current_within(MAX_STALENESS);
+        let view = Some(mirror.history().view()).filter(|view| is_current && view.is_whole)?;
+        Some(Box::new(Stored {
+            view,
+            catalog: mirror.catalog(),
+            root: self.root.clone(),
+        }))
     }
 
     async fn prove_fresh(&self) -> anyhow::Result<()> {
@@ -168,9 +169,8 @@ impl State for Stored {
         }
         let range = KeyRange::prefix(&self.absolute(prefix));
         let topic = Topic::of_range(&range);
-        let events = view.events(after, view.revision());
-        let keys = events
-            .filter(|event| event.may_concern(topic))
+        let keys = view
+            .events_on(topic, after, view.revision())
             .map(|event| &event.record.key);
         Some(
             keys.filter(|key| range.contains(key))
