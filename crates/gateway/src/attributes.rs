@@ -150,7 +150,10 @@ impl Attributes {
             (true, Verb::Get) => !self.namespace.is_empty(),
             (true, _) => true,
             (false, Verb::Get) if self.plural == "namespaces" => self.namespace == self.name,
-            (false, _) => self.namespace.is_empty(),
+            // Some such kinds refuse a selector on the namespace, and others match it against "".
+            (false, _) => {
+                self.namespace.is_empty() && !self.field_selector.contains("metadata.namespace")
+            }
         }
     }
 }

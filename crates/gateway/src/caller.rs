@@ -46,7 +46,7 @@ impl Credential {
         let certified = match certificate {
             Certificate::Absent => Ok(None),
             Certificate::Untrusted(_) => Err(Refusal::Unauthorized),
-            Certificate::Trusted(der) => User::from_certificate(der),
+            Certificate::Trusted(der) => User::from_certificate(der).map(Some),
         };
         match (certified, bearer_token(headers)) {
             (Ok(Some(user)), _) => Ok(Self::Certified(user)),
@@ -64,8 +64,7 @@ fn bearer_token(headers: &HeaderMap) -> Option<&str> {
 }
 
 impl User {
-    /// A certificate with no common name is nobody's, and is ignored.
-    fn from_certificate(der: &[u8]) -> Result<Option<Self>, Refusal> {
+    fn from_certificate(der: &[u8]) -> Result<Self, Refusal> {
         let (_, certificate) = X509Certificate::from_der(der).or(Err(Refusal::Unauthorized))?;
         // A connection can outlast its certificate.
         if !certificate.validity().is_valid() {
@@ -79,9 +78,9 @@ impl User {
         };
         let subject = certificate.subject();
         let name = subject.iter_common_name().last().map(text).transpose()?;
-        let Some(name) = name.filter(|name| !name.is_empty()) else {
-            return Ok(None);
-        };
+        let name = name
+            .filter(|name| !name.is_empty())
+            .ok_or(Refusal::Unauthorized)?;
         let mut groups: Vec<_> =
             (subject.iter_organization().map(text)).collect::<Result<_, _>>()?;
         let is_classed =
@@ -95,11 +94,11 @@ impl User {
         for byte in digest(&SHA256, der).as_ref() {
             write!(credential_id, "{byte:02x}").expect("a string takes any write");
         }
-        Ok(Some(Self {
+        Ok(Self {
             name,
             uid: uid.map(text).transpose()?.unwrap_or_default(),
             groups,
             extra: [(CREDENTIAL_ID.into(), vec![credential_id])].into(),
-        }))
+        })
     }
 }

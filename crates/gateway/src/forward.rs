@@ -1,14 +1,18 @@
 //! Passes a request on to kube-apiserver as its caller, and streams the answer back.
 
+use std::error::Error;
 use std::sync::Arc;
 
 use axum::body::Body;
+use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONNECTION, HOST, UPGRADE, VIA};
 use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderValue, Request, Response, StatusCode, Version};
 use http_body::Body as _;
+use http_body_util::BodyExt;
 use hyper::body::Incoming;
+use hyper::client::conn::TrySendError;
 use hyper_util::rt::TokioIo;
 use tidemark_net::{Peer, Upgrade};
 
@@ -32,70 +36,90 @@ const HOP_BY_HOP: [&str; 10] = [
     "upgrade",
 ];
 
-/// A response, and the connection on which it occupies a stream until its body ends.
-pub type Forwarded = (Response<Body>, Arc<Connection>);
+/// A body of a known length up to this is kept, so that a write that kube-apiserver turned away
+/// unread can go to another. Most writes are far smaller.
+const MAX_KEPT_BYTES: u64 = 64 << 10;
 
-pub async fn forward(
-    servers: &ApiServers,
-    peer: &Peer,
-    caller: &Credential,
-    request: &Parts,
-    body: Body,
-) -> Result<Forwarded, Refusal> {
-    if request
-        .headers
-        .get_all(VIA)
-        .iter()
-        .any(|via| via == OUR_MARK)
-    {
-        return Err(Refusal::Loop);
-    }
-    let errand = Errand {
-        peer,
-        caller,
-        request,
-        lane: match caller {
-            Credential::Certified(_) => Lane::FrontProxy,
-            Credential::Bearer(_) | Credential::Anonymous => Lane::Bare,
-        },
-    };
-    let is_repeatable = request.method.is_safe() && body.is_end_stream() && !errand.is_upgrade();
-    let (mut body, mut why) = (body, String::new());
-    let order = Vec::from_iter(servers.in_turn());
-    // The first gets a second try, because its pooled connection may have closed just now.
-    for server in order.iter().chain(order.first()) {
-        (body, why) = match errand.attempt(server, body).await {
-            Ok(forwarded) => return Ok(forwarded),
-            Err(Failed {
-                why,
-                unsent: Some(body),
-            }) => (body, format!("{why:#}")),
-            Err(Failed { why, .. }) if is_repeatable => (Body::empty(), format!("{why:#}")),
-            Err(Failed { why, .. }) => {
-                let why = format!("kube-apiserver was lost during the request: {why:#}");
-                return Err(Refusal::OutcomeUnknown(why));
-            }
-        };
-    }
-    Err(Refusal::RetryLater(format!(
-        "cannot reach kube-apiserver: {why}"
-    )))
-}
+/// A response, and the shared connection on which it occupies a stream until its body ends.
+pub type Forwarded = (Response<Body>, Option<Arc<Connection>>);
 
-struct Errand<'a> {
-    peer: &'a Peer,
-    caller: &'a Credential,
-    request: &'a Parts,
-    lane: Lane,
+/// One request to pass on.
+pub struct Errand<'a> {
+    pub peer: &'a Peer,
+    pub caller: &'a Credential,
+    pub request: &'a Parts,
+    /// Whether it is a watch whose token kube-apiserver has accepted a moment ago.
+    pub is_known_watch: bool,
 }
 
 struct Failed {
     why: anyhow::Error,
-    /// The request's body, if the server cannot have seen the request.
-    unsent: Option<Body>,
+    progress: Progress,
+}
+
+/// How far a failed request had come.
+enum Progress {
+    /// It never left, and this is its body.
+    Unsent(Body),
+    /// The server said that it would not act on it.
+    TurnedAway,
+    Unknown,
 }
 
 impl Errand<'_> {
+    pub async fn forward(
+        &self,
+        servers: &ApiServers,
+        mut body: Body,
+    ) -> Result<Forwarded, Refusal> {
+        if self
+            .request
+            .headers
+            .get_all(VIA)
+            .iter()
+            .any(|via| via == OUR_MARK)
+        {
+            return Err(Refusal::Loop);
+        }
+        let mut kept = body.is_end_stream().then(Bytes::new);
+        let is_small = body
+            .size_hint()
+            .exact()
+            .is_some_and(|length| length <= MAX_KEPT_BYTES);
+        if kept.is_none() && is_small && self.shared_lane().is_some() {
+            let whole = body
+                .collect()
+                .await
+                .or(Err(Refusal::BrokenBody))?
+                .to_bytes();
+            (body, kept) = (whole.clone().into(), Some(whole));
+        }
+        let is_repeatable = self.request.method.is_safe() && !self.is_upgrade();
+        let mut failure = String::new();
+        let order = Vec::from_iter(servers.in_turn());
+        // The first gets a second try, because its pooled connection may have closed just now.
+        for server in order.iter().chain(order.first()) {
+            let Failed { why, progress } = match self.attempt(server, body).await {
+                Ok(forwarded) => return Ok(forwarded),
+                Err(failed) => failed,
+            };
+            failure = format!("{why:#}");
+            body = match (progress, &kept) {
+                (Progress::Unsent(body), _) => body,
+                (Progress::TurnedAway, Some(kept)) => kept.clone().into(),
+                (Progress::TurnedAway, None) => break,
+                (Progress::Unknown, Some(kept)) if is_repeatable => kept.clone().into(),
+                (Progress::Unknown, _) => {
+                    let why = format!("kube-apiserver was lost during the request: {failure}");
+                    return Err(Refusal::OutcomeUnknown(why));
+                }
+            };
+        }
+        Err(Refusal::RetryLater(format!(
+            "cannot reach kube-apiserver: {failure}"
+        )))
+    }
+
     fn is_upgrade(&self) -> bool {
         let headers = &self.request.headers;
         self.request.version == Version::HTTP_11
@@ -103,46 +127,66 @@ impl Errand<'_> {
             && connection_options(headers).any(|option| option.eq_ignore_ascii_case("upgrade"))
     }
 
-    async fn attempt(&self, server: &Server, body: Body) -> Result<Forwarded, Failed> {
-        let preparing = async {
-            let connection = server.connection(self.lane).await?;
-            let head = self.head(server, &connection)?;
-            let own_connection = match self.is_upgrade() {
-                true => Some(Box::pin(server.dial_for_upgrade(self.lane, &connection)).await?),
-                false => None,
-            };
-            anyhow::Ok((connection, head, own_connection))
-        };
-        let (connection, head, own_connection) = match preparing.await {
-            Ok(prepared) => prepared,
-            Err(why) => {
-                return Err(Failed {
-                    why,
-                    unsent: Some(body),
-                });
-            }
-        };
-        let request = head.map(|()| body);
-        let sent = match own_connection {
-            Some(mut sender) => sender.try_send_request(request).await,
-            None => connection.sender.clone().try_send_request(request).await,
-        };
-        match sent {
-            Ok(response) => Ok((relay(response), connection)),
-            Err(mut error) => {
-                // Otherwise the fault lies with the caller's own body.
-                if !error.error().is_user() {
-                    server.retire(self.lane, &connection);
-                }
-                Err(Failed {
-                    unsent: error.take_message().map(Request::into_body),
-                    why: error.into_error().into(),
-                })
-            }
+    /// The lane of the HTTP/2 connections that this caller may share. kube-apiserver closes one on
+    /// which a caller turns out to be unauthenticated, so a stranger could disturb all the others.
+    fn shared_lane(&self) -> Option<Lane> {
+        match self.caller {
+            Credential::Certified(_) => Some(Lane::FrontProxy),
+            Credential::Bearer(_) if self.is_known_watch => Some(Lane::Bare),
+            Credential::Bearer(_) | Credential::Anonymous => None,
         }
     }
 
-    fn head(&self, server: &Server, connection: &Connection) -> anyhow::Result<Request<()>> {
+    async fn attempt(&self, server: &Server, body: Body) -> Result<Forwarded, Failed> {
+        let preparing = async {
+            let shared = match self.shared_lane() {
+                Some(lane) => Some(server.connection(lane).await?),
+                None => None,
+            };
+            let unshared = match shared.is_none() || self.is_upgrade() {
+                true => {
+                    let turn = server.unshared_turns.acquire().await?;
+                    Some((server.unshared_connection(shared.as_deref()).await?, turn))
+                }
+                false => None,
+            };
+            let head = self.head(server, shared.as_deref(), unshared.is_some())?;
+            anyhow::Ok((head, shared, unshared))
+        };
+        let (request, shared, unshared) = match preparing.await {
+            Ok((head, shared, unshared)) => (head.map(|()| body), shared, unshared),
+            Err(why) => {
+                return Err(Failed {
+                    why,
+                    progress: Progress::Unsent(body),
+                });
+            }
+        };
+        if let Some((mut sender, _turn)) = unshared {
+            let response = sender.try_send_request(request).await?;
+            if shared.is_none() {
+                server.recycle(sender);
+            }
+            return Ok((relay(response), None));
+        }
+        let shared = shared.expect("there is one connection or the other");
+        let sent = shared.sender.clone().try_send_request(request).await;
+        // Otherwise the fault lies with the caller's own body.
+        if sent
+            .as_ref()
+            .is_err_and(|failure| !failure.error().is_user())
+        {
+            server.retire(&shared);
+        }
+        Ok((relay(sent?), Some(shared)))
+    }
+
+    fn head(
+        &self,
+        server: &Server,
+        shared: Option<&Connection>,
+        is_http1: bool,
+    ) -> anyhow::Result<Request<()>> {
         let mut headers = self.request.headers.clone();
         remove_hop_by_hop(&mut headers);
         remove_headers(&mut headers, |name| name.starts_with(USUAL_PREFIX));
@@ -157,7 +201,7 @@ impl Errand<'_> {
         // The identity comes last, so that nothing that the caller sent can remove a part of it.
         if let Credential::Certified(user) = self.caller {
             headers.remove(AUTHORIZATION);
-            let names = connection.identity_headers.as_ref();
+            let names = shared.and_then(|shared| shared.identity_headers.as_ref());
             names
                 .expect("it is the front proxy's lane")
                 .write(user, &mut headers)?;
@@ -167,9 +211,11 @@ impl Errand<'_> {
         let path = path.unwrap_or(PathAndQuery::from_static("/"));
         let mut head = Request::new(());
         if self.is_upgrade() {
-            headers.insert(HOST, server.authority.as_str().try_into()?);
             headers.insert(CONNECTION, HeaderValue::from_static("Upgrade"));
             headers.insert(UPGRADE, self.request.headers[UPGRADE].clone());
+        }
+        if is_http1 {
+            headers.insert(HOST, server.authority.as_str().try_into()?);
             *head.uri_mut() = path.into();
         } else {
             *head.uri_mut() = server.uri(path);
@@ -177,6 +223,30 @@ impl Errand<'_> {
         *head.method_mut() = self.request.method.clone();
         *head.headers_mut() = headers;
         Ok(head)
+    }
+}
+
+impl From<TrySendError<Request<Body>>> for Failed {
+    fn from(mut failure: TrySendError<Request<Body>>) -> Self {
+        // A graceful GOAWAY fails only the streams that came after the last one that it names.
+        let is_refusal = |cause: &h2::Error| match cause.reason() {
+            Some(h2::Reason::NO_ERROR) => cause.is_go_away() && cause.is_remote(),
+            reason => reason == Some(h2::Reason::REFUSED_STREAM),
+        };
+        let cause = failure
+            .error()
+            .source()
+            .and_then(|cause| cause.downcast_ref());
+        let is_turned_away = cause.is_some_and(is_refusal);
+        let progress = match failure.take_message() {
+            Some(request) => Progress::Unsent(request.into_body()),
+            None if is_turned_away => Progress::TurnedAway,
+            None => Progress::Unknown,
+        };
+        Self {
+            why: failure.into_error().into(),
+            progress,
+        }
     }
 }
 

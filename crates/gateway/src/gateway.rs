@@ -17,7 +17,7 @@ use crate::attributes::{Attributes, Verb, continue_token, wants_table};
 use crate::audit::AuditLog;
 use crate::body::Followed;
 use crate::caller::Credential;
-use crate::forward::forward;
+use crate::forward::Errand;
 use crate::kinds::{KindReport, Route, Routes, Way};
 use crate::memory::SharedMemory;
 use crate::metrics::{Exporter, Metrics};
@@ -176,10 +176,18 @@ impl Gateway {
             Outcome::Answered(response) => return Ok(response),
             Outcome::PassOn { why, until } => (why, until),
         };
-        let passing = forward(&self.servers, peer, &caller, request, body);
-        let (response, stream) = Box::pin(passing).await?;
-        self.metrics.count_request(Way::PassedOn.as_str(), why);
         let verb = read.map_or(Verb::Get, |read| read.verb);
+        // A fleet's watches are worth a review, which lets them share connections.
+        let is_known_watch =
+            verb == Verb::Watch && matches!(self.rights.authenticate(&caller).await, Ok(Some(_)));
+        let errand = Errand {
+            peer,
+            caller: &caller,
+            request,
+            is_known_watch,
+        };
+        let (response, stream) = Box::pin(errand.forward(&self.servers, body)).await?;
+        self.metrics.count_request(Way::PassedOn.as_str(), why);
         let connection = peer.connection.clone();
         let end_of_watch = async move {
             let moved = until.map(|until| until.child_token()).unwrap_or_default();

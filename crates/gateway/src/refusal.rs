@@ -18,6 +18,8 @@ pub enum Refusal {
     RetryLater(String),
     /// kube-apiserver may have acted on the request, so it must not be repeated blindly.
     OutcomeUnknown(String),
+    /// The caller's own body broke off.
+    BrokenBody,
     /// The request came back to a cache that had passed it on.
     Loop,
 }
@@ -38,6 +40,11 @@ impl From<Refusal> for Response<Body> {
             ),
             Refusal::RetryLater(why) => (StatusCode::TOO_MANY_REQUESTS, "TooManyRequests", &**why),
             Refusal::OutcomeUnknown(why) => (StatusCode::BAD_GATEWAY, "InternalError", &**why),
+            Refusal::BrokenBody => (
+                StatusCode::BAD_REQUEST,
+                "BadRequest",
+                "the body of the request ended early",
+            ),
             Refusal::Loop => (
                 StatusCode::LOOP_DETECTED,
                 "InternalError",

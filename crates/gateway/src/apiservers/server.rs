@@ -19,6 +19,7 @@ use rustls::pki_types::ServerName;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tidemark_net::{Io, Security};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 
@@ -30,6 +31,11 @@ pub const JSON: &str = "application/json";
 const STREAMS_PER_CONNECTION: usize = 90;
 /// The most that is held here for a caller who does not read.
 const STREAM_WINDOW_BYTES: u32 = 1 << 20;
+/// Above the 600 requests that kube-apiserver works on at once by default.
+const MAX_UNANSWERED: usize = 1024;
+const MAX_IDLE: usize = 64;
+/// kube-apiserver closes an idle connection after 90 s, which must not meet a write on its way.
+const IDLE_LIFETIME: Duration = Duration::from_secs(60);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For each of the cache's own requests.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -46,7 +52,14 @@ pub struct Server {
     credentials: Arc<ArcSwap<Credentials>>,
     /// By lane.
     pools: [Pool; 3],
+    /// HTTP/1.1 connections with no certificate, each with the time since which it is unused.
+    idle: Arc<Mutex<Vec<IdleConnection>>>,
+    /// For requests over HTTP/1.1 that have no response yet. Callers need no credentials to make
+    /// those, and each takes a file descriptor.
+    pub unshared_turns: Semaphore,
 }
+
+type IdleConnection = (http1::SendRequest<Body>, Instant);
 
 #[derive(Default)]
 struct Pool {
@@ -61,6 +74,7 @@ pub struct Connection {
     pub sender: http2::SendRequest<Body>,
     /// On the front proxy's lane, the headers that this server was seen to honour.
     pub identity_headers: Option<IdentityHeaders>,
+    lane: Lane,
     credentials: Arc<Credentials>,
 }
 
@@ -135,6 +149,8 @@ impl Server {
             security,
             credentials,
             pools: Default::default(),
+            idle: Arc::default(),
+            unshared_turns: Semaphore::new(MAX_UNANSWERED),
         })
     }
 
@@ -208,8 +224,8 @@ impl Server {
     }
 
     /// Lets no new request use a connection on which one has failed.
-    pub fn retire(&self, lane: Lane, failed: &Arc<Connection>) {
-        let mut connections = self.pools[lane as usize].connections.lock();
+    pub fn retire(&self, failed: &Arc<Connection>) {
+        let mut connections = self.pools[failed.lane as usize].connections.lock();
         connections.retain(|connection| !Arc::ptr_eq(connection, failed));
     }
 
@@ -235,22 +251,57 @@ impl Server {
         Ok(Arc::new(Connection {
             sender,
             identity_headers,
+            lane,
             credentials,
         }))
     }
 
-    /// An HTTP/1.1 connection for one request that may switch protocols. It shows the same
-    /// certificate as `like`, whose identity headers therefore hold for it.
-    pub async fn dial_for_upgrade(
+    /// An HTTP/1.1 connection, which carries one request at a time. With `like`, it shows the same
+    /// certificate as that connection, whose identity headers therefore hold for it.
+    pub async fn unshared_connection(
         &self,
-        lane: Lane,
-        like: &Connection,
+        like: Option<&Connection>,
     ) -> anyhow::Result<http1::SendRequest<Body>> {
-        let opening = self.open(&like.credentials, lane, b"http/1.1");
-        let stream = timeout(CONNECT_TIMEOUT, opening).await??;
+        let (lane, credentials) = match like {
+            Some(like) => (like.lane, like.credentials.clone()),
+            None => (Lane::Bare, self.credentials.load_full()),
+        };
+        if lane == Lane::Bare
+            && let Some(sender) = self.idle_connection()
+        {
+            return Ok(sender);
+        }
+        let opening = timeout(
+            CONNECT_TIMEOUT,
+            Box::pin(self.open(&credentials, lane, b"http/1.1")),
+        );
+        let stream = opening
+            .await
+            .with_context(|| format!("{} does not answer", self.url))
+            .flatten();
+        let stream = stream.inspect_err(|_| self.is_ready.store(false, Relaxed))?;
         let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
         tokio::spawn(driver.with_upgrades());
         Ok(sender)
+    }
+
+    fn idle_connection(&self) -> Option<http1::SendRequest<Body>> {
+        let mut idle = self.idle.lock();
+        idle.retain(|(sender, since)| sender.is_ready() && since.elapsed() < IDLE_LIFETIME);
+        idle.pop().map(|(sender, _)| sender)
+    }
+
+    /// Takes back an HTTP/1.1 connection with no certificate, once its response has been read.
+    pub fn recycle(&self, mut sender: http1::SendRequest<Body>) {
+        let idle = self.idle.clone();
+        tokio::spawn(async move {
+            if sender.ready().await.is_ok() {
+                let mut idle = idle.lock();
+                if idle.len() < MAX_IDLE {
+                    idle.push((sender, Instant::now()));
+                }
+            }
+        });
     }
 
     async fn open(

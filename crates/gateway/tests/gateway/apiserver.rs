@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::Request;
 use http::request::Parts;
-use http::{HeaderMap, Response, StatusCode};
+use http::{HeaderMap, Response, StatusCode, Version};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -36,6 +36,7 @@ pub struct Seen {
     pub uri: String,
     /// The name in the connection's certificate.
     pub certificate: Option<String>,
+    pub version: Version,
     pub headers: HeaderMap,
 }
 
@@ -76,6 +77,7 @@ async fn answer(script: &Mutex<Script>, request: Request) -> Response<Body> {
     script.lock().seen.push(Seen {
         uri: request.uri.path_and_query().unwrap().to_string(),
         certificate: has_certificate.then(|| peer.caller.name().to_owned()),
+        version: request.version,
         headers: request.headers.clone(),
     });
     match request.uri.path() {

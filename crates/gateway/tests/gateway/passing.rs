@@ -5,7 +5,7 @@ use std::convert::Infallible;
 
 use axum::body::Body;
 use futures::StreamExt;
-use http::Request;
+use http::{Request, Version};
 use tidemark_net::{Peer, Security, serve};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_util::sync::CancellationToken;
@@ -46,6 +46,8 @@ async fn tokens_and_anonymous_callers_never_travel_with_a_certificate_of_ours() 
     assert!(!anonymous.headers.contains_key("authorization"));
     for seen in [bearer, anonymous] {
         assert_eq!(seen.certificate, None);
+        // kube-apiserver would close a shared HTTP/2 connection on a caller that it does not know.
+        assert_eq!(seen.version, Version::HTTP_11);
         assert!(!seen.headers.contains_key("x-remote-user"));
     }
 }
@@ -107,16 +109,16 @@ async fn requests_spread_over_the_servers_and_leave_a_dead_one() {
 #[tokio::test]
 async fn bodies_are_streamed_both_ways_on_more_streams_than_one_connection_takes() {
     let world = World::new(1);
-    let gateway = world.start();
+    let (gateway, callers) = (world.start(), [world.certified("ann"), uncertified()]);
     let mut open = Vec::new();
-    for _ in 0..200 {
+    for caller in callers.iter().cycle().take(240) {
         let endless =
             futures::stream::iter([Ok::<_, Infallible>("first")]).chain(futures::stream::pending());
         let request = Request::post("/echo")
             .body(Body::from_stream(endless))
             .unwrap();
         let mut echo = gateway
-            .respond(&uncertified(), request)
+            .respond(caller, request)
             .await
             .into_body()
             .into_data_stream();
