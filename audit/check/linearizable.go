@@ -45,8 +45,8 @@ func contents(items []Item, key Key) *register {
 }
 
 // checkLinearizable has porcupine search for an order of the requests on each key. It uses the witnesses only to
-// learn which writes of unknown outcome took effect. Order across keys is checkFresh's job. Leased keys are left
-// out, since they also change with no request.
+// learn which writes of unknown outcome took effect. Order across keys is checkFresh's job. Leased keys and
+// Advance are left out, since they also change with no request.
 func (c *checker) checkLinearizable(writes []Write) {
 	byKey := make([][]porcupine.Operation, Everything.Len())
 	add := func(e Exchange, key Key, a *access) {
@@ -63,7 +63,7 @@ func (c *checker) checkLinearizable(writes []Write) {
 		}
 	}
 	for key, operations := range byKey {
-		if Leased.Has(Key(key)) || len(operations) == 0 {
+		if Leased.Has(Key(key)) || Key(key) == Advance || len(operations) == 0 {
 			continue
 		}
 		switch porcupine.CheckOperationsTimeout(registerModel, operations, time.Minute) {

@@ -94,6 +94,10 @@ func (c *checker) checkResumePoints(w *Watch) {
 			}
 		}
 	}
+	// A client may have only part of a revision that held several events for it, so an HTTP watch cannot start there.
+	if w.HTTP && len(w.Messages) == 0 && w.Return == 0 && len(c.eventsAt(w, w.After)) > 1 {
+		return
+	}
 	if seen, known := c.seen[reached+1]; w.TooOld > 0 && c.record.Resumable > 0 && (!known || w.TooOld-seen < c.record.Resumable) {
 		c.fail(Resumes, "watch %+v of %+v was too old at %v, for revision %d of %v", w.Exchange, w.Filter, w.TooOld, reached+1, seen)
 	}

@@ -69,7 +69,7 @@ func (c *checker) checkWrites() (effective []Write) {
 		}
 	}
 	for revision := c.base + 1; revision <= c.head; revision++ {
-		if explained[revision] || c.checkLeaseEnd(revision, leases) {
+		if explained[revision] || c.isAdvance(revision) || c.checkLeaseEnd(revision, leases) {
 			continue
 		}
 		i := slices.IndexFunc(unknown, func(w Write) bool {
@@ -107,6 +107,12 @@ func (c *checker) checkAcknowledged(w Write, explained map[int64]bool) {
 	} else if want.Succeeded != w.Succeeded || !slices.EqualFunc(want.Results, w.Results, slices.Equal) {
 		c.fail(Snapshot, "a write was answered %+v, not %+v", w, want)
 	}
+}
+
+// isAdvance tells whether the revision is a cache's put of Advance, and nothing else.
+func (h *history) isAdvance(revision int64) bool {
+	_, changes := h.apply(Write{Then: []Op{{Verb: Put, Span: Advance.Span(), Value: Blank}}}, revision-1)
+	return slices.Equal(changes, h.changes[revision])
 }
 
 // attached gives the deletions that would end a lease just after a revision.

@@ -77,6 +77,8 @@ func (r *run) item(kv *mvccpb.KeyValue) Item {
 		if item.Value = Value(number); !bytes.Equal(kv.Value, item.Value.Bytes(key)) {
 			item.Value = Garbled
 		}
+	} else if key == Advance && kv.Version > 0 {
+		item.Value = Blank
 	}
 	return item
 }

@@ -103,6 +103,10 @@ var Faults = []Fault{
 	{"a recent position is called too old", check.Resumes, inPut(func(r *Record, w *Write) {
 		r.Resumable, r.Watches = time.Minute, append(r.Watches, Watch{After: w.Revision - 1, TooOld: w.Return})
 	})},
+	{"the same over HTTP, after a revision with one event", check.Resumes, inPut(func(r *Record, w *Write) {
+		refused := Watch{Exchange: Exchange{HTTP: true}, Filter: Filter{Span: Pods}, After: w.Revision, TooOld: w.Return}
+		r.Resumable, r.Watches = time.Minute, append(r.Watches, refused)
+	})},
 	{"an acknowledged write is lost", check.Durable, inPut(func(r *Record, w *Write) {
 		lost := *w
 		lost.Then = []Op{{Verb: Put, Span: w.Then[0].Span, Value: 1 << 40}}

@@ -7,14 +7,16 @@ import (
 	"strings"
 )
 
-// Key is a position in the sorted list of every key that the clients use.
+// Key is a position in the sorted list of every key that the clients use, and Advance.
 type Key int32
 
 // Span is the keys from From up to, but not including, To.
 type Span struct{ From, To Key }
 
+const advanceKey = "tidemark_advance_key"
+
 var names = func() []string {
-	var all []string
+	all := []string{advanceKey}
 	for prefix, count := range map[string]int{
 		"/outside/": 8, "/registry/configmaps/quiet/": 4, "/registry/pods/bulk/": 160, "/registry/pods/leased/": 24,
 		"/registry/pods/ns0/": 30, "/registry/pods/ns1/": 30, "/registry/pods/ns2/": 30, "/registry/pods/ns3/": 30,
@@ -29,7 +31,7 @@ var names = func() []string {
 
 // The regions of the key space.
 var (
-	Everything = Under("/")
+	Everything = Under("")
 	Outside    = Under("/outside/") // Not cached, so a cache passes it on.
 	Quiet      = Under("/registry/configmaps/")
 	Pods       = Under("/registry/pods/")
@@ -37,6 +39,9 @@ var (
 	Leased     = Under("/registry/pods/leased/")
 	Hot        = Under("/registry/pods/ns")
 )
+
+// Advance is the key that a cache writes, with no value, to make a revision from which any watch can resume.
+var Advance = Under(advanceKey).From
 
 // Under gives the keys that start with prefix.
 func Under(prefix string) Span {
@@ -78,6 +83,9 @@ type Value int64
 
 // Garbled stands for bytes that no client wrote under that key.
 const Garbled Value = -1
+
+// Blank is the value of Advance.
+const Blank Value = -2
 
 func (v Value) mixed() uint64 { return uint64(v) * 0x9e3779b97f4a7c15 >> 32 }
 

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-const format = 1
+const format = 2
 
 // Record is one run, starting from an empty store at revision Base.
 type Record struct {
