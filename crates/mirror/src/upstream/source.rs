@@ -96,6 +96,11 @@ impl Source {
 
     /// Leaves the member for another. `task` completes the sentence "cannot ...".
     pub async fn move_on(&mut self, task: &str, failure: &anyhow::Error) {
+        // Over TLS, etcd accepts a streaming call that it lacks, and refuses it only in the trailers.
+        let code = failure.downcast_ref().map(Status::code);
+        if code == Some(Code::Unimplemented) && !std::mem::replace(&mut self.is_plain, true) {
+            return;
+        }
         self.failures.note(task, &self.member.url, failure);
         (self.channel, self.is_plain) = (None, false);
         tokio::time::sleep(RETRY_PAUSE).await;
