@@ -26,8 +26,8 @@ func main() {
 		log.Fatal("usage: compat/bench informers|nodes [flags]   (-h after either lists its flags)")
 	}
 	// client-go spaces a process's error reports 1 ms apart, which would couple informers that are meant to be strangers.
-	utilruntime.ErrorHandlers = nil
-	klog.SetLogger(logr.Discard())
+	// Its first handler logs, and its second waits.
+	utilruntime.ErrorHandlers = utilruntime.ErrorHandlers[:1]
 	var figures table
 	commands[os.Args[1]](os.Args[2:], &figures)
 	figures.print()
@@ -38,6 +38,7 @@ type workload struct {
 	fleet.Population
 	writesPerSecond float64
 	release         harness.Release
+	verbose         bool
 }
 
 func (w *workload) define(flags *flag.FlagSet, nodes, pods int) {
@@ -45,12 +46,16 @@ func (w *workload) define(flags *flag.FlagSet, nodes, pods int) {
 	flags.IntVar(&w.Nodes, "nodes", nodes, "nodes, each with an agent on a connection of its own")
 	flags.IntVar(&w.Pods, "pods", pods, "pods of about 5 KB as JSON; at least one for each node")
 	flags.Float64Var(&w.writesPerSecond, "writes", 300, "writes of pods a second")
+	flags.BoolVar(&w.verbose, "v", false, "print client-go's log, which says why an informer backs off or lists again")
 	choice(flags, (*string)(&w.release), "kubernetes", "kube-apiserver's release", string(harness.Newest), string(harness.Oldest))
 }
 
 // parse reads the flags, and refuses a workload that cannot run.
 func (w *workload) parse(flags *flag.FlagSet, args []string) {
 	_ = flags.Parse(args)
+	if !w.verbose {
+		klog.SetLogger(logr.Discard())
+	}
 	if flags.NArg() > 0 {
 		log.Fatalf("unexpected argument %q", flags.Arg(0))
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +17,7 @@ import (
 	storagev1 "k8s.io/api/storage/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
+	utilnet "k8s.io/apimachinery/pkg/util/net"
 	"k8s.io/client-go/kubernetes"
 
 	"tidemark/compat/internal/fleet"
@@ -82,6 +84,7 @@ func (s *storm) kubelets(plane *harness.ControlPlane, held map[string]*collectio
 			starts.Go(func() error {
 				config := plane.Config(s.servers[0].HTTP, certificates[node])
 				config.Dial = s.dial
+				config.Wrap(dialOnce)
 				api, name := kubelet.NewClient(fleet.Observed(config)), fleet.NodeName(node)
 				// Pod N runs on node N.
 				configMaps, secrets := s.Mounts(node)
@@ -100,6 +103,17 @@ func (s *storm) kubelets(plane *harness.ControlPlane, held map[string]*collectio
 		}
 		_ = starts.Wait()
 		return clients{"nodes": all}
+	}
+}
+
+// dialOnce makes a client's requests wait for one connection. Go would dial for each request that finds
+// none, and keep only the first to arrive, but one process cannot hold ten sockets for each of 5,000 nodes.
+func dialOnce(outermost http.RoundTripper) http.RoundTripper {
+	for inner := outermost; ; inner = inner.(utilnet.RoundTripperWrapper).WrappedRoundTripper() {
+		if transport, innermost := inner.(*http.Transport); innermost {
+			transport.MaxConnsPerHost = 1
+			return outermost
+		}
 	}
 }
 
