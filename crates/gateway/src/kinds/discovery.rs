@@ -67,9 +67,13 @@ fn obstacle(kind: &Kind, document: &Value) -> Option<Reason> {
     {
         return Some(Reason::Converted);
     }
-    // A new claim is stored with no phase, so a comparison of the older ones would mislead.
-    (kind.resource() == "persistentvolumeclaims")
-        .then_some(Reason::ChangedOnRead("gives a new claim its phase"))
+    match &*kind.resource() {
+        // A new claim is stored with no phase, so a comparison of the older ones would mislead.
+        "persistentvolumeclaims" => Some(Reason::ChangedOnRead("gives a new claim its phase")),
+        // The cache would answer in JSON those who prefer protobuf, which a comparison cannot see.
+        "apiservices.apiregistration.k8s.io" => Some(Reason::Converted),
+        _ => None,
+    }
 }
 
 fn storage_version_hash(kind: &Kind, version: &str) -> String {
