@@ -134,7 +134,7 @@ impl Selection {
         loop {
             group.clear();
             group.extend(candidates.by_ref().take(TESTED_TOGETHER));
-            if self.filter.is_some() {
+            if self.filter.as_ref().is_some_and(Selector::reads_strings) {
                 Decoded::prefetch(group.iter().flatten().flat_map(|record| &record.note));
             }
             let wants_more = group.iter().all(|record| {

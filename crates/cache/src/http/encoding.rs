@@ -16,15 +16,13 @@ use crate::http::transfers::OpenTransfer;
 
 /// Deflate, with no name, time or operating system.
 const GZIP_HEADER: &[u8] = &[0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
-/// A few live events go out as they are. A backlog is worth compressing.
-const MIN_BACKLOG_BYTES: usize = 48 << 10;
 const EMPTY_FINAL_BLOCK: [u8; 2] = [3, 0];
 
 /// The next part of an answer.
 pub enum Piece {
     /// Part of a list or an initial state.
     Own(Vec<u8>),
-    /// Changes, which somebody is waiting for.
+    /// A few changes, which somebody is waiting for. They are not worth compressing.
     Live(Vec<u8>),
     /// Compressed if, and only if, the answer is gzipped.
     Shared(Arc<Block>),
@@ -81,13 +79,13 @@ fn gzip_member(pieces: impl Stream<Item = Piece>) -> impl Stream<Item = Bytes> {
         let mut length = 0;
         for await piece in pieces {
             let block = match piece {
-                Piece::Live(bytes) if bytes.len() < MIN_BACKLOG_BYTES => {
+                Piece::Live(bytes) => {
                     checksum.update(&bytes);
                     length += bytes.len();
                     yield stored_blocks(&bytes);
                     continue;
                 }
-                Piece::Own(bytes) | Piece::Live(bytes) => Arc::new(Block::compress(&bytes)),
+                Piece::Own(bytes) => Arc::new(Block::compress(&bytes)),
                 Piece::Shared(block) => block,
             };
             let (its_checksum, its_length) = block.inflated.as_ref().expect("it is compressed");

@@ -108,13 +108,12 @@ impl HttpApi {
     }
 }
 
-/// Starts `work` at once, off the threads that deliver events.
+/// Starts `work` at once, off the threads that deliver events. It runs even if nobody waits for it.
 fn on_other_cores<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> impl Future<Output = T> {
-    let (finish, finished) = tokio::sync::oneshot::channel();
-    rayon::spawn_fifo(move || _ = finish.send(work()));
-    async { finished.await.expect("the work does not panic") }
+    let task = tidemark_net::threads::pool().spawn(async { work() });
+    async { task.await.expect("the work does not panic") }
 }
 
 fn response(content_type: &'static str, body: impl Into<Body>) -> Response<Body> {

@@ -9,7 +9,7 @@ use tidemark_mirror::Record;
 use tidemark_mirror::selection::{SCAN_STEP, Selection};
 
 use super::Call;
-use super::blocks::{self, Style};
+use super::blocks;
 use super::encoding::Piece;
 use crate::http::admission::{Overloaded, Permit};
 
@@ -114,13 +114,11 @@ impl Objects {
             let first = selection.take_one().await;
             if is_shared {
                 yield Piece::Own(std::mem::take(&mut out));
-                let style = Style { framing, format, is_deflated: is_gzipped };
                 let first = first.map(|first| {
-                    let style = Style { framing: framing.first(), ..style };
-                    blocks::find_or_make(&api, &[&first], &renderer, style)
+                    blocks::find_or_make(&api, &[(&first, framing.first())], &renderer, is_gzipped)
                 });
-                let first = futures::stream::iter(first).buffered(1);
-                for await block in first.chain(blocks::of(&api, selection, renderer, style)) {
+                let rest = blocks::of(&api, selection, renderer, framing, is_gzipped);
+                for await block in futures::stream::iter(first).buffered(1).chain(rest) {
                     permit.pay(block.bytes.len()).await;
                     yield Piece::Shared(block);
                     tokio::task::coop::consume_budget().await;
@@ -174,7 +172,12 @@ impl Framing {
             Self::Change(_, revision) => revision,
             _ => record.mod_revision,
         };
-        let (object, now) = (stored(record, revision), unix_time());
+        let object = stored(record, revision);
+        let now = if renderer.format().is_table() {
+            unix_time()
+        } else {
+            0
+        };
         let written = match self {
             Self::FirstItem => renderer.list_item(out, object, true, now),
             Self::Item => renderer.list_item(out, object, false, now),

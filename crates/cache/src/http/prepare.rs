@@ -6,15 +6,16 @@
 
 use std::sync::Arc;
 
-use rayon::prelude::*;
+use futures::future::try_join_all;
 use tidemark_kube::{Renderer, Status};
 use tidemark_mirror::Record;
 use tidemark_mirror::selection::{SCAN_STEP, Selection};
 
 use super::objects::stored;
+use super::on_other_cores;
 
-/// Converting this many takes about a millisecond. More are left to the threads for heavy work.
-const MAX_CONVERTED_IN_PLACE: usize = 64;
+/// Converting this many takes about a millisecond. More are spread over other cores.
+const CONVERTED_TOGETHER: usize = 64;
 
 /// Makes sure that `renderer` can write every match of `selection`, and returns the `item_bytes` of
 /// their list. It may leave `renderer` with the client's second choice of encoding.
@@ -30,11 +31,15 @@ pub async fn all(selection: &Selection, renderer: &mut Renderer) -> Result<usize
 /// The same for a few records.
 pub fn few(records: &[Arc<Record>], renderer: &mut Renderer) -> Result<usize, Status> {
     loop {
-        match records.iter().map(|record| one(renderer, record)).sum() {
+        match total(records, renderer) {
             Err(_) if renderer.fall_back() => {}
             outcome => return outcome,
         }
     }
+}
+
+fn total(records: &[Arc<Record>], renderer: &Renderer) -> Result<usize, Status> {
+    records.iter().map(|record| one(renderer, record)).sum()
 }
 
 fn one(renderer: &Renderer, record: &Record) -> Result<usize, Status> {
@@ -72,10 +77,12 @@ async fn in_one_encoding(selection: &Selection, renderer: &Renderer) -> Result<u
 }
 
 async fn convert(records: Vec<Arc<Record>>, renderer: &Renderer) -> Result<usize, Status> {
-    if records.len() <= MAX_CONVERTED_IN_PLACE {
-        return records.iter().map(|record| one(renderer, record)).sum();
+    if records.len() <= CONVERTED_TOGETHER {
+        return total(&records, renderer);
     }
-    let renderer = renderer.clone();
-    let convert = move || records.par_iter().map(|it| one(&renderer, it)).sum();
-    super::on_other_cores(convert).await
+    let jobs = records.chunks(CONVERTED_TOGETHER).map(|records| {
+        let (records, renderer) = (records.to_vec(), renderer.clone());
+        on_other_cores(move || total(&records, &renderer))
+    });
+    Ok(try_join_all(jobs).await?.into_iter().sum())
 }

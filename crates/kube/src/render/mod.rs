@@ -109,6 +109,11 @@ impl Renderer {
         self.has_fallback
     }
 
+    /// Whose objects it writes.
+    pub fn collection(&self) -> &Collection {
+        &self.collection
+    }
+
     /// What it writes.
     pub fn format(&self) -> Format {
         self.format

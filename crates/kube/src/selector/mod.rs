@@ -11,7 +11,7 @@ use self::labels::LabelRequirement;
 use self::shards::Shards;
 pub(crate) use self::shards::shard_hash;
 use crate::collection::{Collection, FieldId};
-use crate::decoded::{Decoded, Term};
+use crate::decoded::{Decoded, Term, TermKind};
 use crate::status::Status;
 
 /// The longest label selector, and the longest field selector.
@@ -170,6 +170,11 @@ impl Selector {
                 )
             })
             .chain(self.labels.iter().filter_map(LabelRequirement::term))
+    }
+
+    /// Whether it demands one name or one value of an indexed field, which few objects have.
+    pub fn is_narrow(&self) -> bool {
+        self.terms().any(|term| term.kind <= TermKind::IndexedField)
     }
 
     /// The narrowest range that holds every match: one key, one namespace or the collection.

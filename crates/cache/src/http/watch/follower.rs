@@ -7,7 +7,7 @@ use tidemark_mirror::selection::SCAN_STEP;
 
 use super::change::Change;
 use super::lifecycle::{Position, Progress};
-use super::output::Output;
+use super::output::{Mark, Output};
 use crate::http::resume_point;
 
 /// How a watch comes to the revision that it starts after.
@@ -133,11 +133,11 @@ impl Follower {
         } = self;
         let (mut failure, mut visited) = (None, 0);
         // Where the output of the revision that is being read begins.
-        let (mut revision, mut offset) = (Revision(0), 0);
+        let (mut revision, mut mark) = (Revision(0), Mark::default());
         let read = cursor.read_through(through, |event| {
             visited += 1;
             if event.revision != revision {
-                (revision, offset) = (event.revision, output.bytes.len());
+                (revision, mark) = (event.revision, output.mark());
             }
             match Change::of(&output.call.read, event).filter(|_| failure.is_none()) {
                 None => {}
@@ -160,7 +160,7 @@ impl Follower {
         });
         if let Some(status) = failure {
             // Without a part of this revision, the client stays at one that it can resume from.
-            output.take_back(offset);
+            output.take_back(mark);
             return Err(Failure::Other(status));
         }
         read.map_err(|too_old| {

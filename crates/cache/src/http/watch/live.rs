@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::follower::{Failure, Follower};
 use super::lifecycle::{Action, Input, Lifecycle, Plan};
+use super::output::Unsent;
 use crate::handoff::{Reason, Stay};
 use crate::http::Call;
 use crate::http::encoding::Piece;
@@ -47,14 +48,11 @@ pub fn stream(
             if step.is_some_and(|step| step.bookmark) {
                 follower.bookmark();
             }
-            if let Some((before, event)) = follower.output.take_large() {
-                if !before.is_empty() {
-                    yield Piece::Live(before);
-                }
-                yield Piece::Shared(event.await);
-            }
-            if !follower.output.is_empty() {
-                yield Piece::Live(std::mem::take(&mut follower.output.bytes));
+            for unsent in follower.output.take() {
+                yield match unsent {
+                    Unsent::Own(bytes) => Piece::Live(bytes),
+                    Unsent::Shared(block) => Piece::Shared(block.await),
+                };
             }
             let Some(step) = step else { return };
             if let Some(revision) = step.advance_past {

@@ -160,11 +160,18 @@ fn changes_after(
     };
     let renderer = call.read.renderer();
     let content_type = content_type(&renderer);
-    let follower = Follower::new(cursor, Output::new(call, renderer, false), revision, start);
+    // A watch of one node's objects or of one name never gets busy enough to be compressed.
+    let is_gzipped = call.may_gzip && !call.read.selector.is_narrow();
+    let follower = Follower::new(
+        cursor,
+        Output::new(call, renderer, is_gzipped),
+        revision,
+        start,
+    );
     let mut response = encoding::streamed(
         transfer,
         content_type,
-        false,
+        is_gzipped,
         live::stream(None, follower, bookmarks),
     );
     describe(&mut response, revision, passed_over.as_deref());

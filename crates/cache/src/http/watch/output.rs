@@ -1,53 +1,183 @@
 //! Renders a watcher's changes, and holds them until they are sent.
+//!
+//! Most watchers render their own few events. Two kinds go into blocks that watchers share: large
+//! events, of which each stalled watcher would otherwise hold a copy, and the events of a busy
+//! gzipped stream, which would otherwise be compressed once for each watcher.
+
+use std::sync::Arc;
 
 use tidemark_history::Revision;
 use tidemark_kube::{Renderer, Status};
+use tidemark_mirror::Record;
+use tokio::time::Instant;
 
 use super::change::Change;
 use crate::http::Call;
-use crate::http::blocks::{self, FutureBlock, Style};
+use crate::http::blocks::{self, FutureBlock, Part, ends_block};
 use crate::http::objects::{CHUNK_BYTES, Framing, stored};
+
+/// A slower stream is not worth the delay of compressing, nor its client's time to inflate.
+const BUSY_BYTES_PER_SECOND: f64 = 1e6;
+/// A backlog is taken about eight blocks at a time, which are compressed side by side.
+const BACKLOG_BYTES: usize = 1 << 20;
+/// Compressed by itself, a smaller event hardly shrinks.
+const MIN_DEFLATED_EVENT_BYTES: usize = 1 << 10;
 
 pub struct Output {
     pub call: Call,
     renderer: Renderer,
-    is_gzipped: bool,
     /// Rendered, and not sent yet.
-    pub bytes: Vec<u8>,
-    /// A large event and its place in `bytes`. Watchers share it, or each stalled one would hold a copy.
-    large: Option<(usize, FutureBlock)>,
+    bytes: Vec<u8>,
+    /// Not rendered yet. Their places in `bytes` never decrease.
+    shared: Vec<SharedEvent>,
+    /// Only for a gzipped stream.
+    traffic: Option<Box<Traffic>>,
+}
+
+struct SharedEvent {
+    place: usize,
+    record: Arc<Record>,
+    framing: Framing,
+    /// The bytes of the values in `shared`, up to and with this one.
+    total_bytes: usize,
+    /// The same since the end of the last run, where all watchers of these events cut a block.
+    run_bytes: usize,
+    ends_run: bool,
+}
+
+struct Traffic {
+    is_busy: bool,
+    /// How far the stream is ahead of [`BUSY_BYTES_PER_SECOND`], as of `measured_at`.
+    excess_bytes: f64,
+    measured_at: Instant,
+    /// The last event that was sent ended a run, so the next one begins one.
+    is_between_runs: bool,
+}
+
+/// How much had been written at some moment.
+#[derive(Clone, Copy, Default)]
+pub struct Mark {
+    bytes: usize,
+    shared: usize,
+}
+
+/// The next part of a stream.
+pub enum Unsent {
+    Own(Vec<u8>),
+    Shared(FutureBlock),
 }
 
 impl Output {
     pub fn new(call: Call, renderer: Renderer, is_gzipped: bool) -> Self {
+        let traffic = || Traffic {
+            is_busy: false,
+            excess_bytes: 0.0,
+            measured_at: Instant::now(),
+            is_between_runs: false,
+        };
         Self {
             call,
             renderer,
-            is_gzipped,
             bytes: Vec::new(),
-            large: None,
+            shared: Vec::new(),
+            traffic: is_gzipped.then(|| Box::new(traffic())),
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.bytes.is_empty() && self.large.is_none()
+        self.bytes.is_empty() && self.shared.is_empty()
     }
 
     pub fn is_full(&self) -> bool {
-        self.bytes.len() >= CHUNK_BYTES || self.large.is_some()
+        let has_enough = |last: &SharedEvent| {
+            !self.is_busy() || (last.ends_run && last.total_bytes >= BACKLOG_BYTES)
+        };
+        self.bytes.len() >= CHUNK_BYTES || self.shared.last().is_some_and(has_enough)
     }
 
-    /// Takes out the large event, if there is one, and the bytes that go before it.
-    pub fn take_large(&mut self) -> Option<(Vec<u8>, FutureBlock)> {
-        let (place, event) = self.large.take()?;
-        let after = self.bytes.split_off(place);
-        Some((std::mem::replace(&mut self.bytes, after), event))
+    fn is_busy(&self) -> bool {
+        self.traffic.as_ref().is_some_and(|traffic| traffic.is_busy)
     }
 
-    /// Forgets what was written since `bytes` had this length and there was room for more.
-    pub fn take_back(&mut self, length: usize) {
-        self.bytes.truncate(length);
-        self.large = None;
+    pub fn mark(&self) -> Mark {
+        Mark {
+            bytes: self.bytes.len(),
+            shared: self.shared.len(),
+        }
+    }
+
+    /// Forgets what was written since `mark`.
+    pub fn take_back(&mut self, mark: Mark) {
+        self.bytes.truncate(mark.bytes);
+        self.shared.truncate(mark.shared);
+    }
+
+    /// Takes out all that has been written, in order.
+    pub fn take(&mut self) -> impl Iterator<Item = Unsent> + use<> {
+        let was_full = self.is_full();
+        let (bytes, shared) = (
+            std::mem::take(&mut self.bytes),
+            std::mem::take(&mut self.shared),
+        );
+        let mut begins_run = false;
+        let sent = bytes.len() + shared.last().map_or(0, |last| last.total_bytes);
+        if let Some(traffic) = self.traffic.as_mut().filter(|_| sent > 0) {
+            traffic.measure(sent, was_full);
+            let ends_run = shared.last().is_some_and(|last| last.ends_run);
+            begins_run = std::mem::replace(&mut traffic.is_between_runs, ends_run);
+        }
+        // Nearly all writes have no shared event, and then cost no allocation here.
+        let (unsent, last) = match shared.is_empty() {
+            true => (Vec::new(), bytes),
+            false => self.interleave(&bytes, &shared, begins_run),
+        };
+        unsent
+            .into_iter()
+            .chain((!last.is_empty()).then_some(Unsent::Own(last)))
+    }
+
+    /// Puts blocks for the `shared` events in their places among `bytes`. Also returns what follows
+    /// the last block.
+    ///
+    /// A whole run is one block. Watchers that keep up take their events at different moments and
+    /// would each cut a part of a run differently, so there every event is a block of its own. That
+    /// way no event waits for later ones, and none is compressed more than twice.
+    fn interleave(
+        &mut self,
+        bytes: &[u8],
+        shared: &[SharedEvent],
+        mut begins_run: bool,
+    ) -> (Vec<Unsent>, Vec<u8>) {
+        let (mut unsent, mut own, mut copied) = (Vec::new(), Vec::new(), 0);
+        for run in shared.split_inclusive(|event| event.ends_run) {
+            let (first, last) = (&run[0], &run[run.len() - 1]);
+            let is_whole = begins_run && last.ends_run && first.place == last.place;
+            begins_run = true;
+            for events in run.chunks(if is_whole { run.len() } else { 1 }) {
+                let first = &events[0];
+                own.extend_from_slice(&bytes[copied..first.place]);
+                copied = first.place;
+                if events.len() == 1 && first.record.value.len() < MIN_DEFLATED_EVENT_BYTES {
+                    first
+                        .framing
+                        .write(&mut own, &mut self.renderer, &first.record);
+                    continue;
+                }
+                if !own.is_empty() {
+                    unsent.push(Unsent::Own(std::mem::take(&mut own)));
+                }
+                let parts: Vec<Part> = events.iter().map(|it| (&it.record, it.framing)).collect();
+                let is_deflated = self.traffic.is_some();
+                unsent.push(Unsent::Shared(blocks::find_or_make(
+                    &self.call.api,
+                    &parts,
+                    &self.renderer,
+                    is_deflated,
+                )));
+            }
+        }
+        own.extend_from_slice(&bytes[copied..]);
+        (unsent, own)
     }
 
     /// Fails if `change` cannot be written: its object is unreadable, or does not convert.
@@ -68,19 +198,25 @@ impl Output {
 
     /// The change must be prepared, and there must be room: see [`Output::is_full`].
     pub fn write(&mut self, change: &Change) {
-        let (record, format) = (change.record, self.renderer.format());
+        let (record, length) = (change.record, change.record.value.len());
         let framing = Framing::Change(change.kind, change.revision);
         // A table's ages depend on the time, so its events cannot be shared.
-        if record.value.len() > CHUNK_BYTES && !format.is_table() {
-            let style = Style {
+        if (length > CHUNK_BYTES || self.is_busy()) && !self.renderer.format().is_table() {
+            let last = self.shared.last();
+            let run_bytes = last
+                .filter(|last| !last.ends_run)
+                .map_or(0, |last| last.run_bytes)
+                + length;
+            self.shared.push(SharedEvent {
+                place: self.bytes.len(),
+                record: record.clone(),
                 framing,
-                format,
-                is_deflated: self.is_gzipped,
-            };
-            let event = blocks::find_or_make(&self.call.api, &[record], &self.renderer, style);
-            self.large = Some((self.bytes.len(), event));
+                total_bytes: last.map_or(0, |last| last.total_bytes) + length,
+                run_bytes,
+                ends_run: ends_block((record, framing), run_bytes),
+            });
         } else {
-            self.bytes.reserve(record.value.len() + 256);
+            self.bytes.reserve(length + 256);
             framing.write(&mut self.bytes, &mut self.renderer, record);
         }
     }
@@ -91,5 +227,17 @@ impl Output {
 
     pub fn error(&mut self, status: &Status) {
         self.renderer.error(&mut self.bytes, status);
+    }
+}
+
+impl Traffic {
+    /// A stream with a backlog is busy at any rate, since a slow link gains most from compression.
+    fn measure(&mut self, sent: usize, has_backlog: bool) {
+        let now = Instant::now();
+        let allowed = (now - self.measured_at).as_secs_f64() * BUSY_BYTES_PER_SECOND;
+        self.excess_bytes =
+            ((self.excess_bytes - allowed).max(0.0) + sent as f64).min(BACKLOG_BYTES as f64);
+        self.measured_at = now;
+        self.is_busy = has_backlog || self.excess_bytes > CHUNK_BYTES as f64;
     }
 }

@@ -1,6 +1,7 @@
 //! The Kubernetes read API, as a client of a real cache sees it.
 
 mod bad_values;
+mod busy_streams;
 mod collections;
 mod encodings;
 mod lists;

@@ -1,0 +1,91 @@
+//! A bounded store of blocks, which forgets the oldest first.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, Weak};
+
+use tidemark_kube::{CollectionId, Format, Renderer};
+use tidemark_mirror::Record;
+use tidemark_mirror::ticks::{Ticks, seconds};
+
+use super::{FutureBlock, Part};
+use crate::http::objects::Framing;
+
+/// Long enough for the slowest of several controllers that started together.
+const KEPT_FOR: Ticks = seconds(20);
+
+/// Everything that a block's bytes depend on, besides whether it is compressed.
+#[derive(PartialEq, Eq, Hash)]
+pub struct Name {
+    collection: CollectionId,
+    format: Format,
+    /// The records are named by address. A key and a revision would not do: a store that was put
+    /// back to an earlier state under the same identity gives them to other contents.
+    parts: Vec<(usize, Framing)>,
+}
+
+#[derive(Default)]
+pub struct Kept {
+    blocks: HashMap<Arc<Name>, FutureBlock>,
+    /// One entry for each of `blocks`.
+    oldest_first: VecDeque<Made>,
+    /// The sum over `oldest_first`.
+    value_bytes: usize,
+    now: Ticks,
+}
+
+struct Made {
+    at: Ticks,
+    name: Arc<Name>,
+    value_bytes: usize,
+    /// Keeps the addresses in the name from being given to other records.
+    _addresses: Vec<Weak<Record>>,
+}
+
+impl Name {
+    pub fn new(renderer: &Renderer, parts: &[Part]) -> Self {
+        let address = |&(record, framing): &Part| (Arc::as_ptr(record).addr(), framing);
+        Self {
+            collection: renderer.collection().id,
+            format: renderer.format(),
+            parts: parts.iter().map(address).collect(),
+        }
+    }
+}
+
+impl Kept {
+    pub fn get(&self, name: &Name) -> Option<FutureBlock> {
+        self.blocks.get(name).cloned()
+    }
+
+    /// Adds the block of `parts`, and forgets others until all their values would fit in `room`.
+    pub fn insert(&mut self, name: Name, parts: &[Part], block: FutureBlock, room: usize) {
+        let made = Made {
+            at: self.now,
+            name: Arc::new(name),
+            value_bytes: parts.iter().map(|(record, _)| record.value.len()).sum(),
+            _addresses: parts
+                .iter()
+                .map(|(record, _)| Arc::downgrade(record))
+                .collect(),
+        };
+        self.value_bytes += made.value_bytes;
+        self.blocks.insert(made.name.clone(), block);
+        self.oldest_first.push_back(made);
+        self.forget_while(|_, value_bytes| value_bytes > room);
+    }
+
+    pub fn tick(&mut self, now: Ticks) {
+        self.now = now;
+        self.forget_while(|made, _| now - made > KEPT_FOR);
+    }
+
+    fn forget_while(&mut self, unwanted: impl Fn(Ticks, usize) -> bool) {
+        while let Some(made) = self
+            .oldest_first
+            .pop_front_if(|made| unwanted(made.at, self.value_bytes))
+        {
+            self.value_bytes -= made.value_bytes;
+            self.blocks.remove(&made.name);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Cuts a list or an initial state into blocks, and has them made ahead of its reader.
+
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use futures::{FutureExt, Stream, StreamExt};
+use tidemark_kube::Renderer;
+use tidemark_mirror::selection::{SCAN_STEP, Selection};
+
+use super::{Block, FutureBlock, ends_block, find_or_make};
+use crate::http::objects::Framing;
+use crate::http::{HttpApi, on_other_cores};
+
+/// Blocks being compressed ahead of the fastest reader, each on its own core.
+const DEFLATED_LOOKAHEAD: usize = 8;
+/// A reader that finds its block being rendered by another renders a later one, instead of waiting.
+const PLAIN_LOOKAHEAD: usize = 4;
+/// More readers than this share the rendering among themselves, and need no help.
+const MAX_HELPED_READERS: usize = 2;
+/// One job for another core. A single block is rendered in less time than waking a thread takes.
+const JOB_BYTES: usize = 1 << 20;
+/// Rendering takes about twice as long as sending, so three jobs keep ahead of the socket.
+const AHEAD_BYTES: usize = 3 * JOB_BYTES;
+
+/// The matches of `selection`, in blocks.
+pub fn of(
+    api: &HttpApi,
+    selection: Selection,
+    renderer: Renderer,
+    framing: Framing,
+    is_deflated: bool,
+) -> impl Stream<Item = Arc<Block>> {
+    let blocks = cut(api, selection, renderer, framing, is_deflated);
+    match is_deflated {
+        true => blocks
+            .map(|(block, _)| block)
+            .buffered(DEFLATED_LOOKAHEAD)
+            .left_stream(),
+        false => render_ahead(&api.blocks.plain_readers, blocks)
+            .buffered(PLAIN_LOOKAHEAD)
+            .right_stream(),
+    }
+}
+
+/// Each block, and the length of its values.
+fn cut(
+    api: &HttpApi,
+    selection: Selection,
+    renderer: Renderer,
+    framing: Framing,
+    is_deflated: bool,
+) -> impl Stream<Item = (FutureBlock, usize)> {
+    async_stream::stream! {
+        // Borrowed, since readers that go side by side would fight over the reference counts.
+        let (mut parts, mut bytes, mut tested) = (Vec::new(), 0, 0);
+        while tested < selection.candidates() {
+            let mut is_complete = false;
+            tested += selection.look_at(tested..tested + SCAN_STEP, |record| {
+                parts.push((record, framing));
+                bytes += record.value.len();
+                is_complete = ends_block((record, framing), bytes);
+                !is_complete
+            });
+            if is_complete || (tested == selection.candidates() && !parts.is_empty()) {
+                yield (find_or_make(api, &parts, &renderer, is_deflated), bytes);
+                parts.clear();
+                bytes = 0;
+            } else {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+}
+
+/// Lets other cores render a lone reader's next blocks, so that its own core only sends. The reader
+/// never waits for a job that has not begun: if no core is idle, it renders the block itself.
+fn render_ahead(
+    readers: &AtomicUsize,
+    blocks: impl Stream<Item = (FutureBlock, usize)>,
+) -> impl Stream<Item = FutureBlock> {
+    async_stream::stream! {
+        let _counted = Counted::among(readers);
+        let mut blocks = pin!(blocks.fuse());
+        let (mut ahead, mut ahead_bytes) = (VecDeque::new(), 0);
+        loop {
+            while ahead_bytes < AHEAD_BYTES && !blocks.is_done() && readers.load(Relaxed) <= MAX_HELPED_READERS {
+                let (mut job, goal) = (Vec::new(), ahead_bytes + JOB_BYTES);
+                while ahead_bytes < goal && let Some((block, bytes)) = blocks.next().await {
+                    job.push(block.clone());
+                    ahead.push_back((block, bytes));
+                    ahead_bytes += bytes;
+                }
+                drop(on_other_cores(move || {
+                    for block in job {
+                        block.now_or_never();
+                    }
+                }));
+            }
+            if let Some((block, bytes)) = ahead.pop_front() {
+                ahead_bytes -= bytes;
+                yield block;
+            } else if let Some((block, _)) = blocks.next().await {
+                yield block;
+            } else {
+                return;
+            }
+        }
+    }
+}
+
+/// Counts as one until it is dropped.
+struct Counted<'a>(&'a AtomicUsize);
+
+impl<'a> Counted<'a> {
+    fn among(count: &'a AtomicUsize) -> Self {
+        count.fetch_add(1, Relaxed);
+        Self(count)
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
