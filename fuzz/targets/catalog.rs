@@ -12,7 +12,7 @@ libfuzzer_sys::fuzz_target!(|input: &str| {
     };
     for collection in catalog.collections() {
         let (key, value) = (&collection.key("a", "b"), value.as_bytes());
-        assert_eq!(catalog.collection_of(key).unwrap().index, collection.index);
+        assert_eq!(catalog.collection_of(key).unwrap().id, collection.id);
         let stored = Stored {
             key,
             value,

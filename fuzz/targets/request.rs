@@ -5,6 +5,7 @@
 use std::sync::LazyLock;
 
 use serde_json::Value;
+use tidemark_history::{HistoryId, Revision};
 use tidemark_kube::{Catalog, Continue, Encoding, Request};
 
 static CATALOG: LazyLock<Catalog> = LazyLock::new(|| Catalog::new("/", "").unwrap());
@@ -14,7 +15,7 @@ libfuzzer_sys::fuzz_target!(|input: &str| {
     let [path, query, accept] = [(); 3].map(|()| lines.next().unwrap_or_default());
     let mut query = query.to_owned();
     if let Some(key) = lines.next() {
-        let token = Continue::after(1, 2, key.as_bytes());
+        let token = Continue::after(HistoryId(1), Revision(2), key.as_bytes());
         assert_eq!(Continue::decode(&token.encode()).as_ref(), Ok(&token));
         query += &format!("&continue={}", token.encode());
     }
@@ -26,7 +27,7 @@ libfuzzer_sys::fuzz_target!(|input: &str| {
                 assert!(whole.start.starts_with(read.collection().prefix.as_bytes()));
                 assert!(
                     whole.start <= read.keys.start
-                        && read.keys.start <= read.keys.end
+                        && read.key_bounds().start <= read.key_bounds().end
                         && read.keys.end == whole.end
                 );
             }

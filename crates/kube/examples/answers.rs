@@ -8,7 +8,7 @@ use std::error::Error;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use tidemark_history::{Revision, ValueRef};
+use tidemark_history::{HistoryId, Revision, ValueRef};
 use tidemark_kube::{
     Catalog, Continue, Definition, Encoding, EventType, Format, ListMeta, Renderer, Shape, Status,
     Stored, decode,
@@ -58,7 +58,7 @@ fn answers(mut renderer: Renderer, stored: Stored) -> Result<[Vec<u8>; 3], Statu
 
     let meta = ListMeta {
         revision: Revision(9),
-        next: Some(Continue::after(1, 9, stored.key)),
+        next: Some(Continue::after(HistoryId(1), Revision(9), stored.key)),
         remaining: Some(3),
         shard_selector: Some("shards".into()),
         item_bytes: 2 * renderer.prepare(stored)?,

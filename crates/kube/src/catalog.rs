@@ -89,17 +89,13 @@ impl Catalog {
         }
 
         let is_free = |former: &String| all.iter().all(|(prefix, _)| !prefix.starts_with(former));
-        let build = |(index, (_, definition)): (usize, &(String, Definition))| {
-            let built = definition.build(root, index, definition.former_prefix().filter(is_free));
+        let build = |(_, definition): &(String, Definition)| {
+            let built = definition.build(root, definition.former_prefix().filter(is_free));
             built
                 .map(Arc::new)
                 .map_err(|problem| invalid(definition, problem))
         };
-        let collections = all
-            .iter()
-            .enumerate()
-            .map(build)
-            .collect::<Result<_, _>>()?;
+        let collections = all.iter().map(build).collect::<Result<_, _>>()?;
         Ok(Self { collections })
     }
 

@@ -19,8 +19,6 @@ pub struct CollectionId(pub u64);
 /// One kind of object, stored under one key prefix and served at one API path.
 #[derive(Debug)]
 pub struct Collection {
-    /// Position in [`Catalog::collections`](crate::Catalog::collections).
-    pub index: usize,
     /// Its name across catalogs and processes.
     pub id: CollectionId,
     /// API group; empty for the core group.

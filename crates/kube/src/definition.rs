@@ -180,7 +180,6 @@ impl Definition {
     pub(crate) fn build(
         &self,
         root: &str,
-        index: usize,
         former_prefix: Option<String>,
     ) -> Result<Collection, String> {
         self.check_names()?;
@@ -224,7 +223,6 @@ impl Definition {
             ))),
         ]);
         Ok(Collection {
-            index,
             id: CollectionId(xxh3_64(identity.to_string().as_bytes())),
             group: self.group.clone(),
             version: self.version.clone(),

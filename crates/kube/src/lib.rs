@@ -53,7 +53,7 @@ pub use format::{Encoding, Format, IncludeObject, Shape};
 pub use json::MAX_NESTING;
 pub use render::{EventType, ListMeta, Renderer, Stored};
 pub use request::{Freshness, Read, Request, Verb, WatchStart};
-pub use selector::{KeyRange, MAX_REQUIREMENTS, MAX_SELECTOR_BYTES, Selector};
+pub use selector::{MAX_REQUIREMENTS, MAX_SELECTOR_BYTES, Selector};
 pub use status::Status;
 pub use table::Column;
 pub use token::Continue;

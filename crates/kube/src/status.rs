@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 use serde_json::json;
+use tidemark_history::Revision;
 
 use crate::collection::Collection;
 use crate::decoded::{Decoded, ForeignEncoding};
@@ -113,7 +114,7 @@ impl Status {
     }
 
     /// 410: `requested` lies before `oldest`, the first revision that can still be served.
-    pub fn too_old(requested: i64, oldest: i64) -> Self {
+    pub fn too_old(requested: Revision, oldest: Revision) -> Self {
         Self::expired(format!("too old resource version: {requested} ({oldest})"))
     }
 
@@ -195,7 +196,7 @@ impl Status {
     }
 
     /// 504: the store has not reached `requested`.
-    pub fn too_large_revision(requested: i64, current: i64) -> Self {
+    pub fn too_large_revision(requested: Revision, current: Revision) -> Self {
         let cause = Cause {
             reason: "ResourceVersionTooLarge",
             message: "Too large resource version".into(),

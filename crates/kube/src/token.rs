@@ -2,6 +2,7 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use tidemark_history::{HistoryId, Revision};
 
 use crate::status::Status;
 
@@ -14,16 +15,16 @@ const VERSION: u8 = 1;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Continue {
     /// The identity of the store's history. In any other history the revision means nothing.
-    pub identity: u64,
+    pub identity: HistoryId,
     /// The revision of the first page.
-    pub revision: i64,
+    pub revision: Revision,
     /// The lowest key that the next page may hold.
     pub next_key: Vec<u8>,
 }
 
 impl Continue {
     /// The position just past `last_key`. It reveals no key that the client has not been sent.
-    pub fn after(identity: u64, revision: i64, last_key: &[u8]) -> Self {
+    pub fn after(identity: HistoryId, revision: Revision, last_key: &[u8]) -> Self {
         Self {
             identity,
             revision,
@@ -34,8 +35,8 @@ impl Continue {
     /// The text that clients hand back.
     pub fn encode(&self) -> String {
         let mut bytes = vec![VERSION];
-        bytes.extend(self.identity.to_be_bytes());
-        bytes.extend(self.revision.to_be_bytes());
+        bytes.extend(self.identity.0.to_be_bytes());
+        bytes.extend(self.revision.0.to_be_bytes());
         bytes.extend(&self.next_key);
         bytes.extend(crc32fast::hash(&bytes).to_be_bytes());
         URL_SAFE_NO_PAD.encode(bytes)
@@ -54,11 +55,11 @@ impl Continue {
         let (identity, rest) = content.strip_prefix(&[VERSION])?.split_first_chunk()?;
         let (revision, next_key) = rest.split_first_chunk()?;
         let token = Self {
-            identity: u64::from_be_bytes(*identity),
-            revision: i64::from_be_bytes(*revision),
+            identity: HistoryId(u64::from_be_bytes(*identity)),
+            revision: Revision(i64::from_be_bytes(*revision)),
             next_key: next_key.to_vec(),
         };
-        (crc32fast::hash(content) == u32::from_be_bytes(*checksum) && token.revision > 0)
+        (crc32fast::hash(content) == u32::from_be_bytes(*checksum) && token.revision > Revision(0))
             .then_some(token)
     }
 }

@@ -35,15 +35,15 @@ pub struct Selection {
 impl Selection {
     /// `snapshot` is one of `view`'s states.
     pub fn new(view: &View, snapshot: Snapshot, read: &Read) -> Self {
-        let positions = snapshot.positions(&key_range(read));
+        let positions = snapshot.positions(&read.keys);
         let indexed = narrowest_term(view, read)
             .filter(|&(count, _)| view.is_whole && count * LOOKUP_COST < positions.len())
             .map(|(_, topic)| candidates(view, snapshot.revision, topic, read));
         Self {
             filter: (!read.selector.takes_whole_range()).then(|| read.selector.clone()),
-            rest: indexed.as_ref().map_or(positions, |postings| {
-                postings.positions(&read.keys.start..&read.keys.end)
-            }),
+            rest: indexed
+                .as_ref()
+                .map_or(positions, |postings| postings.positions(read.key_bounds())),
             indexed,
             snapshot,
         }
@@ -207,11 +207,11 @@ pub fn watch_topic(view: &View, read: &Read, after: Revision) -> Topic {
     if meets_foreign {
         return Topic::of_range(&KeyRange::prefix(prefix));
     }
-    let range = key_range(read);
-    let in_range = view.head.positions(&range).len();
+    let range = &read.keys;
+    let in_range = view.head.positions(range).len();
     let term = narrowest_term(view, read).filter(|&(count, _)| count <= in_range);
     term.filter(|_| range.single_key().is_none())
-        .map_or(Topic::of_range(&range), |(_, topic)| topic)
+        .map_or(Topic::of_range(range), |(_, topic)| topic)
 }
 
 /// The values of a collection that cannot be sent, in one snapshot.
@@ -284,15 +284,8 @@ pub fn unreadable(record: &Record) -> Status {
     )
 }
 
-pub(crate) fn key_range(read: &Read) -> KeyRange {
-    KeyRange {
-        start: read.keys.start.clone().into(),
-        end: Some(read.keys.end.clone().into()),
-    }
-}
-
 fn narrowest_term(view: &View, read: &Read) -> Option<(usize, Topic)> {
-    let keys = &*read.keys.start..&*read.keys.end;
+    let keys = read.key_bounds();
     // Without a state every count is zero, and the kind of term decides.
     let ranked = read.selector.terms().filter_map(|term| {
         let topic = term_topic(read.collection(), term)?;

@@ -15,7 +15,6 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use crate::index::{Snapshot, View, foreign_topic, malformed_topic, term_topic};
-use crate::selection::key_range;
 use crate::timing::LULL;
 
 /// Keys that include all that some read can select.
@@ -48,7 +47,7 @@ pub type Waiters = Vec<oneshot::Sender<Fetched>>;
 impl Subset {
     /// The subset for `read`, and topics that every change to it is on.
     pub fn of(read: &Read) -> (Self, Vec<Topic>) {
-        let (collection, keys) = (read.collection(), key_range(read));
+        let (collection, keys) = (read.collection(), read.keys.clone());
         let owned = (read.selector.owner())
             .filter(|_| keys.single_key().is_none())
             .and_then(|term| Some((term, term_topic(collection, term)?)));

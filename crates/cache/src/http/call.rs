@@ -108,7 +108,7 @@ impl Call {
             .wait_until(|view| view.revision() >= revision);
         timeout(FUTURE_REVISION_TIMEOUT, reached)
             .await
-            .map_err(|_| Status::too_large_revision(revision.0, current.0))?;
+            .map_err(|_| Status::too_large_revision(revision, current))?;
         self.fresh_view(need).await
     }
 
@@ -152,7 +152,7 @@ impl Call {
             Freshness::Consistent => self.fresh_view(need).await?,
             Freshness::Any => self.any_view(need).await?,
             Freshness::NotOlderThan(revision) | Freshness::Exact(revision) => {
-                self.view_from(self.any_view(need).await?, Revision(revision), need)
+                self.view_from(self.any_view(need).await?, revision, need)
                     .await?
             }
         };
@@ -162,10 +162,10 @@ impl Call {
                 _ => (view.clone(), view.head.clone()),
             });
         };
-        let view = self.view_back_to(view, Revision(revision)).await?;
+        let view = self.view_back_to(view, revision).await?;
         let snapshot = view
-            .snapshot_at(Revision(revision))
-            .map_err(|_| Status::too_old(revision, view.floor.0))?;
+            .snapshot_at(revision)
+            .map_err(|_| Status::too_old(revision, view.floor))?;
         Ok((view, snapshot))
     }
 }

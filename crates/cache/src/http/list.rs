@@ -61,13 +61,13 @@ pub async fn list(
     call: Call,
     freshness: Freshness,
     limit: Option<u64>,
-    continued: Option<u64>,
+    continued: Option<HistoryId>,
 ) -> Result<Response<Body>, Status> {
     let is_foreign_token = |identity| continued.is_some_and(|first| first != identity);
     // The store had reached a token's revision, so it lacks it only if its history was replaced.
     let lacks_first_page = |view: Arc<View>| {
-        is_foreign_token(view.identity.0)
-            || matches!(freshness, Freshness::Exact(revision) if view.revision().0 < revision)
+        is_foreign_token(view.identity)
+            || matches!(freshness, Freshness::Exact(revision) if view.revision() < revision)
     };
     if continued.is_some()
         && lacks_first_page(call.any_view(Need::Changes).await?)
@@ -76,7 +76,7 @@ pub async fn list(
         return Err(Status::continue_expired());
     }
     let (view, snapshot) = match call.snapshot(freshness).await {
-        Ok((view, _)) if is_foreign_token(view.identity.0) => Err(Status::continue_expired()),
+        Ok((view, _)) if is_foreign_token(view.identity) => Err(Status::continue_expired()),
         Err(status) if status.code == 410 && continued.is_some() => Err(Status::continue_expired()),
         outcome => outcome,
     }?;
@@ -139,7 +139,7 @@ async fn in_turn(
     let mut objects = Objects::admit(call, selection, limit).await?;
     let page_end = end_page(&mut objects.selection, limit).await;
     if let Some((last, remaining)) = &page_end {
-        meta.next = Some(Continue::after(identity.0, meta.revision.0, &last.key));
+        meta.next = Some(Continue::after(identity, meta.revision, &last.key));
         meta.remaining = remaining.map(|remaining| remaining as u64);
     }
     if let Some(record) =

@@ -3,10 +3,12 @@
 mod accept;
 mod options;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use percent_encoding::percent_decode_str;
+use tidemark_history::{HistoryId, KeyRange, Revision};
 
 use self::options::Options;
 use crate::catalog::Catalog;
@@ -14,7 +16,7 @@ use crate::collection::{Collection, FieldId};
 use crate::discovery;
 use crate::format::Format;
 use crate::render::Renderer;
-use crate::selector::{KeyRange, Selector};
+use crate::selector::Selector;
 use crate::status::Status;
 
 /// A valid request.
@@ -33,7 +35,7 @@ pub struct Read {
     pub verb: Verb,
     /// Which objects, the path's namespace and name included.
     pub selector: Selector,
-    /// Where they lie: the selector's range, less what earlier pages covered.
+    /// Where they lie: the selector's range, less what earlier pages covered. It always has an end.
     pub keys: KeyRange,
     /// How to write them.
     pub format: Format,
@@ -55,7 +57,7 @@ pub enum Verb {
         /// The most objects in this page; never 0.
         limit: Option<u64>,
         /// For a later page, the history that the first was cut from. In another it has expired.
-        identity: Option<u64>,
+        identity: Option<HistoryId>,
     },
     /// A stream of changes.
     Watch {
@@ -74,9 +76,9 @@ pub enum Freshness {
     /// Whichever is at hand.
     Any,
     /// One at or past this revision.
-    NotOlderThan(i64),
+    NotOlderThan(Revision),
     /// The one at this revision.
-    Exact(i64),
+    Exact(Revision),
 }
 
 /// Where a watch begins.
@@ -85,14 +87,14 @@ pub enum WatchStart {
     /// With a consistent snapshot as ADDED events, whatever older one the client would accept.
     State {
         /// The snapshot must also be at or past this revision; 0 if the client named none.
-        not_older_than: i64,
+        not_older_than: Revision,
         /// Whether the `k8s.io/initial-events-end` bookmark follows the snapshot.
         end_bookmark: bool,
     },
     /// After the store's current revision.
     Now,
     /// After this revision.
-    After(i64),
+    After(Revision),
 }
 
 impl Verb {
@@ -147,6 +149,12 @@ impl Read {
     /// The collection that is read.
     pub fn collection(&self) -> &Arc<Collection> {
         self.selector.collection()
+    }
+
+    /// The bounds of `keys`.
+    pub fn key_bounds(&self) -> Range<&[u8]> {
+        let end = self.keys.end.as_deref();
+        &self.keys.start..end.expect("a collection's prefix ends in a slash")
     }
 
     /// A renderer for the response.

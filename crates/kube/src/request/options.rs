@@ -3,8 +3,9 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
+use tidemark_history::{KeyRange, Revision};
+
 use super::{Freshness, Verb, WatchStart};
-use crate::selector::KeyRange;
 use crate::status::Status;
 use crate::token::Continue;
 
@@ -143,7 +144,7 @@ impl<'a> Options<'a> {
             .map(i64::unsigned_abs);
         let forbid = |problem| Err(Status::invalid_option(MATCH, problem));
         let freshness = match (matching, revision) {
-            ("", Some(revision @ 1..)) if limit.is_some() => Freshness::Exact(revision),
+            ("", Some(revision @ 1..)) if limit.is_some() => Freshness::Exact(Revision(revision)),
             ("", _) => at_least(revision),
             (_, None) => {
                 return forbid(
@@ -158,7 +159,7 @@ impl<'a> Options<'a> {
                     "resourceVersionMatch \"exact\" is forbidden for resourceVersion \"0\"",
                 );
             }
-            ("Exact", Some(revision)) => Freshness::Exact(revision),
+            ("Exact", Some(revision)) => Freshness::Exact(Revision(revision)),
             ("NotOlderThan", _) => at_least(revision),
             _ => {
                 return forbid(&format!(
@@ -189,12 +190,12 @@ impl<'a> Options<'a> {
             ));
         }
         let token = Continue::decode(token)?;
-        if !(keys.start <= token.next_key && token.next_key <= keys.end) {
+        if !keys.contains(&token.next_key) && keys.end.as_deref() != Some(&token.next_key) {
             return Err(Status::bad_request(
                 "invalid continue token: it belongs to another list",
             ));
         }
-        keys.start = token.next_key;
+        keys.start = token.next_key.into();
         Ok(Verb::List {
             freshness: Freshness::Exact(token.revision),
             limit,
@@ -231,15 +232,15 @@ impl<'a> Options<'a> {
         let start = match (initial_events, self.revision()?.unwrap_or(0)) {
             // Without its closing bookmark a client could not tell that it has the whole state.
             (Some(true), not_older_than) => WatchStart::State {
-                not_older_than,
+                not_older_than: Revision(not_older_than),
                 end_bookmark: true,
             },
             (None, 0) => WatchStart::State {
-                not_older_than: 0,
+                not_older_than: Revision(0),
                 end_bookmark: bookmarks,
             },
             (Some(false), 0) => WatchStart::Now,
-            (_, revision) => WatchStart::After(revision),
+            (_, revision) => WatchStart::After(Revision(revision)),
         };
         Ok(Verb::Watch { start, bookmarks })
     }
@@ -274,6 +275,6 @@ fn at_least(revision: Option<i64>) -> Freshness {
     match revision {
         None => Freshness::Consistent,
         Some(0) => Freshness::Any,
-        Some(revision) => Freshness::NotOlderThan(revision),
+        Some(revision) => Freshness::NotOlderThan(Revision(revision)),
     }
 }

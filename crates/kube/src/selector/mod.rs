@@ -6,6 +6,8 @@ mod shards;
 
 use std::sync::Arc;
 
+use tidemark_history::KeyRange;
+
 use self::fields::FieldRequirement;
 use self::labels::LabelRequirement;
 use self::shards::Shards;
@@ -20,37 +22,6 @@ pub const MAX_SELECTOR_BYTES: usize = 16 * 1024;
 /// The most requirements in both selectors together. It bounds the work for each object tested.
 pub const MAX_REQUIREMENTS: usize = 128;
 
-/// The keys from `start` up to but not including `end`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct KeyRange {
-    /// The lowest key inside.
-    pub start: Vec<u8>,
-    /// The lowest key past it.
-    pub end: Vec<u8>,
-}
-
-impl KeyRange {
-    fn single(key: Vec<u8>) -> Self {
-        Self {
-            end: [&key, &b"\0"[..]].concat(),
-            start: key,
-        }
-    }
-
-    /// The keys under `prefix`, which ends in a slash.
-    fn directory(prefix: Vec<u8>) -> Self {
-        Self {
-            end: [&prefix[..prefix.len() - 1], &[b'/' + 1]].concat(),
-            start: prefix,
-        }
-    }
-
-    /// Whether `key` is inside.
-    pub fn contains(&self, key: &[u8]) -> bool {
-        *self.start <= *key && *key < *self.end
-    }
-}
-
 /// A collection and requirements that must all hold. The namespace and name in a request's path
 /// are among them. Selectors that differ only in the order of their requirements are equal.
 #[derive(Clone, Debug)]
@@ -59,7 +30,7 @@ pub struct Selector {
     /// Both sorted, with no repeats.
     fields: Vec<FieldRequirement>,
     labels: Vec<LabelRequirement>,
-    shards: Option<Shards>,
+    shards: Option<Box<Shards>>,
 }
 
 impl Selector {
@@ -99,14 +70,14 @@ impl Selector {
         if !text.is_empty() {
             let invalid =
                 |problem| Status::bad_request(format!("invalid shardSelector: {problem}"));
-            self.shards = Some(Shards::parse(text).map_err(invalid)?);
+            self.shards = Some(Shards::parse(text).map_err(invalid)?.into());
         }
         Ok(self)
     }
 
     /// Its `shardSelector` as Kubernetes writes it, if it has one.
     pub fn shard_selector(&self) -> Option<String> {
-        self.shards.as_ref().map(Shards::to_string)
+        self.shards.as_deref().map(Shards::to_string)
     }
 
     /// Whether [`matches`](Self::matches) reads labels or fields, which lie apart from the record.
@@ -142,7 +113,7 @@ impl Selector {
         };
         let is_in_shard = |shards: &Shards| shards.contain(&self.collection, key, decoded);
         matches!(decoded, Decoded::Foreign(_))
-            || (self.shards.as_ref().is_none_or(is_in_shard)
+            || (self.shards.as_deref().is_none_or(is_in_shard)
                 && self.fields.iter().all(field_holds)
                 && (self.labels.is_empty() || self.labels_hold(decoded)))
     }
@@ -181,10 +152,10 @@ impl Selector {
     pub fn keys(&self) -> KeyRange {
         match self.place() {
             (namespace, Some(name)) => {
-                KeyRange::single(self.collection.key(namespace.unwrap_or(""), name))
+                KeyRange::key(&self.collection.key(namespace.unwrap_or(""), name))
             }
             (namespace, None) => {
-                KeyRange::directory(self.collection.namespace_prefix(namespace.unwrap_or("")))
+                KeyRange::prefix(&self.collection.namespace_prefix(namespace.unwrap_or("")))
             }
         }
     }

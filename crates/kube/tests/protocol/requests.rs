@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidemark_history::{HistoryId, Revision};
 use tidemark_kube::Freshness::{Any, Consistent, Exact, NotOlderThan};
 use tidemark_kube::{Continue, Encoding, Format, IncludeObject, Request, Shape, Verb, WatchStart};
 
@@ -23,7 +24,7 @@ fn gets_and_lists_choose_their_snapshot_as_kubernetes_does() {
         ("", Consistent),
         ("resourceVersion=", Consistent),
         ("resourceVersion=0", Any),
-        ("resourceVersion=9", NotOlderThan(9)),
+        ("resourceVersion=9", NotOlderThan(Revision(9))),
     ] {
         assert_eq!(
             read(&format!("/api/v1/nodes/n1?{query}")).verb,
@@ -42,10 +43,10 @@ fn gets_and_lists_choose_their_snapshot_as_kubernetes_does() {
         ("&limit=5", Consistent, Some(5)),
         ("limit=0&watch=false", Consistent, None),
         ("limit=5&resourceVersion=0", Any, None),
-        ("limit=5&resourceVersion=9", Exact(9), Some(5)),
+        ("limit=5&resourceVersion=9", Exact(Revision(9)), Some(5)),
         (
             "resourceVersionMatch=Exact&resourceVersion=9",
-            Exact(9),
+            Exact(Revision(9)),
             None,
         ),
         (
@@ -55,7 +56,7 @@ fn gets_and_lists_choose_their_snapshot_as_kubernetes_does() {
         ),
         (
             "resourceVersionMatch=NotOlderThan&resourceVersion=9&limit=5",
-            NotOlderThan(9),
+            NotOlderThan(Revision(9)),
             Some(5),
         ),
     ] {
@@ -74,7 +75,7 @@ fn gets_and_lists_choose_their_snapshot_as_kubernetes_does() {
 #[test]
 fn watches_choose_their_start_as_kubernetes_does() {
     let state = |not_older_than, end_bookmark| WatchStart::State {
-        not_older_than,
+        not_older_than: Revision(not_older_than),
         end_bookmark,
     };
     for (query, start, bookmarks) in [
@@ -84,7 +85,7 @@ fn watches_choose_their_start_as_kubernetes_does() {
             state(0, true),
             true,
         ),
-        ("resourceVersion=9", WatchStart::After(9), false),
+        ("resourceVersion=9", WatchStart::After(Revision(9)), false),
         (&format!("{STREAMED}=true"), state(0, true), false),
         (
             &format!("{STREAMED}=true&resourceVersion=9&allowWatchBookmarks=true"),
@@ -99,7 +100,7 @@ fn watches_choose_their_start_as_kubernetes_does() {
         ),
         (
             &format!("{STREAMED}=false&resourceVersion=9"),
-            WatchStart::After(9),
+            WatchStart::After(Revision(9)),
             false,
         ),
     ] {
@@ -214,7 +215,8 @@ fn paths_map_to_keys() {
             "endpointslices0",
         ),
     ] {
-        let keys = read(target).keys;
+        let read = read(target);
+        let keys = read.key_bounds();
         assert_eq!(
             keys.start,
             format!("/registry/{start}").as_bytes(),
@@ -259,7 +261,7 @@ fn timeouts_come_in_seconds_or_as_go_durations() {
 
 #[test]
 fn a_token_continues_its_own_list_and_cannot_widen_another() {
-    let token = Continue::after(77, 9, POD_KEY).encode();
+    let token = Continue::after(HistoryId(77), Revision(9), POD_KEY).encode();
     for revision in ["", "0"] {
         let page = read(&format!(
             "/api/v1/namespaces/shop/pods?limit=2&resourceVersion={revision}&continue={token}"
@@ -267,13 +269,13 @@ fn a_token_continues_its_own_list_and_cannot_widen_another() {
         assert_eq!(
             page.verb,
             Verb::List {
-                freshness: Exact(9),
+                freshness: Exact(Revision(9)),
                 limit: Some(2),
-                identity: Some(77)
+                identity: Some(HistoryId(77))
             }
         );
-        assert_eq!(page.keys.start, b"/registry/pods/shop/web\0");
-        assert_eq!(page.keys.end, b"/registry/pods/shop0");
+        assert_eq!(page.key_bounds().start, b"/registry/pods/shop/web\0");
+        assert_eq!(page.key_bounds().end, b"/registry/pods/shop0");
     }
     for list in [
         "namespaces/a/pods",

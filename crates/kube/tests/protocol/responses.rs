@@ -1,7 +1,7 @@
 //! The shapes of lists, events and errors.
 
 use serde_json::{Value, json};
-use tidemark_history::{Revision, ValueRef};
+use tidemark_history::{HistoryId, Revision, ValueRef};
 use tidemark_kube::{
     Continue, Encoding, EventType, Format, IncludeObject, ListMeta, Renderer, Shape, Status,
     Stored, decode,
@@ -28,7 +28,7 @@ fn lines(format: Format, write: impl FnOnce(&mut Renderer, &mut Vec<u8>, Stored)
 
 #[test]
 fn a_page_has_its_kind_its_token_and_its_items_in_every_format() {
-    let next = Continue::after(1, 9, POD_KEY);
+    let next = Continue::after(HistoryId(1), Revision(9), POD_KEY);
     for (format, kind, item, item_kind) in [
         (Format::json(Shape::Object), "PodList", "/items/1", "Pod"),
         (
@@ -126,7 +126,7 @@ fn errors_have_the_details_that_clients_branch_on() {
             json!({"name": "web", "kind": "pods"}),
         ),
         (
-            Status::too_old(3, 8),
+            Status::too_old(Revision(3), Revision(8)),
             410,
             "Expired",
             "too old resource version: 3 (8)",
@@ -140,7 +140,7 @@ fn errors_have_the_details_that_clients_branch_on() {
             json!({"retryAfterSeconds": 2}),
         ),
         (
-            Status::too_large_revision(9, 8),
+            Status::too_large_revision(Revision(9), Revision(8)),
             504,
             "Timeout",
             "Timeout: Too large resource version: 9, current: 8",

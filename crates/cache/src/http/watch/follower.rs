@@ -165,7 +165,7 @@ impl Follower {
         }
         read.map_err(|too_old| {
             let position = cursor.position().max(*start);
-            Failure::Overtaken(Status::too_old(position.0, too_old.floor.0 + 1))
+            Failure::Overtaken(Status::too_old(position, too_old.floor + 1))
         })
     }
 

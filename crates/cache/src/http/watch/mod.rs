@@ -38,9 +38,9 @@ pub async fn watch(
         WatchStart::State {
             not_older_than,
             end_bookmark,
-        } => with_state(call, Revision(not_older_than), end_bookmark, bookmarks).await,
+        } => with_state(call, not_older_than, end_bookmark, bookmarks).await,
         WatchStart::Now => from_now(call, bookmarks).await,
-        WatchStart::After(revision) => resume(call, Revision(revision), bookmarks).await,
+        WatchStart::After(revision) => resume(call, revision, bookmarks).await,
     };
     match outcome {
         // Clients act on these only as events: kube-rs retries an HTTP 410 for ever.
@@ -128,7 +128,7 @@ async fn resume(call: Call, revision: Revision, bookmarks: bool) -> Result<Respo
     // This comes first, because the history may be replaced while it waits.
     view = call.view_back_to(view, oldest_needed).await?;
     if view.floor > oldest_needed {
-        return Err(Status::too_old(revision.0, view.floor.0 + 1));
+        return Err(Status::too_old(revision, view.floor + 1));
     }
     // Other caches may have followed a replaced history further than this one did.
     if view.revision() < revision && call.api.mirror.replacements() > 0 {
