@@ -69,18 +69,28 @@ pub struct Settings {
     #[command(flatten)]
     pub mirror: tidemark_mirror::Settings,
     /// The most HTTP watches at once. One authenticated client may hold a tenth of them
-    #[arg(long, default_value_t = 500_000, value_name = "COUNT")]
+    #[arg(long, default_value_t = 500_000, value_name = "COUNT", value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..))]
     pub max_watches: usize,
     /// How long a client may leave an answer unread before it is disconnected
-    #[arg(long, default_value = "30s", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "30s", value_name = "DURATION", value_parser = positive_duration)]
     pub stall_timeout: Duration,
     /// The longest that a watcher with bookmarks stays before it is asked to reconnect, which
     /// evens out the load behind a balancer
-    #[arg(long, default_value = "10m", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10m", value_name = "DURATION", value_parser = positive_duration)]
     pub rebalance_period: Duration,
     /// Which clients that accept gzip get it, on large answers
     #[arg(long, default_value = "remote")]
     pub gzip: Gzip,
+}
+
+/// To kube-apiserver a zero means "never". Taken at its word here, it would mean "at once".
+fn positive_duration(text: &str) -> anyhow::Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    anyhow::ensure!(
+        !duration.is_zero(),
+        "0 does not turn this off: give a long time instead"
+    );
+    Ok(duration)
 }
 
 /// When to compress.

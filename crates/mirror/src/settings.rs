@@ -22,7 +22,7 @@ pub struct Settings {
     #[arg(long, value_name = "SIZE")]
     pub window_bytes: Option<ByteSize>,
     /// The most reads that may wait for proof of freshness at once
-    #[arg(long, default_value_t = 200_000, value_name = "COUNT")]
+    #[arg(long, default_value_t = 200_000, value_name = "COUNT", value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..))]
     pub max_waiting_reads: usize,
 }
 

@@ -21,6 +21,7 @@ const ACCEPT_ERROR_PAUSE: Duration = Duration::from_millis(100);
 /// A bound port, made by [`Security::bind`](crate::Security::bind).
 pub struct Listener {
     address: SocketAddr,
+    /// Never empty. All are non-blocking, and listen on the port of `address`.
     pub(crate) queues: Vec<std::net::TcpListener>,
     pub(crate) tls: Option<Arc<Tls>>,
     pub(crate) is_open: bool,
@@ -40,6 +41,7 @@ impl Listener {
     ) -> io::Result<Self> {
         let address = queues.first().expect("a port has a socket").local_addr()?;
         for queue in &queues {
+            assert_eq!(queue.local_addr()?.port(), address.port());
             queue.set_nonblocking(true)?;
         }
         Ok(Self {
@@ -93,7 +95,7 @@ fn listen(address: SocketAddr, shared: bool) -> io::Result<std::net::TcpListener
     Ok(socket.into())
 }
 
-/// The next connection that there is room to serve, or at least to refuse.
+/// Accepts the next connection that can be served, or at least told why not. Others are just closed.
 pub(crate) async fn next(queue: &TcpListener) -> Accepted {
     loop {
         match queue.accept().await {

@@ -22,7 +22,7 @@ const REFUSAL_QUEUE_WAIT: Duration = Duration::from_millis(2);
 /// Raises the soft limit on open files to the hard one, and grows the descriptor table to match.
 ///
 /// Call it before starting threads. After that, Linux waits out an RCU grace period each time the
-/// table doubles, and the doublings would all fall inside the first storm.
+/// table doubles, which would happen just as the whole fleet connects.
 pub fn raise_open_file_limit() -> std::io::Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let current = maximum.unwrap_or(MOST_DESCRIPTORS).min(MOST_DESCRIPTORS);
@@ -104,7 +104,7 @@ impl Capacity {
         self.limit - self.served.available_permits()
     }
 
-    /// `None` means that even the refusals are full, and the connection can only be closed.
+    /// A slot to serve a connection, or else one to refuse it. `None` if there is neither.
     pub async fn admit(&'static self) -> Option<Slot> {
         if let Ok(permit) = self.served.try_acquire() {
             return Some(Slot {

@@ -21,7 +21,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const PING_INTERVAL: Duration = Duration::from_millis(5_500);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
-/// Several times a stream's, so that a few unread streams do not stop the others.
+/// Several times a stream's window, so that a few unread streams do not stop the others.
 const CONNECTION_WINDOW_BYTES: u32 = 128 << 20;
 
 /// Makes gRPC channels. The default dials plain TCP.

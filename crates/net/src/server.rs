@@ -46,6 +46,9 @@ const PING_INTERVAL: Duration = Duration::from_secs(5);
 /// Generous, because the answer queues behind everything that a slow reader has yet to read.
 const PING_TIMEOUT: Duration = Duration::from_secs(20);
 
+// One stream that is not being read must not use up the window of its whole connection.
+const _: () = assert!(STREAM_WINDOW_BYTES < CONNECTION_WINDOW_BYTES);
+
 const REQUEST_TIMEOUT: &[u8] =
     b"HTTP/1.1 408 Request Timeout\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
 

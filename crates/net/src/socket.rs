@@ -59,8 +59,8 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    /// `port` is the client's, and only spreads the timers: a fleet connects in the same instant,
-    /// and its probes would otherwise leave in bursts that overflow the device's queue.
+    /// `port` is the client's, and serves only to give connections different timers. A fleet connects
+    /// all at once, so its keepalives would otherwise leave in bursts that overflow the network queue.
     pub fn new(stream: TcpStream, port: u16) -> io::Result<Self> {
         let idle = Duration::from_secs(3 + u64::from(port / 2 % 5));
         let keepalive = TcpKeepalive::new()
@@ -78,7 +78,7 @@ impl Socket {
         })
     }
 
-    /// Makes closing a reset once `aborted` is cancelled. An orderly close would leave the unsent
+    /// Once `aborted` is cancelled, closing resets the connection. An orderly close would leave the unsent
     /// bytes in the kernel for as long as a stalled reader stays alive.
     pub fn reset_when(mut self, aborted: CancellationToken) -> Self {
         self.aborted = Some(aborted);
@@ -214,7 +214,7 @@ mod kernel {
     }
 }
 
-/// Elsewhere, keepalive and HTTP/2 pings have to do.
+/// On other systems, only TCP keepalives and HTTP/2 pings find a dead peer.
 #[cfg(not(target_os = "linux"))]
 mod kernel {
     use super::{SockRef, TcpStream, io};

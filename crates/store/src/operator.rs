@@ -15,7 +15,7 @@ use tonic::{Request, Response, Status};
 
 use crate::member::Member;
 
-/// Leaves a million writes a second room for a hundred thousand years.
+/// From here, a million writes a second would take a hundred thousand years to overflow.
 pub(crate) const HIGHEST_START: Revision = Revision(1 << 62);
 
 /// Where a new history starts.

@@ -90,7 +90,7 @@ impl Cluster {
         Ok(select_ok(attempts).await?.0)
     }
 
-    /// Waits out an election or a failover, but not a server that is not there.
+    /// Keeps trying during an election or a failover, but fails at once if nothing listens.
     async fn probe(&self, url: &str) -> anyhow::Result<Channel> {
         let channel = self.security.dialer().channel(url)?;
         let mut client = KvClient::new(channel.clone());

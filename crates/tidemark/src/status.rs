@@ -46,7 +46,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         join_all(caches.iter().map(|url| cache_row(&cluster.security, url))),
     );
     stores.sort_by(|one, other| one.cells.cmp(&other.cells));
-    // A closed pipe ends the command as a success, so it must not hide the verdict.
+    // A closed pipe counts as success in `main`, so its error is returned only after the verdict.
     let printed =
         print_tables(&stores, &caches).and_then(|()| gateway_status::print_all(&gateways));
     let unready = stores
@@ -152,7 +152,7 @@ impl Answer {
     }
 }
 
-/// The given endpoints, then the members that they know of and that were not given.
+/// Asks the given endpoints, and then any other members that those list.
 async fn store_rows(security: &Security, endpoints: &[String]) -> Vec<Row> {
     let ask_all = async |urls: Vec<String>| {
         join_all(

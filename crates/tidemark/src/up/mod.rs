@@ -94,7 +94,7 @@ pub async fn run(
             &kubeconfig::render(&manifest),
         )?;
         publish(&manifest_path, &serde_json::to_string_pretty(&manifest)?)?;
-        // Nobody need be reading: the cluster matters more than its announcement.
+        // The cluster keeps running even if nobody reads this.
         let _ = std::io::stdout().write_all(announcement(&options, &manifest).as_bytes());
         match fleet {
             Some(fleet) => fleet.keep_changing(&cluster).await,

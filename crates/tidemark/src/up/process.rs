@@ -39,7 +39,7 @@ impl Node {
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log);
-        // The command line has to be the whole truth, because scripts restart nodes from it.
+        // Scripts restart a node from its command line alone, so no setting may come from elsewhere.
         for (name, _) in std::env::vars_os() {
             if name.to_string_lossy().starts_with(ENVIRONMENT_PREFIX) {
                 command.env_remove(name);
@@ -106,7 +106,7 @@ async fn supervise(name: String, mut child: Child, stop: oneshot::Receiver<()>) 
         }
     }
     if let Some(pid) = child.id().and_then(|id| Pid::from_raw(id as i32)) {
-        // A paused process acts on the first signal only after the second.
+        // A paused process acts on SIGTERM only once SIGCONT has woken it.
         let _ = kill_process(pid, Signal::TERM).and_then(|()| kill_process(pid, Signal::CONT));
     }
     if tokio::time::timeout(STOP_TIMEOUT, child.wait())

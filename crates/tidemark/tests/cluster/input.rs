@@ -163,4 +163,20 @@ async fn a_zero_that_means_no_limit_to_etcd_is_refused_by_name() {
         let error = tidemark(arguments).await.failure();
         assert!(error.contains(flag), "{error}");
     }
+    for flag in [
+        "--max-watches",
+        "--max-waiting-reads",
+        "--stall-timeout",
+        "--rebalance-period",
+    ] {
+        let arguments = [
+            "cache",
+            "--listen=127.0.0.1:0",
+            "--upstream=127.0.0.1:1",
+            flag,
+            "0",
+        ];
+        let error = tidemark(arguments).await.failure();
+        assert!(error.contains(flag), "{error}");
+    }
 }
