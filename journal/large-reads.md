@@ -62,3 +62,18 @@ sent to a member and through a cache, took the member to 5.2 GB and the cache to
 **Choice: the last** (`etcd/src/kv/outcome.rs`, 1b20946). A cache decoded such answers whole, so it now pipes a write that
 may return more than four values, on a connection of its own. The same test peaks at 0.16 GB in the member and 0.25 in
 the cache (one run each way).
+
+## RangeStream's readers pause
+
+A RangeStream first counted as a large read, with a large read's rules. But gRPC's libraries read a unary answer at once, while a
+stream's reader takes its time. Sixteen slow streams held all of a client's slots, and after 45 s its connection was reset. A stream
+now has messages of 128 KiB and a budget of its own, and holds a slot only while its keys are chosen. At five minutes it lets go of
+its snapshot and queues an error. The reset remains as a last resort at ten, since nothing else takes back what it has queued.
+
+## The turns for writes that return values
+
+Every Kubernetes update reads its key if its compare fails, so each held one of its client's 128 turns from admission to answer.
+That capped one client at 128 writes in flight: 26,000 a second from 2,048 writers on one connection. A member now lets a write pass
+when no turn is free and its values are small, and the same load reaches its offered 50,000. We first meant to count only the answers
+that wait, but then a burst of large ones is all applied before the first is counted. A cache keeps the strict rule, as it holds
+copies where a member shares the history's records.

@@ -24,3 +24,16 @@ A tick counts for at most one second, so a frozen lone member does not wake up a
 
 **Weakness.** As in etcd without checkpoints, each election restarts every countdown. A cluster that
 elects more often than a lease's TTL never ends that lease.
+
+## Many leases that end together
+
+The leader revoked at most 2,000 leases in each tick of 200 ms, so that no command would hold up other writes. 100,000 leases that
+ended in the same instant were up to 10.7 s late. The commands are still that small, but now follow each other at once, four in
+flight, and the tick is 100 ms. The last lease was 0.56 s late (three members, one run each, on a loaded machine).
+
+## Revoking without the right to secrets
+
+The front end looked at a lease's keys and then revoked it, so a secret that was attached in between was deleted. We looked for a
+way to close the gap with the commands that older members know. A transaction cannot end a lease, and attaching a key does not
+change the stamp that an expiry checks. An extra field in the old command would be ignored by older members, whose state would then
+differ. So it is a new command, proposed only once every member reports a version that reads it.
