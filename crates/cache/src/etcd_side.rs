@@ -49,6 +49,17 @@ struct EtcdSide {
     advertised_urls: Vec<String>,
 }
 
+impl EtcdSide {
+    /// Waits until the mirror meets `need`. One that has lost its window sends the client to
+    /// another cache instead.
+    async fn holds(&self, need: Need<'_>, is_met: bool) -> Result<(), Status> {
+        if !is_met && self.refers(Revision(0)).await {
+            return Err(Error::Unhealthy.into());
+        }
+        proven(self.cache.mirror.any_view(need).await)
+    }
+}
+
 #[async_trait]
 impl Backend for EtcdSide {
     type Indexes = Index;
@@ -67,24 +78,21 @@ impl Backend for EtcdSide {
     }
 
     async fn ready(&self) -> Result<(), Status> {
-        if !self.cache.mirror.is_filled() && self.refers(Revision(0)).await {
-            return Err(Error::Unhealthy.into());
-        }
-        self.cache
-            .mirror
-            .any_view(Need::Everything)
+        self.holds(Need::Everything, self.cache.mirror.is_filled())
             .await
-            .map(drop)
-            .map_err(refusal)
     }
 
     async fn barrier(&self) -> Result<(), Status> {
-        self.cache
-            .mirror
-            .fresh_view(Need::Everything)
+        proven(self.cache.mirror.fresh_view(Need::Everything).await)
+    }
+
+    async fn ready_to_watch(&self) -> Result<(), Status> {
+        self.holds(Need::Changes, self.cache.mirror.has_window())
             .await
-            .map(drop)
-            .map_err(refusal)
+    }
+
+    async fn barrier_for_watches(&self) -> Result<(), Status> {
+        proven(self.cache.mirror.fresh_view(Need::Changes).await)
     }
 
     fn has_leader(&self) -> watch::Receiver<bool> {
@@ -145,9 +153,10 @@ impl Upstream for EtcdSide {
     }
 }
 
-fn refusal(why: Unproven) -> Status {
-    match why {
-        Unproven::Filling | Unproven::Stale => Error::Timeout.into(),
-        Unproven::Crowded => Error::TooManyRequests.into(),
+fn proven<V>(view: Result<V, Unproven>) -> Result<(), Status> {
+    match view {
+        Ok(_) => Ok(()),
+        Err(Unproven::Filling | Unproven::Stale) => Err(Error::Timeout.into()),
+        Err(Unproven::Crowded) => Err(Error::TooManyRequests.into()),
     }
 }

@@ -1,12 +1,12 @@
 //! Who may touch which keys. A cache decides this before it passes anything on, so it never lends
 //! its own rights to a caller.
 
-use tidemark_history::KeyRange;
+use tidemark_history::{KeyRange, Snapshot};
 use tidemark_kv::Error;
 use tidemark_kv::secrets::SECRETS;
 use tidemark_net::Caller;
-use tidemark_proto::etcdserverpb::TxnRequest;
 use tidemark_proto::etcdserverpb::request_op::Request;
+use tidemark_proto::etcdserverpb::{DeleteRangeRequest, PutRequest, TxnRequest};
 
 /// Refuses unless `allowed`.
 pub fn require(allowed: bool) -> Result<(), Error> {
@@ -24,7 +24,7 @@ pub fn keys(caller: &Caller, keys: &KeyRange) -> Result<(), Error> {
 }
 
 /// The most values that an operation returns, if it `asks` for those of its keys.
-pub fn values_returned(asks: bool, range_end: &[u8]) -> usize {
+fn values_returned(asks: bool, range_end: &[u8]) -> usize {
     match asks && !range_end.is_empty() {
         true => usize::MAX,
         false => asks.into(),
@@ -50,6 +50,31 @@ impl Footprint {
         footprint
     }
 
+    pub fn of_put(request: &PutRequest) -> Self {
+        let mut footprint = Self::default();
+        footprint.add_put(request);
+        footprint
+    }
+
+    pub fn of_delete(request: &DeleteRangeRequest) -> Self {
+        let mut footprint = Self::default();
+        footprint.add_delete(request);
+        footprint
+    }
+
+    /// Whether it names only single keys, none in the past, and none whose value in `state` is
+    /// longer than `bytes`.
+    pub fn names_at_most<N>(&self, state: &Snapshot<N>, bytes: usize) -> bool {
+        let is_small = |key| {
+            state
+                .get(key)
+                .is_none_or(|record| record.value.len() <= bytes)
+        };
+        // A compare, a put and a read of one key come in a row, and need one lookup.
+        let mut distinct = self.keys.chunk_by(|first, second| first == second);
+        self.revisions.is_empty() && distinct.all(|same| same[0].single_key().is_some_and(is_small))
+    }
+
     pub fn authorize(&self, caller: &Caller) -> Result<(), Error> {
         require(!self.writes || caller.may_write())?;
         self.keys.iter().try_for_each(|range| keys(caller, range))
@@ -57,6 +82,19 @@ impl Footprint {
 
     fn returns(&mut self, values: usize) {
         self.values_returned = self.values_returned.saturating_add(values);
+    }
+
+    fn add_put(&mut self, put: &PutRequest) {
+        self.keys.push(KeyRange::key(&put.key));
+        self.returns(put.prev_kv.into());
+        self.writes = true;
+    }
+
+    fn add_delete(&mut self, delete: &DeleteRangeRequest) {
+        self.keys
+            .push(KeyRange::from_etcd(&delete.key, &delete.range_end));
+        self.returns(values_returned(delete.prev_kv, &delete.range_end));
+        self.writes = true;
     }
 
     fn add(&mut self, request: &TxnRequest) {
@@ -75,17 +113,8 @@ impl Footprint {
                     let values = values_returned(!range.count_only, &range.range_end);
                     self.returns(values.clamp(1, limit.unwrap_or(usize::MAX)));
                 }
-                Request::RequestPut(put) => {
-                    self.keys.push(KeyRange::key(&put.key));
-                    self.returns(put.prev_kv.into());
-                    self.writes = true;
-                }
-                Request::RequestDeleteRange(delete) => {
-                    self.keys
-                        .push(KeyRange::from_etcd(&delete.key, &delete.range_end));
-                    self.returns(values_returned(delete.prev_kv, &delete.range_end));
-                    self.writes = true;
-                }
+                Request::RequestPut(put) => self.add_put(put),
+                Request::RequestDeleteRange(delete) => self.add_delete(delete),
                 Request::RequestTxn(nested) => self.add(nested),
             }
         }

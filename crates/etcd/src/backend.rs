@@ -30,12 +30,23 @@ pub trait Backend: Send + Sync + 'static {
     fn is_serving(&self) -> bool;
 
     /// Returns once the history holds a real state, however stale. Fails if that takes too long.
-    /// Called before every read or watch that passes no barrier.
+    /// Called before every read that passes no barrier.
     async fn ready(&self) -> Result<(), Status>;
 
     /// Returns once the published history includes every write acknowledged before this call.
     /// Fails if that takes too long.
     async fn barrier(&self) -> Result<(), Status>;
+
+    /// Like [`Backend::ready`], but only the events need be there. A starting cache has those long
+    /// before it has the state.
+    async fn ready_to_watch(&self) -> Result<(), Status> {
+        self.ready().await
+    }
+
+    /// Like [`Backend::barrier`], for the events alone.
+    async fn barrier_for_watches(&self) -> Result<(), Status> {
+        self.barrier().await
+    }
 
     /// Whether a leader is known to stand behind this process. Turns false only after an election
     /// has had time to finish, because that ends every stream that asked for `hasleader`.

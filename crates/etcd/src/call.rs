@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use axum::body::Body;
-use futures::future::OptionFuture;
 use http::{Request, Uri};
 use prost::Message;
 use tidemark_history::KeyRange;
@@ -13,8 +12,8 @@ use tidemark_net::{Peer, threads};
 use tidemark_proto::{etcdserverpb as pb, v3electionpb, v3lockpb};
 use tonic::Status;
 
+use crate::access::Footprint;
 use crate::backend::{Authority, Backend, Store};
-use crate::budget::Claim;
 use crate::front::Front;
 use crate::grpc::{self, Inlet, Outlet, Reply};
 use crate::metrics::{Kind, Method};
@@ -92,6 +91,15 @@ impl<B: Backend> Call<B> {
         Ok(())
     }
 
+    /// The same for everything that a transaction could do.
+    pub fn authorize_all(&self, footprint: &Footprint) -> Result<(), Error> {
+        footprint.authorize(&self.peer.caller)?;
+        if let Some(first) = footprint.keys.first() {
+            self.tally.concerns(&first.start);
+        }
+        Ok(())
+    }
+
     /// Who decides this call now.
     pub fn authority(&self) -> Result<Authority, Status> {
         match self.front.substitutes(self.method.kind) {
@@ -121,12 +129,6 @@ impl<B: Backend> Call<B> {
                 Ok(answer)
             }
         }
-    }
-
-    /// Waits for a write's turn, if it `returns_values`. Hold the claim until it has been answered.
-    pub async fn admit_write(&self, returns_values: bool) -> Result<Option<Claim>, Error> {
-        let turn = returns_values.then(|| self.front.reading_writes.take(&self.peer, 1));
-        OptionFuture::from(turn).await.transpose()
     }
 
     /// Answers with whatever the store decides.
@@ -163,13 +165,33 @@ impl<B: Backend> Call<B> {
     }
 
     /// Answers with one message. A large one waits for memory, as its write cannot be refused now.
-    pub async fn reply(self, message: impl Message + 'static) -> Reply {
+    pub async fn reply(&self, message: impl Message + 'static) -> Reply {
         let length = message.encoded_len();
         if length <= UNMETERED_BYTES {
             let mut framed = Vec::with_capacity(grpc::PREFIX_BYTES + length);
             grpc::put_message(&mut framed, &message)?;
             return self.reply_framed(framed.into());
         }
+        let encode = move || {
+            let mut framed = Vec::new();
+            grpc::put_message(&mut framed, &message).map(|()| framed)
+        };
+        Box::pin(self.reply_when_there_is_memory(length, encode)).await
+    }
+
+    /// The same for a message that another server has framed.
+    pub async fn reply_copied(&self, framed: Vec<u8>) -> Reply {
+        match framed.len() {
+            ..=UNMETERED_BYTES => self.reply_framed(framed.into()),
+            length => Box::pin(self.reply_when_there_is_memory(length, || Ok(framed))).await,
+        }
+    }
+
+    async fn reply_when_there_is_memory(
+        &self,
+        length: usize,
+        frame: impl FnOnce() -> Result<Vec<u8>, Status> + Send + 'static,
+    ) -> Reply {
         let memory = self
             .front
             .response_budget
@@ -177,7 +199,7 @@ impl<B: Backend> Call<B> {
             .await;
         let (mut outlet, response) = self.outlet(bulk::CHUNK_BYTES);
         threads::pool().spawn(async move {
-            let outcome = bulk::within_lifetime(outlet.put(&message)).await;
+            let outcome = bulk::within_lifetime(async { outlet.send(frame()?.into()).await }).await;
             outlet.finish(outcome).await;
             drop(memory);
         });

@@ -12,7 +12,6 @@ use prost::Message;
 use tidemark_kv::Error;
 use tokio::time::Instant;
 use tonic::client::Grpc;
-use tonic::codec::Codec;
 use tonic::transport::Channel;
 use tonic::{Status, Streaming};
 use tonic_prost::ProstCodec;
@@ -44,16 +43,46 @@ impl<B: Backend> Call<B> {
         Q: Message + 'static,
         A: Message + Default + 'static,
     {
+        let framed = Bytes::from(self.exchange(upstream, path, request).await?);
+        A::decode(framed.slice(grpc::PREFIX_BYTES..)).map_err(|error| {
+            Status::internal(format!("tidemark: upstream's answer is malformed: {error}"))
+        })
+    }
+
+    /// The same for this call's own method, with the answer left as upstream framed it.
+    pub async fn ask_upstream_framed(
+        &self,
+        upstream: &dyn Upstream,
+        request: impl Message,
+    ) -> Result<Vec<u8>, Status> {
+        self.exchange(upstream, self.method.path, request).await
+    }
+
+    /// Returns exactly one framed message. It is a copy, as a slice would pin the receive buffer.
+    async fn exchange(
+        &self,
+        upstream: &dyn Upstream,
+        path: &'static str,
+        request: impl Message,
+    ) -> Result<Vec<u8>, Status> {
         let (answer, _channel) = self
             .deliver(upstream, || upstream.channel(), path, request)
             .await?;
-        let decoder = ProstCodec::<(), A>::default().decoder();
-        let (status, body) = (answer.status(), answer.into_body());
-        let mut messages = Streaming::new_response(decoder, body, status, None, Some(usize::MAX));
-        let message = messages.message().await.map_err(from_upstream)?;
-        // Dropping a stream before its trailers would reset it.
-        messages.trailers().await.map_err(from_upstream)?;
-        message.ok_or_else(ended)
+        let body = answer.into_body().collect().await.map_err(unreachable)?;
+        body.trailers()
+            .and_then(outcome_in)
+            .unwrap_or_else(|| Err(ended()))?;
+        let framed = Vec::from(body.to_bytes());
+        match framed.split_first_chunk::<{ grpc::PREFIX_BYTES }>() {
+            Some(([0, length @ ..], message))
+                if u32::from_be_bytes(*length) as usize == message.len() =>
+            {
+                Ok(framed)
+            }
+            _ => Err(Status::internal(
+                "tidemark: upstream's answer is not one message",
+            )),
+        }
     }
 
     /// Opens this call's method on `channel`, as a stream that lasts. A server that is cut off from
@@ -83,7 +112,7 @@ impl<B: Backend> Call<B> {
     }
 
     /// Passes on a request whose answer may be huge, and copies the answer back without parsing it.
-    pub async fn pipe(self, upstream: &dyn Upstream, request: impl Message + 'static) -> Reply {
+    pub async fn pipe(&self, upstream: &dyn Upstream, request: impl Message + 'static) -> Reply {
         let slot = self.front.large_reads.take(&self.peer, 1).await?;
         let (outlet, response) = self.outlet(bulk::CHUNK_BYTES);
         self.pipe_into(outlet, slot, upstream, request).await?;

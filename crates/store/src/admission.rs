@@ -153,6 +153,9 @@ impl Demand {
                         None => BYTES_PER_ITEM + put.key.len() + put.value.len(),
                     };
                 }
+                Some(Request::RequestRange(range)) if range.range_end.is_empty() => {
+                    self.rows_read += 1
+                }
                 Some(Request::RequestRange(range)) if !range.count_only => {
                     let rows = head
                         .positions(&KeyRange::from_etcd(&range.key, &range.range_end))

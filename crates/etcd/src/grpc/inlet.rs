@@ -75,7 +75,7 @@ impl Inlet {
             },
         };
         if length > UNMETERED_BYTES && self.claim.is_none() {
-            self.claim = Some(self.budget.take(&self.peer, length).await?);
+            self.claim = Some(Box::pin(self.budget.take(&self.peer, length)).await?);
         }
         let mut message = self.take(length).await?.ok_or_else(cut_short)?;
         self.length = None;

@@ -6,7 +6,7 @@ mod read;
 mod send;
 mod write;
 
-use tidemark_kv::validate;
+use tidemark_kv::{TxnOutcome, validate};
 use tidemark_proto::etcdserverpb::TxnRequest;
 
 use crate::access::Footprint;
@@ -25,15 +25,16 @@ pub async fn txn<B: Backend>(mut call: Call<B>) -> Reply {
     let request: TxnRequest = grpc::decode(encoded)?;
     validate::txn(&request)?;
     let footprint = Footprint::of(&request);
-    footprint.authorize(&call.peer.caller)?;
-    footprint
-        .keys
-        .iter()
-        .take(1)
-        .for_each(|keys| call.tally.concerns(&keys.start));
     if footprint.writes {
-        write::txn(call, request, footprint).await
+        write::write(
+            &call,
+            request,
+            footprint,
+            |txn| txn,
+            TxnOutcome::into_answer,
+        )
+        .await
     } else {
-        read::txn(call, request, footprint).await
+        Box::pin(read::txn(&call, request, footprint)).await
     }
 }

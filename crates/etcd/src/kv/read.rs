@@ -9,18 +9,16 @@ use tidemark_kv::{Error, validate};
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::range_request::SortTarget;
 use tidemark_proto::etcdserverpb::request_op::Request;
-use tidemark_proto::etcdserverpb::{
-    RangeRequest, RangeResponse, ResponseHeader, TxnRequest, TxnResponse,
-};
+use tidemark_proto::etcdserverpb::{RangeRequest, ResponseHeader, TxnRequest, TxnResponse};
 use tonic::Status;
 
-use super::send;
+use super::{send, write};
 use crate::access::Footprint;
 use crate::backend::{Authority, Backend};
 use crate::budget::Claim;
 use crate::call::Call;
 use crate::front::Front;
-use crate::grpc::{self, Reply};
+use crate::grpc::Reply;
 
 /// A read that visits more keys than this, or returns more bytes, is a large one.
 pub const SMALL_KEYS: usize = 2048;
@@ -34,11 +32,9 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
     let (request, keys) = range_request(&mut call).await?;
     if let Some(upstream) = call.front.upstream_for(&keys) {
         if keys.single_key().is_some() {
-            let answer: RangeResponse = call
-                .ask_upstream(&*upstream, call.method.path, request.clone())
+            let framed = call
+                .ask_upstream_framed(&*upstream, request.clone())
                 .await?;
-            let mut framed = Vec::new();
-            grpc::put_message(&mut framed, &answer)?;
             // Otherwise it is read again as a large read, which holds nothing while it waits.
             if let Some(reply) = call.try_reply(framed.len(), || framed) {
                 return reply;
@@ -48,7 +44,7 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
     }
     let view = fresh_view(&call.front, request.serializable, request.revision).await?;
     let visits = visits(&view, &request, &keys);
-    respond(call, view, visits, move |front, view| {
+    respond(&call, view, visits, move |front, view| {
         range_answer(
             front,
             view,
@@ -59,7 +55,8 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
     .await
 }
 
-pub async fn txn<B: Backend>(call: Call<B>, request: TxnRequest, footprint: Footprint) -> Reply {
+pub async fn txn<B: Backend>(call: &Call<B>, request: TxnRequest, footprint: Footprint) -> Reply {
+    call.authorize_all(&footprint)?;
     // A client cannot tell that a Txn only reads, so it retries none.
     let upstream = match call.authority()? {
         Authority::Upstream(members) if !call.front.is_cache() => Some(members),
@@ -69,7 +66,7 @@ pub async fn txn<B: Backend>(call: Call<B>, request: TxnRequest, footprint: Foot
             .find_map(|keys| call.front.upstream_for(keys)),
     };
     if let Some(upstream) = upstream {
-        return call.pipe(&*upstream, request).await;
+        return write::pass_on(call, &*upstream, request, &footprint).await;
     }
     let oldest = footprint.revisions.iter().copied().min().unwrap_or(0);
     let view = fresh_view(&call.front, is_serializable(&request), oldest).await?;
@@ -155,7 +152,7 @@ pub fn visits<I: Indexes>(view: &View<I>, request: &RangeRequest, keys: &KeyRang
 /// Sends the answer that `plan` lays out: at once if it is small, and otherwise in its turn, piece
 /// by piece, from a later view.
 async fn respond<B: Backend>(
-    call: Call<B>,
+    call: &Call<B>,
     view: Arc<View<B::Indexes>>,
     visits: usize,
     plan: impl Fn(&Front<B>, &View<B::Indexes>) -> Result<Answer<Note<B>>, Error> + Send + 'static,
@@ -168,11 +165,11 @@ async fn respond<B: Backend>(
             return reply;
         }
     }
-    let (answer, slot) = in_turn(&call, view, move |front, view| {
+    let (answer, slot) = in_turn(call, view, move |front, view| {
         send::framed(plan(front, view)?)
     })
     .await?;
-    Ok(send::begin(answer, &call, slot))
+    Ok(send::begin(answer, call, slot))
 }
 
 /// Waits for a slot among the large reads, and then runs `work` on the threads for heavy work. It

@@ -1,20 +1,20 @@
 //! Put, DeleteRange, transactions that write and Compact, which the store decides.
 
 use prost::Message;
-use tidemark_history::{KeyRange, Revision};
+use tidemark_history::Revision;
 use tidemark_kv::TxnOutcome;
 use tidemark_kv::answer::Answer;
 use tidemark_kv::{Error, validate};
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
-    CompactionRequest, DeleteRangeRequest, DeleteRangeResponse, PutRequest, PutResponse, RequestOp,
-    ResponseHeader, TxnRequest, TxnResponse,
+    CompactionRequest, DeleteRangeRequest, PutRequest, RequestOp, ResponseHeader, TxnRequest,
 };
 
 use super::send;
 use crate::access::Footprint;
-use crate::backend::{Authority, Backend};
+use crate::backend::{Authority, Backend, Upstream};
+use crate::budget::Claim;
 use crate::call::{Call, UNMETERED_BYTES};
 use crate::grpc::Reply;
 use crate::{access, bulk};
@@ -29,27 +29,31 @@ type Layout = fn(TxnOutcome, Option<ResponseHeader>) -> Result<Answer<()>, Error
 pub async fn put<B: Backend>(mut call: Call<B>) -> Reply {
     let request: PutRequest = call.request().await?;
     validate::put(&request)?;
-    access::require(call.peer.caller.may_write())?;
-    call.authorize(&KeyRange::key(&request.key))?;
-    let values = usize::from(request.prev_kv);
     let as_txn = |put| alone(Request::RequestPut(put));
-    write::<_, _, PutResponse>(call, request, values, as_txn, TxnOutcome::into_only_answer).await
+    let footprint = Footprint::of_put(&request);
+    write(
+        &call,
+        request,
+        footprint,
+        as_txn,
+        TxnOutcome::into_only_answer,
+    )
+    .await
 }
 
 pub async fn delete_range<B: Backend>(mut call: Call<B>) -> Reply {
     let request: DeleteRangeRequest = call.request().await?;
     validate::delete_range(&request)?;
-    access::require(call.peer.caller.may_write())?;
-    call.authorize(&KeyRange::from_etcd(&request.key, &request.range_end))?;
-    let values = access::values_returned(request.prev_kv, &request.range_end);
     let as_txn = |delete| alone(Request::RequestDeleteRange(delete));
-    write::<_, _, DeleteRangeResponse>(call, request, values, as_txn, TxnOutcome::into_only_answer)
-        .await
-}
-
-pub async fn txn<B: Backend>(call: Call<B>, request: TxnRequest, footprint: Footprint) -> Reply {
-    let values = footprint.values_returned;
-    write::<_, _, TxnResponse>(call, request, values, |txn| txn, TxnOutcome::into_answer).await
+    let footprint = Footprint::of_delete(&request);
+    write(
+        &call,
+        request,
+        footprint,
+        as_txn,
+        TxnOutcome::into_only_answer,
+    )
+    .await
 }
 
 /// One operation as a transaction.
@@ -61,55 +65,88 @@ fn alone(request: Request) -> TxnRequest {
     }
 }
 
-/// Has the store run `request`, whose answer is an `A` with at most so many `values`.
-async fn write<B: Backend, Q: Message + 'static, A: Message + Default + 'static>(
-    call: Call<B>,
+/// Has the store run `request`, if the caller may.
+///
+/// The rare paths are boxed. The future of every write is as large as its largest path, and is
+/// copied several times on its way to a task.
+pub async fn write<B: Backend, Q: Message + 'static>(
+    call: &Call<B>,
     request: Q,
-    values: usize,
+    footprint: Footprint,
     as_txn: fn(Q) -> TxnRequest,
     layout: Layout,
 ) -> Reply {
+    call.authorize_all(&footprint)?;
     match call.authority()? {
         Authority::Local(store) => {
-            let _turn = call.admit_write(values > 0).await?;
+            let _turn = admit(call, &footprint).await?;
             let outcome = store.txn(as_txn(request)).await?;
             respond(call, outcome, layout).await
         }
-        Authority::Upstream(upstream) if values > FEW_VALUES => {
-            call.pipe(&*upstream, request).await
-        }
         Authority::Upstream(upstream) => {
-            let _turn = call.admit_write(values > 0).await?;
-            let answer: A = call
-                .ask_upstream(&*upstream, call.method.path, request)
-                .await?;
-            call.reply(answer).await
+            Box::pin(pass_on(call, &*upstream, request, &footprint)).await
         }
     }
 }
 
-/// A large answer waits for memory, as its write cannot be refused now. It unpacks nothing until
-/// then, and afterwards only what it is sending.
-async fn respond<B: Backend>(call: Call<B>, outcome: TxnOutcome, layout: Layout) -> Reply {
+/// Passes on a request of the KV service. An answer of a few values is held whole, which spares the
+/// connection that piping it would take.
+pub async fn pass_on<B: Backend>(
+    call: &Call<B>,
+    upstream: &dyn Upstream,
+    request: impl Message + 'static,
+    footprint: &Footprint,
+) -> Reply {
+    let _turn = match footprint.values_returned {
+        0 => None,
+        1..=FEW_VALUES => Some(call.front.reading_writes.take(&call.peer, 1).await?),
+        _ => return Box::pin(call.pipe(upstream, request)).await,
+    };
+    let answer = call.ask_upstream_framed(upstream, request).await?;
+    call.reply_copied(answer).await
+}
+
+/// A write whose answer may be large waits for a turn, and holds it until it has been answered.
+/// That bounds the answers that wait for memory.
+///
+/// Every update that Kubernetes makes could return a value, so the turns alone would also bound how
+/// many of those are under way. When there is no turn free, one whose values are small goes ahead.
+/// Should they grow meanwhile, its answer only shares them with the history.
+async fn admit<B: Backend>(call: &Call<B>, footprint: &Footprint) -> Result<Option<Claim>, Error> {
+    if footprint.values_returned == 0 {
+        return Ok(None);
+    }
+    let turns = &call.front.reading_writes;
+    match turns.try_take(&call.peer, 1) {
+        Some(turn) => Ok(Some(turn)),
+        None if footprint.values_returned <= FEW_VALUES
+            && footprint.names_at_most(&call.front.view().head, UNMETERED_BYTES) =>
+        {
+            Ok(None)
+        }
+        None => Box::pin(turns.take(&call.peer, 1)).await.map(Some),
+    }
+}
+
+async fn respond<B: Backend>(call: &Call<B>, outcome: TxnOutcome, layout: Layout) -> Reply {
     let header = call
         .front
         .header(call.front.view().identity, outcome.revision);
     // Raft shares the few threads that serve requests.
     let answer = match outcome.is_bulky() {
-        true => threads::run_pooled(async move { layout(outcome, header) }).await,
+        true => Box::pin(threads::run_pooled(async move { layout(outcome, header) })).await,
         false => layout(outcome, header),
     };
     let answer = send::framed(answer?)?;
     if answer.length() <= UNMETERED_BYTES {
         return call.reply_framed(answer.to_vec().into());
     }
-    let (budget, bytes) = (
-        &call.front.response_budget,
-        answer.length().min(SENDING_BYTES),
-    );
-    let memory =
-        bulk::within_lifetime(async { Ok(budget.wait_for(&call.peer, bytes).await) }).await?;
-    Ok(send::begin(answer, &call, memory))
+    // A large answer waits for memory, as its write cannot be refused now. It unpacks nothing until
+    // then, and afterwards only what it is sending.
+    let bytes = answer.length().min(SENDING_BYTES);
+    let waiting = async { Ok(call.front.response_budget.wait_for(&call.peer, bytes).await) };
+    let memory = Box::pin(bulk::within_lifetime(waiting)).await?;
+    Ok(send::begin(answer, call, memory))
 }
 
 pub async fn compact<B: Backend>(mut call: Call<B>) -> Reply {

@@ -14,10 +14,10 @@ mod source;
 mod stream;
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tidemark_kv::validate::MAX_KEY_BYTES;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{WatchRequest, WatchResponse};
@@ -38,7 +38,7 @@ const REQUESTS_PER_ROUND: usize = 256;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
     let arrived = Instant::now();
-    call.front.backend.ready().await?;
+    call.front.backend.ready_to_watch().await?;
     let requests = call.requests();
     let (outlet, mut response) = call.outlet(CHUNK_BYTES);
     if call.accepts_zstd {
@@ -68,9 +68,17 @@ impl<B: Backend> WatchStream<B> {
     /// Runs until the stream must end, which is always between two messages unless the client is
     /// no longer reading.
     async fn serve(&mut self, mut requests: Inlet) -> Result<std::convert::Infallible, Status> {
-        let mut interruption = pin!(self.call.interruption());
-        let backend = self.call.front.backend.clone();
-        let mut evacuated = backend.evacuated_since(self.arrived);
+        let (interruption, backend) = (self.call.interruption(), self.call.front.backend.clone());
+        let evacuated = backend.evacuated_since(self.arrived);
+        // These wait on locks that all streams share. In this set they are polled only when they
+        // have been woken, and not twice for every event.
+        let mut ending = FuturesUnordered::from_iter([async {
+            tokio::select! {
+                biased;
+                status = interruption => Some(status),
+                () = evacuated => None,
+            }
+        }]);
         let mut ticks =
             tokio::time::interval_at(Instant::now() + PROGRESS_INTERVAL, PROGRESS_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -79,8 +87,7 @@ impl<B: Backend> WatchStream<B> {
         loop {
             tokio::select! {
                 biased;
-                status = &mut interruption => return Err(status),
-                () = &mut evacuated => return Err(self.send_elsewhere()),
+                status = ending.select_next_some() => return Err(status.unwrap_or_else(|| self.send_elsewhere())),
                 status = self.outlet.abandoned() => return Err(status),
                 () = self.progress.awaited() => {}
                 _ = ticks.tick() => self.send_periodic_progress().await?,
@@ -106,7 +113,7 @@ impl<B: Backend> WatchStream<B> {
             match request.request_union {
                 Some(RequestUnion::CreateRequest(request)) => {
                     if !passed_barrier && self.needs_barrier(&request) {
-                        self.call.front.backend.barrier().await?;
+                        self.call.front.backend.barrier_for_watches().await?;
                         passed_barrier = true;
                     }
                     self.create(request).await?;

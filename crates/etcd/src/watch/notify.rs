@@ -22,7 +22,7 @@ impl<B: Backend> WatchStream<B> {
             let backend = self.call.front.backend.clone();
             // Should the barrier fail, the revision at hand is still a true answer.
             self.progress.state =
-                State::Refreshing(async move { _ = backend.barrier().await }.boxed());
+                State::Refreshing(async move { _ = backend.barrier_for_watches().await }.boxed());
         } else {
             self.progress.state = State::Due;
         }

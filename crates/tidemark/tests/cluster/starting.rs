@@ -211,3 +211,35 @@ async fn a_member_that_lost_writes_proves_nothing_even_once_it_has_passed_their_
     cluster.ready().await;
     assert_eq!(cache.http().names(PODS).await.len(), 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_etcd_watch_resumes_with_previous_values_before_the_state_has_arrived() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    let held = store.put("/registry/key", "held").await;
+    store.put("/registry/key", "missed").await;
+    let is_held = start_unfilled_cache(&mut cluster).await;
+    let cache = &cluster.caches[0];
+
+    let mut watch = cache.etcd().try_watch_stream().await.unwrap();
+    watch.create(tidemark_proto::etcdserverpb::WatchCreateRequest {
+        key: "/registry/key".into(),
+        start_revision: held + 1,
+        prev_kv: true,
+        ..Default::default()
+    });
+    let mut expect = async |before: &str, after: &str| {
+        let event = watch.events(1).await.remove(0);
+        assert_eq!(event.prev_kv.unwrap().value, before);
+        assert_eq!(event.kv.unwrap().value, after);
+    };
+    expect("held", "missed").await;
+    store.put("/registry/key", "while filling").await;
+    expect("missed", "while filling").await;
+    assert!(!cache.is_ready().await);
+
+    is_held.store(false, SeqCst);
+    cache.ready().await;
+    store.put("/registry/key", "filled").await;
+    expect("while filling", "filled").await;
+}
