@@ -2,7 +2,8 @@
 //! The input is the rest of a declaration, then `#` and the value.
 #![no_main]
 
-use tidemark_kube::{Catalog, Format, IncludeObject, Renderer, Stored, decode};
+use tidemark_history::{Revision, ValueRef};
+use tidemark_kube::{Catalog, Format, IncludeObject, Renderer, Shape, Stored, decode};
 
 libfuzzer_sys::fuzz_target!(|input: &str| {
     let (rest, value) = input.split_once('#').unwrap_or((input, "{}"));
@@ -15,11 +16,14 @@ libfuzzer_sys::fuzz_target!(|input: &str| {
         assert_eq!(catalog.collection_of(key).unwrap().id, collection.id);
         let stored = Stored {
             key,
-            value,
+            value: ValueRef::Slice(value),
             decoded: &decode(collection, value),
-            revision: 1,
+            revision: Revision(1),
         };
-        let mut renderer = Renderer::new(collection.clone(), Format::Table(IncludeObject::Object));
+        let mut renderer = Renderer::new(
+            collection.clone(),
+            Format::json(Shape::Table(IncludeObject::Object)),
+        );
         let mut table = Vec::new();
         if renderer.object(&mut table, stored, 0).is_ok() {
             serde_json::from_slice::<&serde_json::value::RawValue>(&table).unwrap();

@@ -1,7 +1,6 @@
 //! One pass over a value that checks it and collects its labels, fields and layout.
 
 use super::layout::Layout;
-use super::outline::outline;
 use super::paths::{PathTree, Required, Role};
 use super::repair::{mend_unicode, repair};
 use super::scanner::{Scan, Scanner};
@@ -63,8 +62,6 @@ impl<'a> Pass<'a> {
             return Err(Defect::NotAnObject);
         }
         super::require_utf8(value)?;
-        // kube-apiserver ends what it stores with a line break.
-        scanner.outline = outline(value.trim_ascii_end()).unwrap_or_default();
 
         let mut pass = Self {
             found: Findings::new(collection),

@@ -3,7 +3,6 @@
 
 mod extract;
 mod layout;
-mod outline;
 mod paths;
 mod repair;
 mod scanner;

@@ -8,7 +8,6 @@ use std::ops::Range;
 
 use wide::u8x16;
 
-use super::outline::Container;
 use crate::decoded::Defect;
 
 /// How deep objects and arrays may nest in a stored value. It bounds the scanner's recursion.
@@ -23,10 +22,6 @@ pub(crate) struct Scanner<'a> {
     /// Whether a line break has been passed.
     pub multiline: bool,
     depth: usize,
-    /// If the rest is known to be valid, its containers, which are then passed in one step.
-    pub(super) outline: Vec<Container>,
-    /// How many containers have opened.
-    opened: usize,
 }
 
 impl<'a> Scanner<'a> {
@@ -36,8 +31,6 @@ impl<'a> Scanner<'a> {
             at: 0,
             multiline: false,
             depth: 0,
-            outline: Vec::new(),
-            opened: 0,
         }
     }
 
@@ -116,10 +109,6 @@ impl<'a> Scanner<'a> {
     fn skip_any(&mut self) -> Scan {
         match self.peek() {
             b'"' => self.skip(),
-            b'{' | b'[' if let Some(container) = self.outline.get(self.opened) => {
-                (self.at, self.opened) = (container.end as usize, container.next as usize);
-                Ok(())
-            }
             b'{' => self.sequence(
                 b'}',
                 #[inline(always)]
@@ -137,7 +126,7 @@ impl<'a> Scanner<'a> {
 
     /// Passes the literal or number that begins right here.
     #[inline]
-    pub fn scalar(&mut self) -> Scan {
+    fn scalar(&mut self) -> Scan {
         match self.byte() {
             b't' => self.literal(b"true"),
             b'f' => self.literal(b"false"),
@@ -157,7 +146,6 @@ impl<'a> Scanner<'a> {
             return Err(Defect::TooDeep.into());
         }
         self.depth += 1;
-        self.opened += 1;
         self.at += 1;
         if self.peek() != close {
             element(self)?;
