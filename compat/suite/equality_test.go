@@ -116,6 +116,10 @@ func (z *zoo) startCustomHistory() {
 	z.customSince = z.revision()
 }
 
+func (z *zoo) kindsNamed(names ...string) []kind {
+	return slices.DeleteFunc(discoverKinds(z.t, z.AdminConfig(z.URL())), func(k kind) bool { return !slices.Contains(names, k.String()) })
+}
+
 // compareAll compares the kinds, and returns how many objects each has.
 func (z *zoo) compareAll(kinds []kind) map[string]int {
 	counts := make([]int, len(kinds))
@@ -279,15 +283,15 @@ var safeKinds = strings.Fields(`
 
 func TestACacheOnItsOwnServesWhatADefaultKubeAPIServerStores(t *testing.T) {
 	eachRelease(t, func(t *testing.T, release harness.Release) {
-		z := newZoo(t, release.StartControlPlane(t, harness.OnTidemark.Start(t, 1), 1))
+		z := newZoo(t, release.StartControlPlane(t, harness.UpWith(t, harness.TidemarkProgram(), 0).Description, 1))
 		z.populate()
-		kinds := slices.DeleteFunc(discoverKinds(t, z.AdminConfig(z.URL())), func(k kind) bool { return !slices.Contains(safeKinds, k.String()) })
+		kinds := z.kindsNamed(safeKinds...)
 		declarations := ""
 		for _, k := range kinds {
 			declarations += fmt.Sprintf("[[collection]]\ngroup = %q\nversion = %q\nkind = %q\nplural = %q\nnamespaced = %s\n",
 				k.GroupVersion.Group, k.GroupVersion.Version, k.Kind, k.Name, strconv.FormatBool(k.Namespaced))
 		}
-		cache := harness.NewCache(t, z.Stores...)
+		cache := harness.NewCache(t, z.Store.Endpoints()...)
 		cache.Argv = append(cache.Argv, "--collections", harness.WriteFile(t, declarations))
 		z.cache = cache.Launch().Await().HTTP
 

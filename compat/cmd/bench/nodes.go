@@ -43,7 +43,7 @@ func nodes(args []string, figures *table) {
 		harness.Script(func(t harness.T) {
 			s := &storm{T: t, workload: &load, record: figures.column(route)}
 			stores := harness.Store(store).Start(t, 3)
-			s.writer = fleet.NewWriter(load.Population, harness.PlainEtcdClient(t, stores...), serializer(runtime.ContentTypeProtobuf).Serializer)
+			s.writer = fleet.NewWriter(load.Population, harness.EtcdClient(t, stores, stores.Endpoints()...), serializer(runtime.ContentTypeProtobuf).Serializer)
 			require.NoError(t, s.writer.Load(t.Context()))
 			plane := load.release.StartControlPlane(t, stores, 3)
 			held := populate(t, plane, load.Population)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -25,22 +26,40 @@ const (
 	OnTidemark Store = "tidemark"
 )
 
-// Start starts a store of this kind, and returns its endpoints.
-func (s Store) Start(t T, members int) (endpoints []string) {
+// Start starts a store of this kind. As in a kubeadm cluster, it has TLS and an authority of its own.
+func (s Store) Start(t T, members int) cluster.Description {
 	if s == OnTidemark {
-		return UpWith(t, TidemarkProgram(), 0, "--stores", strconv.Itoa(members)).Endpoints()
+		return UpWith(t, TidemarkProgram(), 0, "--stores", strconv.Itoa(members), "--tls").Description
 	}
-	for _, member := range StartEtcd(t, members) {
-		endpoints = append(endpoints, member.Endpoint)
+	authority := pki.NewAuthority("etcd-ca")
+	file := func(pem []byte) string { return WriteFile(t, string(pem)) }
+	client, server := authority.Client("kube-apiserver-etcd-client"), authority.Server("etcd", "127.0.0.1")
+	store := cluster.Description{CA: file(authority.Cert), Cert: file(client.Cert), Key: file(client.Key)}
+	servers := NewEtcd(t, "etcd", members)
+	for _, member := range servers {
+		member.trust, member.Endpoint = store, "https://"+member.Address()
+		member.Argv = append(slices.DeleteFunc(member.Argv, func(flag string) bool { return strings.Contains(flag, "-client-urls=") }),
+			"--listen-client-urls="+member.Endpoint, "--advertise-client-urls="+member.Endpoint,
+			"--client-cert-auth", "--trusted-ca-file="+store.CA, "--cert-file="+file(server.Cert), "--key-file="+file(server.Key))
+		store.Stores = append(store.Stores, member.Node)
 	}
-	return endpoints
+	StartAll(servers)
+	return store
+}
+
+// tlsFlags gives the store's three files to the three flags, if it has TLS.
+func tlsFlags(store cluster.Description, ca, cert, key string) []string {
+	if store.CA == "" {
+		return nil
+	}
+	return []string{ca, store.CA, cert, store.Cert, key, store.Key}
 }
 
 // ControlPlane is kube-apiserver as kubeadm sets it up: default storage, client certificates,
 // service-account tokens, the node authorizer and RBAC, and an authority for front proxies.
 type ControlPlane struct {
 	Release
-	Stores     []string
+	Store      cluster.Description
 	APIServers []*Server
 	// Authority signs the servers' certificates and those of their clients.
 	Authority *pki.Authority
@@ -51,9 +70,9 @@ type ControlPlane struct {
 	dir string
 }
 
-// StartControlPlane starts count kube-apiservers on stores.
-func (r Release) StartControlPlane(t T, stores []string, count int, flags ...string) *ControlPlane {
-	c := &ControlPlane{Release: r, Stores: stores, Authority: pki.NewAuthority("kubernetes"), t: t, dir: t.TempDir()}
+// StartControlPlane starts count kube-apiservers on a store.
+func (r Release) StartControlPlane(t T, store cluster.Description, count int, flags ...string) *ControlPlane {
+	c := &ControlPlane{Release: r, Store: store, Authority: pki.NewAuthority("kubernetes"), t: t, dir: t.TempDir()}
 	frontProxies := pki.NewAuthority("front-proxy-ca")
 	c.save("ca", c.Authority.Pair)
 	c.save("front-proxy-ca", frontProxies.Pair)
@@ -65,10 +84,10 @@ func (r Release) StartControlPlane(t T, stores []string, count int, flags ...str
 		c.APIServers = append(c.APIServers, newServer(t, cluster.Node{
 			Name: fmt.Sprint("kube-apiserver-", i+1),
 			HTTP: "https://" + loopback(port+i),
-			Argv: append([]string{
+			Argv: slices.Concat([]string{
 				r.Program("kube-apiserver"),
 				"--bind-address=127.0.0.1", "--advertise-address=127.0.0.1", fmt.Sprint("--secure-port=", port+i), "--permit-address-sharing",
-				"--etcd-servers=" + strings.Join(stores, ","),
+				"--etcd-servers=" + strings.Join(store.Endpoints(), ","),
 				"--tls-cert-file=" + c.File("server.crt"), "--tls-private-key-file=" + c.File("server.key"),
 				"--client-ca-file=" + c.File("ca.crt"),
 				"--authorization-mode=Node,RBAC", "--enable-admission-plugins=NodeRestriction",
@@ -80,7 +99,7 @@ func (r Release) StartControlPlane(t T, stores []string, count int, flags ...str
 				"--requestheader-extra-headers-prefix=X-Remote-Extra-",
 				// No endpoint may point at loopback.
 				"--endpoint-reconciler-type=none",
-			}, flags...),
+			}, tlsFlags(store, "--etcd-cafile", "--etcd-certfile", "--etcd-keyfile"), flags),
 		}, c.Admin))
 	}
 	StartAll(c.APIServers)
@@ -128,12 +147,12 @@ func (c *ControlPlane) StartCaches(count int, flags ...string) (caches []*Server
 		caches = append(caches, newServer(c.t, cluster.Node{
 			Name: fmt.Sprint("cache-", i+1),
 			HTTP: "https://" + loopback(port+i),
-			Argv: append([]string{
-				TidemarkProgram(), "cache", "--listen", loopback(port + i), "--upstream", strings.Join(c.Stores, ","),
+			Argv: slices.Concat([]string{
+				TidemarkProgram(), "cache", "--listen", loopback(port + i), "--upstream", strings.Join(c.Store.Endpoints(), ","),
 				"--ca", c.File("ca.crt"), "--cert", c.File("server.crt"), "--key", c.File("server.key"),
 				"--kubeconfig", kubeconfig, "--apiservers", strings.Join(apiServers, ","),
 				"--proxy-client-cert", c.File("front-proxy-client.crt"), "--proxy-client-key", c.File("front-proxy-client.key"),
-			}, flags...),
+			}, tlsFlags(c.Store, "--upstream-ca", "--upstream-cert", "--upstream-key"), flags),
 		}, c.Admin))
 	}
 	return StartAll(caches)
