@@ -203,7 +203,9 @@ func TestImportFailsWhileEtcdTakesWritesButNotWhileLeasesEnd(t *testing.T) {
 		if round < len(leases) {
 			_, err = client.Revoke(t.Context(), leases[round])
 		}
-		return err
+		// A running cache answers the end of a lease with this write.
+		_, advanced := client.Put(t.Context(), "tidemark_advance_key", "")
+		return errors.Join(err, advanced)
 	})
 	require.NoError(t, err, report)
 }

@@ -39,6 +39,9 @@ impl Advancer {
 }
 
 impl HttpApi {
+    /// The key that caches write by themselves. It holds no data.
+    pub const ADVANCE_KEY: Bytes = KEY;
+
     /// Makes the writes that readers ask for, one at a time and with a pause after each.
     pub(crate) async fn advance(self: Arc<Self>) {
         let mut failures = 0_u64;

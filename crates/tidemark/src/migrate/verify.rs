@@ -2,9 +2,11 @@
 
 use std::cmp::Ordering;
 use std::collections::HashSet;
+use std::future::ready;
 
 use anyhow::{bail, ensure};
 use futures::TryStreamExt;
+use tidemark_cache::HttpApi;
 use tidemark_proto::mvccpb::KeyValue;
 
 use super::remote::{Pairs, Remote};
@@ -16,12 +18,15 @@ use super::remote::{Pairs, Remote};
 /// has ended at the source, or is in `ended`, the leases known to have ended in the copy.
 pub async fn verify(
     source: &Remote,
-    mut copy: Pairs<'_>,
+    copy: Pairs<'_>,
     mut ended: HashSet<i64>,
     is_same: fn(&KeyValue, &KeyValue) -> bool,
 ) -> anyhow::Result<i64> {
     let extent = source.extent().await?;
-    let mut originals = source.pairs(extent, "verifying");
+    // Caches may keep running, and the end of a lease can make one write its own key.
+    let is_data = |pair: &KeyValue| ready(pair.key != HttpApi::ADVANCE_KEY);
+    let mut originals = source.pairs(extent, "verifying").try_filter(is_data);
+    let mut copy = copy.try_filter(is_data);
     let (mut original, mut copied) = (originals.try_next().await?, copy.try_next().await?);
     loop {
         let order = match (&original, &copied) {
