@@ -84,12 +84,13 @@ func (c *checker) checkWatch(w *Watch) {
 }
 
 // checkResumePoints demands a bookmark before a clean end, and that a recent position is never too old.
+// No bookmark may name a revision of several events, and a cache that cannot reach the store has no later one.
 func (c *checker) checkResumePoints(w *Watch) {
 	reached := w.After
 	if count := len(w.Messages); count > 0 {
 		last := w.Messages[count-1]
 		if reached = last.Progress; len(last.Events) > 0 {
-			if reached = last.Events[len(last.Events)-1].Mod; w.Clean {
+			if reached = last.Events[len(last.Events)-1].Mod; w.Clean && len(c.eventsAt(w, reached)) <= 1 {
 				c.fail(Bookmarks, "watch %+v ended cleanly with no bookmark after revision %d", w.Exchange, reached)
 			}
 		}

@@ -137,6 +137,11 @@ impl Collector for Exporter {
                 &mirror.backfilled,
             ),
             (
+                "old_state_fetches",
+                "Fetches of a state from before the window, for the late pages of a list.",
+                &mirror.old_states,
+            ),
+            (
                 "feed_moves",
                 "Times that the upstream watch was reopened.",
                 &mirror.feed_moves,

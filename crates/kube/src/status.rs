@@ -8,6 +8,7 @@ use crate::collection::Collection;
 use crate::decoded::{Decoded, ForeignEncoding};
 use crate::format::Encoding;
 use crate::render;
+use crate::token::Continue;
 
 /// A failure, to be sent as an HTTP response or as the last event of a watch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -20,6 +21,8 @@ pub struct Status {
     /// The cause, for people.
     pub message: String,
     details: Option<Box<Details>>,
+    /// A continue token to use in place of the one that has expired.
+    next: Option<Box<str>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -52,6 +55,7 @@ impl Status {
             reason,
             message: message.into(),
             details: None,
+            next: None,
         }
     }
 
@@ -118,11 +122,16 @@ impl Status {
         Self::expired(format!("too old resource version: {requested} ({oldest})"))
     }
 
-    /// 410: the snapshot of a continue token is gone.
-    pub fn continue_expired() -> Self {
-        Self::expired(
-            "the continue token is too old to give a consistent list; start a new list without it",
-        )
+    /// 410: the snapshot of a continue token is gone. `next` goes on from the same key in a newer one.
+    pub fn continue_expired(next: &Continue) -> Self {
+        let message = format!(
+            "the continue token is too old to give a consistent list; start a new list without it, or use the token in this answer to get the remaining objects as they are at resource version {}",
+            next.revision
+        );
+        Self {
+            next: Some(next.encode().into()),
+            ..Self::expired(message)
+        }
     }
 
     /// 422: `option` is well formed, but not allowed together with the others.
@@ -233,6 +242,9 @@ impl Status {
             "reason": self.reason,
             "code": self.code,
         });
+        if let Some(token) = &self.next {
+            status["metadata"]["continue"] = json!(token);
+        }
         if let Some(details) = &self.details {
             status["details"] = json!(details);
         }

@@ -22,6 +22,7 @@ use crate::index::{Index, group_of};
 use crate::mirror::Reach;
 use crate::redecode::Redecoder;
 use crate::timing::{REFILL_DELAY, TRIM_INTERVAL};
+use crate::trimmed::Trimmed;
 use crate::upstream::{Backfill, Batch, Compacted, Copy, Past, Witness, fetch_subsets, intake};
 
 /// A mirror that is catching up publishes at least this often, and lets other tasks run.
@@ -106,6 +107,7 @@ impl Ingest<'_> {
     async fn follow(&mut self) -> Compacted {
         let (mirror, start) = (self.mirror.clone(), self.start);
         *mirror.members.witness.lock() = Witness::new(start.era, start.revision);
+        *mirror.trimmed.lock() = Trimmed::default();
         if self.history.draft().is_whole {
             // The old window is of no more use, and the new copy needs the room.
             self.history.trim(self.history.draft().revision());
@@ -291,6 +293,7 @@ impl Ingest<'_> {
             self.ages.push_back((now, head));
         }
         if floor > view.floor {
+            self.mirror.trimmed.lock().note(view, floor);
             self.history.trim(floor);
             self.history.publish();
             // What a backfill fetched now would be trimmed at once.

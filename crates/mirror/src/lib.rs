@@ -18,6 +18,7 @@ mod settings;
 mod subset;
 pub mod ticks;
 mod timing;
+mod trimmed;
 mod upkeep;
 mod upstream;
 

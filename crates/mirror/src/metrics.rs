@@ -19,6 +19,8 @@ pub struct Metrics {
     pub subsets: Counter,
     /// Older events fetched for resuming clients.
     pub backfilled: Counter,
+    /// Fetches of an old state, for the late pages of a list.
+    pub old_states: Counter,
     /// Times that the upstream watch was reopened.
     pub feed_moves: Counter,
 }
@@ -33,6 +35,7 @@ impl Default for Metrics {
             refills: Counter::default(),
             subsets: Counter::default(),
             backfilled: Counter::default(),
+            old_states: Counter::default(),
             feed_moves: Counter::default(),
         }
     }

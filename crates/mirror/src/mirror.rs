@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_history::{Cursor, History, HistoryId, KeyRange, Reader, Revision};
-use tidemark_kube::{Catalog, Read};
+use tidemark_kube::{Catalog, Collection, Read};
 use tidemark_net::Dialer;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, timeout};
@@ -19,7 +19,8 @@ use crate::index::{Index, View, foreign_topic, group_of};
 use crate::selection::watch_topic;
 use crate::subset::{Demand, Subset, view_of};
 use crate::timing::{CUT_OFF, FILL_TIMEOUT, duration_of};
-use crate::upstream::Members;
+use crate::trimmed::Trimmed;
+use crate::upstream::{Members, OldStates};
 use crate::{Metrics, Need, Settings, upkeep};
 
 /// Waking a read can cost a system call, so a longer run is split between tasks.
@@ -40,6 +41,8 @@ pub struct Mirror {
     pub(crate) names_history: AtomicBool,
     pub(crate) reach: watch::Sender<Reach>,
     pub(crate) demand: Demand,
+    pub(crate) old_states: OldStates,
+    pub(crate) trimmed: Mutex<Trimmed>,
     /// The opposite of [`Mirror::is_cut_off`] as of the last tick, for streams that wait on it.
     pub(crate) in_touch: watch::Sender<bool>,
     /// When the window was last lost to compaction, within the present history.
@@ -100,6 +103,8 @@ impl Mirror {
             members: Members::new(&settings, dialer, home)?,
             barrier: Mutex::new(Barrier::new(settings.max_waiting_reads)),
             demand: Demand::new(settings.max_waiting_reads),
+            old_states: OldStates::default(),
+            trimmed: Mutex::default(),
             history: history.reader(),
             settings,
             decoding: watch::Sender::new(catalog),
@@ -178,6 +183,12 @@ impl Mirror {
                 .await
                 .expect("the mirror holds the sender");
         }
+    }
+
+    /// Whether the events that have left the window are known to include none of `collection` after
+    /// `revision`, and at most one in it. That then holds for any view taken before this call.
+    pub fn was_quiet_from(&self, collection: &Collection, revision: Revision) -> bool {
+        self.trimmed.lock().is_quiet_from(collection, revision)
     }
 
     /// The published history. Its views hold a state only once a call with [`Need::Everything`] has

@@ -55,6 +55,10 @@ pub const LULL: Duration = Duration::from_millis(50);
 /// A fill from the same revision would probably fail as the last did, so the next one waits this
 /// long for a later revision. An idle store gives none.
 pub const REFILL_DELAY: Duration = Duration::from_secs(1);
+/// After fetching an old state, the mirror leaves the store alone for this many times as long.
+pub const OLD_STATE_REST_FACTOR: u32 = 4;
+/// How long such a state is kept for further pages.
+pub const OLD_STATE_LIFETIME: Duration = Duration::from_secs(60);
 
 // The window.
 

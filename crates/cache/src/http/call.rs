@@ -81,7 +81,7 @@ impl Call {
     }
 
     /// The catalog may have been replaced since the request was parsed.
-    fn decodable(&self, view: Arc<View>) -> Result<Arc<View>, Status> {
+    pub fn decodable(&self, view: Arc<View>) -> Result<Arc<View>, Status> {
         match view.indexes.decodes(self.read.collection()) {
             true => Ok(view),
             false => Err(self.retry_later("the collection's definition has just changed")),

@@ -6,8 +6,8 @@ use axum::body::Body;
 use http::Response;
 use tidemark_history::HistoryId;
 use tidemark_kube::{Continue, Freshness, ListMeta, Status};
+use tidemark_mirror::Record;
 use tidemark_mirror::selection::{SCAN_STEP, Selection, Unreadable};
-use tidemark_mirror::{Need, Record, View};
 
 use super::objects::{self, CHUNK_BYTES, Framing, Objects, stored, unix_time};
 use super::rights::Rights;
@@ -63,23 +63,12 @@ pub async fn list(
     limit: Option<u64>,
     continued: Option<HistoryId>,
 ) -> Result<Response<Body>, Status> {
-    let is_foreign_token = |identity| continued.is_some_and(|first| first != identity);
-    // The store had reached a token's revision, so it lacks it only if its history was replaced.
-    let lacks_first_page = |view: Arc<View>| {
-        is_foreign_token(view.identity)
-            || matches!(freshness, Freshness::Exact(revision) if view.revision() < revision)
+    let (view, snapshot) = match (continued, freshness) {
+        (Some(identity), Freshness::Exact(revision)) => {
+            call.continued_state(identity, revision).await?
+        }
+        _ => call.snapshot(freshness).await?,
     };
-    if continued.is_some()
-        && lacks_first_page(call.any_view(Need::Changes).await?)
-        && lacks_first_page(call.fresh_view(Need::Changes).await?)
-    {
-        return Err(Status::continue_expired());
-    }
-    let (view, snapshot) = match call.snapshot(freshness).await {
-        Ok((view, _)) if is_foreign_token(view.identity) => Err(Status::continue_expired()),
-        Err(status) if status.code == 410 && continued.is_some() => Err(Status::continue_expired()),
-        outcome => outcome,
-    }?;
     let (identity, revision) = (view.identity, snapshot.revision);
     let bad =
         Unreadable::find(&view, &snapshot, &call.read).map_err(|bad| call.unreadable(&bad))?;

@@ -7,6 +7,7 @@ mod call;
 mod encoding;
 mod list;
 mod objects;
+mod pages;
 mod prepare;
 mod resume_point;
 mod rights;

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use tidemark_history::Revision;
-use tidemark_kube::{Read, Status};
+use tidemark_kube::Status;
 use tidemark_mirror::selection::watch_topic;
 use tidemark_mirror::{Need, Snapshot, View};
 use tokio::time::{sleep, timeout};
@@ -27,21 +27,41 @@ pub fn refusal(revision: Revision) -> Status {
     ))
 }
 
-/// Whether `view`, which has reached `revision`, shows that it holds at most one event for `read`.
-pub fn is_resume_point(view: &View, read: &Read, revision: Revision) -> bool {
-    if revision <= view.floor {
-        return revision <= FIRST_REVISION;
-    }
-    let events = view.events(revision - 1, revision);
-    if events.len() <= 1 {
-        return true;
-    }
-    let topic = watch_topic(view, read, revision - 1);
-    let mut selected = events.filter(|event| event.may_concern(topic) && concerns(read, event));
-    selected.nth(1).is_none()
-}
-
 impl Call {
+    /// Whether `revision`, which `view` has reached, is known to hold at most one event for this read.
+    pub fn is_resume_point(&self, view: &View, revision: Revision) -> bool {
+        let read = &self.read;
+        if revision <= view.floor {
+            let mirror = &self.api.mirror;
+            return revision <= FIRST_REVISION
+                || mirror.was_quiet_from(read.collection(), revision);
+        }
+        if view.events(revision - 1, revision).len() <= 1 {
+            return true;
+        }
+        let events = view.events_on(
+            watch_topic(view, read, revision - 1),
+            revision - 1,
+            revision,
+        );
+        events
+            .filter(|event| concerns(read, event))
+            .nth(1)
+            .is_none()
+    }
+
+    /// For a watch from `revision`, which has left the window: a revision in the window that it can
+    /// start from instead, if it would be sent nothing between the two.
+    pub fn same_point_in_window(&self, view: &View, revision: Revision) -> Option<Revision> {
+        let (read, head) = (&self.read, view.revision());
+        let is_quiet = self.api.mirror.was_quiet_from(read.collection(), revision);
+        // As late as possible, because the floor may move on before the watch first reads.
+        is_quiet.then(|| {
+            let mut events = view.events_on(watch_topic(view, read, view.floor), view.floor, head);
+            events.next().map_or(head, |first| first.revision - 1)
+        })
+    }
+
     /// Waits for a resume point at or after `lowest`, and brings one about if none comes. Gives up
     /// after [`ADVANCE_TIMEOUT`].
     pub async fn resume_point_from(&self, lowest: Revision) -> Option<Revision> {
@@ -49,7 +69,7 @@ impl Call {
         let (mut found, mut next) = (None, lowest);
         let search = mirror.history().wait_until(|view| {
             let mut candidates = (next.max(view.floor).0..=view.revision().0).map(Revision);
-            found = candidates.find(|&revision| is_resume_point(view, &self.read, revision));
+            found = candidates.find(|&revision| self.is_resume_point(view, revision));
             next = next.max(view.revision() + 1);
             found.is_some()
         });
@@ -69,7 +89,7 @@ impl Call {
     /// The state to list, so that a watch can follow the list: `view`'s own, or else a later one.
     /// If no resume point comes in time it is `view`'s after all, and that watch will be "too old".
     pub async fn resumable_state(&self, view: Arc<View>) -> (Arc<View>, Snapshot) {
-        if !is_resume_point(&view, &self.read, view.revision())
+        if !self.is_resume_point(&view, view.revision())
             // Boxed, because few requests get here and all would pay for its size.
             && let Some(later) = Box::pin(self.later_resumable_state(&view)).await
         {
@@ -87,7 +107,7 @@ impl Call {
         let point = self.resume_point_from(first.revision()).await?;
         let mut view = self.any_view(Need::ObjectsOf(&self.read)).await.ok()?;
         let mut state = view.head.clone();
-        if !is_resume_point(&view, &self.read, view.revision()) {
+        if !self.is_resume_point(&view, view.revision()) {
             view = self.any_view(Need::Everything).await.ok()?;
             state = view.snapshot_at(point).ok()?;
         }

@@ -7,6 +7,7 @@ mod backfill;
 mod feed;
 mod intake;
 mod members;
+mod old_states;
 mod pace;
 mod refill;
 mod retry;
@@ -19,6 +20,7 @@ pub use backfill::{Backfill, Past};
 pub use feed::{Batch, Compacted};
 pub use intake::intake;
 pub use members::{Members, Witness};
+pub use old_states::OldStates;
 pub use refill::{Copy, refill};
 pub use subsets::fetch_subsets;
 

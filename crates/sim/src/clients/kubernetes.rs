@@ -155,6 +155,10 @@ impl Actor {
                 format!("&continue={token}"),
                 Demand::Exactly(revision),
             );
+            // The first page's revision may then have left the window.
+            if self.random.random_bool(0.2) {
+                self.dawdle().await;
+            }
             self.choose_server(self.scenario.caches.clone());
         }
     }

@@ -22,7 +22,7 @@ pub use self::change::concerns;
 use self::follower::{Follower, Start};
 use self::output::Output;
 use super::objects::{Framing, Objects, stored, unix_time};
-use super::resume_point::{FIRST_REVISION, is_resume_point};
+use super::resume_point::FIRST_REVISION;
 use super::transfers::OpenTransfer;
 use super::{Call, describe, encoding, prepare, response};
 use crate::handoff::Resume;
@@ -128,7 +128,10 @@ async fn resume(call: Call, revision: Revision, bookmarks: bool) -> Result<Respo
     // This comes first, because the history may be replaced while it waits.
     view = call.view_back_to(view, oldest_needed).await?;
     if view.floor > oldest_needed {
-        return Err(Status::too_old(revision, view.floor + 1));
+        let point = call.same_point_in_window(&view, revision);
+        let point = point.ok_or_else(|| Status::too_old(revision, view.floor + 1))?;
+        call.api.hand_off.note_resume();
+        return changes_after(call, &view, point, Start::Resumable, bookmarks);
     }
     // Other caches may have followed a replaced history further than this one did.
     if view.revision() < revision && call.api.mirror.replacements() > 0 {
@@ -209,7 +212,7 @@ fn open_transfer(call: &Call) -> Result<OpenTransfer, Status> {
 
 /// How a watch starts at a revision that the cache chose for it.
 fn start_at(call: &Call, view: &View, revision: Revision) -> Start {
-    match is_resume_point(view, &call.read, revision) {
+    match call.is_resume_point(view, revision) {
         true => Start::Resumable,
         false => Start::Split,
     }

@@ -5,6 +5,7 @@ mod busy_streams;
 mod collections;
 mod encodings;
 mod lists;
+mod old_revisions;
 mod pages;
 mod split_revisions;
 mod transport;

@@ -1,0 +1,236 @@
+//! Fetches a range of keys as it was at a revision that has left the window, for a list's late pages.
+//!
+//! The store's load from this does not grow with the number of clients. One fetch runs at a time, a
+//! rest follows each, and all who page through that revision share the result.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use anyhow::ensure;
+use tidemark_history::{History, KeyRange, Revision};
+use tidemark_net::threads;
+use tidemark_proto::etcdserverpb::RangeRequest;
+use tidemark_proto::etcdserverpb::kv_client::KvClient;
+use tidemark_proto::mvccpb::KeyValue;
+use tokio::sync::{Mutex, OwnedMutexGuard, watch};
+use tokio::time::{Instant, sleep, sleep_until};
+use tonic::{Code, Status};
+
+use super::revision_in;
+use super::source::Source;
+use crate::Mirror;
+use crate::barrier::Probed;
+use crate::index::{Index, IndexPart, Snapshot, View, admit};
+use crate::timing::{OLD_STATE_LIFETIME, OLD_STATE_REST_FACTOR, RETRY_PAUSE};
+
+/// A request covers this many of the present keys, or fewer if they are large. It names its last
+/// key, because etcd would otherwise count the whole rest of the range for every request.
+const PAGE_KEYS: usize = 500;
+const PAGE_BYTES: usize = 4 << 20;
+const MAX_KEPT: usize = 64;
+
+/// The outcomes of recent fetches, oldest first, and the turn to make the next one.
+#[derive(Default)]
+pub struct OldStates {
+    kept: watch::Sender<VecDeque<Kept>>,
+    turn: Arc<Mutex<()>>,
+}
+
+struct Kept {
+    era: u64,
+    keys: KeyRange,
+    revision: Revision,
+    /// `None` if the store has compacted that revision, or too much has changed since.
+    view: Option<Arc<View>>,
+    /// The memory of the versions that it does not share with the present state.
+    own_bytes: usize,
+    expires: Instant,
+}
+
+impl Kept {
+    fn answers(&self, era: u64, keys: &KeyRange, revision: Revision) -> bool {
+        // What could not be had at one revision cannot be had at an earlier one either.
+        let is_of_revision = match self.view {
+            Some(_) => revision == self.revision,
+            None => revision <= self.revision,
+        };
+        is_of_revision && era == self.era && self.keys.covers(keys)
+    }
+}
+
+impl Mirror {
+    /// A view that holds `keys` as they were at `revision`, and maybe nothing else. It is `None` if
+    /// they cannot be had any more. The mirror must be filled, and must have passed that revision.
+    /// This waits for as long as the store does not answer.
+    pub async fn old_state(
+        self: &Arc<Self>,
+        keys: &KeyRange,
+        revision: Revision,
+    ) -> Option<Arc<View>> {
+        let mut kept = self.old_states.kept.subscribe();
+        loop {
+            let start = *self.probed.borrow();
+            // The revision may be from a replaced history that had the same identity.
+            if start.era > 1 && !self.names_history() {
+                return None;
+            }
+            let is_wanted = |kept: &&Kept| kept.answers(start.era, keys, revision);
+            if let Some(found) = kept.borrow_and_update().iter().find(is_wanted) {
+                return found.view.clone();
+            }
+            tokio::select! {
+                biased;
+                _ = kept.changed() => {}
+                turn = self.old_states.turn.clone().lock_owned() => {
+                    // In a task of its own, so that a client that gives up wastes nothing.
+                    tokio::spawn(self.clone().fetch_and_keep(turn, start, keys.clone(), revision));
+                }
+            }
+        }
+    }
+
+    async fn fetch_and_keep(
+        self: Arc<Self>,
+        turn: OwnedMutexGuard<()>,
+        start: Probed,
+        keys: KeyRange,
+        revision: Revision,
+    ) {
+        let began = Instant::now();
+        let room = (self.settings).window_limit(self.history.view().head.bytes());
+        let source = Source::new(&self, start, self.members.preferred());
+        let outcome = threads::run_alone(fetch(source, keys.clone(), revision, room)).await;
+        let expires = Instant::now() + OLD_STATE_LIFETIME;
+        self.metrics.old_states.inc();
+        if let Ok(fetched) = outcome {
+            let (view, own_bytes) = fetched.unzip();
+            self.old_states.kept.send_modify(|kept| {
+                kept.push_back(Kept {
+                    era: start.era,
+                    keys,
+                    revision,
+                    view,
+                    own_bytes: own_bytes.unwrap_or(0),
+                    expires,
+                });
+                while kept.len() > MAX_KEPT
+                    || kept.iter().map(|it| it.own_bytes).sum::<usize>() > room
+                {
+                    kept.pop_front();
+                }
+            });
+        }
+        sleep(RETRY_PAUSE.max(began.elapsed() * OLD_STATE_REST_FACTOR)).await;
+        drop(turn);
+        sleep_until(expires).await;
+        (self.old_states.kept).send_modify(|kept| kept.retain(|it| it.expires > expires));
+    }
+}
+
+/// Every member has been tried, and none has answered.
+struct Unanswered;
+
+/// Gives the view and the memory that it adds, unless that is above `room` or the store lacks it.
+async fn fetch(
+    mut source: Source,
+    mut rest: KeyRange,
+    revision: Revision,
+    room: usize,
+) -> Result<Option<(Arc<View>, usize)>, Unanswered> {
+    let latest = source.mirror.history.view();
+    let (present, catalog) = (latest.head.clone(), latest.indexes.catalog.clone());
+    if latest.identity != source.start.identity {
+        return Err(Unanswered);
+    }
+    drop(latest);
+    let (mut records, mut postings) = (Vec::new(), IndexPart::default());
+    let (mut own_bytes, mut failures) = (0, 0);
+    loop {
+        let page = first_page(&present, &rest);
+        let (versions, has_more) = match read(&mut source, &page, revision).await {
+            Ok(answer) => answer,
+            Err(failure) if is_compacted(&failure) => return Ok(None),
+            Err(failure) => {
+                source.move_on("read an old state", &failure).await;
+                failures += 1;
+                if failures > source.mirror.members.count() {
+                    return Err(Unanswered);
+                }
+                continue;
+            }
+        };
+        for version in &versions {
+            let held = present.get(&version.key);
+            let record = match held.filter(|held| held.mod_revision.0 == version.mod_revision) {
+                Some(unchanged) => unchanged.clone(),
+                None => {
+                    let record = admit(&catalog, version.into());
+                    own_bytes += record.bytes();
+                    record
+                }
+            };
+            postings.push(&catalog, &record);
+            records.push(record);
+        }
+        if own_bytes > room {
+            return Ok(None);
+        }
+        rest.start = match (versions.last(), page.end) {
+            (Some(last), _) if has_more => KeyRange::successor(&last.key),
+            (_, Some(end)) if Some(&end) != rest.end.as_ref() => end,
+            _ => break,
+        };
+    }
+    let state = Snapshot::from_sorted(revision, records);
+    let index = Index::assemble(catalog, vec![postings]);
+    let history = History::new(source.start.identity, state, index);
+    Ok(Some((history.reader().view(), own_bytes)))
+}
+
+/// The start of `range`, up to a key that makes it a page's worth in the `present` state.
+fn first_page(present: &Snapshot, range: &KeyRange) -> KeyRange {
+    let mut bytes = 0;
+    let beyond = present.range(range).enumerate().find(|(count, record)| {
+        let is_full = *count >= PAGE_KEYS || bytes >= PAGE_BYTES;
+        bytes += record.value.len();
+        is_full
+    });
+    let end = beyond.map(|(_, record)| record.key.to_vec().into());
+    KeyRange {
+        start: range.start.clone(),
+        end: end.or(range.end.clone()),
+    }
+}
+
+/// The first versions in `page`, and whether it has more. It may, if many keys were deleted since.
+async fn read(
+    source: &mut Source,
+    page: &KeyRange,
+    revision: Revision,
+) -> anyhow::Result<(Vec<KeyValue>, bool)> {
+    let (key, range_end) = page.to_etcd();
+    let request = RangeRequest {
+        key,
+        range_end,
+        revision: revision.0,
+        limit: 2 * PAGE_KEYS as i64,
+        serializable: true,
+        ..RangeRequest::default()
+    };
+    let mut client = KvClient::new(source.channel().await?).max_decoding_message_size(usize::MAX);
+    let answer = source.patience.wait(client.range(request)).await?;
+    let answer = answer.into_inner();
+    revision_in(answer.header.as_ref(), source.start.identity)?;
+    let is_in_page = |it: &KeyValue| page.contains(&it.key) && it.mod_revision <= revision.0;
+    ensure!(
+        answer.kvs.is_sorted_by(|a, b| a.key < b.key) && answer.kvs.iter().all(is_in_page),
+        "it sent other keys than were asked for"
+    );
+    Ok((answer.kvs, answer.more))
+}
+
+fn is_compacted(failure: &anyhow::Error) -> bool {
+    failure.downcast_ref().is_some_and(|status: &Status| {
+        status.code() == Code::OutOfRange && status.message().contains("compacted")
+    })
+}
