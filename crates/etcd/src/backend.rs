@@ -8,6 +8,7 @@ use futures::stream::BoxStream;
 use tidemark_history::{HistoryId, Indexes, KeyRange, Reader, Record, Revision};
 use tidemark_kv::TxnOutcome;
 use tidemark_proto::etcdserverpb as pb;
+use tidemark_proto::tidemark::v1::Subset;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tonic::Status;
@@ -87,22 +88,21 @@ pub trait Backend: Send + Sync + 'static {
         true
     }
 
-    /// At the latest revision, up to `most` records: the objects of `owner`, and the values of their
-    /// kind that cannot be decoded. `None` if there are more, or no index has this `definition`.
+    /// For each subset, at the latest revision: its owner's objects, and the values of their kind that
+    /// cannot be decoded. `None` if there are more than `most`, or no index has its definition.
     async fn owned(
         &self,
-        _definition: &str,
-        _owner: &[u8],
+        subsets: &[&Subset],
         _most: usize,
-    ) -> Option<Found<<Self::Indexes as Indexes>::Note>> {
-        None
+    ) -> Vec<Option<Found<<Self::Indexes as Indexes>::Note>>> {
+        subsets.iter().map(|_| None).collect()
     }
 
     /// Who decides writes.
     fn authority(&self) -> Authority;
 }
 
-/// Some of the records that are live at one revision, in key order.
+/// Some of the records that are live at one revision.
 #[allow(missing_docs)]
 pub struct Found<N> {
     pub identity: HistoryId,

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use tidemark_etcd::Found;
 use tidemark_history::{Key, KeyRange, Origin, Reader, Record, Revision, Topic, View};
 use tidemark_kube::{Catalog, Collection, decode};
+use tidemark_proto::tidemark::v1::Subset;
 use tokio::sync::Mutex;
 use tokio::task::coop::consume_budget;
 
@@ -93,33 +94,24 @@ impl Owners {
         }
     }
 
-    /// The objects of `owner` and all unreadable values of their kind, at the latest revision. `None`
-    /// if there are more than `most`, the definition is not ours, or the index is still being built.
-    pub async fn find(&self, definition: &str, owner: &[u8], most: usize) -> Option<Found<()>> {
-        let kind = self
-            .kinds
-            .iter()
-            .find(|kind| kind.definition == definition)?;
+    /// For each subset, its owner's objects and all unreadable values of their kind, at the latest
+    /// revision. `None` if there are more than `most`, the definition is not ours, or the index is
+    /// still being built.
+    pub async fn find(&self, subsets: &[&Subset], most: usize) -> Vec<Option<Found<()>>> {
         let mut held = self.index.lock().await;
         let (view, index) = self.catch_up(&mut held).await;
-        let groups = [Some(owner), None].map(|owner| index.groups.get(&kind.group(owner)));
-        let count: usize = groups.iter().flatten().map(|group| group.len()).sum();
-        if index.unread.is_some() || owner.is_empty() || count > most {
-            return None;
-        }
-        let of_kind = groups
-            .into_iter()
-            .flatten()
-            .flatten()
-            .filter(|(key, _)| kind.keys.contains(key));
-        let mut records = Vec::from_iter(of_kind.map(|(_, record)| record.clone()));
-        drop(held);
-        records.sort_by(|a, b| a.key.cmp(&b.key));
-        Some(Found {
-            identity: view.identity,
-            revision: view.revision(),
-            records,
-        })
+        let find = |subset: &&Subset| {
+            let kind = self
+                .kinds
+                .iter()
+                .find(|kind| kind.definition == subset.owner_definition)?;
+            Some(Found {
+                identity: view.identity,
+                revision: view.revision(),
+                records: index.records_of(kind, &subset.owner, most)?,
+            })
+        };
+        subsets.iter().map(find).collect()
     }
 
     /// Brings the index to the latest view. If this is cancelled, the next call goes on from there.
@@ -153,6 +145,16 @@ impl Owners {
 }
 
 impl Index {
+    fn records_of(&self, kind: &Kind, owner: &[u8], most: usize) -> Option<Vec<Arc<Record>>> {
+        let groups = [Some(owner), None].map(|owner| self.groups.get(&kind.group(owner)));
+        let count: usize = groups.iter().flatten().map(|group| group.len()).sum();
+        if self.unread.is_some() || owner.is_empty() || count > most {
+            return None;
+        }
+        let records = groups.into_iter().flatten().flat_map(BTreeMap::values);
+        Some(records.cloned().collect())
+    }
+
     fn change(&mut self, kind: &Kind, previous: Option<&Record>, current: Option<&Arc<Record>>) {
         let replaced = current.and_then(|record| {
             let group = self.groups.entry(kind.group_of(record)?).or_default();

@@ -19,6 +19,7 @@ use tidemark_kv::secrets::SECRETS_PREFIX;
 use tidemark_mvcc::{Command, GuardedRevoke, Outcome};
 use tidemark_net::parse_url;
 use tidemark_proto::etcdserverpb as pb;
+use tidemark_proto::tidemark::v1::Subset;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::TaskTracker;
@@ -110,8 +111,8 @@ impl Backend for Service {
         self.0.member.barrier().await
     }
 
-    async fn owned(&self, definition: &str, owner: &[u8], most: usize) -> Option<Found<()>> {
-        self.0.owners.find(definition, owner, most).await
+    async fn owned(&self, subsets: &[&Subset], most: usize) -> Vec<Option<Found<()>>> {
+        self.0.owners.find(subsets, most).await
     }
 
     fn has_leader(&self) -> watch::Receiver<bool> {

@@ -1,6 +1,6 @@
 //! Select, with which a starting cache fetches the few objects that its clients wait for.
 
-use tidemark_history::{Indexes, KeyRange, Revision};
+use tidemark_history::{Indexes, KeyRange, Revision, View};
 use tidemark_kv::block::Entry;
 use tidemark_net::threads;
 use tidemark_proto::tidemark::v1::{Block, SelectRequest, Subset};
@@ -50,9 +50,26 @@ async fn send_subsets<B: Backend>(
     front: &Front<B>,
     subsets: Vec<(KeyRange, Subset)>,
 ) -> Result<(), Status> {
+    let has_owner = |subset: &Subset| !subset.owner_definition.is_empty();
+    let by_owner = Vec::from_iter(
+        subsets
+            .iter()
+            .map(|(_, subset)| subset)
+            .filter(|it| has_owner(it)),
+    );
+    let mut owned = front.backend.owned(&by_owner, MAX_KEYS).await.into_iter();
     let mut scratch = Vec::new();
-    for (keys, subset) in subsets {
-        let Some(found) = find(front, &keys, &subset).await else {
+    for (keys, subset) in &subsets {
+        let found = match has_owner(subset) {
+            true => owned.next().flatten(),
+            false => in_range(&front.view(), keys),
+        };
+        let is_small = |found: &Found<_>| {
+            found.records.iter().map(|it| it.bytes()).sum::<usize>() <= MAX_BYTES
+        };
+        let Some(found) =
+            found.filter(|found| front.upstream_for(keys).is_none() && is_small(found))
+        else {
             let declined = Block {
                 declined: true,
                 ..Block::default()
@@ -60,7 +77,10 @@ async fn send_subsets<B: Backend>(
             outlet.put(&declined).await?;
             continue;
         };
-        let entries = Vec::from_iter(found.records.iter().map(|record| Entry::from(&**record)));
+        // An owner's records may lie outside the keys that were authorized.
+        let entries = found.records.iter().map(|record| Entry::from(&**record));
+        let mut entries = Vec::from_iter(entries.filter(|entry| keys.contains(entry.key)));
+        entries.sort_by_key(|entry| entry.key);
         let frame = Frame::new(&entries, &mut scratch);
         let header = front.header(found.identity, found.revision);
         send_block(outlet, header, found.revision, entries.len(), frame).await?;
@@ -69,29 +89,11 @@ async fn send_subsets<B: Backend>(
     Ok(())
 }
 
-async fn find<B: Backend>(
-    front: &Front<B>,
-    keys: &KeyRange,
-    subset: &Subset,
-) -> Option<Found<<B::Indexes as Indexes>::Note>> {
-    if front.upstream_for(keys).is_some() {
-        return None;
-    }
-    let found = if subset.owner_definition.is_empty() {
-        let view = front.view();
-        let records = Some(view.head.range(keys)).filter(|records| records.len() <= MAX_KEYS)?;
-        Found {
-            identity: view.identity,
-            revision: view.revision(),
-            records: records.cloned().collect(),
-        }
-    } else {
-        let owned = (front.backend).owned(&subset.owner_definition, &subset.owner, MAX_KEYS);
-        let mut found = owned.await?;
-        // Only these keys were authorized.
-        found.records.retain(|record| keys.contains(&record.key));
-        found
-    };
-    let bytes: usize = found.records.iter().map(|record| record.bytes()).sum();
-    (bytes <= MAX_BYTES).then_some(found)
+fn in_range<I: Indexes>(view: &View<I>, keys: &KeyRange) -> Option<Found<I::Note>> {
+    let records = view.head.range(keys);
+    (records.len() <= MAX_KEYS).then(|| Found {
+        identity: view.identity,
+        revision: view.revision(),
+        records: records.cloned().collect(),
+    })
 }
