@@ -80,6 +80,16 @@ impl Collector for Exporter {
             ),
             ("objects", "Keys held.", &gauge(now.objects)),
             (
+                "malformed_values",
+                "Values held that are damaged, so that answers which would hold them fail.",
+                &gauge(now.malformed_values),
+            ),
+            (
+                "foreign_values",
+                "Values held that are encrypted or in another encoding that is not read here.",
+                &gauge(now.foreign_values),
+            ),
+            (
                 "live_bytes",
                 "Memory of the current state.",
                 &gauge(now.live_bytes),

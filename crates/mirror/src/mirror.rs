@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use tidemark_history::{Cursor, History, HistoryId, KeyRange, Reader, Revision};
+use tidemark_history::{Cursor, History, HistoryId, KeyRange, Reader, Revision, Topic};
 use tidemark_kube::{Catalog, Collection, Read};
 use tidemark_net::Dialer;
 use tokio::sync::{Notify, oneshot, watch};
@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout};
 use tonic::transport::Channel;
 
 use crate::barrier::{Barrier, Holding, Probed, Unproven, Wants};
-use crate::index::{Index, View, foreign_topic, group_of};
+use crate::index::{Index, View, foreign_topic, group_of, malformed_topic};
 use crate::selection::watch_topic;
 use crate::subset::{Demand, Subset, view_of};
 use crate::timing::{CUT_OFF, FILL_TIMEOUT, duration_of};
@@ -83,6 +83,11 @@ pub struct Report {
     pub window_bytes: usize,
     pub watchers: usize,
     pub waiting_reads: usize,
+    // A cache of version 0.1.0 reports neither of these.
+    #[serde(default)]
+    pub malformed_values: usize,
+    #[serde(default)]
+    pub foreign_values: usize,
 }
 
 impl Mirror {
@@ -262,6 +267,18 @@ impl Mirror {
     pub fn report(&self) -> Report {
         let view = self.history.view();
         let (probed, watchers) = (self.probed_revision(), self.history.cursors());
+        let count = |topic_of: fn(&Collection) -> Topic| {
+            let topics = view
+                .indexes
+                .catalog
+                .collections()
+                .iter()
+                .map(|collection| topic_of(collection));
+            topics
+                .flat_map(|topic| view.indexes.all_keys(topic))
+                .count()
+        };
+        let (malformed_values, foreign_values) = (count(malformed_topic), count(foreign_topic));
         let barrier = self.barrier.lock();
         Report {
             filled: barrier.is_filled(),
@@ -277,6 +294,8 @@ impl Mirror {
             window_bytes: view.window_bytes,
             watchers,
             waiting_reads: barrier.waiting(),
+            malformed_values,
+            foreign_values,
         }
     }
 

@@ -257,11 +257,7 @@ async fn cache_row(security: &Security, url: &str) -> Row {
                     "{} ({:.1}s)",
                     report.lag_revisions, report.staleness_seconds
                 ),
-                format!(
-                    "{} ({})",
-                    report.objects,
-                    ByteSize(report.live_bytes as u64)
-                ),
+                objects_cell(&report),
                 format!(
                     "from {} ({})",
                     report.window_floor,
@@ -271,6 +267,24 @@ async fn cache_row(security: &Security, url: &str) -> Row {
             ],
         },
     }
+}
+
+/// Values that cannot be read are mentioned only if there are any.
+fn objects_cell(report: &Report) -> String {
+    let mut cell = format!(
+        "{} ({})",
+        report.objects,
+        ByteSize(report.live_bytes as u64)
+    );
+    for (count, kind) in [
+        (report.malformed_values, "malformed"),
+        (report.foreign_values, "in a foreign encoding"),
+    ] {
+        if count > 0 {
+            cell += &format!(", {count} {kind}");
+        }
+    }
+    cell
 }
 
 async fn health(security: &Security, url: &str) -> Health {

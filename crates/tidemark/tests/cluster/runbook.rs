@@ -20,3 +20,38 @@ async fn four_of_five_wait_after_a_power_cut_until_an_empty_member_stands_in() {
     cluster.ready().await;
     assert_eq!(lost.etcd().get("/a").await.unwrap(), "kept");
 }
+
+#[tokio::test]
+async fn status_and_metrics_count_unreadable_values_until_they_heal() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let status = [
+        "status",
+        "--endpoints",
+        &cluster.stores[0].url,
+        "--cache-urls",
+        &cache.url,
+    ];
+    store.put(&pod_key("a"), "{garbage").await;
+    store.put(&pod_key("b"), "[]").await;
+    cache
+        .reached(
+            store
+                .put("/registry/configmaps/default/c", "k8s:enc:aescbc:v1:key:")
+                .await,
+        )
+        .await;
+    let table = tidemark(status).await.success();
+    assert!(
+        table.contains(", 2 malformed, 1 in a foreign encoding"),
+        "{table}"
+    );
+
+    cache.reached(store.put_pod("a", "n1").await).await;
+    for name in [
+        "tidemark_cache_malformed_values",
+        "tidemark_cache_foreign_values",
+    ] {
+        assert_eq!(cache.metric(name).await, 1.0, "{name}");
+    }
+}
