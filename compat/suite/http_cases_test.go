@@ -35,12 +35,25 @@ var fieldSelectors = []string{
 	"spec.unknown=1", "spec.nodeName", `metadata.name=a\b`, "metadata.name=a=b", "metadata.name in (a)",
 }
 
+var shardSelectors = []string{
+	"shardRange(object.metadata.uid, '0x0000000000000000', '0x8000000000000000')",
+	"shardRange(object.metadata.uid, '0x8000000000000000', '0x10000000000000000')",
+	"shardRange(object.metadata.uid,'0x0000000000000000','0x4000000000000000')||shardRange(object.metadata.uid, '0xc000000000000000', '0x10000000000000000')",
+	"shardRange(object.metadata.namespace, '0x0000000000000000', '0xaf63de0000000000')",
+	// Malformed.
+	"shardRange(object.metadata.name, '0x0000000000000000', '0x8000000000000000')",
+	"shardRange(object.metadata.uid, '0x0', '0x8')",
+	"shardRange(object.metadata.uid, '0x8000000000000000', '0x8000000000000000')",
+	"shardRange(object.metadata.uid, '0x0000000000000000', '0x8000000000000000') || shardRange(object.metadata.namespace, '0x0000000000000000', '0x8000000000000000')",
+	"true",
+}
+
 // withDeliberateDifferences turns kube-apiserver's answer into ours, in the cases that docs/compatibility.md lists.
 func withDeliberateDifferences(target string, theirs answer) answer {
 	has := func(pattern string) bool { return regexp.MustCompile(pattern).MatchString(target) }
 	switch {
 	case has(`watch=`) && theirs.Code == http.StatusUnprocessableEntity:
-	case has(`resourceVersion=(abc|-1)|limit=-1`):
+	case has(`resourceVersion=(abc|-1)|limit=-1`), has(`shardSelector=`) && theirs.Code == http.StatusInternalServerError:
 		status := object{"kind": "Status", "apiVersion": "v1", "metadata": object{}, "status": "Failure", "reason": "BadRequest", "code": 400.0}
 		return answer{http.StatusBadRequest, []object{status}}
 	case has(`limit=.*Selector=`) && len(theirs.Values) > 1:
@@ -56,7 +69,7 @@ func withDeliberateDifferences(target string, theirs answer) answer {
 }
 
 // httpCases lists requests, good and bad, about pods written at revisions first to last.
-func httpCases(first, last int) (cases []httpCase) {
+func httpCases(first, last int, withShards bool) (cases []httpCase) {
 	add := func(accept string, targets ...string) {
 		for _, target := range targets {
 			target = strings.NewReplacer("FIRST", fmt.Sprint(first), "MIDDLE", fmt.Sprint((first+last)/2), "LAST", fmt.Sprint(last),
@@ -65,7 +78,11 @@ func httpCases(first, last int) (cases []httpCase) {
 		}
 	}
 	const pods = "/api/v1/pods?"
-	for parameter, selectors := range map[string][]string{"labelSelector": labelSelectors, "fieldSelector": fieldSelectors} {
+	selectorsByParameter := map[string][]string{"labelSelector": labelSelectors, "fieldSelector": fieldSelectors}
+	if withShards {
+		selectorsByParameter["shardSelector"] = shardSelectors
+	}
+	for parameter, selectors := range selectorsByParameter {
 		for _, selector := range selectors {
 			query := pods + parameter + "=" + url.QueryEscape(selector)
 			add(acceptJSON, query, query+"&resourceVersion=MIDDLE&resourceVersionMatch=Exact", query+"&WATCH&resourceVersion=FIRST", query+"&STREAM")

@@ -216,12 +216,23 @@ func (p *pair) compare(target, accept string) {
 }
 
 func TestHTTPSideGivesKubeAPIServersAnswers(t *testing.T) {
-	eachRelease(t, testHTTPSideGivesKubeAPIServersAnswers)
+	eachRelease(t, func(t *testing.T, release harness.Release) {
+		for name, storage := range map[string]string{"json": acceptJSON, "protobuf": acceptProtobuf} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				testHTTPSideGivesKubeAPIServersAnswers(t, release, storage)
+			})
+		}
+	})
 }
 
-func testHTTPSideGivesKubeAPIServersAnswers(t *testing.T, release harness.Release) {
+func testHTTPSideGivesKubeAPIServersAnswers(t *testing.T, release harness.Release, storage string) {
 	tidemark := harness.Up(t)
-	p := &pair{t: t, server: release.StartAPIServer(t, tidemark.Endpoints()), cache: tidemark.Cache}
+	flags, hasShards := []string{"--storage-media-type=" + storage}, release == harness.Newest
+	if hasShards {
+		flags = append(flags, "--feature-gates=ShardedListAndWatch=true")
+	}
+	p := &pair{t: t, server: release.StartAPIServer(t, tidemark.Endpoints(), flags...), cache: tidemark.Cache}
 	p.churn(&requests{Rand: rand.New(rand.NewPCG(*seed, 0))})
 	// Brings both up to date, so that reads at "any revision" have one right answer.
 	p.compare("/api/v1/pods", acceptJSON)
@@ -229,7 +240,7 @@ func testHTTPSideGivesKubeAPIServersAnswers(t *testing.T, release harness.Releas
 	// Each watch runs to its timeout, so many must run at once.
 	var comparisons sync.WaitGroup
 	slots := make(chan struct{}, 32)
-	cases := httpCases(p.first, p.last)
+	cases := httpCases(p.first, p.last, hasShards)
 	for _, c := range cases {
 		slots <- struct{}{}
 		comparisons.Go(func() {

@@ -10,6 +10,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/client-go/kubernetes/scheme"
 
 	"tidemark/compat/internal/harness"
 )
@@ -55,13 +57,16 @@ func (w podWriter) remove(id string) int64 {
 	return response.Header.Revision
 }
 
-// fill writes count pods named bulk/pN, a hundred to a transaction.
+// fill writes count pods named bulk/pN, a hundred to a transaction. Every other one is stored as protobuf.
 func (w podWriter) fill(count int) {
 	for first := 0; first < count; first += 100 {
 		var puts []clientv3.Op
 		for i := first; i < min(count, first+100); i++ {
 			id := fmt.Sprintf("bulk/p%d", i)
-			puts = append(puts, clientv3.OpPut(podPrefix+id, toJSON(w.t, newPod(id, fmt.Sprint("node-", i%10), "filled"))))
+			format, _ := runtime.SerializerInfoForMediaType(scheme.Codecs.SupportedMediaTypes(), []string{acceptJSON, acceptProtobuf}[i%2])
+			value, err := runtime.Encode(format.Serializer, newPod(id, fmt.Sprint("node-", i%10), "filled"))
+			require.NoError(w.t, err)
+			puts = append(puts, clientv3.OpPut(podPrefix+id, string(value)))
 		}
 		_, err := w.Txn(harness.Context(w.t)).Then(puts...).Commit()
 		require.NoError(w.t, err)
@@ -82,7 +87,7 @@ func (w podWriter) stored() summaries {
 	pods := summaries{}
 	for _, stored := range response.Kvs {
 		var pod corev1.Pod
-		require.NoError(w.t, json.Unmarshal(stored.Value, &pod))
+		require.NoError(w.t, runtime.DecodeInto(scheme.Codecs.UniversalDeserializer(), stored.Value, &pod))
 		pod.ResourceVersion = fmt.Sprint(stored.ModRevision)
 		pods[pod.Namespace+"/"+pod.Name] = summary(&pod)
 	}
