@@ -12,14 +12,15 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// How long a call waits for its part before it is refused.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// So many bytes or slots, of which one client may hold a quarter.
+/// A fixed number of bytes or slots, of which one client may hold a quarter.
 pub struct Budget {
     all: Arc<Semaphore>,
     per_client: usize,
     clients: Mutex<BTreeMap<Client, Weak<Semaphore>>>,
 }
 
-/// Without TLS there are no names, and a connection is the nearest thing to one.
+/// Who a share belongs to. Without TLS callers have no names, so each connection counts as a
+/// client.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Client {
     Named(String),
@@ -38,14 +39,15 @@ impl Budget {
         }
     }
 
-    /// Waits its turn, within a bound.
+    /// Waits until `amount` is free, and gives up after [`QUEUE_TIMEOUT`].
     pub async fn take(&self, peer: &Peer, amount: usize) -> Result<Claim, Error> {
         tokio::time::timeout(QUEUE_TIMEOUT, self.wait_for(peer, amount))
             .await
             .or(Err(Error::TooManyRequests))
     }
 
-    /// Waits its turn, however long. More than a client's share counts as all of it.
+    /// Waits until `amount` is free, however long that takes. An amount above a client's share
+    /// takes the whole share.
     pub async fn wait_for(&self, peer: &Peer, amount: usize) -> Claim {
         const OPEN: &str = "a budget is never closed";
         let amount = amount.min(self.per_client) as u32;
@@ -64,7 +66,7 @@ impl Budget {
         ]
     }
 
-    /// A part that is free now.
+    /// Takes `amount` only if it is free now.
     pub fn try_take(&self, peer: &Peer, amount: usize) -> Option<Claim> {
         let amount = amount.try_into().ok()?;
         let own = self.share_of(peer).try_acquire_many_owned(amount).ok()?;

@@ -6,8 +6,8 @@ use tonic::Status;
 
 /// The piece in which a large response leaves.
 pub const CHUNK_BYTES: usize = tidemark_kv::block::TARGET_BYTES;
-/// A snapshot keeps every version that has since been overwritten, so a slow reader costs as much
-/// as is written meanwhile.
+/// How long a response may hold its snapshot. A snapshot keeps alive every value that has been
+/// overwritten since, so a slow reader costs as much memory as is written meanwhile.
 const SNAPSHOT_LIFETIME: Duration = Duration::from_secs(300);
 
 /// Bounds how long `sending` may hold on to its snapshot.

@@ -17,8 +17,8 @@ use crate::metrics::{Kind, Metrics};
 const REQUEST_BUDGET_BYTES: usize = 256 << 20;
 /// The memory for responses that are encoded whole.
 const RESPONSE_BUDGET_BYTES: usize = 256 << 20;
-/// Writes whose answers may hold values. An applied write cannot be refused, so this bounds the
-/// answers that wait for that memory.
+/// How many writes that return values may be under way. A write cannot be refused once it is
+/// applied, so this is what bounds the answers that wait for memory.
 const READING_WRITES: usize = 512;
 /// The memory for the watches themselves: about two million.
 const WATCH_BUDGET_BYTES: usize = 1 << 30;
@@ -28,11 +28,14 @@ const RANGE_STREAM_BUDGET_BYTES: usize = 2 << 30;
 const UNSENT_BUDGET_BYTES: usize = 256 << 20;
 /// Each holds about 2 MiB.
 const LARGE_READS: usize = 64;
-/// Apart from other reads, so that a refill never waits for them. Each holds about 2 MiB.
+/// Scans have slots of their own, so that a filling cache never waits behind other reads. Each
+/// holds about 2 MiB.
 const SCANS: usize = 512;
+/// Each holds about 4 KiB.
+const HEALTH_WATCHES: usize = 65_536;
 
-/// Tells histories apart: the identity, and the number of replacements, since etcd can be
-/// restored without changing its identity.
+/// Names a history exactly: its id, and how often this process has seen it replaced. The id alone
+/// is not enough, because etcd keeps its id when it is restored.
 pub type Lineage = (u64, u64);
 
 /// What every call shares.
@@ -48,10 +51,12 @@ pub struct Front<B> {
     pub watch_budget: Budget,
     pub large_reads: Budget,
     pub scans: Budget,
+    pub health_watches: Budget,
     pub range_streams: Budget,
     pub unsent_calls: Budget,
-    /// The last compaction asked for through this server. No watch tells a cache of one.
-    pub last_compaction: Mutex<(Lineage, Revision)>,
+    /// The last compaction that was asked for through this server. A cache has no other way to
+    /// learn of one, and must refuse older revisions to the client that asked for it.
+    last_compaction: Mutex<(Lineage, Revision)>,
     /// The keys that the backend's history holds.
     held: KeyRange,
 }
@@ -72,6 +77,7 @@ impl<B: Backend> Front<B> {
             watch_budget: Budget::new(WATCH_BUDGET_BYTES),
             large_reads: Budget::new(LARGE_READS),
             scans: Budget::new(SCANS),
+            health_watches: Budget::new(HEALTH_WATCHES),
             range_streams: Budget::new(RANGE_STREAM_BUDGET_BYTES),
             unsent_calls: Budget::new(UNSENT_BUDGET_BYTES),
             last_compaction: Mutex::default(),
@@ -108,6 +114,14 @@ impl<B: Backend> Front<B> {
         match *self.last_compaction.lock() {
             (lineage, revision) if lineage == present => revision.max(view.compacted),
             _ => view.compacted,
+        }
+    }
+
+    /// Remembers a compaction that succeeded. Answers can overtake each other, so the highest counts.
+    pub fn note_compaction(&self, lineage: Lineage, revision: Revision) {
+        let mut last = self.last_compaction.lock();
+        if last.0 != lineage || last.1 < revision {
+            *last = (lineage, revision);
         }
     }
 

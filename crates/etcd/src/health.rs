@@ -16,7 +16,7 @@ use tonic::Status;
 use crate::backend::Backend;
 use crate::call::Call;
 use crate::front::Front;
-use crate::grpc::{Outlet, Reply};
+use crate::grpc::{self, Outlet, Reply};
 
 /// The etcd release whose API this is. kube-apiserver reads it to learn that progress
 /// notifications can be trusted.
@@ -26,11 +26,16 @@ pub const ETCD_VERSION: &str = "3.7.0";
 const CHECK_TIMEOUT: Duration = Duration::from_millis(900);
 /// How soon a health watch hears of a change.
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
-/// What a health watch is charged among the watches, and far more than one answer.
-const WATCH_BYTES: usize = 4 << 10;
+/// Far above any request or answer. Callers need no role, so they get no share of the budgets that
+/// other calls use.
+const MESSAGE_BYTES: usize = 1 << 10;
+
+async fn read_request<B: Backend>(call: &mut Call<B>) -> Result<HealthCheckRequest, Status> {
+    grpc::decode(call.requests().only(MESSAGE_BYTES).await?)
+}
 
 pub async fn check<B: Backend>(mut call: Call<B>) -> Reply {
-    let request: HealthCheckRequest = call.request().await?;
+    let request = read_request(&mut call).await?;
     match status_of(&call.front, &request.service) {
         ServingStatus::ServiceUnknown => Err(Status::not_found("unknown service")),
         status => {
@@ -43,10 +48,9 @@ pub async fn check<B: Backend>(mut call: Call<B>) -> Reply {
 }
 
 pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
-    let request: HealthCheckRequest = call.request().await?;
-    let bytes = WATCH_BYTES + request.service.len();
-    let memory = call.front.watch_budget.take(&call.peer, bytes).await?;
-    let (mut outlet, response) = call.outlet(WATCH_BYTES);
+    let request = read_request(&mut call).await?;
+    let slot = call.front.health_watches.take(&call.peer, 1).await?;
+    let (mut outlet, response) = call.outlet(MESSAGE_BYTES);
     tokio::spawn(async move {
         let outcome = tokio::select! {
             biased;
@@ -54,7 +58,7 @@ pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
             outcome = send_changes(&call.front, &request.service, &mut outlet) => outcome,
         };
         outlet.finish(outcome).await;
-        drop(memory);
+        drop(slot);
     });
     Ok(response)
 }

@@ -67,7 +67,8 @@ pub async fn time_to_live<B: Backend>(mut call: Call<B>) -> Reply {
     call.reply(answer).await
 }
 
-/// A list of keys or leases is held whole while it waits for memory, so only a few may wait.
+/// A list of keys or leases is held whole while it waits for memory. Counting it as a large read
+/// bounds how many can wait.
 async fn turn_to_list<B: Backend>(call: &Call<B>) -> Result<Claim, Error> {
     call.front.large_reads.take(&call.peer, 1).await
 }

@@ -140,8 +140,9 @@ impl<B: Backend> Call<B> {
             let mut body = answer.into_body();
             let copy = async {
                 while let Some(frame) = body.frame().await {
-                    // A status inside a message reads as an internal error, which clients do not
-                    // retry. They do retry a broken connection, which is what this is.
+                    // Upstream was lost, perhaps in the middle of a message. Sending a status there
+                    // would read as an internal error, which clients do not retry. They do retry
+                    // when the connection breaks.
                     let frame = frame.inspect_err(|_| connection.abort());
                     match frame.map_err(unreachable)?.into_data() {
                         Ok(bytes) => outlet.send(bytes).await?,

@@ -5,6 +5,7 @@
 //! other. Only members run this code; a cache passes the calls on.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_history::{Cursor, Flow, Indexes, KeyRange, Record, Revision, Topic, View};
@@ -15,6 +16,7 @@ use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
     Compare, DeleteRangeRequest, LeaseGrantRequest, PutRequest, RequestOp, TxnRequest,
 };
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
@@ -29,6 +31,10 @@ const DEFAULT_TTL_SECONDS: i64 = 60;
 const WAITING_BYTES: usize = 4 << 10;
 /// At a cache it also holds a stream upstream. This lets 4,096 wait, which one connection can carry.
 const PASSED_ON_BYTES: usize = 256 << 10;
+/// Between attempts while the store has no leader.
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// Each attempt waits seconds for a leader. A key that is not deleted by then ends with its lease.
+const ATTEMPTS_TO_LEAVE: usize = 10;
 /// A longer line is searched on the threads for heavy work.
 const SHORT_LINE: usize = 2048;
 
@@ -106,7 +112,15 @@ pub async fn acquire<B: Backend>(
                     CompareTarget::Mod,
                     TargetUnion::ModRevision(written.0),
                 );
-                run(&*store, Some(unchanged), delete(key)).await?;
+                for _ in 0..ATTEMPTS_TO_LEAVE {
+                    if run(&*store, Some(unchanged.clone()), delete(key.clone()))
+                        .await
+                        .is_ok()
+                    {
+                        break;
+                    }
+                    sleep(RETRY_PAUSE).await;
+                }
                 Err(Status::cancelled("tidemark: the caller stopped waiting"))
             }
         }
@@ -114,7 +128,7 @@ pub async fn acquire<B: Backend>(
     waiting.await.unwrap_or(Err(Error::Stopped.into()))
 }
 
-/// Returns the revision that created `key`, or `None` if it was `abandoned` behind another.
+/// Returns the revision that created `key`, or `None` if the call was `abandoned` and the key should go.
 async fn wait_until_first<B: Backend>(
     front: &Front<B>,
     line: &KeyRange,
@@ -122,9 +136,14 @@ async fn wait_until_first<B: Backend>(
     written: Revision,
     abandoned: &CancellationToken,
 ) -> Result<Option<Revision>, Status> {
+    // `is_proven` says that a barrier has passed since this member last saw a key ahead.
+    let (mut was_behind, mut is_proven) = (false, false);
+    front
+        .backend
+        .history()
+        .wait_until(|view| view.revision() >= written)
+        .await;
     loop {
-        // A member that lags could find a key first although its lease has ended since.
-        front.backend.barrier().await?;
         let view = front.view();
         let own = view
             .head
@@ -137,8 +156,29 @@ async fn wait_until_first<B: Backend>(
             (record.create_revision < created).then_some(record.create_revision.0)
         };
         let Some(ahead) = highest(&view, line, just_ahead).await else {
-            return Ok(Some(created));
+            if is_proven {
+                return Ok(Some(created));
+            }
+            drop(view);
+            // A member that lags could find a key first although its lease has ended since. An
+            // election in the store does not end the wait, or the key would be left with no owner.
+            is_proven = front.backend.barrier().await.is_ok();
+            if !is_proven
+                && abandoned
+                    .run_until_cancelled(sleep(RETRY_PAUSE))
+                    .await
+                    .is_none()
+            {
+                // A caller that held the lock before this call must not lose it.
+                return if was_behind || created == written {
+                    Ok(None)
+                } else {
+                    Err(Error::Timeout.into())
+                };
+            }
+            continue;
         };
+        (was_behind, is_proven) = (true, false);
         let mut of_ahead = Changes::after(front, &view, KeyRange::key(&ahead.key));
         let mut of_own = Changes::after(front, &view, KeyRange::key(key));
         drop((view, ahead));

@@ -114,6 +114,7 @@ impl<N: Send + Sync + 'static> Answer<N> {
                 }
             }
         }
+        assert_eq!(out.len(), self.length, "an answer was measured wrongly");
         out
     }
 }

@@ -70,7 +70,8 @@ pub struct Machine {
     /// The history that readers still follow, while `history` is an unpublished replacement.
     outgoing: Option<History>,
     pub(crate) leases: Leases,
-    /// Above the window's floor once anything is compacted, so its own events can be watched.
+    /// The compacted revision. Once anything is compacted it is above the window's floor, because a
+    /// watch may still start at it.
     pub(crate) compacted: Revision,
     published: Published,
 }
@@ -148,6 +149,11 @@ impl Machine {
 
     /// Shows readers everything applied so far.
     pub fn publish(&mut self) {
+        let (compacted, revision) = (self.compacted, self.revision());
+        assert!(
+            compacted <= revision,
+            "revision {compacted} is compacted, but the head is {revision}"
+        );
         self.published.state.store(Arc::new(self.state()));
         match self.outgoing.take() {
             Some(followed) => {
@@ -213,7 +219,8 @@ impl Machine {
     }
 
     fn expire(&mut self, expiry: Expiry, term: u64) -> Result<(), Error> {
-        // A replaced leader counted time in which the holders could not reach it.
+        // A leader that has been replaced counted time during which the holders could not reach it
+        // to renew.
         if expiry.term != term {
             return Err(Error::LeaderChanged);
         }

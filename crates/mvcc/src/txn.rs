@@ -26,7 +26,13 @@ enum Step {
 impl Machine {
     pub(crate) fn txn(&mut self, request: pb::TxnRequest) -> Result<TxnOutcome, Error> {
         let plan = self.plan(request)?;
-        let outcome = self.run(plan, self.revision() + 1);
+        let before = self.revision();
+        let outcome = self.run(plan, before + 1);
+        assert!(
+            self.revision() <= before + 1,
+            "one transaction went from revision {before} to {}",
+            self.revision()
+        );
         Ok(TxnOutcome {
             revision: self.revision(),
             ..outcome

@@ -11,17 +11,20 @@ use tidemark_proto::etcdserverpb::TxnRequest;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// Holds 15,000 writes a second at 5 KB, all sent to one member, through an election.
+/// The memory for writes that wait for their outcome. It is enough to hold 15,000 writes a second
+/// of 5 KB, all sent to one member, for the length of an election.
 const WAITING_BYTES: usize = 256 << 20;
-/// Writes that take this long show a standing queue. Left to grow, it would make every write time
-/// out, though the store does all their work.
+/// A write that takes this long shows that a queue has built up. If the queue kept growing, every
+/// write would time out although the store did all the work for it.
 const CONGESTED_AFTER: Duration = Duration::from_millis(500);
-/// What may wait meanwhile: about 2,500 writes of 5 KB, enough to keep batches full.
+/// What may wait while the store is congested. About 2,500 writes of 5 KB fit, which is enough to
+/// keep batches full.
 const WAITING_BYTES_IF_CONGESTED: usize = 32 << 20;
 /// What a waiting request holds besides its keys and values: its task, stream and buffers.
 const BYTES_PER_WAITING_REQUEST: usize = 8 << 10;
-/// The reads of a transaction that also writes take no turn among the large reads, and a sorted one
-/// holds its order in memory. Its compares hold up every later write, on every member.
+/// The most keys that a writing transaction may read or compare, unless the store has more keys
+/// than this. Its reads do not count as large reads, a sorted read holds its order in memory, and
+/// its compares hold up every later write on every member.
 const MAX_ROWS_READ: usize = 2 << 20;
 /// What a key or a lease counts for besides its contents; close to what `Record::bytes` adds.
 pub(crate) const BYTES_PER_ITEM: usize = 144;
@@ -32,7 +35,8 @@ pub(crate) struct Admission {
     waiting: Semaphore,
     /// The growth of the writes that are admitted and not yet answered.
     promised_bytes: AtomicUsize,
-    /// Set by the latest write to succeed, so an election, in which none does, sheds nothing.
+    /// Whether the latest write to succeed was slow. No write succeeds during an election, so an
+    /// election alone does not make the store refuse writes.
     congested: AtomicBool,
     pub refused_for_space: Counter,
     pub refused_for_load: Counter,
@@ -41,7 +45,8 @@ pub(crate) struct Admission {
 /// The most that a transaction can ask of the store, whichever branches it takes.
 #[derive(Default)]
 struct Demand {
-    /// Far from the quota every put counts as a new key, which saves looking it up.
+    /// Whether puts are measured against the values that they replace. Far from the quota they are
+    /// not, which saves a lookup.
     exact: bool,
     carried_bytes: usize,
     growth_bytes: usize,

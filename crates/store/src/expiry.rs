@@ -52,6 +52,7 @@ impl Countdowns {
                 same.map_or(Duration::ZERO, |(_, spent)| spent + elapsed),
             )
         }));
+        debug_assert!(self.running.is_sorted_by_key(|(lease, _)| lease.id));
     }
 
     fn expired(&self) -> impl Iterator<Item = LeaseStamp> {

@@ -19,8 +19,8 @@ use crate::tally::Tally;
 /// A reader that takes no chunk for this long loses its connection. HTTP/2 offers nothing gentler:
 /// a status would queue behind the bytes that it is not reading.
 const STALL_TIMEOUT: Duration = Duration::from_secs(45);
-/// With more readers than this holding up their responses, which is about 600 MB of watch
-/// streams, the next ones get only [`CROWDED_STALL_TIMEOUT`].
+/// When this many readers are holding up their responses, they hold about 600 MB. Any further one
+/// is given only [`CROWDED_STALL_TIMEOUT`].
 const CROWD: usize = 2048;
 const CROWDED_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same for a response whose reader is expected to pause. It is longer than such a response may
@@ -31,7 +31,7 @@ const CHUNKS_IN_FLIGHT: usize = 3;
 /// Roughly what a chunk costs in the queues beyond its bytes.
 const CHUNK_OVERHEAD_BYTES: usize = 256;
 
-/// What a server's outlets know of each other's readers.
+/// Counts the readers of a server that are holding up their responses.
 pub struct Stalls {
     patient_waits: Semaphore,
     dropped: Counter,
@@ -119,7 +119,8 @@ impl Outlet {
         if self.buffer.len() >= self.chunk_bytes {
             let capacity = self.buffer.capacity().min(2 * self.chunk_bytes);
             self.flush().await?;
-            // Whoever fills one chunk usually fills the next, and keeps a thread busy doing so.
+            // A response that fills one chunk usually fills the next too, so other tasks get a turn
+            // in between.
             tokio::task::yield_now().await;
             self.buffer.reserve(capacity);
         }
@@ -159,7 +160,7 @@ impl Outlet {
         self.tally
             .ends_with(outcome.as_ref().map_or_else(Status::code, |()| Code::Ok));
         if self.frames.send(framing::trailers(outcome)).is_ok() {
-            // A stall has been dealt with by the time that it is reported.
+            // If the reader stalls, `room` resets its connection, and nothing is left to do here.
             _ = self.room(usize::MAX).await;
         }
     }

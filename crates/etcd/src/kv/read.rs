@@ -35,7 +35,8 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
             let framed = call
                 .ask_upstream_framed(&*upstream, request.clone())
                 .await?;
-            // Otherwise it is read again as a large read, which holds nothing while it waits.
+            // If there is no memory for the answer, it is dropped and fetched again as a large
+            // read, which holds nothing while it waits.
             if let Some(reply) = call.try_reply(framed.len(), || framed) {
                 return reply;
             }
@@ -89,7 +90,8 @@ pub async fn txn<B: Backend>(call: &Call<B>, request: TxnRequest, footprint: Foo
     .await
 }
 
-/// etcd also skips the barrier when there are only compares, though nothing there asks it to.
+/// Whether every operation asks for a serializable read. etcd also treats a transaction with only
+/// compares as serializable, although nothing in it asks for that.
 fn is_serializable(request: &TxnRequest) -> bool {
     let mut operations = request.success.iter().chain(&request.failure).peekable();
     operations.peek().is_some()
@@ -109,7 +111,8 @@ pub async fn range_request<B: Backend>(
     Ok((request, keys))
 }
 
-/// A view that is as fresh as asked, and reaches back to `revision` if it can be made to.
+/// Returns a view that is up to date, unless the read is `serializable`. If `revision` lies before
+/// a cache's window, it first tries to fetch the events since then.
 pub async fn fresh_view<B: Backend>(
     front: &Front<B>,
     serializable: bool,
@@ -120,6 +123,10 @@ pub async fn fresh_view<B: Backend>(
         false => front.backend.barrier().await?,
     }
     let view = front.view();
+    assert!(
+        view.is_whole,
+        "a read was let through before there was a state"
+    );
     if revision > 0 && (front.compacted(&view)..view.floor).contains(&Revision(revision)) {
         drop(view);
         front.backend.reach_back(Revision(revision)).await;

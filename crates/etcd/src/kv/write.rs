@@ -19,7 +19,7 @@ use crate::call::{Call, UNMETERED_BYTES};
 use crate::grpc::Reply;
 use crate::{access, bulk};
 
-/// A cache holds an answer of up to this many values whole, which spares it a connection.
+/// An answer of up to this many values is small enough to be held whole.
 const FEW_VALUES: usize = 4;
 /// About the most that an answer holds while it leaves: its chunks, and the value that ends one.
 const SENDING_BYTES: usize = 4 << 20;
@@ -152,7 +152,8 @@ async fn respond<B: Backend>(call: &Call<B>, outcome: TxnOutcome, layout: Layout
 pub async fn compact<B: Backend>(mut call: Call<B>) -> Reply {
     let request: CompactionRequest = call.request().await?;
     access::require(call.peer.caller.may_write())?;
-    // Read first, or a history that takes over meanwhile would inherit the compaction.
+    // This is read before the call. If the history were replaced during it, the compaction would
+    // otherwise be recorded against the new one.
     let replacements = call.front.backend.replacements();
     let answer = call
         .ask(call.method.path, request, async |store, request| {
@@ -160,6 +161,7 @@ pub async fn compact<B: Backend>(mut call: Call<B>) -> Reply {
         })
         .await?;
     let lineage = (answer.header.unwrap_or_default().cluster_id, replacements);
-    *call.front.last_compaction.lock() = (lineage, Revision(request.revision));
+    call.front
+        .note_compaction(lineage, Revision(request.revision));
     call.reply(answer).await
 }

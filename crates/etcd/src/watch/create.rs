@@ -13,7 +13,7 @@ use super::stream::{NO_WATCH, Watch, WatchStream};
 use crate::access;
 use crate::backend::Backend;
 
-/// On one stream, where a progress request has to visit them all.
+/// The most watches on one stream. A progress request has to visit them all.
 const MAX_WATCHES: usize = 100_000;
 /// What a watch is charged beyond its keys.
 const WATCH_BYTES: usize = 512;
@@ -23,14 +23,15 @@ const RELAY_BYTES: usize = 256 << 10;
 const FIRST_REVISION: Revision = Revision(1);
 
 impl<B: Backend> WatchStream<B> {
-    /// Whether the head must be the store's before this watch is created.
+    /// Whether this server must catch up with the store before it creates this watch.
     pub(super) fn needs_barrier(&self, request: &WatchCreateRequest) -> bool {
         match request.start_revision {
             ..0 => false,
             // On a cache "now" means the store's now, or a client would be sent changes that were
             // acknowledged to it before it asked.
             0 => self.call.front.is_cache(),
-            // Otherwise a revision that the cache has yet to apply is taken for a replaced one.
+            // A start beyond the head may come from a replaced history, or the cache may only be
+            // behind. The barrier tells the two apart.
             start => self.seems_replaced(Revision(start - 1), self.call.front.view().revision()),
         }
     }
@@ -142,6 +143,7 @@ impl<B: Backend> WatchStream<B> {
                 fragment,
                 periodic_progress,
                 quiet: true,
+                announced: Revision(0),
                 _memory: memory,
             },
         );
@@ -160,7 +162,8 @@ impl<B: Backend> WatchStream<B> {
         Ok(())
     }
 
-    /// The reasons that etcd also has are in its words, since its client matches on them.
+    /// Why the watch cannot be created, if it cannot. Where etcd has the same reason, this uses its
+    /// exact words, because its client matches on them.
     fn objection(&self, request: &WatchCreateRequest, keys: &KeyRange) -> Option<String> {
         Some(if request.start_revision < 0 {
             Error::Compacted.to_string()

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use prost::Message;
 use prost::encoding::int32;
-use tidemark_history::Record;
+use tidemark_history::{Record, Revision};
 use tidemark_kv::block::{self, Entry};
 use tidemark_kv::protobuf::{
     field_len, key_value_field_len, put_field, put_key_value, put_key_value_head,
@@ -17,13 +17,15 @@ use tonic::Status;
 
 use crate::grpc::{self, Outlet};
 
-/// One watch's turn, and the piece in which the stream leaves. A stalled stream holds five of
-/// these, or their like in whole revisions.
+/// About how much one watch may send before the next has its turn, and the size of the pieces in
+/// which the stream is written. A stalled stream holds five of these, or more if a single revision
+/// is larger.
 pub const CHUNK_BYTES: usize = 64 << 10;
 /// Where etcd cuts a response for a client that accepts fragments.
 const FRAGMENT_BYTES: usize = 2 << 20;
-/// A few events go out as they are, and at once. More means heavy writing or a backlog, when the
-/// link is what limits. A huge message is never held whole.
+/// The sizes of the responses that are compressed. A smaller one is sent at once. A larger one
+/// means heavy writing or a backlog, and then the network is the bottleneck. Compressing needs the
+/// whole message in memory, so a huge one is left alone.
 const COMPRESSED_BYTES: Range<usize> = 32 << 10..1 << 20;
 
 /// `WatchResponse.events`, and the fields of `Event`.
@@ -55,6 +57,10 @@ impl<N> Change<N> {
                 (current.into(), event.prev_kv.as_ref().map(Entry::from))
             }
         }
+    }
+
+    pub fn revision(&self) -> Revision {
+        Revision(self.entries().0.mod_revision)
     }
 
     /// The length of the encoded `Event`.

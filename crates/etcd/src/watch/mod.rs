@@ -34,7 +34,8 @@ use stream::WatchStream;
 const MAX_REQUEST_BYTES: usize = 3 * MAX_KEY_BYTES;
 /// Requests handled before the watches get their turns again.
 const REQUESTS_PER_ROUND: usize = 256;
-/// Far below a cache's window, so that a quiet watcher can always resume.
+/// This is far shorter than a cache's window, so a quiet watcher always holds a revision that it
+/// can resume from.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
     let arrived = Instant::now();

@@ -20,7 +20,7 @@ impl<B: Backend> WatchStream<B> {
             self.progress.requested_again = true;
         } else if self.call.front.is_cache() {
             let backend = self.call.front.backend.clone();
-            // Should the barrier fail, the revision at hand is still a true answer.
+            // If the barrier fails, the revision that the cache has reached is still a true answer.
             self.progress.state =
                 State::Refreshing(async move { _ = backend.barrier_for_watches().await }.boxed());
         } else {
@@ -54,6 +54,9 @@ impl<B: Backend> WatchStream<B> {
             for id in self.watches.keys().copied().collect::<Vec<_>>() {
                 self.catch_up(id, head).await?;
             }
+            self.watches
+                .values_mut()
+                .for_each(|watch| watch.announce_progress(head));
             if !self.watches.is_empty() {
                 self.notify(NO_WATCH, identity, head).await?;
             }
@@ -99,7 +102,8 @@ impl<B: Backend> WatchStream<B> {
         for id in periodic.map(|(&id, _)| id).collect::<Vec<_>>() {
             match &self.watches[&id].source {
                 Source::Relay(relay) => relay.request_progress(),
-                // A whole turn, since a reach-back that ends in this read may never wake the watch.
+                // This read may be the one that sees the older events arrive, after which nothing
+                // would wake the watch. A whole turn queues it again.
                 Source::Local(_) => self.take_turn(id).await?,
             }
             let (_, head) = self.head();
@@ -110,6 +114,7 @@ impl<B: Backend> WatchStream<B> {
             let started =
                 position > Revision(0) && position <= head && !watch.source.is_reaching_back();
             if std::mem::replace(&mut watch.quiet, true) && started {
+                watch.announce_progress(position);
                 self.notify(id, identity, position).await?;
             }
         }

@@ -14,12 +14,13 @@ pub struct Progress {
 pub enum State {
     #[default]
     Idle,
-    /// A cache is passing its barrier. Without one, its revision stands still while only keys
-    /// outside its prefix change. Relays pause, or they would stay ahead of it.
+    /// A cache is catching up with the store. Otherwise its revision would stand still while only
+    /// keys outside its prefix change. Watches that are passed upstream pause meanwhile, or they
+    /// would always be ahead of the cache.
     Refreshing(BoxFuture<'static, ()>),
     /// Some watch starts beyond the head. Events flow meanwhile.
     AwaitingHead(BoxFuture<'static, ()>),
-    /// To be answered as soon as no watch is waiting for the window to reach back.
+    /// The request is answered as soon as no watch is waiting for older events to be fetched.
     Due,
 }
 

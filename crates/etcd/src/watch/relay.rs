@@ -27,7 +27,8 @@ use crate::pass_on::{ended, ended_by};
 
 /// etcd forgets a progress request that it cannot answer at once.
 const PROGRESS_RETRY: Duration = Duration::from_millis(25);
-/// The stream's other watches wait meanwhile, so an upstream that is stuck ends it after this many.
+/// The stream's other watches wait while progress is asked for. If upstream does not move after
+/// this many attempts, the stream is ended.
 const PROGRESS_ATTEMPTS: usize = 200;
 
 pub struct Relay {
@@ -153,7 +154,11 @@ impl Relay {
         if response.compact_revision != 0 {
             return Err(Ending::TooOld(Revision(response.compact_revision)));
         }
+        // What upstream sends is input, so a wrong order ends the stream and not the process.
+        let revisions = response.events.iter().map(revision_of);
+        let is_in_order = [self.received + 1].into_iter().chain(revisions).is_sorted();
         if response.canceled
+            || !is_in_order
             || HistoryId(header.cluster_id) != self.identity
             || response.events.iter().any(|event| event.kv.is_none())
         {

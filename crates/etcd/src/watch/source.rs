@@ -25,7 +25,8 @@ pub struct Local<I: Indexes> {
     pub wants_puts: bool,
     pub wants_deletes: bool,
     pub wants_previous: bool,
-    /// The head when the watch was created. No index says which events before it are the watch's.
+    /// The head when the watch was created. Events before it have to be searched for, in steps of
+    /// [`SEARCH_STEP`].
     pub created_at: Revision,
     /// Extends a cache's window back to the cursor, which is not read until that has been tried.
     pub reaching_back: Option<BoxFuture<'static, ()>>,
@@ -62,7 +63,8 @@ impl<I: Indexes> Source<I> {
         }
     }
 
-    /// Follows a read. What the read had to wait for already holds the waker.
+    /// Call after a read, to have the watch woken when it has more. If the read had to wait for
+    /// something, that already holds the waker.
     pub fn wake_when_ready(&self, waker: &Waker) {
         let ready = match self {
             Self::Local(local) => {

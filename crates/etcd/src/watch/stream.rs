@@ -14,7 +14,7 @@ use tonic::Status;
 use tonic::transport::Channel;
 
 use super::ending::Ending;
-use super::events;
+use super::events::{self, Change};
 use super::progress::Progress;
 use super::ready::ReadyQueue;
 use super::source::{SEARCH_STEP, Source};
@@ -50,11 +50,39 @@ pub struct Watch<I: Indexes> {
     pub periodic_progress: bool,
     /// No event has been sent since the last periodic tick.
     pub quiet: bool,
+    /// The revision of the last event or notification that the client was sent. Every later event
+    /// is above it, and no later notification is below it.
+    pub announced: Revision,
     pub _memory: Claim,
 }
 
+impl<I: Indexes> Watch<I> {
+    /// Checks the order of events that are about to be sent. Sending them out of order would make
+    /// a client that resumes skip or repeat some.
+    fn announce_events(&mut self, changes: &[Change<I::Note>], limit: Revision) {
+        let (first, last) = (changes[0].revision(), changes[changes.len() - 1].revision());
+        let (announced, position) = (self.announced, self.source.position());
+        assert!(
+            announced < first && first <= last && last <= position.min(limit),
+            "events {first}..={last} follow {announced}, at position {position} and limit {limit}"
+        );
+        (self.announced, self.quiet) = (last, false);
+    }
+
+    /// Checks a progress notification that is about to be sent.
+    pub fn announce_progress(&mut self, revision: Revision) {
+        let (announced, position) = (self.announced, self.source.position());
+        assert!(
+            (announced..=position).contains(&revision),
+            "progress to {revision} follows {announced}, at position {position}"
+        );
+        self.announced = revision;
+    }
+}
+
 impl<B: Backend> WatchStream<B> {
-    /// An ending that clients resume after, on a new connection.
+    /// Returns the status that makes a client resume its watches, and closes the connection so that
+    /// it does so on another server.
     pub fn send_elsewhere(&self) -> Status {
         self.call.peer.connection.close_gracefully();
         Error::Unhealthy.into()
@@ -96,7 +124,7 @@ impl<B: Backend> WatchStream<B> {
         if changes.is_empty() {
             return Ok(());
         }
-        watch.quiet = false;
+        watch.announce_events(&changes, limit);
         front.metrics.watch_events.inc_by(changes.len() as u64);
         let header = front.header(watch.identity, watch.source.position());
         let response = WatchResponse {
@@ -110,8 +138,8 @@ impl<B: Backend> WatchStream<B> {
 
     /// `oldest` is the first revision that a watch could still start from.
     pub async fn cancel_as_too_old(&mut self, id: i64, oldest: Revision) -> Result<(), Status> {
-        // A refill may have begun, and taken the window, while this round waited for a barrier or
-        // for the client.
+        // While this round waited for a barrier or for the client, the cache may have lost its
+        // window. Other caches may still have these events, so the client is sent there.
         let evacuated = self.call.front.backend.evacuated_since(self.arrived);
         if unconstrained(evacuated).now_or_never().is_some() {
             return Err(self.send_elsewhere());
