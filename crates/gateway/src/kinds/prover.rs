@@ -127,7 +127,7 @@ impl Prover {
                         "cannot compare a kind with kube-apiserver's yet"
                     );
                 }
-                Err(Failure::Undecided(_)) => {}
+                Err(Failure::Undecided(why)) => tracing::debug!(%why, "cannot compare a kind yet"),
             }
             sleep(pause).await;
             pause = LAST_RETRY.min(pause * 2);

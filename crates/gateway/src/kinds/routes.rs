@@ -194,6 +194,7 @@ impl Routes {
             if reason.is_a_finding() && reason != entry.reason {
                 tracing::warn!(resource, why = %reason, "passing a kind on to kube-apiserver");
             }
+            tracing::debug!(resource, %reason, "decided on a kind");
             match reason.way() {
                 Way::Memory => std::mem::take(&mut entry.passed_on).cancel(),
                 // Until a comparison fails, open watches stay: their events are newly written.
