@@ -79,6 +79,9 @@ pub trait Memory: Send + Sync + 'static {
     /// Waits until the state holds every write that was acknowledged before this call.
     async fn prove_fresh(&self) -> anyhow::Result<()>;
 
+    /// The store's revision at some moment during this call. It does not wait for a fill.
+    async fn store_revision(&self) -> anyhow::Result<i64>;
+
     /// Whether a cache issued this continue token, so that kube-apiserver could not read it.
     fn is_own_token(&self, token: &str) -> bool;
 }

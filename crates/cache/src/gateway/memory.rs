@@ -110,6 +110,16 @@ impl Memory for GatewayMemory {
         Ok(())
     }
 
+    async fn store_revision(&self) -> anyhow::Result<i64> {
+        Ok(self
+            .cache
+            .mirror
+            .fresh_view(Need::Changes)
+            .await?
+            .revision()
+            .0)
+    }
+
     fn is_own_token(&self, token: &str) -> bool {
         Continue::decode(token).is_ok()
     }

@@ -13,6 +13,7 @@ use tidemark_net::{Caller, Peer};
 
 use super::reason::Reason;
 use crate::apiservers::{Answer, JSON, Query, Server};
+use crate::memory::current_state;
 use crate::protobuf::{fields, text, unwrap_envelope};
 use crate::{Kind, Memory};
 
@@ -71,11 +72,20 @@ impl Comparison<'_> {
             Extent::Whole => 500,
         };
         let list = format!("{}?limit={limit}", self.kind.list_path(None));
-        let before = self.store_revision().await?;
+        let before = self.memory.store_revision().await?;
         let mut theirs = self.theirs(&list, format).await?;
         let revision = Page::parse(&theirs)?.revision;
         // A consistent list bears its etcd's current revision. This also holds for an empty kind.
-        if !(before..=self.store_revision().await?).contains(&revision) {
+        if !(before..=self.memory.store_revision().await?).contains(&revision) {
+            return Err(Failure::Found(Reason::Elsewhere));
+        }
+        // Only now, so that kube-apiserver's part is done while a starting cache fills. A cache
+        // without the default namespace looks in the wrong place, where every kind seems empty.
+        if current_state(self.memory)
+            .await
+            .revision_of("namespaces/default")
+            .is_none()
+        {
             return Err(Failure::Found(Reason::Elsewhere));
         }
         let at_revision = format!("{list}&resourceVersion={revision}&resourceVersionMatch=Exact");
@@ -110,20 +120,6 @@ impl Comparison<'_> {
         match revision(&ours) == revision(&theirs) && ours != theirs {
             true => Err(Failure::Found(Reason::Differs(rest.to_owned()))),
             false => Ok(()),
-        }
-    }
-
-    /// The store's revision at some moment during this call. If kube-apiserver's namespaces are not
-    /// there, the cache looks in the wrong place, and its agreeing on an empty kind means nothing.
-    async fn store_revision(&self) -> Result<i64, Failure> {
-        self.memory.prove_fresh().await?;
-        let state = self
-            .memory
-            .state()
-            .context("the cache has lost the store")?;
-        match state.revision_of("namespaces/default") {
-            Some(_) => Ok(state.position().revision),
-            None => Err(Failure::Found(Reason::Elsewhere)),
         }
     }
 

@@ -10,7 +10,6 @@ use tokio::time::{Instant, sleep, timeout};
 use super::compare::{Comparison, Extent, Failure};
 use super::reason::Reason;
 use super::{Candidate, Shared};
-use crate::Position;
 use crate::apiservers::Server;
 use crate::memory::current_state;
 
@@ -54,13 +53,13 @@ impl Prover {
         let mut pause = FIRST_RETRIAL;
         loop {
             let finding = match outcome {
-                Ok(since) => {
+                Ok(()) => {
                     routes.set(kind, Reason::Equal(self.releases.clone()));
                     self.shared
                         .ledger
                         .record(&kind.resource(), Some(&self.conditions()))
                         .await;
-                    self.patrol(since).await
+                    self.patrol().await
                 }
                 Err(finding) => finding,
             };
@@ -81,7 +80,7 @@ impl Prover {
         }
     }
 
-    async fn first_proof(&self) -> Result<Position, Reason> {
+    async fn first_proof(&self) -> Result<(), Reason> {
         let Candidate { kind, definition } = &self.candidate;
         if self
             .shared
@@ -100,11 +99,10 @@ impl Prover {
         self.prove(Extent::Whole).await
     }
 
-    /// Compares with each release until that is decided. Returns a position from before it began.
-    async fn prove(&self, extent: Extent) -> Result<Position, Reason> {
+    /// Compares with each release until that is decided.
+    async fn prove(&self, extent: Extent) -> Result<(), Reason> {
         let mut pause = FIRST_RETRY;
         loop {
-            let since = current_state(&*self.shared.memory).await.position();
             let comparing = async {
                 let servers = self.shared.servers.by_version();
                 for release in self.releases.split(' ') {
@@ -117,7 +115,7 @@ impl Prover {
                 Ok(())
             };
             match comparing.await {
-                Ok(()) => return Ok(since),
+                Ok(()) => return Ok(()),
                 Err(Failure::Found(reason)) => return Err(reason),
                 Err(Failure::Undecided(why)) if pause >= LAST_RETRY / 2 && pause < LAST_RETRY => {
                     let (resource, why) = (self.candidate.kind.resource(), format!("{why:#}"));
@@ -135,7 +133,8 @@ impl Prover {
     }
 
     /// Returns once the kind is found to differ.
-    async fn patrol(&self, mut since: Position) -> Reason {
+    async fn patrol(&self) -> Reason {
+        let mut since = current_state(&*self.shared.memory).await.position();
         // At random, so that neither the kinds nor the caches act in step.
         let jittered = |interval: Duration| interval.mul_f64(rand::random_range(0.5..1.5));
         let mut full_check = Instant::now() + jittered(FULL_CHECK_INTERVAL);

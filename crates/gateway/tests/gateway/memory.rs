@@ -86,6 +86,10 @@ impl Memory for FakeMemory {
         Ok(())
     }
 
+    async fn store_revision(&self) -> anyhow::Result<i64> {
+        Ok(REVISION)
+    }
+
     fn is_own_token(&self, token: &str) -> bool {
         token == "ours"
     }
