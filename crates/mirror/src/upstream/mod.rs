@@ -13,7 +13,7 @@ mod refill;
 mod retry;
 mod source;
 mod subsets;
-mod version;
+mod unsuitable;
 mod watch;
 
 pub use backfill::{Backfill, Past};

@@ -233,3 +233,19 @@ async fn a_token_has_expired_if_the_store_went_back_under_the_same_identity() {
     let next = cache.http().get(&format!("{PODS}?continue={token}")).await;
     assert_eq!(next.status, 410, "{}", next.text());
 }
+
+/// As when `--upstream` names both a cache and etcd, and the fill moves from one to the other.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fill_that_begins_in_tidemarks_own_way_can_end_in_etcds() {
+    let mut cluster = Cluster::start(1, 0).await;
+    cluster.stores[0].etcd().put_pod("a", "n1").await;
+    start_cache_behind(&mut cluster, &[], |request| {
+        match request.uri().path().ends_with("/Scan") {
+            true => refuse(Status::unimplemented("")),
+            false => Continue(request),
+        }
+    })
+    .await;
+    cluster.ready().await;
+    assert_eq!(cluster.caches[0].http().names(PODS).await, ["a"]);
+}

@@ -7,9 +7,10 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use tidemark_history::{HistoryId, KeyRange, Revision};
 use tidemark_net::Dialer;
+use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
-use tidemark_proto::etcdserverpb::{RangeRequest, StatusRequest};
+use tidemark_proto::etcdserverpb::{MemberListRequest, RangeRequest, StatusRequest};
 use tidemark_proto::tidemark::v1::barrier_client::BarrierClient;
 use tidemark_proto::tidemark::v1::{ProbeRequest, ProbeResponse};
 use tokio::time::timeout;
@@ -17,7 +18,7 @@ use tonic::Code;
 use tonic::transport::Channel;
 
 use crate::timing::PROBE_TIMEOUT;
-use crate::upstream::version;
+use crate::upstream::unsuitable::{check_members, check_version};
 
 /// What a member said to a probe.
 #[derive(Clone, Copy, Debug)]
@@ -96,7 +97,7 @@ impl Member {
         let channel = self.dialer.single_connection(&self.url)?;
         let mut client = MaintenanceClient::new(channel.clone());
         let status = client.status(StatusRequest {}).await?;
-        version::check(&self.url, &status.get_ref().version)?;
+        check_version(&self.url, &status.get_ref().version)?;
         Ok(Connection {
             channel,
             serial: self.connections.fetch_add(1, SeqCst) + 1,
@@ -130,6 +131,12 @@ impl Member {
                         .take_if(|held| Arc::ptr_eq(held, &control));
                 }
             })?;
+            if control.lacks_probe.load(Relaxed) && control.trusted_at.lock().is_none() {
+                let mut cluster = ClusterClient::new(control.channel.clone());
+                if let Ok(members) = cluster.member_list(MemberListRequest::default()).await {
+                    check_members(&self.url, members.get_ref())?;
+                }
+            }
             let header = answer.header.context("a response has no header")?;
             let is_cache = header.member_id == 0;
             let answer = Answer {

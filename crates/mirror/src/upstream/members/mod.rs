@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 pub use self::continuity::Witness;
 pub use self::member::{Answer, Member};
 use self::trust::Vouched;
-use super::version::Unsuitable;
+use super::unsuitable::Unsuitable;
 use crate::Settings;
 use crate::barrier::Probe;
 use crate::timing::{HEDGE_DELAY, PROBE_TIMEOUT};

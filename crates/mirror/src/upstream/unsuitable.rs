@@ -1,0 +1,64 @@
+//! The servers that speak etcd v3 but cannot vouch for freshness.
+
+use tidemark_proto::etcdserverpb::MemberListResponse;
+
+/// The first release of each series without a known bug that lets progress overtake events, loses
+/// an event at a compaction, or answers a linearizable read with stale data.
+const FIRST_SAFE: [[u64; 3]; 3] = [[3, 4, 42], [3, 5, 28], [3, 6, 9]];
+
+/// An upstream server whose answers would make the barrier false.
+#[derive(Debug, thiserror::Error)]
+pub enum Unsuitable {
+    #[error(
+        "{url} runs etcd {version}, whose progress notifications or linearizable reads are unsafe, so \
+         freshness cannot be proven; the first good version is {}.{}.{}", .needed[0], .needed[1], .needed[2]
+    )]
+    Version {
+        url: String,
+        version: String,
+        needed: [u64; 3],
+    },
+    #[error(
+        "{url} is etcd's grpc-proxy, which drops requests for progress, so freshness cannot be \
+         proven; give --upstream the etcd members themselves"
+    )]
+    GrpcProxy { url: String },
+}
+
+/// grpc-proxy passes on the version of the etcd behind it, but answers MemberList itself, with no header.
+pub fn check_members(url: &str, members: &MemberListResponse) -> Result<(), Unsuitable> {
+    match members.header {
+        Some(_) => Ok(()),
+        None => Err(Unsuitable::GrpcProxy { url: url.into() }),
+    }
+}
+
+pub fn check_version(url: &str, version: &str) -> Result<(), Unsuitable> {
+    let mut numbers = version
+        .split(['.', '-', '+'])
+        .map(|part| part.parse().unwrap_or(0));
+    let found: [u64; 3] = std::array::from_fn(|_| numbers.next().unwrap_or(0));
+    match FIRST_SAFE.into_iter().find(|safe| found[..2] <= safe[..2]) {
+        Some(needed) if found < needed => Err(Unsuitable::Version {
+            url: url.into(),
+            version: version.into(),
+            needed,
+        }),
+        _ => Ok(()),
+    }
+}
+
+#[test]
+fn each_series_names_its_own_first_good_version() {
+    let needed = |version| match check_version("u", version) {
+        Err(Unsuitable::Version { needed, .. }) => Some(needed),
+        _ => None,
+    };
+    assert_eq!(needed("3.3.27"), Some([3, 4, 42]));
+    assert_eq!(needed("3.5.27"), Some([3, 5, 28]));
+    assert_eq!(needed("3.6.0-rc.1"), Some([3, 6, 9]));
+    assert_eq!(needed("unknown"), Some([3, 4, 42]));
+    for safe in ["3.4.42", "3.5.30", "3.6.9", "3.7.0", "4.0.0"] {
+        assert_eq!(needed(safe), None);
+    }
+}
