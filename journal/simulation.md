@@ -76,6 +76,12 @@ latency (`8be2d59`, `7eb08d7`). The [independent check](independent-check.md#run
 original test is back: a rare false failure is better than a false pass. Seeds 20000..30000 pass it today. That includes 29261,
 but only because later changes to the servers changed what that seed does.
 
+A third version leaves the network and the clients alone, and changes only the verdict. It watches each slow connection, HTTP/2's flow
+control included. A late reader is excused only if its server could not have sent one more byte in any step for 10 s on end, sent no more
+bookmarks than events, and the reader still lacks events. No server could then have passed on that connection, so no run that a better
+server would have passed is excused. With 60% of objects large, 9 of 200 seeds were excused and one more still failed: its reader had changed from one slow
+connection to another. We left that, since allowing for a reconnect would also allow for a server's waste. Seed 29261 itself was not replayed on the old servers.
+
 Earlier, it damaged one disk while another member had never got past
 first boot: two empty disks of three, where the store waits by design. And h2 asserts, in debug builds,
 that no stream is open when a connection is dropped, which an abort does on purpose; that assertion is

@@ -153,7 +153,7 @@ async fn stalled_watchers_share_a_huge_revision_and_can_finish_it_after_it_left_
         .await;
     let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
     load(&store, COUNT, 100).await;
-    let (start, http) = (store.revision().await, cache.http());
+    let http = cache.http();
     // From now, since a surge of resumes would have the cache end these watches early.
     let from_now = "sendInitialEvents=false&resourceVersionMatch=NotOlderThan";
     let path = format!("{PODS}?watch=true&allowWatchBookmarks=true&{from_now}");
@@ -167,7 +167,8 @@ async fn stalled_watchers_share_a_huge_revision_and_can_finish_it_after_it_left_
         range_end: "/registry/pods0".into(),
         ..Default::default()
     };
-    store.kv().delete_range(everything).await.unwrap();
+    let deleted = store.kv().delete_range(everything).await.unwrap();
+    let deleted = deleted.into_inner().header.unwrap().revision;
     for watch in &mut stalled {
         watch.next_change().await;
     }
@@ -189,7 +190,7 @@ async fn stalled_watchers_share_a_huge_revision_and_can_finish_it_after_it_left_
         }
         let bookmark = watch.next().await;
         assert_eq!(bookmark["type"], "BOOKMARK");
-        assert_eq!(revision_of(&bookmark["object"]), start + 2);
+        assert_eq!(revision_of(&bookmark["object"]), deleted + 1);
     }
 }
 

@@ -87,10 +87,11 @@ async fn lists_and_bookmarks_of_an_idle_store_name_a_revision_that_any_cache_res
 }
 
 #[tokio::test]
-async fn a_revision_of_one_event_costs_no_write() {
+async fn a_revision_of_one_event_costs_no_write_even_on_a_restarted_cache() {
     let cluster = Cluster::start(1, 1).await;
     let (store, http) = (cluster.stores[0].etcd(), cluster.caches[0].http());
     let last = put_together(&store, &[("a", "n1"), ("b", "n2")]).await;
+    cluster.caches[0].restart().await;
     let own = format!("{PODS}?fieldSelector=spec.nodeName=n1");
     assert_eq!(revision_of(&http.json(&own).await), last);
     let exact = format!("{PODS}?resourceVersion={last}&resourceVersionMatch=Exact");
