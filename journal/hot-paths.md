@@ -70,6 +70,9 @@ The hope was half; the gain is a fifth, and small or spaced objects lose a littl
 decides whatever the bitmaps do not vouch for. A test compares the two on every text of up to six tokens,
 and the `object` fuzz target ran 25 million inputs with no fault.
 
+It was removed in 40147da, once clusters could store [protobuf](protobuf.md). Measured again, a pod took 2.68 to 2.78 µs with it
+and 2.87 to 2.96 without, which does not pay for a second validator and a second SIMD library.
+
 ## Memory, before values were packed
 
 The peak was 3.2 GB for 2.1 GB of live data, against a goal of about 2.9.

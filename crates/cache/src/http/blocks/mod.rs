@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::kept::{Kept, Name};
 pub use self::selection::of;
-use super::objects::{CHUNK_BYTES, Framing};
+use super::objects::Framing;
 use super::{HttpApi, on_other_cores};
 
 /// Four of deflate's windows: longer blocks compress little better, and are spoilt more often.
@@ -36,12 +36,14 @@ const DEFLATED_PER_LIVE_BYTE: f64 = 1.25;
 const PLAIN_PER_LIVE_BYTE: f64 = 0.05;
 /// With little data, a share of it would not hold even the blocks that one reader has in hand.
 const MIN_KEPT_BYTES: usize = 48 << 20;
-/// A fifth of a second at 15,000 pods a second. A watcher that lags more asks for whole runs instead.
-const KEPT_EVENT_BYTES: usize = 16 << 20;
+/// A fifth of a second at 15,000 pods a second, since each counts twice. A watcher that lags more
+/// asks for whole runs instead.
+const KEPT_EVENT_BYTES: usize = 32 << 20;
 
 /// A run of rendered objects.
 pub struct Block {
-    /// If compressed, deflate blocks that end on a byte boundary and refer to nothing before them.
+    /// If compressed, deflate blocks that end on a byte boundary. Except in an [`event`], they
+    /// refer to nothing before them.
     pub bytes: Bytes,
     /// If compressed, the checksum and the length of what they stand for.
     pub inflated: Option<(crc32fast::Hasher, usize)>,
@@ -65,12 +67,22 @@ pub struct SharedBlocks {
 
 impl Block {
     pub fn compress(raw: &[u8]) -> Self {
+        Self::compress_after(&[], raw)
+    }
+
+    /// The block may refer to `earlier`, so it can be sent only right after exactly those bytes.
+    fn compress_after(earlier: &[u8], raw: &[u8]) -> Self {
         thread_local! {
             static COMPRESSOR: RefCell<Compress> = RefCell::new(Compress::new(Compression::new(LEVEL), false));
         }
         let mut deflated = Vec::with_capacity(raw.len() + raw.len() / 8 + 64);
         COMPRESSOR.with_borrow_mut(|compressor| {
             compressor.reset();
+            if !earlier.is_empty() {
+                compressor
+                    .set_dictionary(earlier)
+                    .expect("a raw deflate stream takes a dictionary");
+            }
             compressor
                 .compress_vec(raw, &mut deflated, FlushCompress::Sync)
                 .expect("any bytes compress");
@@ -115,13 +127,58 @@ pub fn find_or_make(
     renderer: &Renderer,
     is_deflated: bool,
 ) -> FutureBlock {
-    let bytes: usize = parts.iter().map(|(record, _)| record.value.len()).sum();
-    let is_small_event = matches!(parts, [(_, Framing::Change(..))]) && bytes <= CHUNK_BYTES;
-    let (kept, share_of_live) = match (is_deflated, is_small_event) {
-        (true, true) => (&api.blocks.events, None),
-        (true, false) => (&api.blocks.deflated, Some(DEFLATED_PER_LIVE_BYTE)),
-        (false, _) => (&api.blocks.plain, Some(PLAIN_PER_LIVE_BYTE)),
+    let (kept, share_of_live) = match is_deflated {
+        true => (&api.blocks.deflated, DEFLATED_PER_LIVE_BYTE),
+        false => (&api.blocks.plain, PLAIN_PER_LIVE_BYTE),
     };
+    find_or(api, kept, parts, renderer, || {
+        let render = render_later(parts, renderer);
+        let block = match is_deflated {
+            // Compressing a run takes most of a millisecond.
+            true => on_other_cores(|| Arc::new(Block::compress(&render()))).boxed(),
+            // It is rendered by the first task that needs it.
+            false => async {
+                Arc::new(Block {
+                    bytes: render().into(),
+                    inflated: None,
+                })
+            }
+            .boxed(),
+        };
+        let live = api.mirror.history().view().head.bytes();
+        (
+            block.shared(),
+            MIN_KEPT_BYTES.max((live as f64 * share_of_live) as usize),
+        )
+    })
+}
+
+/// The compressed block of one small event. `previous` is the event that the stream carries right
+/// before it, if there is one. Objects of a kind have so much in common that it halves the size.
+pub fn event(
+    api: &HttpApi,
+    previous: Option<Part>,
+    event: Part,
+    renderer: &Renderer,
+) -> FutureBlock {
+    let parts: Vec<Part> = previous.into_iter().chain([event]).collect();
+    find_or(api, &api.blocks.events, &parts, renderer, || {
+        let earlier = render_later(previous.as_slice(), renderer);
+        let own = render_later(&[event], renderer);
+        // The first watcher to need it compresses it: another core would take as long to wake.
+        let block = async { Arc::new(Block::compress_after(&earlier(), &own())) };
+        (block.boxed().shared(), KEPT_EVENT_BYTES)
+    })
+}
+
+/// `make` gives the block if `kept` lacks it, and the room that `kept` may take.
+fn find_or(
+    api: &HttpApi,
+    kept: &Mutex<Kept>,
+    parts: &[Part],
+    renderer: &Renderer,
+    make: impl FnOnce() -> (FutureBlock, usize),
+) -> FutureBlock {
     let name = Name::new(renderer, parts);
     let mut kept = kept.lock();
     if let Some(block) = kept.get(&name) {
@@ -129,35 +186,20 @@ pub fn find_or_make(
         return block;
     }
     api.metrics.blocks_made.inc();
-
-    let owned: Vec<_> = parts
-        .iter()
-        .map(|&(record, framing)| (record.clone(), framing))
-        .collect();
-    let mut renderer = renderer.clone();
-    let make = move || {
-        let mut raw = Vec::with_capacity(bytes + owned.len() * 128);
-        for (record, framing) in owned {
-            framing.write(&mut raw, &mut renderer, &record);
-        }
-        Arc::new(match is_deflated {
-            true => Block::compress(&raw),
-            false => Block {
-                bytes: raw.into(),
-                inflated: None,
-            },
-        })
-    };
-    // Compressing a run takes most of a millisecond. Anything less is done by the first task that
-    // needs it, since handing it to another core would cost as much.
-    let block = match is_deflated && !is_small_event {
-        true => on_other_cores(make).boxed().shared(),
-        false => async { make() }.boxed().shared(),
-    };
-    let room = share_of_live.map_or(KEPT_EVENT_BYTES, |share| {
-        let live = api.mirror.history().view().head.bytes();
-        MIN_KEPT_BYTES.max((live as f64 * share) as usize)
-    });
+    let (block, room) = make();
     kept.insert(name, parts, block.clone(), room);
     block
+}
+
+fn render_later(parts: &[Part], renderer: &Renderer) -> impl FnOnce() -> Vec<u8> + use<> {
+    let own = |&(record, framing): &Part| (record.clone(), framing);
+    let (parts, mut renderer): (Vec<_>, _) = (parts.iter().map(own).collect(), renderer.clone());
+    move || {
+        let lengths = parts.iter().map(|(record, _)| record.value.len() + 128);
+        let mut raw = Vec::with_capacity(lengths.sum());
+        for (record, framing) in parts {
+            framing.write(&mut raw, &mut renderer, &record);
+        }
+        raw
+    }
 }

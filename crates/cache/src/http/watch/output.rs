@@ -34,6 +34,7 @@ pub struct Output {
     traffic: Option<Box<Traffic>>,
 }
 
+#[derive(Clone)]
 struct SharedEvent {
     place: usize,
     record: Arc<Record>,
@@ -50,8 +51,9 @@ struct Traffic {
     /// How far the stream is ahead of [`BUSY_BYTES_PER_SECOND`], as of `measured_at`.
     excess_bytes: f64,
     measured_at: Instant,
-    /// The last event that was sent ended a run, so the next one begins one.
-    is_between_runs: bool,
+    /// The event with which the bytes that have been taken end, if they end with a shared one.
+    /// Its place is 0, the start of the next bytes.
+    last_taken: Option<SharedEvent>,
 }
 
 /// How much had been written at some moment.
@@ -73,7 +75,7 @@ impl Output {
             is_busy: false,
             excess_bytes: 0.0,
             measured_at: Instant::now(),
-            is_between_runs: false,
+            last_taken: None,
         };
         Self {
             call,
@@ -119,17 +121,21 @@ impl Output {
             std::mem::take(&mut self.bytes),
             std::mem::take(&mut self.shared),
         );
-        let mut begins_run = false;
+        let mut previous = None;
         let sent = bytes.len() + shared.last().map_or(0, |last| last.total_bytes);
         if let Some(traffic) = self.traffic.as_mut().filter(|_| sent > 0) {
             traffic.measure(sent, was_full);
-            let ends_run = shared.last().is_some_and(|last| last.ends_run);
-            begins_run = std::mem::replace(&mut traffic.is_between_runs, ends_run);
+            let last = shared.last().filter(|last| last.place == bytes.len());
+            let last = last.map(|last| SharedEvent {
+                place: 0,
+                ..last.clone()
+            });
+            previous = std::mem::replace(&mut traffic.last_taken, last);
         }
         // Nearly all writes have no shared event, and then cost no allocation here.
         let (unsent, last) = match shared.is_empty() {
             true => (Vec::new(), bytes),
-            false => self.interleave(&bytes, &shared, begins_run),
+            false => self.interleave(&bytes, &shared, previous.as_ref()),
         };
         unsent
             .into_iter()
@@ -141,43 +147,67 @@ impl Output {
     ///
     /// A whole run is one block. Watchers that keep up take their events at different moments and
     /// would each cut a part of a run differently, so there every event is a block of its own. That
-    /// way no event waits for later ones, and none is compressed more than twice.
-    fn interleave(
+    /// way no event waits for later ones, and all those watchers still share it.
+    fn interleave<'a>(
         &mut self,
         bytes: &[u8],
-        shared: &[SharedEvent],
-        mut begins_run: bool,
+        shared: &'a [SharedEvent],
+        mut previous: Option<&'a SharedEvent>,
     ) -> (Vec<Unsent>, Vec<u8>) {
         let (mut unsent, mut own, mut copied) = (Vec::new(), Vec::new(), 0);
         for run in shared.split_inclusive(|event| event.ends_run) {
             let (first, last) = (&run[0], &run[run.len() - 1]);
+            let begins_run = previous.is_some_and(|previous| previous.ends_run);
             let is_whole = begins_run && last.ends_run && first.place == last.place;
-            begins_run = true;
             for events in run.chunks(if is_whole { run.len() } else { 1 }) {
                 let first = &events[0];
                 own.extend_from_slice(&bytes[copied..first.place]);
                 copied = first.place;
-                if events.len() == 1 && first.record.value.len() < MIN_DEFLATED_EVENT_BYTES {
-                    first
+                let adjacent = previous.filter(|previous| previous.place == first.place);
+                previous = events.last();
+                match self.block_of(adjacent, events) {
+                    None => first
                         .framing
-                        .write(&mut own, &mut self.renderer, &first.record);
-                    continue;
+                        .write(&mut own, &mut self.renderer, &first.record),
+                    Some(block) => {
+                        if !own.is_empty() {
+                            unsent.push(Unsent::Own(std::mem::take(&mut own)));
+                        }
+                        unsent.push(Unsent::Shared(block));
+                    }
                 }
-                if !own.is_empty() {
-                    unsent.push(Unsent::Own(std::mem::take(&mut own)));
-                }
-                let parts: Vec<Part> = events.iter().map(|it| (&it.record, it.framing)).collect();
-                let is_deflated = self.traffic.is_some();
-                unsent.push(Unsent::Shared(blocks::find_or_make(
-                    &self.call.api,
-                    &parts,
-                    &self.renderer,
-                    is_deflated,
-                )));
             }
         }
         own.extend_from_slice(&bytes[copied..]);
         (unsent, own)
+    }
+
+    /// The block of `events`, which the stream carries right after `adjacent`. `None` for a single
+    /// event that is too small to be worth a block.
+    fn block_of(
+        &self,
+        adjacent: Option<&SharedEvent>,
+        events: &[SharedEvent],
+    ) -> Option<FutureBlock> {
+        let (api, is_gzipped) = (&self.call.api, self.traffic.is_some());
+        let is_small = |event: &SharedEvent| event.record.value.len() <= CHUNK_BYTES;
+        match events {
+            [only] if only.record.value.len() < MIN_DEFLATED_EVENT_BYTES => None,
+            // Only a gzipped stream shares its small events.
+            [only] if is_small(only) => {
+                let previous = adjacent.filter(|it| is_small(it)).map(SharedEvent::part);
+                Some(blocks::event(api, previous, only.part(), &self.renderer))
+            }
+            _ => {
+                let parts: Vec<Part> = events.iter().map(SharedEvent::part).collect();
+                Some(blocks::find_or_make(
+                    api,
+                    &parts,
+                    &self.renderer,
+                    is_gzipped,
+                ))
+            }
+        }
     }
 
     /// Fails if `change` cannot be written: its object is unreadable, or does not convert.
@@ -227,6 +257,12 @@ impl Output {
 
     pub fn error(&mut self, status: &Status) {
         self.renderer.error(&mut self.bytes, status);
+    }
+}
+
+impl SharedEvent {
+    fn part(&self) -> Part<'_> {
+        (&self.record, self.framing)
     }
 }
 

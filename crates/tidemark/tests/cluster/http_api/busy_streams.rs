@@ -1,6 +1,7 @@
 //! Watches that carry enough to be compressed.
 
 use std::io::Write;
+use std::time::{Duration, Instant};
 
 use http_body_util::BodyExt;
 use serde_json::{Value, json};
@@ -37,12 +38,27 @@ async fn read_gzipped(http: Http, path: &str) -> (Vec<String>, usize) {
         decoder.flush().unwrap();
     }
     let events = serde_json::Deserializer::from_slice(decoder.get_ref()).into_iter::<Value>();
-    (
-        events
-            .map(|event| version(&event.unwrap()["object"]))
-            .collect(),
-        sent,
-    )
+    let changes = events
+        .map(Result::unwrap)
+        .filter(|event| event["type"] != "BOOKMARK");
+    let checked = |event: Value| {
+        let annotations = &event["object"]["metadata"]["annotations"];
+        let padding = annotations["padding"].as_str().unwrap_or("");
+        assert!(padding.is_empty() || annotations["checksum"] == checksum(padding));
+        version(&event["object"])
+    };
+    (changes.map(checked).collect(), sent)
+}
+
+/// Annotations that show whether they arrived intact. A watch never reaches gzip's own checksum.
+fn annotations(padding: String) -> Value {
+    json!({"checksum": checksum(&padding), "padding": padding})
+}
+
+fn checksum(text: &str) -> String {
+    let mut crc = flate2::Crc::new();
+    crc.update(text.as_bytes());
+    crc.sum().to_string()
 }
 
 #[tokio::test]
@@ -68,7 +84,7 @@ async fn a_backlog_is_compressed_once_for_watchers_that_resume_from_different_pl
             _ if number % 499 == 0 => 30_000,
             _ => 1000,
         };
-        pod["metadata"]["annotations"] = json!({"padding": format!("{number:05}").repeat(length)});
+        pod["metadata"]["annotations"] = annotations(format!("{number:05}").repeat(length));
         stored += pod.to_string().len();
         revisions.push(store.put(&pod_key(&name), pod.to_string()).await);
         expected.push(format!("{name}@{}", revisions[number + 1]));
@@ -92,4 +108,46 @@ async fn a_backlog_is_compressed_once_for_watchers_that_resume_from_different_pl
             "only {shared} blocks were shared"
         );
     }
+}
+
+/// Each of these events is compressed with reference to the one before it in the stream.
+#[tokio::test]
+async fn live_events_inflate_rightly_whatever_lies_between_them() {
+    // The short window makes for many bookmarks.
+    let cluster = Cluster::builder()
+        .cache_args(&["--gzip", "always", "--window-age", "4s"])
+        .start()
+        .await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let start = store.put_pod("first", "n1").await;
+    let write = async {
+        let (mut written, began) = (Vec::new(), Instant::now());
+        while written.len() < 100 || began.elapsed() < Duration::from_secs(2) {
+            let number = written.len();
+            let name = format!("p{}", number % 3);
+            let mut pod = pod(&name, "n1");
+            let length = if number % 7 == 0 { 0 } else { 4000 };
+            let padding: String = (number..number + length)
+                .map(|it| format!("{it:07}"))
+                .collect();
+            pod["metadata"]["annotations"] = annotations(padding);
+            written.push(format!(
+                "{name}@{}",
+                store.put(&pod_key(&name), pod.to_string()).await
+            ));
+        }
+        written.push(format!("last@{}", store.put_pod("last", "n1").await));
+        written
+    };
+    let all = watch_path(start, "allowWatchBookmarks=true");
+    let some = watch_path(start, "fieldSelector=metadata.name!=p1");
+    let (mut written, (all, _), (some, _)) = tokio::join!(
+        write,
+        read_gzipped(cache.http(), &all),
+        read_gzipped(cache.http(), &some)
+    );
+    assert_eq!(all, written);
+    written.retain(|version| !version.starts_with("p1@"));
+    assert_eq!(some, written);
+    assert!(cache.metric("tidemark_cache_bulk_blocks_made_total").await > 0.0);
 }
