@@ -38,6 +38,15 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     pub fault_gap: Duration,
     pub fault_time: Range<Duration>,
+    pub emphasis: Emphasis,
+}
+
+/// What a run is made to meet more often than its seed alone would.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Emphasis {
+    None,
+    /// Caches restart often, and their copies take seconds, so they answer much without a state.
+    StartingCaches,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -88,13 +97,16 @@ fn millis(random: &mut StdRng, options: &[u64]) -> Duration {
 }
 
 impl Scenario {
-    pub fn draw(random: &mut StdRng) -> Self {
+    pub fn draw(random: &mut StdRng, emphasis: Emphasis) -> Self {
         let stores = pick(random, &[1, 3, 3, 3, 3, 5]);
         let caches = random.random_range(1..=3);
         let mut faults = Fault::ALL.to_vec();
         let share = pick(random, &[0.2, 0.5, 1.0]);
         faults.retain(|_| random.random_bool(share));
         faults.push(pick(random, &Fault::ALL));
+        if emphasis == Emphasis::StartingCaches {
+            faults.extend(vec![Fault::RestartAllCaches; faults.len()]);
+        }
         let faults_begin = millis(random, &[0, 2000, 2000, 2000]);
         Self {
             stores: 0..stores,
@@ -132,9 +144,16 @@ impl Scenario {
             large_objects: pick(random, &[0.0, 0.0, 0.0, 0.02]),
             write_pause: millis(random, &[40, 150, 500]),
             faults,
+            emphasis,
             fault_gap: millis(random, &[500, 1500, 4000]),
             fault_time: faults_begin..faults_begin + millis(random, &[5000, 10_000, 20_000]),
         }
+    }
+
+    /// Whether servers refuse to be copied from at this time.
+    pub fn refuses_scans(&self, now: Duration) -> bool {
+        let is_due = self.fault_time.contains(&now) && !now.as_secs().is_multiple_of(5);
+        self.emphasis == Emphasis::StartingCaches && is_due
     }
 
     pub fn servers(&self) -> Range<Host> {

@@ -12,17 +12,29 @@ use tracing_subscriber::prelude::*;
 
 use crate::check::Tally;
 use crate::process::{now, take_panic};
+use crate::scenario::Emphasis;
 use crate::world::{self, Summary};
 
 const DEFAULT_SEEDS: Range<u64> = 0..300;
-const REPLAYED_SEEDS: Range<u64> = 0..24;
+const STARTING_SEEDS: Range<u64> = 1000..1200;
+const REPLAYED_SEEDS: Range<u64> = 0..36;
 
 #[test]
 fn the_promises_hold() {
-    let seeds = seeds_from_environment().unwrap_or(DEFAULT_SEEDS);
+    check_seeds("the_promises_hold", Emphasis::None, DEFAULT_SEEDS);
+}
+
+#[test]
+fn the_promises_hold_while_caches_start() {
+    let test = "the_promises_hold_while_caches_start";
+    check_seeds(test, Emphasis::StartingCaches, STARTING_SEEDS);
+}
+
+fn check_seeds(test: &str, emphasis: Emphasis, default_seeds: Range<u64>) {
+    let seeds = seeds_from_environment().unwrap_or(default_seeds);
     let count = seeds.end - seeds.start;
     let outcomes = in_parallel(seeds, |seed| {
-        run_logged(seed).inspect_err(|error| println!("seed {seed}: {error:#}"))
+        run_logged(seed, emphasis).inspect_err(|error| println!("seed {seed}: {error:#}"))
     });
     let (mut tally, mut simulated, mut recoveries) = (Tally::default(), Duration::ZERO, Vec::new());
     let mut failures = Vec::new();
@@ -44,7 +56,7 @@ fn the_promises_hold() {
     if let Some(first) = failures.first() {
         panic!(
             "{} of {count} seeds failed. To replay the first:\n\
-             SEEDS={first} SIM_LOG=debug cargo test -p tidemark-sim the_promises_hold",
+             SEEDS={first} SIM_LOG=debug cargo test -p tidemark-sim -- --exact seeds::{test}",
             failures.len()
         );
     }
@@ -62,7 +74,8 @@ fn a_seed_replays_byte_for_byte() {
     let seeds = seeds_from_environment().unwrap_or(REPLAYED_SEEDS);
     let play = || {
         in_parallel(seeds.clone(), |seed| {
-            run(seed).map_err(|error| format!("{error:#}"))
+            let emphasis = [Emphasis::None, Emphasis::StartingCaches][usize::from(seed % 36 >= 24)];
+            run(seed, emphasis).map_err(|error| format!("{error:#}"))
         })
     };
     let (first, second) = (play(), play());
@@ -115,15 +128,15 @@ fn in_parallel<T: Send>(seeds: Range<u64>, play: impl Fn(u64) -> T + Sync) -> Ve
     outcomes
 }
 
-fn run(seed: u64) -> anyhow::Result<Summary> {
-    std::panic::catch_unwind(|| world::run(seed))
+fn run(seed: u64, emphasis: Emphasis) -> anyhow::Result<Summary> {
+    std::panic::catch_unwind(|| world::run(seed, emphasis))
         .unwrap_or_else(|_| anyhow::bail!(take_panic().unwrap_or_default()))
 }
 
 /// `SIM_LOG` is a level, at which every host's log is printed with the simulated time.
-fn run_logged(seed: u64) -> anyhow::Result<Summary> {
+fn run_logged(seed: u64, emphasis: Emphasis) -> anyhow::Result<Summary> {
     let Ok(level) = std::env::var("SIM_LOG") else {
-        return run(seed);
+        return run(seed, emphasis);
     };
     let level: LevelFilter = level.parse().expect("SIM_LOG is a level, such as info");
     let clock: fn(&mut Writer<'_>) -> std::fmt::Result =
@@ -136,5 +149,5 @@ fn run_logged(seed: u64) -> anyhow::Result<Summary> {
     let subscriber = tracing_subscriber::registry()
         .with(lines)
         .with(Targets::new().with_target("tidemark", level));
-    tracing::subscriber::with_default(subscriber, || run(seed))
+    tracing::subscriber::with_default(subscriber, || run(seed, emphasis))
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
+use axum::middleware::Next;
 use clap::Parser;
 use http::header::DATE;
 use http::{HeaderValue, Request, Response};
@@ -133,6 +134,19 @@ impl Boot {
     }
 
     async fn serve(&self, port: u16, routes: Router, shutdown: &CancellationToken) {
+        let scenario = self.scenario.clone();
+        let routes = routes.layer(axum::middleware::from_fn(
+            move |request: Request<Body>, next: Next| {
+                let is_refused = request.uri().path().ends_with("/Scan")
+                    && scenario.refuses_scans(crate::process::now());
+                async move {
+                    match is_refused {
+                        true => tonic::Status::unavailable("").into_http(),
+                        false => next.run(request).await,
+                    }
+                }
+            },
+        ));
         // hyper would put the real time on the wire.
         let service = ServiceExt::<Request<hyper::body::Incoming>>::map_response(
             routes,

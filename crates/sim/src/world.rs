@@ -14,7 +14,7 @@ use crate::faults::Faults;
 use crate::machine::Machine;
 use crate::network::Network;
 use crate::process::{Process, now, set_now, take_panic};
-use crate::scenario::Scenario;
+use crate::scenario::{Emphasis, Scenario};
 
 /// Every write has been applied or dropped long before this.
 const SETTLING_LIMIT: Duration = Duration::from_secs(30);
@@ -39,11 +39,11 @@ struct World {
 }
 
 /// Plays the scenario of `seed`.
-pub fn run(seed: u64) -> anyhow::Result<Summary> {
+pub fn run(seed: u64, emphasis: Emphasis) -> anyhow::Result<Summary> {
     set_now(Duration::ZERO);
     take_panic();
     let mut random = StdRng::seed_from_u64(seed);
-    let scenario = Arc::new(Scenario::draw(&mut random));
+    let scenario = Arc::new(Scenario::draw(&mut random, emphasis));
     tracing::info!("{scenario:?}");
     let network = Network::new(scenario.weather, random.random());
     let machine = |host| Machine::new(scenario.clone(), network.clone(), host, random.random());
