@@ -24,7 +24,7 @@ Times below are for one core and the simulator's pods (5.0 KB as JSON, 3.2 KB as
 | Descriptors at run time (prost-reflect) | Protobuf's standard JSON mapping is not Kubernetes', and `.proto` files do not say what JSON omits or inlines |
 | **A table generated from the Go types** | |
 
-The table is 3,500 lines of text for 98 kinds, parsed at first use. Bookmarks, errors and a list's metadata are written as
+The table is 3,500 lines of text for 103 versions of kinds, parsed at first use. Bookmarks, errors and a list's metadata are written as
 JSON and converted, so they needed no protobuf code of their own, and a bookmark's zero spec comes out as Go writes it.
 
 ## How much to check when a value arrives

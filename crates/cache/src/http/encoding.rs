@@ -14,7 +14,7 @@ use super::blocks::Block;
 use super::response;
 use crate::http::transfers::OpenTransfer;
 
-/// Deflate, with no name, time or operating system.
+/// It says that deflate follows, and gives no file name, time or operating system.
 const GZIP_HEADER: &[u8] = &[0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
 const EMPTY_FINAL_BLOCK: [u8; 2] = [3, 0];
 
@@ -24,7 +24,7 @@ pub enum Piece {
     Own(Vec<u8>),
     /// A few changes, which somebody is waiting for. They are not worth compressing.
     Live(Vec<u8>),
-    /// Compressed if, and only if, the answer is gzipped.
+    /// A block that other answers use too. It is compressed exactly if this answer is gzipped.
     Shared(Arc<Block>),
 }
 
@@ -99,7 +99,7 @@ fn gzip_member(pieces: impl Stream<Item = Piece>) -> impl Stream<Item = Bytes> {
     }
 }
 
-/// Wraps bytes without compressing them: a live event goes to few readers, and at once.
+/// Wraps bytes in deflate's uncompressed blocks, which costs only a copy.
 fn stored_blocks(bytes: &[u8]) -> Bytes {
     let mut out = Vec::with_capacity(bytes.len() + 64);
     // The empty block at the end is the flush that makes a decoder hand over what it has.

@@ -13,17 +13,19 @@ use super::blocks;
 use super::encoding::Piece;
 use crate::http::admission::{Overloaded, Permit};
 
-/// A chunk is closed at this length. Few enough bytes for a socket to take at once, so that its
-/// buffer serves the next answer while still in the core's cache.
+/// A chunk is sent once it has this length. A socket takes that much in one write, so the chunk's
+/// memory is free for the next answer while it is still in the processor's cache.
 pub const CHUNK_BYTES: usize = 60 << 10;
-/// Leaves room for the last object, and is the largest size that the allocator keeps at hand.
+/// This leaves room for the object that fills a chunk. It is also the largest size that the
+/// allocator serves from its per-thread lists.
 const CHUNK_CAPACITY: usize = 80 << 10;
-/// Below this, an answer is likely one client's own, and its blocks would be shared by nobody.
+/// A smaller answer is probably one client's own objects, so nobody would reuse its blocks.
 const MIN_SHARED_BYTES: usize = 4 << 20;
-/// Less than this fits a few packets, which compressing would only delay.
+/// A smaller answer fits in a few packets, and compressing it would only delay it.
 const MIN_GZIP_BYTES: usize = 64 << 10;
-/// Most agents' answers are sent in one turn. Taking turns by the chunk has a thousand half sent at
-/// once, with their buffers and sockets falling out of the processor's caches.
+/// An answer sends this many chunks before it lets other tasks run, which is enough for most agents.
+/// If it yielded after each chunk, a thousand answers would be half sent at once, and their buffers
+/// and sockets would fall out of the processor's caches.
 const CHUNKS_PER_TURN: usize = 8;
 
 /// What surrounds each object.
@@ -31,7 +33,7 @@ const CHUNKS_PER_TURN: usize = 8;
 pub enum Framing {
     /// The first item of a list.
     FirstItem,
-    /// A later one. It brings its separator, so that blocks of them fit anywhere.
+    /// A later item. In JSON it starts with its comma, so a block of them fits anywhere after the first.
     Item,
     /// An ADDED event.
     Event,
@@ -55,7 +57,8 @@ async fn wait_for_turn(call: &Call, bytes: usize) -> Result<Permit, Status> {
         .await
 }
 
-/// The answer to a get of an object so large that unread copies of it have to be counted.
+/// The answer to a get of a large object. It goes through admission like a list, so that clients
+/// which do not read cannot each keep a copy in memory.
 pub async fn large_object(
     call: &Call,
     mut renderer: Renderer,
@@ -66,7 +69,8 @@ pub async fn large_object(
     let object = stored(record, record.mod_revision);
     renderer.object(&mut out, object, unix_time())?;
     Ok(async_stream::stream! {
-        // The connection takes the last byte, and so ends the permit, only once the rest is sent.
+        // The last byte is a piece of its own. The connection asks for it only after it has sent the
+        // rest, so the permit is held for as long as the copy is.
         let end = out.split_off(out.len() - 1);
         permit.pay(out.len()).await;
         yield Piece::Own(out);
@@ -91,7 +95,7 @@ impl Objects {
         })
     }
 
-    /// The objects in order, after `head` and before `tail`.
+    /// The objects in order, after `head` and before `tail`. They must have been prepared for `renderer`.
     pub fn pieces(
         self,
         call: &Call,
@@ -124,8 +128,8 @@ impl Objects {
                     tokio::task::coop::consume_budget().await;
                 }
             } else {
-                // Compressing a chunk, or computing its cells, is a turn's work already.
-                let is_dear = is_gzipped || format.is_table();
+                // Compressing a chunk or computing its cells takes long enough to yield after each.
+                let is_slow = is_gzipped || format.is_table();
                 if let Some(first) = first {
                     framing.first().write(&mut out, &mut renderer, &first);
                 }
@@ -145,7 +149,7 @@ impl Objects {
                     if selection.is_exhausted() {
                         break;
                     }
-                    if is_dear || !is_full || step.is_multiple_of(CHUNKS_PER_TURN) {
+                    if is_slow || !is_full || step.is_multiple_of(CHUNKS_PER_TURN) {
                         tokio::task::yield_now().await;
                     }
                 }
@@ -199,7 +203,7 @@ pub fn stored(record: &Record, revision: Revision) -> Stored<'_> {
     }
 }
 
-/// For the ages in tables, and nothing else.
+/// The time is used only for the ages in tables.
 pub fn unix_time() -> i64 {
     SystemTime::now()
         .duration_since(UNIX_EPOCH)

@@ -4,7 +4,10 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use serde_json::{Value, json};
 use tidemark_history::{Revision, ValueRef};
-use tidemark_kube::{Catalog, Decoded, Defect, Encoding, ForeignEncoding, Shape, Stored, decode};
+use tidemark_kube::{
+    Catalog, Decoded, Defect, Definition, Encoding, ForeignEncoding, Selector, Shape, Stored,
+    decode,
+};
 
 use crate::json_model::seeded;
 use crate::protobuf_model::{check, served};
@@ -233,4 +236,44 @@ fn a_job_with_no_labels_is_selected_by_those_of_its_template() {
 fn a_field_that_is_newer_than_the_writer_is_left_out_of_json() {
     let pod = served(pods(), &wrapped(b""), Shape::Object, Encoding::Json).unwrap();
     assert!(!String::from_utf8(pod).unwrap().contains("status"));
+}
+
+#[test]
+fn every_selectable_field_of_a_built_in_kind_is_found_in_its_protobuf() {
+    let catalog = Catalog::of("/registry/", Definition::all_built_in().to_vec()).unwrap();
+    let mut checked = 0;
+    for kind in Definition::all_built_in() {
+        let collection = catalog
+            .find(&kind.group, &kind.version, &kind.plural)
+            .unwrap();
+        for name in kind.indexed.iter().chain(&kind.selectable) {
+            // Only the value that has the field's type converts.
+            let converted = [json!("7"), json!(7), json!(true)]
+                .into_iter()
+                .find_map(|value| {
+                    let text = value.to_string().replace('"', "");
+                    let path = kind.paths.get(name).unwrap_or(name);
+                    let object = path
+                        .rsplit('.')
+                        .fold(value, |inner, member| json!({member: inner}));
+                    let stored = served(
+                        collection,
+                        object.to_string().as_bytes(),
+                        Shape::Object,
+                        Encoding::Protobuf,
+                    );
+                    Some((text, stored.ok()?))
+                });
+            let (text, stored) = converted.unwrap_or_else(|| panic!("{} has no {name}", kind.kind));
+            let selector =
+                Selector::parse(collection.clone(), "", &format!("{name}={text}")).unwrap();
+            assert!(
+                selector.matches(b"", &decode(collection, &stored)),
+                "{} {name}",
+                kind.kind
+            );
+            checked += 1;
+        }
+    }
+    assert!(checked > 30, "{checked}");
 }

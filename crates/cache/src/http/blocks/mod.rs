@@ -1,7 +1,8 @@
 //! Renders and compresses each run of objects once, for all the answers that hold it.
 //!
-//! Answers come from different snapshots, so blocks are cut where the keys say and named by the
-//! records in them. A write then spoils one block, and the others still match.
+//! Answers come from different snapshots and start at different places. So a hash of each key
+//! decides whether a block ends there, and a block is looked up by the records in it. A write then
+//! changes one block, and two answers still share all the others.
 
 mod kept;
 mod selection;
@@ -25,16 +26,18 @@ pub use self::selection::of;
 use super::objects::Framing;
 use super::{HttpApi, on_other_cores};
 
-/// Four of deflate's windows: longer blocks compress little better, and are spoilt more often.
+/// Four times as far as deflate can refer back. Longer blocks compress little better, and more of
+/// them are changed by writes.
 const AVERAGE_BLOCK_BYTES: usize = 128 << 10;
 const MAX_BLOCK_BYTES: usize = 4 * AVERAGE_BLOCK_BYTES;
 const LEVEL: u32 = 2;
-/// Counted before compression, as a multiple of the live data: about a quarter of it after.
+/// How much is kept compressed, as a multiple of the live data. It is counted before compression,
+/// so the memory is about a quarter of the live data.
 const DEFLATED_PER_LIVE_BYTE: f64 = 1.25;
-/// Plain blocks serve only readers that are close together. Those behind gain on the one in front,
-/// which does the rendering.
+/// Few plain blocks are kept, since they take their full size. Readers stay close together anyway:
+/// the one in front does the rendering, so the others catch up with it.
 const PLAIN_PER_LIVE_BYTE: f64 = 0.05;
-/// With little data, a share of it would not hold even the blocks that one reader has in hand.
+/// With little data, those shares would not hold even the blocks that one reader is sending.
 const MIN_KEPT_BYTES: usize = 48 << 20;
 /// A fifth of a second at 15,000 pods a second, since each counts twice. A watcher that lags more
 /// asks for whole runs instead.
