@@ -16,8 +16,8 @@ use crate::wire::Entry;
 use crate::{Chunks, Digester, Error};
 
 /// Publishing costs about as much as a command, so it is shared by all that are waiting, up to
-/// this cost: about half a millisecond of work. More would keep their senders idle meanwhile.
-const PUBLISH_EVERY_COST: u64 = 64 << 10;
+/// this cost: about a millisecond of work. More would keep their senders idle meanwhile.
+const PUBLISH_EVERY_COST: u64 = 128 << 10;
 
 pub type Replier<R> = oneshot::Sender<Result<R, Error>>;
 

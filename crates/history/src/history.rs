@@ -8,6 +8,9 @@ use crate::{Event, HistoryId, Indexes, Reader, Record, Revision, Snapshot, Topic
 /// The most events that rewinding to a past revision undoes. Each checkpoint keeps the tree nodes
 /// that changed since the one before: about a megabyte.
 const EVENTS_PER_CHECKPOINT: usize = 4096;
+/// In a large tree, that many events share few nodes, and checkpoints would keep more memory than
+/// the events do. So they lie at least one event apart for every this many keys.
+const KEYS_PER_EVENT: usize = 128;
 
 /// Applies changes, and shows them to readers at each [`History::publish`].
 pub struct History<I: Indexes = ()> {
@@ -70,6 +73,12 @@ impl<I: Indexes> History<I> {
         &self.draft
     }
 
+    /// Says roughly where in the head the next keys are, which saves searching for them. A wrong
+    /// position costs a little time and changes no result.
+    pub fn point_at(&mut self, position: Option<usize>) {
+        self.draft.head.point_at(position);
+    }
+
     /// Applies a new version or a tombstone, and returns the version that it replaced. Its
     /// revision is either above the head, or that of the unpublished change before it.
     pub fn change(&mut self, record: Arc<Record<I::Note>>) -> Option<Arc<Record<I::Note>>> {
@@ -108,7 +117,8 @@ impl<I: Indexes> History<I> {
             "a change at revision {revision} follows revision {head}"
         );
         self.advance(revision - 1);
-        if self.events_since_checkpoint >= EVENTS_PER_CHECKPOINT {
+        let keys = self.draft.head.records().len();
+        if self.events_since_checkpoint >= EVENTS_PER_CHECKPOINT.max(keys / KEYS_PER_EVENT) {
             self.draft.checkpoints.push(self.draft.head.clone());
             self.events_since_checkpoint = 0;
         }

@@ -1,5 +1,7 @@
 //! The live keys at one revision.
 
+use std::cmp::Ordering;
+use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -7,6 +9,8 @@ use crate::{Iter, KeyRange, Record, Revision, Tree};
 
 /// About twice the reads from memory that a core can have under way.
 const KEYS_IN_STEP: usize = 32;
+/// Walking further than this costs more than a search from the root.
+const MAX_STEPS_FROM_FINGER: usize = 10;
 
 /// Every live key at one revision. Cloning is O(1).
 pub struct Snapshot<N = ()> {
@@ -15,12 +19,15 @@ pub struct Snapshot<N = ()> {
     /// Sorted by key, without tombstones.
     records: Tree<Arc<Record<N>>>,
     bytes: usize,
+    /// Where the next key to be looked up is expected. It is only a hint, and is always checked.
+    finger: Option<usize>,
 }
 
 impl<N> Clone for Snapshot<N> {
     fn clone(&self) -> Self {
         Self {
             records: self.records.clone(),
+            finger: None,
             ..*self
         }
     }
@@ -41,6 +48,7 @@ impl<N> Snapshot<N> {
             revision,
             records,
             bytes,
+            finger: None,
         }
     }
 
@@ -64,6 +72,23 @@ impl<N> Snapshot<N> {
         &self,
         keys: impl IntoIterator<Item = &'k [u8]>,
     ) -> impl Iterator<Item = Option<&Arc<Record<N>>>> {
+        self.find_each(keys).map(|(_, record)| record)
+    }
+
+    /// For each key, a position at or next to where it is or would be, for [`History::point_at`].
+    ///
+    /// [`History::point_at`]: crate::History::point_at
+    pub fn locate_each<'k>(
+        &self,
+        keys: impl IntoIterator<Item = &'k [u8]>,
+    ) -> impl Iterator<Item = usize> {
+        self.find_each(keys).map(|(position, _)| position)
+    }
+
+    fn find_each<'k>(
+        &self,
+        keys: impl IntoIterator<Item = &'k [u8]>,
+    ) -> impl Iterator<Item = (usize, Option<&Arc<Record<N>>>)> {
         let mut keys = keys.into_iter();
         let groups = std::iter::from_fn(move || {
             let group: Vec<_> = keys.by_ref().take(KEYS_IN_STEP).collect();
@@ -105,11 +130,71 @@ impl<N> Snapshot<N> {
         Some(replaced)
     }
 
+    pub(crate) fn point_at(&mut self, position: Option<usize>) {
+        self.finger = position;
+        if let Some(position) = position {
+            // An edit will increment these counts in turn. Plain reads first let the waits overlap.
+            let counts = self
+                .records
+                .leaf_at(position)
+                .0
+                .iter()
+                .map(Arc::strong_count);
+            black_box(counts.fold(0, |all, count| all ^ count));
+        }
+    }
+
+    /// Like [`Snapshot::find`], if `key` belongs within a few steps of `position`.
+    fn find_near(&self, key: &[u8], position: usize) -> Option<(usize, Option<&Arc<Record<N>>>)> {
+        // Whether the record before `position` is known to be below the key, or the one after it above.
+        let (mut position, mut is_rising, mut is_falling) =
+            (position.min(self.records.len()), false, false);
+        for _ in 0..MAX_STEPS_FROM_FINGER {
+            let record = self.records.get(position);
+            match record.map_or(Ordering::Greater, |record| (*record.key).cmp(key)) {
+                Ordering::Equal => return Some((position, record)),
+                Ordering::Less if is_falling => return Some((position + 1, None)),
+                Ordering::Less => (position, is_rising) = (position + 1, true),
+                Ordering::Greater if is_rising || position == 0 => return Some((position, None)),
+                Ordering::Greater => (position, is_falling) = (position - 1, true),
+            }
+        }
+        None
+    }
+
+    /// The first position whose key is not below `key`, and the record there if it has that key.
     fn find(&self, key: &[u8]) -> (usize, Option<&Arc<Record<N>>>) {
+        if let Some(found) = self.finger.and_then(|finger| self.find_near(key, finger)) {
+            return found;
+        }
         let (position, next) = self.records.search_cold(
             |record| record.key.last().copied().unwrap_or(0),
             |record| *record.key < *key,
         );
         (position, next.filter(|record| *record.key == *key))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn no_finger_changes_what_is_found(count in 0..60u8, key in 0..130u8, finger in 0..70usize) {
+            let record = |number: u8| Arc::new(Record::<()>::tombstone([2 * number + 1].into(), Revision(1)));
+            let mut snapshot = Snapshot::from_sorted(Revision(1), (0..count).map(record));
+            let found = |snapshot: &Snapshot| {
+                let (position, record) = snapshot.find(&[key]);
+                (position, record.cloned())
+            };
+            let expected = found(&snapshot);
+            let located = snapshot.locate_each([&[key][..]]).next().unwrap();
+            prop_assert!(located.abs_diff(expected.0) <= 1);
+            snapshot.point_at(Some(finger));
+            prop_assert_eq!(found(&snapshot), expected);
+        }
     }
 }

@@ -10,10 +10,11 @@ mod digest;
 mod imported;
 mod leases;
 mod machine;
-mod prefetch;
+mod prepared;
 mod snapshot;
 mod txn;
 
 pub use command::{Command, Expiry, GuardedRevoke, LeaseStamp};
 pub use leases::{Lease, LeaseId, Leases};
 pub use machine::{Machine, Outcome, Published, State};
+pub use prepared::Prepared;

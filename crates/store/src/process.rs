@@ -116,6 +116,10 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
         !options.history_age.is_zero() && options.history_bytes.as_u64() > 0,
         "a --history-age or --history-bytes of 0 would keep no history: to keep more, give a large value"
     );
+    // In a virtual machine the first touch of a huge page takes up to 10 ms, and all writes wait
+    // for it. Small pages cost about the same in all, a little at a time.
+    #[cfg(target_os = "linux")]
+    rustix::thread::disable_transparent_huge_pages(true)?;
     let security = options.security.load()?;
     let listener = security.bind(&options.listen)?;
     let own_url = format!("{}://{}", security.scheme(), listener.local_addr());

@@ -3,19 +3,20 @@
 use std::io;
 
 use bytes::Bytes;
-use rayon::prelude::*;
 use tidemark_consensus::{Chunk, Chunks, Digester, StateMachine};
 use tidemark_etcd::Error;
 use tidemark_history::HistoryId;
 use tidemark_kv::Packer;
-use tidemark_mvcc::{Command, Machine, Outcome, State};
+use tidemark_mvcc::{Machine, Outcome, State};
+
+use crate::lookahead;
 
 pub(crate) type Reply = Result<Outcome, Error>;
 
-/// A group this large is a backlog, which is worth spreading over all cores.
+/// A group this large is a backlog, whose values are packed at once.
 const BACKLOG_BYTES: usize = 8 << 20;
-/// The keys of this many commands are looked up together, and still in the core's cache afterwards.
-const COMMANDS_IN_STEP: usize = 32;
+/// The keys of this many commands are found in one state. Their inserts and deletes shift it little.
+const COMMANDS_PER_STEP: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Replica {
@@ -23,33 +24,23 @@ pub(crate) struct Replica {
     packer: Packer,
 }
 
-impl Replica {
-    fn apply_decoded(&mut self, commands: Vec<(Command, u64)>, reply: &mut dyn FnMut(Reply)) {
-        let mut commands = commands.into_iter();
-        while commands.len() > 0 {
-            let step = commands.as_slice().iter().take(COMMANDS_IN_STEP);
-            self.machine.prefetch(step.map(|(command, _)| command));
-            for (command, term) in commands.by_ref().take(COMMANDS_IN_STEP) {
-                reply(self.machine.apply(command, term));
-            }
-        }
-    }
-}
-
 impl StateMachine for Replica {
     type Reply = Reply;
 
     fn apply(&mut self, commands: Vec<(Bytes, u64)>, reply: &mut dyn FnMut(Reply)) {
-        let bytes: usize = commands.iter().map(|(command, _)| command.len()).sum();
-        if bytes < BACKLOG_BYTES {
-            return self.apply_decoded(commands.into_iter().map(decode).collect(), reply);
+        let before = self.machine.head().revision;
+        for step in commands.chunks(COMMANDS_PER_STEP) {
+            for command in lookahead::prepare(step, self.machine.head().clone()) {
+                reply(self.machine.apply_prepared(command));
+            }
         }
-        let before = self.machine.state().view.revision();
-        self.apply_decoded(commands.into_par_iter().map(decode).collect(), reply);
-        // The background packer sees only what is published, and is slower than a replay.
-        let view = self.machine.state().view;
-        let events = view.events(before, view.revision());
-        self.packer.pack_all(events.map(|event| &*event.record));
+        let bytes: usize = commands.iter().map(|(command, _)| command.len()).sum();
+        if bytes >= BACKLOG_BYTES {
+            // The background packer sees only what is published, and is slower than a replay.
+            let view = self.machine.state().view;
+            let events = view.events(before, view.revision());
+            self.packer.pack_all(events.map(|event| &*event.record));
+        }
     }
 
     fn publish(&mut self) {
@@ -86,12 +77,4 @@ impl StateMachine for Replica {
     fn restore(&mut self, chunks: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {
         self.machine.restore(chunks)
     }
-}
-
-fn decode((command, term): (Bytes, u64)) -> (Command, u64) {
-    // Skipping it would leave this member different from those that can read it.
-    (
-        Command::decode(command).expect("a committed command must be readable"),
-        term,
-    )
 }

@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_history::{Reader, Revision, View};
+use tidemark_history::{Event, Origin, Reader, Revision, View};
 use tidemark_mvcc::Command;
 use tidemark_net::threads;
 use tokio::time::{Instant, sleep};
@@ -22,7 +22,7 @@ const TRIM_DELAY: Duration = Duration::from_secs(3);
 /// Dropping this many takes under a millisecond, which writes then wait for.
 const EVENTS_PER_TRIM: usize = 1024;
 /// How far history may pass its limit while it waits for [`TRIM_DELAY`]. That is reached at about
-/// 60 MB of overwrites a second. Anything beyond it is trimmed at once.
+/// 60 MB of overwrites a second. Anything beyond it is trimmed without that delay.
 const OVERDRAFT_BYTES: usize = 192 << 20;
 
 /// Walking the window takes milliseconds, so this runs apart from the threads that serve writes.
@@ -50,11 +50,12 @@ async fn compact_and_trim(member: &Member, limits: Limits) -> Infallible {
     // Followers keep their trails too, so that elections do not postpone compaction.
     let mut written = Trail::new(limits.history_age);
     let mut compacted = Trail::new(TRIM_DELAY);
+    let mut kept = Newest::default();
     let mut live_sizes = VecDeque::new();
     let view = || member.published.history().view();
     loop {
         sleep(TICK).await;
-        let (compact_at, trim_through, overdrawn_through) = {
+        let (compact_at, trim_through) = {
             let (view, now) = (view(), Instant::now());
             let too_old = written.advance(now, view.revision());
             let trim_through = compacted.advance(now, view.compacted) - 1;
@@ -62,10 +63,9 @@ async fn compact_and_trim(member: &Member, limits: Limits) -> Infallible {
             if member.leading_term().is_none() {
                 continue;
             }
-            let floor_to_fit =
-                |bytes| Some(view.floor_to_fit(bytes)).filter(|&floor| floor > view.floor);
+            let beyond_floor = |floor: Revision| Some(floor).filter(|&floor| floor > view.floor);
             // Compacting keeps the events of its own revision.
-            let too_large = floor_to_fit(limits.history_bytes)
+            let too_large = beyond_floor(kept.floor_to_fit(&view, limits.history_bytes))
                 .map_or(Revision(0), |floor| view.revision().min(floor + 1));
             let compact_at =
                 Some(too_old.max(too_large)).filter(|&at| at > view.compacted.max(view.floor + 1));
@@ -74,22 +74,39 @@ async fn compact_and_trim(member: &Member, limits: Limits) -> Infallible {
             let allowed = limits
                 .history_bytes
                 .saturating_add(OVERDRAFT_BYTES + deleted_bytes);
-            let overdrawn_through = floor_to_fit(allowed).filter(|&floor| floor < view.revision());
-            (compact_at, trim_through, overdrawn_through)
+            let overdrawn_through =
+                beyond_floor(view.floor_to_fit(allowed)).filter(|&floor| floor < view.revision());
+            (
+                compact_at,
+                trim_through.max(overdrawn_through.unwrap_or_default()),
+            )
         };
         // Whatever a failed proposal leaves undone is found again at the next tick.
         if let Some(revision) = compact_at {
             _ = member.propose(Command::Compact(revision)).await;
         }
-        if let Some(revision) = overdrawn_through {
-            _ = member.propose(Command::Trim(revision)).await;
+        trim(member, trim_through).await;
+    }
+}
+
+/// Trims towards `through` in small steps, between which writes go on.
+async fn trim(member: &Member, through: Revision) {
+    let view = || member.published.history().view();
+    // A long run of steps must not keep compaction from its next turn.
+    let next_turn = Instant::now() + 2 * TICK;
+    let mut step_began_at = view().revision();
+    while Instant::now() < next_turn {
+        let step = {
+            let view = view();
+            // Each step waits behind the writes, so it must drop more than they add meanwhile.
+            let added = view.events(step_began_at, view.revision()).len();
+            step_began_at = view.revision();
+            next_trim(&view, through, EVENTS_PER_TRIM.max(2 * added))
+        };
+        let Some(step) = step else { return };
+        if member.propose(Command::Trim(step)).await.is_err() {
+            return;
         }
-        // A long run of small steps must not keep the check above from its next turn.
-        let next_turn = Instant::now() + 5 * TICK;
-        while Instant::now() < next_turn
-            && let Some(step) = { next_trim(&view(), trim_through) }
-            && member.propose(Command::Trim(step)).await.is_ok()
-        {}
     }
 }
 
@@ -100,12 +117,47 @@ fn lately_deleted(sizes: &mut VecDeque<(Instant, usize)>, now: Instant, bytes: u
     sizes.iter().map(|&(_, size)| size).max().unwrap_or(bytes) - bytes
 }
 
-fn next_trim(view: &View, through: Revision) -> Option<Revision> {
+fn next_trim(view: &View, through: Revision, events: usize) -> Option<Revision> {
     let through = through.min(view.compacted - 1);
     (through > view.floor).then(|| {
-        let last = view.events(view.floor, through).nth(EVENTS_PER_TRIM);
+        let last = view.events(view.floor, through).nth(events);
         last.map_or(through, |event| event.revision)
     })
+}
+
+/// The newest events that fit a size. [`View::floor_to_fit`] would walk all that wait to be
+/// trimmed at every tick, where this visits each event twice in its life.
+#[derive(Default)]
+struct Newest {
+    origin: Option<Origin<()>>,
+    /// `bytes` is the size of the events after `floor` and up to `through`.
+    floor: Revision,
+    through: Revision,
+    bytes: usize,
+}
+
+impl Newest {
+    /// The lowest floor at which the window would hold at most `max_bytes`, which must not vary.
+    fn floor_to_fit(&mut self, view: &View, max_bytes: usize) -> Revision {
+        let is_same_window = self.origin.replace(view.origin()) == Some(view.origin());
+        if is_same_window && self.floor > view.floor {
+            self.bytes += view
+                .events(self.through, view.revision())
+                .map(Event::bytes)
+                .sum::<usize>();
+        } else {
+            (self.floor, self.bytes) = (view.floor, view.window_bytes);
+        }
+        self.through = view.revision();
+        for event in view.events(self.floor, self.through) {
+            // A revision goes as a whole.
+            if self.bytes <= max_bytes && event.revision > self.floor {
+                break;
+            }
+            (self.floor, self.bytes) = (event.revision, self.bytes - event.bytes());
+        }
+        self.floor
+    }
 }
 
 /// Follows a rising revision at a fixed distance in time.
@@ -141,7 +193,31 @@ impl Trail {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_history::{History, HistoryId, Record, Snapshot};
+
     use super::*;
+
+    #[test]
+    fn the_running_size_finds_the_floor_that_a_full_walk_does() {
+        let mut history = History::new(HistoryId(1), Snapshot::from_sorted(Revision(0), []), ());
+        let mut newest = Newest::default();
+        for revision in 1..300 {
+            for key in 0..=revision % 3 {
+                history.change(Arc::new(Record {
+                    value: vec![0; revision * 7 % 500][..].into(),
+                    version: 1,
+                    ..Record::tombstone([key as u8].into(), Revision(revision as i64))
+                }));
+            }
+            if revision % 40 == 0 {
+                history.trim(Revision((revision - revision % 120 / 3) as i64));
+            }
+            if revision % 7 < 3 {
+                let view = history.draft();
+                assert_eq!(newest.floor_to_fit(view, 8000), view.floor_to_fit(8000));
+            }
+        }
+    }
 
     #[test]
     fn a_trail_stays_its_delay_behind_and_catches_up_when_writes_stop() {

@@ -64,12 +64,23 @@ fn start(cli: Cli) -> anyhow::Result<()> {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     if let Command::Store(options) = &cli.command {
         runtime.worker_threads(options.threads.get());
+        keep_freed_memory();
     }
     let runtime = runtime.enable_all().build()?;
     let outcome = runtime.block_on(run(cli));
     // Freeing gigabytes object by object would only delay the restart.
     std::mem::forget(runtime);
     outcome
+}
+
+/// A store frees history as fast as it writes. By default the allocator returns that memory within
+/// seconds, and the next writes wait for the kernel to supply it again. This makes it a minute.
+#[allow(unsafe_code, reason = "the allocator's settings have no safe wrapper")]
+fn keep_freed_memory() {
+    // The allocator multiplies it by four.
+    const MILLISECONDS: std::ffi::c_long = 15_000;
+    // SAFETY: it stores one number, and the process has no other thread yet.
+    unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, MILLISECONDS) };
 }
 
 async fn run(cli: Cli) -> anyhow::Result<()> {

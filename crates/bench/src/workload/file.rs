@@ -23,6 +23,7 @@ const BUILT_IN: &[(&str, &str)] = workloads![
     "broadcast",
     "writes-small",
     "writes-large",
+    "writes-million",
     "failover",
     "lag",
     "slow-watchers",

@@ -55,7 +55,7 @@ impl<T: Clone> Excerpt<T> {
         let positions = positions.start..positions.end.min(child.len);
         match &*child.node {
             _ if positions.is_empty() => {}
-            Node::Branch(children) if positions.len() < child.len => {
+            Node::Branch { children, .. } if positions.len() < child.len => {
                 let Range { mut start, mut end } = positions;
                 for next in children {
                     self.add(next, start..end);

@@ -12,10 +12,12 @@ use std::sync::Arc;
 
 pub(crate) use excerpt::Excerpt;
 
-/// Items in a leaf and children in a branch. An edit after a clone copies one node per level.
-const MAX_WIDTH: usize = 32;
+/// Items in a leaf and children in a branch. An edit after a clone copies one node per level, and
+/// touches the reference count of every entry in it. In a large tree each of those is a wait for
+/// memory, so narrow nodes make edits cheaper although there are more levels.
+const MAX_WIDTH: usize = 16;
 /// Leaves room in bulk-loaded nodes, so that the first inserts do not split them all.
-const LOADED_WIDTH: usize = 28;
+const LOADED_WIDTH: usize = 14;
 const MIN_WIDTH: usize = MAX_WIDTH / 4;
 
 /// A sequence addressed by position. Callers that keep it sorted find positions with
@@ -26,8 +28,6 @@ pub struct Tree<T> {
 
 #[derive(Clone)]
 struct Child<T> {
-    /// A copy of the first item below, so that a search need not descend to compare.
-    first: T,
     len: usize,
     node: Arc<Node<T>>,
 }
@@ -36,7 +36,12 @@ struct Child<T> {
 #[derive(Clone)]
 enum Node<T> {
     Leaf(Vec<T>),
-    Branch(Vec<Child<T>>),
+    Branch {
+        children: Vec<Child<T>>,
+        /// A copy of the first item below each child, so that a search need not descend to compare.
+        /// Few edits change them, so copies of this node share them.
+        firsts: Arc<[T]>,
+    },
 }
 
 impl<T> Default for Tree<T> {
@@ -88,19 +93,13 @@ impl<T: Clone> Tree<T> {
                     let index = items.partition_point(&mut before);
                     return (position + index, items.get(index).or(successor));
                 }
-                Node::Branch(children) => {
+                Node::Branch { children, firsts } => {
                     if child.len <= MAX_WIDTH * MAX_WIDTH {
-                        black_box(children.iter().fold(0, |all, next| all ^ peek(&next.first)));
+                        black_box(firsts.iter().fold(0, |all, first| all ^ peek(first)));
                     }
-                    let index = children[1..].partition_point(|next| before(&next.first));
-                    position += children[..index]
-                        .iter()
-                        .map(|passed| passed.len)
-                        .sum::<usize>();
-                    successor = children
-                        .get(index + 1)
-                        .map(|next| &next.first)
-                        .or(successor);
+                    let index = firsts[1..].partition_point(&mut before);
+                    position += total_len(&children[..index]);
+                    successor = firsts.get(index + 1).or(successor);
                     child = &children[index];
                 }
             }
@@ -162,9 +161,9 @@ impl<T: Clone> Tree<T> {
         let result = root.edit(position, change);
         if root.node.width() > MAX_WIDTH {
             let right = root.split();
-            root = Child::new(Node::Branch(vec![root, right]));
+            root = Child::new(Node::branch(vec![root, right]));
         }
-        while let Node::Branch(children) = &*root.node
+        while let Node::Branch { children, .. } = &*root.node
             && let [only] = &children[..]
         {
             root = only.clone();
@@ -174,14 +173,22 @@ impl<T: Clone> Tree<T> {
     }
 
     /// The items from `position` to the end of its leaf.
-    fn run_at(&self, mut position: usize) -> &[T] {
+    fn run_at(&self, position: usize) -> &[T] {
+        let (items, index) = self.leaf_at(position);
+        &items[index..]
+    }
+
+    /// The leaf that holds `position`, and the index in it. Empty if there is no such position.
+    pub(crate) fn leaf_at(&self, mut position: usize) -> (&[T], usize) {
         let Some(mut child) = self.root.as_ref().filter(|root| position < root.len) else {
-            return &[];
+            return (&[], 0);
         };
         loop {
             match &*child.node {
-                Node::Leaf(items) => return &items[position..],
-                Node::Branch(children) => child = &children[descend(children, &mut position)],
+                Node::Leaf(items) => return (items, position),
+                Node::Branch { children, .. } => {
+                    child = &children[descend(children, &mut position)]
+                }
             }
         }
     }
@@ -197,11 +204,24 @@ fn descend<T>(children: &[Child<T>], position: &mut usize) -> usize {
     index
 }
 
+fn total_len<T>(children: &[Child<T>]) -> usize {
+    children.iter().map(|child| child.len).sum()
+}
+
+fn firsts_of<T: Clone>(children: &[Child<T>]) -> Arc<[T]> {
+    children.iter().map(|child| child.first().clone()).collect()
+}
+
 impl<T: Clone> Node<T> {
+    fn branch(children: Vec<Child<T>>) -> Self {
+        let firsts = firsts_of(&children);
+        Node::Branch { children, firsts }
+    }
+
     fn width(&self) -> usize {
         match self {
             Node::Leaf(items) => items.len(),
-            Node::Branch(children) => children.len(),
+            Node::Branch { children, .. } => children.len(),
         }
     }
 
@@ -209,47 +229,55 @@ impl<T: Clone> Node<T> {
     fn first_of(&self, index: usize) -> Option<&T> {
         match self {
             Node::Leaf(items) => items.get(index),
-            Node::Branch(children) => children.get(index).map(|child| &child.first),
+            Node::Branch { firsts, .. } => firsts.get(index),
         }
     }
 
     fn len(&self) -> usize {
         match self {
             Node::Leaf(items) => items.len(),
-            Node::Branch(children) => children.iter().map(|child| child.len).sum(),
+            Node::Branch { children, .. } => total_len(children),
         }
     }
 }
 
 impl<T: Clone> Child<T> {
     fn new(node: Node<T>) -> Self {
-        let first = node.first_of(0).expect("nodes are never empty").clone();
         Self {
-            first,
             len: node.len(),
             node: Arc::new(node),
         }
     }
 
+    fn first(&self) -> &T {
+        self.node.first_of(0).expect("nodes are never empty")
+    }
+
     /// May leave this node empty or too wide, for its parent to mend.
     fn edit<R>(&mut self, position: usize, change: impl FnOnce(&mut Vec<T>, usize) -> R) -> R {
+        if let Node::Branch { children, .. } = &*self.node
+            && Arc::strong_count(&self.node) > 1
+        {
+            // Copying increments each count in turn. Plain reads first let their waits overlap.
+            let counts = children.iter().map(|child| Arc::strong_count(&child.node));
+            black_box(counts.fold(0, |all, count| all ^ count));
+        }
         let node = Arc::make_mut(&mut self.node);
         let result = match node {
             Node::Leaf(items) => change(items, position),
-            Node::Branch(children) => {
+            Node::Branch { children, firsts } => {
                 let mut relative = position;
                 let index = descend(children, &mut relative);
                 let result = children[index].edit(relative, change);
-                rebalance(children, index);
+                if rebalance(children, index) {
+                    *firsts = firsts_of(children);
+                } else if relative == 0 {
+                    Arc::make_mut(firsts)[index] = children[index].first().clone();
+                }
                 result
             }
         };
         self.len = node.len();
-        if position == 0
-            && let Some(first) = node.first_of(0)
-        {
-            self.first = first.clone();
-        }
         result
     }
 
@@ -262,7 +290,11 @@ impl<T: Clone> Child<T> {
         }
         let right = Child::new(match Arc::make_mut(&mut self.node) {
             Node::Leaf(items) => Node::Leaf(upper_half(items)),
-            Node::Branch(children) => Node::Branch(upper_half(children)),
+            Node::Branch { children, firsts } => {
+                let upper = upper_half(children);
+                *firsts = firsts_of(children);
+                Node::branch(upper)
+            }
         });
         self.len -= right.len;
         right
@@ -275,27 +307,34 @@ impl<T: Clone> Child<T> {
             Arc::unwrap_or_clone(right.node),
         ) {
             (Node::Leaf(items), Node::Leaf(more)) => items.extend(more),
-            (Node::Branch(children), Node::Branch(more)) => children.extend(more),
+            (Node::Branch { children, firsts }, Node::Branch { children: more, .. }) => {
+                children.extend(more);
+                *firsts = firsts_of(children);
+            }
             _ => unreachable!("siblings are at the same depth"),
         }
     }
 }
 
-fn rebalance<T: Clone>(children: &mut Vec<Child<T>>, mut index: usize) {
+/// Mends the child at `index` after an edit. Returns whether the list of children changed.
+fn rebalance<T: Clone>(children: &mut Vec<Child<T>>, mut index: usize) -> bool {
     let width = children[index].node.width();
     if width == 0 {
         children.remove(index);
-        return;
+        return true;
     }
-    if width < MIN_WIDTH && children.len() > 1 {
+    let is_too_narrow = width < MIN_WIDTH && children.len() > 1;
+    if is_too_narrow {
         index = index.saturating_sub(1);
         let right = children.remove(index + 1);
         children[index].absorb(right);
     }
-    if children[index].node.width() > MAX_WIDTH {
+    let is_too_wide = children[index].node.width() > MAX_WIDTH;
+    if is_too_wide {
         let right = children[index].split();
         children.insert(index + 1, right);
     }
+    is_too_narrow || is_too_wide
 }
 
 impl<T: Clone> FromIterator<T> for Tree<T> {
@@ -313,7 +352,7 @@ impl<T: Clone> FromIterator<T> for Tree<T> {
         }
         let mut level = pack(items.into_iter().fuse(), Node::Leaf);
         while level.len() > 1 {
-            level = pack(level.into_iter(), Node::Branch);
+            level = pack(level.into_iter(), Node::branch);
         }
         Self { root: level.pop() }
     }
