@@ -56,12 +56,16 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
         tracing::info!(address = %listener.local_addr(), "serving etcd v3");
         serve(listener, etcd_routes, shutdown.clone()).await
     };
-    let routes = http_routes(cache, gateway, registry);
-    tokio::select! {
+    let routes = http_routes(cache, gateway.clone(), registry);
+    let outcome = tokio::select! {
         biased;
         untrusted = upkeep => Err(untrusted),
         served = try_join(serve(listener, routes, shutdown.clone()), serve_etcd) => served.map(drop),
+    };
+    if let Some(gateway) = gateway {
+        gateway.finish().await;
     }
+    outcome
 }
 
 fn http_routes(cache: Arc<Cache>, gateway: Option<Arc<Gateway>>, mut registry: Registry) -> Router {

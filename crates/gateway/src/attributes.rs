@@ -40,6 +40,8 @@ pub struct Attributes {
     pub name: String,
     pub field_selector: String,
     pub label_selector: String,
+    /// The revision that a list asks for, or that a watch resumes from, unless a later one will do.
+    pub past_revision: Option<i64>,
 }
 
 impl Attributes {
@@ -110,10 +112,18 @@ impl Attributes {
                 }
                 "fieldSelector" => self.field_selector = value.into_owned(),
                 "labelSelector" => self.label_selector = value.into_owned(),
+                "resourceVersion" if self.verb != Verb::Get => {
+                    self.past_revision = value.parse().ok().filter(|revision| *revision > 0);
+                }
                 "pretty" => return None,
                 _ => {}
             }
             seen.push(option);
+        }
+        if query.contains("resourceVersionMatch=NotOlderThan")
+            && !query.contains("sendInitialEvents=false")
+        {
+            self.past_revision = None;
         }
         let is_plain = |byte: u8| byte.is_ascii_graphic() && !b"\\%".contains(&byte);
         if !self.field_selector.bytes().all(is_plain) {

@@ -1,4 +1,4 @@
-//! An audit log of what is answered from memory, as kube-apiserver writes one at level Metadata.
+//! An audit log of what the cache answers itself, as kube-apiserver writes one at level Metadata.
 
 use std::fs::{File, OpenOptions};
 use std::io::Write;
@@ -10,14 +10,13 @@ use std::time::SystemTime;
 use anyhow::Context;
 use axum::body::Body;
 use http::header::USER_AGENT;
-use http::request::Parts;
 use http::{HeaderValue, Response};
 use prometheus_client::metrics::counter::Counter;
-use serde_json::{Map, Value, json};
-use tidemark_net::Peer;
+use serde_json::{Value, json};
+use tokio::sync::oneshot;
 
 use crate::attributes::{Attributes, Verb};
-use crate::caller::User;
+use crate::visit::Visit;
 
 const AUDIT_ID: &str = "audit-id";
 /// Twice the watches of a large fleet that comes back at once: about 100 MB.
@@ -26,8 +25,14 @@ const MAX_EVENTS_PER_WRITE: usize = 1024;
 
 #[derive(Clone)]
 pub struct AuditLog {
-    queue: SyncSender<String>,
+    queue: SyncSender<Entry>,
     lost: Counter,
+}
+
+enum Entry {
+    Line(String),
+    /// Dropped once the lines before it have been written.
+    Flush(oneshot::Sender<()>),
 }
 
 /// A request whose response has begun. Dropping it logs that the response is complete.
@@ -55,14 +60,21 @@ impl AuditLog {
         Ok(Self { queue, lost })
     }
 
-    /// Notes an allowed read, and gives its response the event's ID.
-    pub fn begin(
-        &self,
-        (peer, request, arrived): (&Peer, &Parts, SystemTime),
-        user: &User,
-        read: &Attributes,
-        response: &mut Response<Body>,
-    ) -> Audited {
+    /// Waits until everything that was logged so far has been written.
+    pub async fn flush(&self) {
+        let (queue, (flushed, is_flushed)) = (self.queue.clone(), oneshot::channel());
+        tokio::task::spawn_blocking(move || queue.send(Entry::Flush(flushed)));
+        _ = is_flushed.await;
+    }
+
+    /// Notes an answer or a refusal, and gives the response the event's ID.
+    pub fn begin(&self, visit: &Visit, response: &mut Response<Body>) -> Audited {
+        let Visit {
+            peer,
+            request,
+            read,
+            ..
+        } = visit;
         let header = |name| {
             request
                 .headers
@@ -82,35 +94,44 @@ impl AuditLog {
         let proxies = header("x-forwarded-for")
             .into_iter()
             .flat_map(|list| list.split(','));
-        let object = [
-            ("resource", &read.plural),
-            ("namespace", &read.namespace),
-            ("name", &read.name),
-            ("apiGroup", &read.group),
-            ("apiVersion", &read.version),
-        ];
-        let object = object.into_iter().filter(|(_, value)| !value.is_empty());
-        let event = json!({
+        let method = request.method.as_str().to_lowercase();
+        let mut event = json!({
             "kind": "Event", "apiVersion": "audit.k8s.io/v1", "level": "Metadata", "auditID": id,
             "requestURI": request.uri.path_and_query().map(|uri| uri.as_str()),
-            "verb": read.verb.as_str(),
-            "user": user,
+            "verb": read.as_ref().map_or(&*method, |read| read.verb.as_str()),
+            "user": visit.user.as_deref().map_or(json!({}), |user| json!(user)),
             "sourceIPs": Vec::from_iter(proxies.map(str::trim).chain([&*address])),
             "userAgent": header(USER_AGENT.as_str()).unwrap_or_default(),
-            "objectRef": Map::from_iter(object.map(|(key, value)| (key.into(), Value::from(&**value)))),
             "responseStatus": {"metadata": {}, "code": response.status().as_u16()},
-            "requestReceivedTimestamp": humantime::format_rfc3339_micros(arrived).to_string(),
-            "annotations": {"authorization.k8s.io/decision": "allow"},
+            "requestReceivedTimestamp": humantime::format_rfc3339_micros(visit.arrived).to_string(),
         });
+        if let Some(read) = read {
+            event["objectRef"] = object_reference(read);
+        }
+        if visit.is_allowed {
+            event["annotations"] = json!({"authorization.k8s.io/decision": "allow"});
+        }
         let audited = Audited {
             log: self.clone(),
             event: event.to_string(),
         };
-        if read.verb == Verb::Watch {
+        if visit.verb() == Verb::Watch && response.status().is_success() {
             audited.log_stage("ResponseStarted");
         }
         audited
     }
+}
+
+fn object_reference(read: &Attributes) -> Value {
+    let members = [
+        ("resource", &read.plural),
+        ("namespace", &read.namespace),
+        ("name", &read.name),
+        ("apiGroup", &read.group),
+        ("apiVersion", &read.version),
+    ];
+    let named = members.into_iter().filter(|(_, value)| !value.is_empty());
+    named.map(|(key, value)| (key, value.as_str())).collect()
 }
 
 impl Audited {
@@ -118,7 +139,7 @@ impl Audited {
         let now = humantime::format_rfc3339_micros(SystemTime::now());
         let members = self.event.strip_suffix('}').expect("it is an object");
         let line = format!("{members},\"stage\":\"{stage}\",\"stageTimestamp\":\"{now}\"}}\n");
-        if self.log.queue.try_send(line).is_err() {
+        if self.log.queue.try_send(Entry::Line(line)).is_err() {
             self.log.lost.inc();
         }
     }
@@ -139,11 +160,17 @@ fn append_to(path: &Path) -> std::io::Result<File> {
 }
 
 /// The file is opened for each write, so that it can be rotated by moving it away.
-fn keep_writing(path: Option<PathBuf>, events: &Receiver<String>, lost: &Counter) {
+fn keep_writing(path: Option<PathBuf>, events: &Receiver<Entry>, lost: &Counter) {
     let mut is_failing = false;
     while let Ok(first) = events.recv() {
         let waiting = events.try_iter().take(MAX_EVENTS_PER_WRITE);
-        let lines = Vec::from_iter(std::iter::once(first).chain(waiting));
+        let (mut lines, mut flushes) = (Vec::new(), Vec::new());
+        for entry in std::iter::once(first).chain(waiting) {
+            match entry {
+                Entry::Line(line) => lines.push(line),
+                Entry::Flush(flushed) => flushes.push(flushed),
+            }
+        }
         let written = match &path {
             Some(path) => {
                 append_to(path).and_then(|mut file| file.write_all(lines.concat().as_bytes()))

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::sync::Arc;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use http::HeaderMap;
@@ -32,7 +33,7 @@ pub struct User {
 
 /// The credential that kube-apiserver would go by.
 pub enum Credential {
-    Certified(User),
+    Certified(Arc<User>),
     /// A bearer token, not yet reviewed.
     Bearer(String),
     /// Only kube-apiserver knows whether it takes anonymous callers, and on which paths.
@@ -49,7 +50,7 @@ impl Credential {
             Certificate::Trusted(der) => User::from_certificate(der).map(Some),
         };
         match (certified, bearer_token(headers)) {
-            (Ok(Some(user)), _) => Ok(Self::Certified(user)),
+            (Ok(Some(user)), _) => Ok(Self::Certified(user.into())),
             (_, Some(token)) => Ok(Self::Bearer(token.to_owned())),
             (Ok(None), None) => Ok(Self::Anonymous),
             (Err(refusal), None) => Err(refusal),

@@ -1,7 +1,7 @@
 //! Chooses the way of each request: from memory, on to kube-apiserver, or refused.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use axum::body::Body;
 use futures::FutureExt;
@@ -23,7 +23,10 @@ use crate::memory::SharedMemory;
 use crate::metrics::{Exporter, Metrics};
 use crate::refusal::Refusal;
 use crate::rights::Rights;
+use crate::visit::Visit;
 use crate::{Memory, Options};
+
+const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A cache's front towards Kubernetes' clients.
 pub struct Gateway {
@@ -134,13 +137,32 @@ impl Gateway {
     /// Answers any request of the Kubernetes API.
     pub async fn respond(&self, peer: &Peer, request: Request<Body>) -> Response<Body> {
         let (request, body) = request.into_parts();
-        let answer = self.try_respond(peer, &request, body).await;
+        let read = Attributes::of(&request);
+        let mut visit = Visit {
+            peer,
+            request: &request,
+            arrived: SystemTime::now(),
+            read: read.as_ref(),
+            user: None,
+            is_allowed: false,
+        };
+        let answer = self.try_respond(&mut visit, body).await;
         answer.unwrap_or_else(|refusal| {
-            let response = Response::from(refusal);
+            let mut response = Response::from(refusal);
             let why = response.status().canonical_reason().unwrap_or_default();
             self.metrics.count_request("refused", why);
+            if let Some(log) = &self.audit {
+                drop(log.begin(&visit, &mut response));
+            }
             response
         })
+    }
+
+    /// Waits for the audit log to be written, before the process ends.
+    pub async fn finish(&self) {
+        if let Some(log) = &self.audit {
+            _ = tokio::time::timeout(FLUSH_PATIENCE, log.flush()).await;
+        }
     }
 
     /// The refusal of a caller who may not see the cache's own metrics and status. As on a cache
@@ -161,22 +183,23 @@ impl Gateway {
 
     async fn try_respond(
         &self,
-        peer: &Peer,
-        request: &Parts,
+        visit: &mut Visit<'_>,
         body: Body,
     ) -> Result<Response<Body>, Refusal> {
+        let (peer, request, verb) = (visit.peer, visit.request, visit.verb());
         let caller = Credential::of(&peer.certificate, &request.headers)?;
-        let read = Attributes::of(request);
-        let outcome = match &read {
+        if let Credential::Certified(user) = &caller {
+            visit.user = Some(user.clone());
+        }
+        let outcome = match visit.read {
             Some(_) if wants_table(request) => Outcome::pass_on("table"),
-            Some(read) => self.try_memory(peer, &caller, request, read).await?,
+            Some(read) => self.try_memory(visit, &caller, read).await?,
             None => Outcome::pass_on("not a plain read"),
         };
         let (why, until) = match outcome {
             Outcome::Answered(response) => return Ok(response),
             Outcome::PassOn { why, until } => (why, until),
         };
-        let verb = read.map_or(Verb::Get, |read| read.verb);
         // A fleet's watches are worth a review, which lets them share connections.
         let is_known_watch =
             verb == Verb::Watch && matches!(self.rights.authenticate(&caller).await, Ok(Some(_)));
@@ -206,36 +229,41 @@ impl Gateway {
 
     async fn try_memory(
         &self,
-        peer: &Peer,
+        visit: &mut Visit<'_>,
         caller: &Credential,
-        request: &Parts,
         read: &Attributes,
     ) -> Result<Outcome, Refusal> {
-        let arrived = SystemTime::now();
+        let (peer, request) = (visit.peer, visit.request);
         // A kind that is known to go to kube-apiserver needs no review.
-        let user = match self.routes.find_now(read) {
-            Some(Route::PassOn { until }) => return self.pass_kind_on(request, until),
-            _ => self.rights.authenticate(caller).await?,
-        };
-        let Some(user) = user else {
+        if let Some(Route::PassOn { until }) = self.routes.find_now(read) {
+            return self.pass_kind_on(request, until);
+        }
+        visit.user = self.rights.authenticate(caller).await?;
+        let Some(user) = &visit.user else {
             return Ok(Outcome::pass_on("not authenticated"));
         };
         let until = match self.routes.find(read).await? {
             Route::Memory { until } => until,
             Route::PassOn { until } => return self.pass_kind_on(request, until),
         };
-        if !self.rights.may_read(&user, read).await? {
+        visit.is_allowed = self.rights.may_read(user, read).await?;
+        if !visit.is_allowed {
             return Ok(Outcome::pass_on("not allowed"));
         }
         let mut response = self.memory.read(peer, &user.name, request).await;
+        // The kind may have been withdrawn while the read waited.
+        if until.is_cancelled() {
+            return self.pass_kind_on(request, None);
+        }
         if !is_final(response.status()) {
             return Ok(Outcome::pass_on("not supported"));
         }
         self.metrics
             .count_request(Way::Memory.as_str(), read.verb.as_str());
-        let audit =
-            |log: &AuditLog| log.begin((peer, request, arrived), &user, read, &mut response);
-        let audited = self.audit.as_ref().map(audit);
+        let audited = self
+            .audit
+            .as_ref()
+            .map(|log| log.begin(visit, &mut response));
         let is_watch = read.verb == Verb::Watch && response.status().is_success();
         Ok(Outcome::Answered(response.map(|body| {
             Body::new(Followed {

@@ -18,6 +18,7 @@ mod options;
 mod protobuf;
 mod refusal;
 mod rights;
+mod visit;
 
 pub use apiservers::ServerReport;
 pub use gateway::{Gateway, Report};

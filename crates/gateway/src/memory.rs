@@ -113,6 +113,9 @@ pub trait State: Send {
     /// if the cache does not remember that far back.
     fn changed_keys(&self, prefix: &str, since: Position) -> Option<Vec<String>>;
 
+    /// No key under the prefix has been written or deleted after this revision.
+    fn last_change(&self, prefix: &str) -> i64;
+
     /// Whether `test` holds for the value of some pod in `namespace` that is bound to `node`.
     fn any_pod(&self, node: &str, namespace: &str, test: &dyn Fn(&[u8]) -> bool) -> bool;
 }

@@ -189,6 +189,15 @@ impl State for Stored {
         )
     }
 
+    fn last_change(&self, prefix: &str) -> i64 {
+        let (view, topic) = (
+            &self.view,
+            Topic::of_range(&KeyRange::prefix(&self.absolute(prefix))),
+        );
+        let last = view.events_on(topic, view.floor, view.revision()).last();
+        last.map_or(view.floor, |event| event.revision).0
+    }
+
     fn any_pod(&self, node: &str, namespace: &str, test: &dyn Fn(&[u8]) -> bool) -> bool {
         let path = format!("/api/v1/namespaces/{namespace}/pods");
         let query = format!("fieldSelector=spec.nodeName={node}");

@@ -114,6 +114,14 @@ impl ApiServers {
         all.filter(|(version, _)| !version.is_empty()).collect()
     }
 
+    /// A number that grows when a server may have restarted.
+    pub fn reconnections(&self) -> u64 {
+        self.servers
+            .iter()
+            .map(|server| server.reconnections.load(Relaxed))
+            .sum()
+    }
+
     /// Keeps checking the servers, and following the files that hold our credentials.
     pub async fn keep_checking(&self) {
         // Each on its own, so that one that hangs does not delay the news of the others.

@@ -1,7 +1,7 @@
 //! One kube-apiserver, and our connections to it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
@@ -48,6 +48,8 @@ pub struct Server {
     pub authority: Authority,
     /// Whether it passed its latest check, and has not failed a connection since.
     pub is_ready: AtomicBool,
+    /// How often our own connections were all gone and a new one was made, as after its restart.
+    pub reconnections: AtomicU64,
     security: Security,
     credentials: Arc<ArcSwap<Credentials>>,
     /// By lane.
@@ -64,6 +66,7 @@ type IdleConnection = (http1::SendRequest<Body>, Instant);
 #[derive(Default)]
 struct Pool {
     connections: Mutex<Vec<Arc<Connection>>>,
+    has_connected: AtomicBool,
     /// Held while dialing, so that a burst of requests opens one connection and not one each. It
     /// holds the latest failure, which those who were waiting for that attempt share.
     dialing: tokio::sync::Mutex<Option<(Instant, String)>>,
@@ -146,6 +149,7 @@ impl Server {
             url: format!("https://{authority}"),
             authority: authority.parse()?,
             is_ready: AtomicBool::new(false),
+            reconnections: AtomicU64::new(0),
             security,
             credentials,
             pools: Default::default(),
@@ -208,7 +212,11 @@ impl Server {
             *failure = Some((Instant::now(), format!("{why:#}")));
             self.is_ready.store(false, Relaxed);
         })?;
-        pool.connections.lock().push(connection.clone());
+        let mut connections = pool.connections.lock();
+        if lane == Lane::Own && connections.is_empty() && pool.has_connected.swap(true, Relaxed) {
+            self.reconnections.fetch_add(1, Relaxed);
+        }
+        connections.push(connection.clone());
         Ok(connection)
     }
 

@@ -3,18 +3,16 @@
 //! The cache is asked as a client would ask, so that what is compared is what would be sent.
 
 use anyhow::{Context, anyhow};
+use http::Request;
 use http::header::ACCEPT;
-use http::{Request, StatusCode};
 use http_body_util::BodyExt;
-use serde::Deserialize;
 use serde_json::Value;
-use serde_json::value::RawValue;
 use tidemark_net::{Caller, Peer};
 
+use super::page::Page;
 use super::reason::Reason;
 use crate::apiservers::{Answer, JSON, Query, Server};
 use crate::memory::current_state;
-use crate::protobuf::{fields, text, unwrap_envelope};
 use crate::{Kind, Memory};
 
 const PROTOBUF: &str = "application/vnd.kubernetes.protobuf";
@@ -73,8 +71,8 @@ impl Comparison<'_> {
         };
         let list = format!("{}?limit={limit}", self.kind.list_path(None));
         let before = self.memory.store_revision().await?;
-        let mut theirs = self.theirs(&list, format).await?;
-        let revision = Page::parse(&theirs)?.revision;
+        let mut theirs = Page::read(self.theirs(&list, format).await?).await?;
+        let revision = theirs.revision;
         // A consistent list bears its etcd's current revision. This also holds for an empty kind.
         if !(before..=self.memory.store_revision().await?).contains(&revision) {
             return Err(Failure::Found(Reason::Elsewhere));
@@ -88,22 +86,34 @@ impl Comparison<'_> {
         {
             return Err(Failure::Found(Reason::Elsewhere));
         }
-        let at_revision = format!("{list}&resourceVersion={revision}&resourceVersionMatch=Exact");
-        let mut ours = self.ours(&at_revision, format).await?;
+        // All of our side first, since a long comparison would outlast the cache's window.
+        let mut path = Some(format!(
+            "{list}&resourceVersion={revision}&resourceVersionMatch=Exact"
+        ));
+        let mut ours = Vec::new();
+        while let Some(next) = path {
+            let page = Page::read(self.ours(&next, format).await?).await?;
+            ours.extend(page.items.iter().map(|item| item.digest));
+            path = page.next_path(&list).filter(|_| extent == Extent::Whole);
+        }
+        let mut ours = ours.into_iter();
         loop {
-            let (our_page, their_page) = (Page::parse(&ours)?, Page::parse(&theirs)?);
-            our_page.require_equal(&their_page)?;
-            if extent == Extent::Sample || their_page.next.is_empty() {
-                return Ok(());
+            if let Some(item) = theirs
+                .items
+                .iter()
+                .find(|item| ours.next() != Some(item.digest))
+            {
+                return Err(Failure::Found(Reason::Differs(item.name.clone())));
             }
-            let [our_next, their_next] = [our_page.next, their_page.next].map(|token| {
-                let token: String = form_urlencoded::byte_serialize(token.as_bytes()).collect();
-                format!("{list}&continue={token}")
-            });
-            (ours, theirs) = tokio::try_join!(
-                self.ours(&our_next, format),
-                self.theirs(&their_next, format)
-            )?;
+            match theirs.next_path(&list).filter(|_| extent == Extent::Whole) {
+                Some(next) => theirs = Page::read(self.theirs(&next, format).await?).await?,
+                None if ours.len() == 0 => return Ok(()),
+                None => {
+                    return Err(Failure::Found(Reason::Differs(
+                        "the end of the list".into(),
+                    )));
+                }
+            }
         }
     }
 
@@ -125,7 +135,8 @@ impl Comparison<'_> {
 
     async fn theirs(&self, path: &str, format: &str) -> Result<Answer, Failure> {
         let answer = self.server.ask(Query::get(path, format)).await?;
-        sort_out(answer, Reason::Unlistable)
+        // Its 500 may only mean that etcd is electing a leader.
+        sort_out(answer, &[400, 403, 405, 406], Reason::Unlistable)
     }
 
     async fn ours(&self, path: &str, format: &str) -> Result<Answer, Failure> {
@@ -142,93 +153,23 @@ impl Comparison<'_> {
             .await
             .context("the cache broke off")?;
         let body = body.to_bytes();
-        sort_out(Answer { status, body }, Reason::Unreadable)
+        sort_out(
+            Answer { status, body },
+            &[400, 406, 500],
+            Reason::Unreadable,
+        )
     }
 }
 
 /// Tells a lasting failure from one that says nothing about the kind.
-fn sort_out(answer: Answer, lasting: fn(String) -> Reason) -> Result<Answer, Failure> {
-    match answer.status {
-        StatusCode::OK => Ok(answer),
-        StatusCode::BAD_REQUEST
-        | StatusCode::FORBIDDEN
-        | StatusCode::METHOD_NOT_ALLOWED
-        | StatusCode::NOT_ACCEPTABLE
-        | StatusCode::INTERNAL_SERVER_ERROR => Err(Failure::Found(lasting(answer.complaint()))),
+fn sort_out(
+    answer: Answer,
+    lasting_codes: &[u16],
+    finding: fn(String) -> Reason,
+) -> Result<Answer, Failure> {
+    match answer.status.as_u16() {
+        200 => Ok(answer),
+        code if lasting_codes.contains(&code) => Err(Failure::Found(finding(answer.complaint()))),
         _ => Err(anyhow!(answer.complaint()).into()),
-    }
-}
-
-/// One page of a list, in either format.
-struct Page<'a> {
-    revision: i64,
-    /// The continue token. Empty on the last page.
-    next: String,
-    items: Vec<&'a [u8]>,
-}
-
-impl<'a> Page<'a> {
-    fn parse(answer: &'a Answer) -> anyhow::Result<Self> {
-        #[derive(Deserialize)]
-        struct List<'a> {
-            metadata: Value,
-            #[serde(borrow)]
-            items: Option<Vec<&'a RawValue>>,
-        }
-        if let Some(list) = unwrap_envelope(&answer.body) {
-            return Ok(Self {
-                revision: text(list, &[1, 2]).parse()?,
-                next: text(list, &[1, 3]),
-                items: fields(list, 2).collect(),
-            });
-        }
-        let List { metadata, items } = serde_json::from_slice(&answer.body)?;
-        let member = |name| metadata[name].as_str().unwrap_or_default();
-        Ok(Self {
-            revision: member("resourceVersion").parse()?,
-            next: member("continue").to_owned(),
-            items: (items
-                .into_iter()
-                .flatten()
-                .map(|item| item.get().as_bytes()))
-            .collect(),
-        })
-    }
-
-    fn require_equal(&self, theirs: &Self) -> Result<(), Failure> {
-        // The list states its items' type, which kube-apiserver does not repeat for built-in kinds.
-        let as_json = |item| {
-            let mut object = serde_json::from_slice::<serde_json::Map<_, _>>(item).ok()?;
-            object.retain(|member, _| member != "kind" && member != "apiVersion");
-            Some(Value::Object(object))
-        };
-        let is_same = |ours, theirs| {
-            ours == theirs || as_json(ours).is_some_and(|ours| Some(ours) == as_json(theirs))
-        };
-        let same = self.items.iter().zip(&theirs.items);
-        let same = same
-            .take_while(|(ours, theirs)| is_same(**ours, **theirs))
-            .count();
-        let Some(&item) = theirs.items.get(same).or(self.items.get(same)) else {
-            return match self.next.is_empty() == theirs.next.is_empty() {
-                true => Ok(()),
-                false => Err(Failure::Found(Reason::Differs(
-                    "the end of the list".into(),
-                ))),
-            };
-        };
-        let [namespace, name] = match as_json(item) {
-            Some(object) => ["namespace", "name"].map(|part| {
-                object["metadata"][part]
-                    .as_str()
-                    .unwrap_or_default()
-                    .to_owned()
-            }),
-            None => [text(item, &[1, 3]), text(item, &[1, 1])],
-        };
-        let object = format!("{namespace}/{name}")
-            .trim_start_matches('/')
-            .to_owned();
-        Err(Failure::Found(Reason::Differs(object)))
     }
 }

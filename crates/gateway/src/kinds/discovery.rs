@@ -61,6 +61,11 @@ fn obstacle(kind: &Kind, document: &Value) -> Option<Reason> {
     let Some(resource) = resources.find(|resource| resource["name"] == kind.plural) else {
         return Some(Reason::NotServed);
     };
+    // Every kubelet watches these, and most clusters have none. The first that is stored as beta
+    // fails the reads that select it and the next comparison, which passes the kind on.
+    if kind.resource() == "podcertificaterequests.certificates.k8s.io" {
+        return None;
+    }
     let mut readable = kind.equivalent_versions.iter().chain([&kind.version]);
     if !readable
         .any(|version| resource["storageVersionHash"] == storage_version_hash(kind, version))

@@ -7,6 +7,7 @@ mod compare;
 mod definitions;
 mod discovery;
 mod ledger;
+mod page;
 mod prover;
 mod reason;
 mod routes;
@@ -243,7 +244,7 @@ impl Surveyor {
             return;
         }
         let earlier = self.running.remove(&resource);
-        let follows_change = earlier.is_some();
+        let is_first = !routes.has_been_decided(&resource);
         if let Some(earlier) = earlier {
             // It must have stopped, or it could still announce what it had found.
             if let Some(prover) = earlier.prover {
@@ -261,7 +262,7 @@ impl Surveyor {
                 candidate: plan.candidate.clone(),
                 releases: releases.to_owned(),
             };
-            AbortOnDropHandle::new(tokio::spawn(prover.run(follows_change)))
+            AbortOnDropHandle::new(tokio::spawn(prover.run(is_first)))
         });
         let releases = releases.to_owned();
         self.running.insert(

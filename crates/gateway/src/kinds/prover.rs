@@ -1,11 +1,10 @@
 //! Shows one kind to be equal to kube-apiserver's, and keeps checking that it still is.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::compare::{Comparison, Extent, Failure};
 use super::reason::Reason;
@@ -18,6 +17,8 @@ use crate::memory::current_state;
 const DEFINITION_SETTLING: Duration = Duration::from_secs(2);
 /// How long reads are held for a comparison that follows a change, before they are passed on.
 const HOLD_AFTER_CHANGE: Duration = Duration::from_secs(4);
+/// The same for the first comparison, counted from the fill. One that never ends must not shut clients out.
+const HOLD_AT_START: Duration = Duration::from_secs(60);
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 const LAST_RETRY: Duration = Duration::from_secs(2);
 /// A kind that differs becomes equal when its objects are written again, so it is tried again.
@@ -25,7 +26,12 @@ const FIRST_RETRIAL: Duration = Duration::from_secs(5);
 const LAST_RETRIAL: Duration = Duration::from_secs(600);
 /// One newly written object of the kind is compared this often.
 const SPOT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// A feature gate can change defaults with no new release, which only a full comparison finds.
+/// A feature gate can change defaults with no new release, and a restore can bring back old objects.
+/// So every object is compared again, while the kind is served, this long after either may have happened.
+const FULL_CHECK_AFTER_RESTART: Duration = Duration::from_secs(10);
+/// The same for whatever happened while the cache was down. The fleet has settled by then.
+const FULL_CHECK_AFTER_OWN_START: Duration = Duration::from_secs(60);
+/// For restarts that a balancer in front of kube-apiserver hides from us.
 const FULL_CHECK_INTERVAL: Duration = Duration::from_secs(3600);
 
 pub struct Prover {
@@ -36,37 +42,69 @@ pub struct Prover {
 }
 
 impl Prover {
-    /// `follows_change` is false when the kind is new to this process. Its reads are then held for
-    /// as long as it takes, since they may be a whole fleet's.
-    pub async fn run(self, follows_change: bool) {
-        let (kind, routes) = (&self.candidate.kind, &self.shared.routes);
-        let mut proving = pin!(self.first_proof());
-        let mut outcome = match timeout(HOLD_AFTER_CHANGE, &mut proving).await {
-            Ok(outcome) => outcome,
-            Err(_) => {
-                if follows_change {
-                    routes.set(kind, Reason::ComparingAgain);
-                }
-                proving.await
-            }
+    /// `is_first` says that this process has never given the kind a way. Its reads are then held
+    /// much longer, since they may be a whole fleet's.
+    pub async fn run(self, is_first: bool) {
+        let Shared {
+            routes,
+            ledger,
+            memory,
+            ..
+        } = &*self.shared;
+        let Candidate { kind, definition } = &self.candidate;
+        let resource = kind.resource();
+        let extent = match ledger.has(&resource, &self.conditions()).await {
+            true => Extent::Sample,
+            false => Extent::Whole,
         };
-        let mut pause = FIRST_RETRIAL;
+        let is_redefined = extent == Extent::Whole
+            && definition
+                .as_ref()
+                .is_some_and(|stamp| stamp.generation > 1);
+        let proving = async {
+            if is_redefined {
+                sleep(DEFINITION_SETTLING).await;
+            }
+            self.prove(extent).await
+        };
+        let holding = async {
+            current_state(&**memory).await;
+            sleep(if is_first {
+                HOLD_AT_START
+            } else {
+                HOLD_AFTER_CHANGE
+            })
+            .await;
+            routes.set(kind, Reason::StillComparing);
+            std::future::pending().await
+        };
+        let mut outcome = tokio::select! {
+            outcome = proving => outcome,
+            never = holding => never,
+        };
+        let mut next_full_check = match extent {
+            Extent::Sample => FULL_CHECK_AFTER_OWN_START,
+            Extent::Whole => FULL_CHECK_INTERVAL,
+        };
+        let (mut past_may_differ, mut pause) = (is_redefined, FIRST_RETRIAL);
         loop {
             let finding = match outcome {
                 Ok(()) => {
+                    if past_may_differ {
+                        let last_change = current_state(&**memory).await.last_change(&kind.prefix);
+                        routes.pass_on_reads_before(&resource, last_change);
+                    }
                     routes.set(kind, Reason::Equal(self.releases.clone()));
-                    self.shared
-                        .ledger
-                        .record(&kind.resource(), Some(&self.conditions()))
-                        .await;
-                    self.patrol().await
+                    ledger.record(&resource, Some(&self.conditions())).await;
+                    self.patrol(next_full_check).await
                 }
                 Err(finding) => finding,
             };
             routes.set(kind, finding);
-            self.shared.ledger.record(&kind.resource(), None).await;
+            ledger.record(&resource, None).await;
             sleep(pause).await;
             pause = LAST_RETRIAL.min(pause * 2);
+            (past_may_differ, next_full_check) = (true, FULL_CHECK_INTERVAL);
             outcome = self.prove(Extent::Whole).await;
         }
     }
@@ -78,25 +116,6 @@ impl Prover {
             Some(stamp) => format!("{releases} {version} {} {}", stamp.uid, stamp.generation),
             None => format!("{releases} {version}"),
         }
-    }
-
-    async fn first_proof(&self) -> Result<(), Reason> {
-        let Candidate { kind, definition } = &self.candidate;
-        if self
-            .shared
-            .ledger
-            .has(&kind.resource(), &self.conditions())
-            .await
-        {
-            return self.prove(Extent::Sample).await;
-        }
-        if definition
-            .as_ref()
-            .is_some_and(|stamp| stamp.generation > 1)
-        {
-            sleep(DEFINITION_SETTLING).await;
-        }
-        self.prove(Extent::Whole).await
     }
 
     /// Compares with each release until that is decided.
@@ -133,38 +152,41 @@ impl Prover {
     }
 
     /// Returns once the kind is found to differ.
-    async fn patrol(&self) -> Reason {
-        let mut since = current_state(&*self.shared.memory).await.position();
+    async fn patrol(&self, first_full_check: Duration) -> Reason {
+        let Shared {
+            servers, memory, ..
+        } = &*self.shared;
         // At random, so that neither the kinds nor the caches act in step.
-        let jittered = |interval: Duration| interval.mul_f64(rand::random_range(0.5..1.5));
-        let mut full_check = Instant::now() + jittered(FULL_CHECK_INTERVAL);
+        let after =
+            |interval: Duration| Instant::now() + interval.mul_f64(rand::random_range(0.5..1.5));
+        let mut since = current_state(&**memory).await.position();
+        let (mut full_check, mut reconnections) =
+            (after(first_full_check), servers.reconnections());
         loop {
-            sleep(jittered(SPOT_CHECK_INTERVAL)).await;
+            sleep_until(after(SPOT_CHECK_INTERVAL)).await;
+            let state = current_state(&**memory).await;
+            let earlier = std::mem::replace(&mut since, state.position());
+            let mut written = state
+                .changed_keys(&self.candidate.kind.prefix, earlier)
+                .unwrap_or_default();
+            written.retain(|key| state.revision_of(key).is_some());
+            drop(state);
+
+            let is_restored = since.history != earlier.history || since.revision < earlier.revision;
+            let is_restarted =
+                std::mem::replace(&mut reconnections, servers.reconnections()) != reconnections;
+            if is_restored || is_restarted {
+                full_check = full_check.min(after(FULL_CHECK_AFTER_RESTART));
+            }
             if Instant::now() >= full_check {
                 if let Err(reason) = self.prove(Extent::Whole).await {
                     return reason;
                 }
-                full_check = Instant::now() + jittered(FULL_CHECK_INTERVAL);
-            }
-            let Some(state) = self.shared.memory.state() else {
-                continue;
-            };
-            let mut written = state
-                .changed_keys(&self.candidate.kind.prefix, since)
-                .unwrap_or_default();
-            since = state.position();
-            written.retain(|key| state.revision_of(key).is_some());
-            drop(state);
-            let Some(key) = written.get(rand::random_range(0..written.len().max(1))) else {
-                continue;
-            };
-            let server = self
-                .shared
-                .servers
-                .in_turn()
-                .next()
-                .expect("there is a server");
-            if let Err(Failure::Found(reason)) = self.against(server).object(key).await {
+                full_check = after(FULL_CHECK_INTERVAL);
+            } else if let Some(key) = written.get(rand::random_range(0..written.len().max(1)))
+                && let Some(server) = servers.in_turn().next()
+                && let Err(Failure::Found(reason)) = self.against(server).object(key).await
+            {
                 return reason;
             }
         }

@@ -9,8 +9,8 @@ pub enum Reason {
     /// Shown equal to what these releases of kube-apiserver serve.
     Equal(String),
     Comparing,
-    /// After a change of release or definition, if that takes too long to hold reads for.
-    ComparingAgain,
+    /// The comparison takes too long to hold reads for.
+    StillComparing,
     /// The cache knows the kind, and this kube-apiserver does not have it.
     NotServed,
     /// The cache has no definition of it.
@@ -49,7 +49,7 @@ impl Reason {
     pub fn label(&self) -> &'static str {
         match self {
             Self::Equal(_) => "equal",
-            Self::Comparing | Self::ComparingAgain => "comparing",
+            Self::Comparing | Self::StillComparing => "comparing",
             Self::NotServed => "not-served",
             Self::Unknown => "unknown",
             Self::Converted => "converted",
@@ -67,7 +67,7 @@ impl fmt::Display for Reason {
         match self {
             Self::Equal(releases) => write!(out, "the same as from kube-apiserver {releases}"),
             Self::Comparing => write!(out, "not yet compared with kube-apiserver"),
-            Self::ComparingAgain => write!(out, "being compared again after a change"),
+            Self::StillComparing => write!(out, "still being compared with kube-apiserver"),
             Self::NotServed => write!(out, "kube-apiserver does not serve it"),
             Self::Unknown => write!(out, "aggregated, or not a kind that this Tidemark knows"),
             Self::Converted => write!(

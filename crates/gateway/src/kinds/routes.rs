@@ -73,6 +73,9 @@ struct Entry {
     reason: Reason,
     /// For a custom kind, the newest revision of its definition that has been taken into account.
     definition_revision: Option<i64>,
+    /// What was stored before this revision has not been shown equal, and may not be.
+    floor: i64,
+    has_been_decided: bool,
     served: CancellationToken,
     passed_on: CancellationToken,
 }
@@ -164,6 +167,7 @@ impl Routes {
         match entry.reason.way() {
             Way::Held => None,
             Way::Memory if entry.definition_revision.is_some_and(is_outdated) => None,
+            Way::Memory if read.past_revision.is_some_and(|past| past < entry.floor) => NEVER_OURS,
             Way::Memory => Some(Route::Memory {
                 until: entry.served.clone(),
             }),
@@ -186,6 +190,8 @@ impl Routes {
                 namespaced: false,
                 reason: Reason::Comparing,
                 definition_revision: None,
+                floor: 0,
+                has_been_decided: false,
                 served: CancellationToken::new(),
                 passed_on: CancellationToken::new(),
             }))
@@ -198,15 +204,27 @@ impl Routes {
             match reason.way() {
                 Way::Memory => std::mem::take(&mut entry.passed_on).cancel(),
                 // Until a comparison fails, open watches stay: their events are newly written.
-                Way::PassedOn if reason != Reason::ComparingAgain => {
+                Way::PassedOn if reason != Reason::StillComparing => {
                     std::mem::take(&mut entry.served).cancel();
                 }
                 _ => {}
             }
             entry.version.clone_from(&kind.version);
             entry.namespaced = kind.namespaced;
+            entry.has_been_decided |= reason.way() != Way::Held;
             entry.reason = reason;
         });
+    }
+
+    pub(super) fn has_been_decided(&self, resource: &str) -> bool {
+        self.entry(resource)
+            .is_some_and(|entry| entry.borrow().has_been_decided)
+    }
+
+    pub(super) fn pass_on_reads_before(&self, resource: &str, revision: i64) {
+        if let Some(entry) = self.entry(resource) {
+            entry.send_modify(|entry| entry.floor = revision);
+        }
     }
 
     pub(super) fn note_definition(&self, resource: &str, revision: i64) {

@@ -56,7 +56,7 @@ impl Rights {
     /// Who is calling, unless only kube-apiserver can tell.
     pub async fn authenticate(&self, caller: &Credential) -> Result<Option<Arc<User>>, Refusal> {
         match caller {
-            Credential::Certified(user) => Ok(Some(Arc::new(user.clone()))),
+            Credential::Certified(user) => Ok(Some(user.clone())),
             Credential::Bearer(token) => Box::pin(self.reviews.holder(token)).await,
             Credential::Anonymous => Ok(None),
         }

@@ -157,3 +157,137 @@ fn rule_allows(rule: &[u8], read: &Attributes) -> bool {
         && lists(RULE_RESOURCES, &read.plural)
         && (is_for_any_name || contains(rule, &[RULE_NAMES], &read.name))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::attributes::tests::of;
+    use crate::protobuf::{envelope, nest};
+
+    /// Every write so far, of which the first `forgotten` have left the window. No value is a deletion.
+    struct Log {
+        writes: Vec<(&'static str, Option<Vec<u8>>)>,
+        forgotten: usize,
+    }
+
+    impl State for Log {
+        fn position(&self) -> Position {
+            Position {
+                history: 1,
+                revision: self.writes.len() as i64,
+            }
+        }
+
+        fn value(&self, key: &str) -> Option<Vec<u8>> {
+            self.writes
+                .iter()
+                .rfind(|(written, _)| *written == key)?
+                .1
+                .clone()
+        }
+
+        fn keys(&self, prefix: &str) -> Vec<String> {
+            let keys = self.writes.iter().map(|(key, _)| key.to_string());
+            keys.filter(|key| key.starts_with(prefix) && self.value(key).is_some())
+                .collect()
+        }
+
+        fn changed_keys(&self, prefix: &str, since: Position) -> Option<Vec<String>> {
+            let after = since.revision as usize;
+            let keys = self.writes[after..].iter().map(|(key, _)| key.to_string());
+            (after >= self.forgotten).then(|| keys.filter(|key| key.starts_with(prefix)).collect())
+        }
+
+        fn revision_of(&self, _: &str) -> Option<i64> {
+            unreachable!("RBAC has no use for revisions")
+        }
+
+        fn last_change(&self, _: &str) -> i64 {
+            unreachable!("RBAC has no use for revisions")
+        }
+
+        fn any_pod(&self, _: &str, _: &str, _: &dyn Fn(&[u8]) -> bool) -> bool {
+            unreachable!("RBAC has no use for pods")
+        }
+    }
+
+    /// A role that may list the secret `tls`, bound in the namespace `a` to its account `robot`.
+    fn granted() -> Log {
+        let rule = [
+            (RULE_VERBS, "list"),
+            (RULE_GROUPS, "*"),
+            (RULE_RESOURCES, "secrets"),
+            (RULE_NAMES, "tls"),
+        ];
+        let role = nest(
+            &[RULES],
+            rule.map(|(field, text)| nest(&[field], text)).concat(),
+        );
+        let subject = [
+            nest(SUBJECT_KIND, "ServiceAccount"),
+            nest(SUBJECT_NAME, "robot"),
+        ]
+        .concat();
+        let reference = [
+            nest(&ROLE_KIND[1..], "ClusterRole"),
+            nest(&ROLE_NAME[1..], "reader"),
+        ]
+        .concat();
+        let binding = [nest(&[SUBJECTS], subject), nest(&ROLE_KIND[..1], reference)];
+        let writes = vec![
+            ("clusterroles/reader", Some(envelope(&[role]))),
+            ("rolebindings/a/b", Some(envelope(&binding))),
+        ];
+        Log {
+            writes,
+            forgotten: 0,
+        }
+    }
+
+    const ROBOT: &str = "system:serviceaccount:a:robot";
+    const TLS: &str = "/api/v1/namespaces/a/secrets?fieldSelector=metadata.name=tls";
+
+    fn allows(bindings: &mut Bindings, log: &Log, name: &str, uri: &str) -> bool {
+        let user = User {
+            name: name.into(),
+            ..User::default()
+        };
+        bindings.catch_up(log);
+        bindings.allows(log, &user, &of(uri).unwrap())
+    }
+
+    #[test]
+    fn a_binding_grants_its_subject_its_rules_in_its_namespace_and_no_more() {
+        let (mut bindings, log) = (Bindings::default(), granted());
+        assert!(allows(&mut bindings, &log, ROBOT, TLS));
+        for (name, uri) in [
+            ("robot", TLS),
+            ("system:serviceaccount:b:robot", TLS),
+            (ROBOT, "/api/v1/namespaces/a/secrets"),
+            (ROBOT, "/api/v1/namespaces/a/secrets/tls"),
+            (
+                ROBOT,
+                "/api/v1/namespaces/b/secrets?fieldSelector=metadata.name=tls",
+            ),
+            (ROBOT, "/api/v1/secrets?fieldSelector=metadata.name=tls"),
+        ] {
+            assert!(!allows(&mut bindings, &log, name, uri), "{name} {uri}");
+        }
+    }
+
+    #[test]
+    fn a_deleted_role_or_binding_grants_nothing_even_if_the_deletion_has_left_the_window() {
+        for key in ["clusterroles/reader", "rolebindings/a/b"] {
+            for forgotten in [0, 3] {
+                let (mut bindings, mut log) = (Bindings::default(), granted());
+                assert!(allows(&mut bindings, &log, ROBOT, TLS));
+                log.writes.push((key, None));
+                log.forgotten = forgotten;
+                assert!(
+                    !allows(&mut bindings, &log, ROBOT, TLS),
+                    "{key} {forgotten}"
+                );
+            }
+        }
+    }
+}

@@ -8,13 +8,14 @@ use tidemark_gateway::{Gateway, Way};
 use tokio::time::timeout;
 
 use crate::apiserver::PODS;
+use crate::memory::{REVISION, pods};
 use crate::world::{World, eventually, get, source};
 
 const FULL_COMPARISON: &str = "/api/v1/pods?limit=500";
 
 fn verdict(gateway: &Gateway) -> (Way, String) {
-    let pods = gateway.report().kinds.remove(0);
-    (pods.way, pods.explanation)
+    let kind = gateway.report().kinds.remove(0);
+    (kind.way, kind.explanation)
 }
 
 #[tokio::test]
@@ -37,8 +38,8 @@ async fn a_read_is_held_while_the_cache_fills_and_never_passed_on() {
 #[tokio::test]
 async fn one_object_that_differs_on_a_later_page_is_named_and_its_kind_is_passed_on() {
     let world = World::new(1);
-    world.memory.0.lock().pods = crate::memory::pods(600);
-    world.script.lock().pods = crate::memory::pods(600);
+    world.memory.0.lock().pods = pods(600);
+    world.script.lock().pods = pods(600);
     world.script.lock().pods[555]["spec"] = "a new default".into();
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
     let (way, why) = verdict(&gateway);
@@ -101,6 +102,11 @@ async fn a_new_release_with_a_new_default_ends_the_watches_until_the_objects_are
         verdict(&gateway).0 == Way::Memory
     })
     .await;
+    // The objects that differed are still in the window.
+    for (revision, expected) in [(REVISION - 1, &*world.servers[0].url), (REVISION, "memory")] {
+        let list = format!("{PODS}?resourceVersion={revision}&resourceVersionMatch=Exact");
+        assert_eq!(source(&get(&gateway, &ann, &list, &[]).await), expected);
+    }
 }
 
 #[tokio::test]

@@ -125,6 +125,10 @@ impl State for Contents {
         )
     }
 
+    fn last_change(&self, _: &str) -> i64 {
+        REVISION
+    }
+
     fn any_pod(&self, _: &str, _: &str, _: &dyn Fn(&[u8]) -> bool) -> bool {
         false
     }

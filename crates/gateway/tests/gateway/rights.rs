@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde_json::Value;
+use tidemark_net::Certificate;
 
 use crate::apiserver::{PODS, REVIEWS};
 use crate::world::{World, eventually, get, source, uncertified};
@@ -95,4 +96,18 @@ async fn what_memory_answers_is_audited_at_each_stage() {
         assert_eq!(event["user"]["username"], "ann");
         assert_eq!(event["objectRef"]["namespace"], "a");
     }
+}
+
+#[tokio::test]
+async fn a_refusal_that_kube_apiserver_never_sees_is_audited() {
+    let mut world = World::new(1);
+    let path = world.directory.path().join("audit.log");
+    world.options.audit_log_path = Some(path.clone());
+    let (gateway, mut stranger) = (world.start(), uncertified());
+    stranger.certificate = Certificate::Untrusted("it has expired".into());
+    assert_eq!(source(&get(&gateway, &stranger, PODS, &[]).await), "401");
+    gateway.finish().await;
+    let event: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+    assert_eq!(event["responseStatus"]["code"], 401);
+    assert_eq!(event["verb"], "list");
 }

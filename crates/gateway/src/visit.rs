@@ -1,0 +1,29 @@
+//! One request, and what has been learnt about it so far.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use http::request::Parts;
+use tidemark_net::Peer;
+
+use crate::attributes::{Attributes, Verb};
+use crate::caller::User;
+
+pub struct Visit<'a> {
+    pub peer: &'a Peer,
+    pub request: &'a Parts,
+    pub arrived: SystemTime,
+    /// What it asks for, if it is a read that memory might answer.
+    pub read: Option<&'a Attributes>,
+    /// Who is calling, once that is known.
+    pub user: Option<Arc<User>>,
+    /// Whether the user is known to be allowed the read.
+    pub is_allowed: bool,
+}
+
+impl Visit<'_> {
+    /// Whatever is not a list or a watch counts as a get.
+    pub fn verb(&self) -> Verb {
+        self.read.map_or(Verb::Get, |read| read.verb)
+    }
+}
