@@ -55,7 +55,7 @@ what a list in the stored encoding does. With no conversion to do, adding up the
 Go drops unknown fields silently. We may not, since the client may be newer than our table. A list finds out before its first
 byte, and answers in the stored encoding if the client takes it. A watch has already named its encoding. Ending it with a 500
 would make a list-then-watch informer list again on every such event, for ever. So it ends with a 429, after which client-go
-resumes, and the collection counts the unconvertible objects in memory: while there is one, new watches begin in the other encoding.
+resumes, and the collection remembers that object weakly: while it is in memory, new watches begin in the other encoding.
 
 ## What the checks found
 

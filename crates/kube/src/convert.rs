@@ -3,8 +3,9 @@
 //! A twin is made when a client first needs it and lives as long as that version of the object.
 //! It is a value like any stored one: packed, with a layout, and with no revision of its own.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
+use parking_lot::Mutex;
 use tidemark_history::{Base, Revision, Value, ValueRef};
 
 use crate::collection::Collection;
@@ -19,7 +20,8 @@ use crate::render::{Stored, write_json};
 #[derive(Debug, Default)]
 pub(crate) struct Conversions(OnceLock<Box<[Attempt; 2]>>);
 
-type Attempt = OnceLock<Result<Twin, Failure>>;
+/// A twin, or why there can be none.
+type Attempt = OnceLock<Result<Twin, Arc<String>>>;
 
 /// What a collection's conversions share, for each encoding that they produce.
 #[derive(Debug, Default)]
@@ -29,8 +31,8 @@ pub(crate) struct Converter([Target; 2]);
 struct Target {
     /// What twins are packed against, for metadata and for whole objects: the first one made.
     bases: [OnceLock<Base>; 2],
-    /// Each [`Failure`] holds a clone, so this counts the objects in memory that did not convert.
-    failures: Arc<()>,
+    /// The failure that a reader met last. It is gone once its object has left memory.
+    last_failure: Mutex<Weak<String>>,
 }
 
 #[derive(Debug)]
@@ -39,16 +41,10 @@ pub(crate) struct Twin {
     pub layout: Layout,
 }
 
-#[derive(Debug)]
-struct Failure {
-    why: String,
-    _counted: Arc<()>,
-}
-
 impl Converter {
-    /// Whether an object that is still in memory has been found not to convert to `encoding`.
+    /// Whether the last object that did not convert to `encoding` is still in memory.
     pub fn has_failed(&self, encoding: Encoding) -> bool {
-        Arc::strong_count(&self.0[encoding as usize].failures) > 1
+        self.0[encoding as usize].last_failure.lock().strong_count() > 0
     }
 }
 
@@ -80,14 +76,15 @@ impl Object {
                 }
                 Ok(twin)
             }
-            Err(mismatch) => Err(Failure {
-                why: mismatch.to_string(),
-                _counted: target.failures.clone(),
-            }),
+            Err(mismatch) => Err(mismatch.to_string().into()),
         };
         let twin =
             self.conversions.0.get_or_init(Box::default)[usize::from(is_whole)].get_or_init(make);
-        twin.as_ref().map_err(|failure| failure.why.as_str())
+        // Noted at every meeting, since the object may have been converted under an earlier catalog.
+        twin.as_ref().map_err(|why| {
+            *target.last_failure.lock() = Arc::downgrade(why);
+            why.as_str()
+        })
     }
 }
 

@@ -12,7 +12,16 @@ impl Collection {
         const VERSION: u32 = 1;
         let bare = decode(self, b"{}");
         let default = bare.owner(self, b"").unwrap_or_default().escape_ascii();
-        let (field, prefix) = (self.owner_field().unwrap_or_default(), &self.prefix);
+        let field = match self.owner {
+            // What counts is where the field lies, which its name need not say.
+            Some(FieldId::Declared(position)) => {
+                let own = &self.fields[position];
+                let fallback = own.fallback.map(|other| &*self.fields[other].path);
+                Vec::from_iter([&*own.path].into_iter().chain(fallback)).join(",")
+            }
+            _ => self.owner_field().unwrap_or_default().into(),
+        };
+        let prefix = &self.prefix;
         let (api_version, kind) = (&self.api_version, &self.kind);
         format!("{VERSION} {api_version} {kind} {field}={default} {prefix}")
     }

@@ -311,3 +311,20 @@ fn discovery_leads_a_client_to_every_collection() {
         json!(["th"])
     );
 }
+
+#[test]
+fn an_owner_that_is_read_from_elsewhere_has_another_definition() {
+    let definition = |more: &str| {
+        let catalog = catalog(&format!(
+            "[[collection]]\nplural = 'pods'\nowner = 'spec.nodeName'\n{more}"
+        ));
+        catalog.find("", "v1", "pods").unwrap().owner_definition()
+    };
+    assert_eq!(definition(""), pods().owner_definition());
+    for more in [
+        "paths = { 'spec.nodeName' = 'spec.hostname' }",
+        "fallbacks = { 'spec.nodeName' = 'status.nominatedNodeName' }",
+    ] {
+        assert_ne!(definition(more), pods().owner_definition(), "{more}");
+    }
+}

@@ -148,6 +148,15 @@ fn watches_begin_in_the_second_choice_while_an_object_is_known_not_to_convert() 
         revision: Revision(7),
     };
 
+    // The object outlives the catalog under which it first failed.
+    let earlier = Catalog::new("/registry/", "").unwrap();
+    assert!(
+        read_from(&earlier, "/api/v1/pods", both)
+            .renderer()
+            .prepare(stored)
+            .is_err()
+    );
+
     assert_eq!(encoding(both), Encoding::Protobuf);
     assert!(renderer(both).prepare(stored).is_err());
     assert_eq!(
