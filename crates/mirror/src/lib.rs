@@ -16,6 +16,7 @@ mod redecode;
 pub mod selection;
 mod settings;
 mod subset;
+mod throttle;
 pub mod ticks;
 mod timing;
 mod trimmed;

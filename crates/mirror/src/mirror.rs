@@ -18,6 +18,7 @@ use crate::barrier::{Barrier, Holding, Probed, Unproven, Wants};
 use crate::index::{Index, View, foreign_topic, group_of, malformed_topic};
 use crate::selection::watch_topic;
 use crate::subset::{Demand, Subset, view_of};
+use crate::throttle::Congestion;
 use crate::timing::{CUT_OFF, FILL_TIMEOUT, duration_of};
 use crate::trimmed::Trimmed;
 use crate::upstream::{Members, OldStates};
@@ -41,6 +42,7 @@ pub struct Mirror {
     pub(crate) names_history: AtomicBool,
     pub(crate) reach: watch::Sender<Reach>,
     pub(crate) demand: Demand,
+    pub(crate) congestion: Mutex<Congestion>,
     pub(crate) old_states: OldStates,
     pub(crate) trimmed: Mutex<Trimmed>,
     /// The opposite of [`Mirror::is_cut_off`] as of the last tick, for streams that wait on it.
@@ -110,6 +112,7 @@ impl Mirror {
             demand: Demand::new(settings.max_waiting_reads),
             old_states: OldStates::default(),
             trimmed: Mutex::default(),
+            congestion: Mutex::default(),
             history: history.reader(),
             settings,
             decoding: watch::Sender::new(catalog),
@@ -361,6 +364,11 @@ impl Mirror {
     /// Has the next probe sent as soon as the one in flight is answered.
     pub fn request_probe(&self) {
         self.probe_wanted.notify_one();
+    }
+
+    /// Notes that clients are queueing for the store, so that the refill should give way.
+    pub(crate) fn note_backlog(&self) {
+        self.congestion.lock().note_backlog(Instant::now());
     }
 
     pub(crate) fn decoding(&self) -> Arc<Catalog> {

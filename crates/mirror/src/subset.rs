@@ -12,10 +12,8 @@ use parking_lot::Mutex;
 use tidemark_history::{KeyRange, Topic};
 use tidemark_kube::{Catalog, Read};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep_until};
 
 use crate::index::{Snapshot, View, foreign_topic, malformed_topic, term_topic};
-use crate::timing::LULL;
 
 /// Keys that include all that some read can select.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -101,8 +99,6 @@ pub struct Demand {
     queue: Mutex<Queue>,
     arrived: Notify,
     max_waiting: usize,
-    /// When clients last had to queue for the store.
-    last_backlog: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -120,7 +116,6 @@ impl Demand {
             queue: Mutex::default(),
             arrived: Notify::new(),
             max_waiting,
-            last_backlog: Mutex::default(),
         }
     }
 
@@ -174,18 +169,5 @@ impl Demand {
             is_closed: true,
             ..Queue::default()
         };
-    }
-
-    /// Notes that clients are queueing for the store, so that the refill should give way.
-    pub fn note_backlog(&self) {
-        *self.last_backlog.lock() = Some(Instant::now());
-    }
-
-    /// Waits until clients have not had to queue for a moment.
-    pub async fn lull(&self) {
-        let end = || self.last_backlog.lock().map(|last| last + LULL);
-        while let Some(end) = end().filter(|&end| end > Instant::now()) {
-            sleep_until(end).await;
-        }
     }
 }

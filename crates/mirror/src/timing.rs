@@ -52,6 +52,10 @@ pub const MAX_SILENCE: Duration = Duration::from_secs(30);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// The refill gives way until clients have not had to queue for this long.
 pub const LULL: Duration = Duration::from_millis(50);
+/// It also gives way while a probe takes this much longer than twice its least time.
+pub const TOLERATED_PROBE_DELAY: Duration = Duration::from_millis(15);
+/// How often a long refill sends a probe, and changes its pace.
+pub const THROTTLE_INTERVAL: Duration = Duration::from_millis(10);
 /// A fill from the same revision would probably fail as the last did, so the next one waits this
 /// long for a later revision. An idle store gives none.
 pub const REFILL_DELAY: Duration = Duration::from_secs(1);

@@ -7,7 +7,7 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use tidemark_history::History;
 use tidemark_net::threads;
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::Mirror;
 use crate::index::Index;
@@ -33,10 +33,12 @@ async fn send_probes(mirror: Arc<Mirror>) -> anyhow::Error {
         let connections = mirror.members.latest_connection();
         let probe = mirror.barrier.lock().begin_probe();
         mirror.metrics.probes.inc();
+        mirror.congestion.lock().note_probe_sent(Instant::now());
         let answer = match mirror.members.probe(probe).await {
             Ok(answer) => answer,
             Err(unsuitable) => return unsuitable.into(),
         };
+        mirror.congestion.lock().note_probe_answered(Instant::now());
         mirror.names_history.store(answer.names_history, Relaxed);
         let mut probed = mirror.release_after(|barrier| {
             barrier.answer(probe, answer.identity, answer.revision, answer.is_replaced)

@@ -190,7 +190,7 @@ impl Segment {
                 changes.push(record, |_| previous);
                 changes.shrink_to(room);
             }
-            source.mirror.demand.note_backlog();
+            source.mirror.note_backlog();
             tokio::task::coop::consume_budget().await;
         }
         Ok(())
@@ -224,7 +224,7 @@ impl Segment {
                             changes.push_event(event);
                             changes.shrink_to(room);
                         }
-                        mirror.demand.note_backlog();
+                        mirror.note_backlog();
                         after = through;
                     }
                 }

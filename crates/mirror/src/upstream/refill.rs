@@ -5,6 +5,7 @@
 //! copy then makes it exact: a key that changed meanwhile is overwritten by its last event, and any
 //! other was the same at every revision that a part could have been read at.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -18,12 +19,15 @@ use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
 use tidemark_proto::tidemark::v1::{ScanRequest, SplitRequest};
 use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep};
 
 use super::revision_in;
 use super::source::Source;
 use crate::Mirror;
 use crate::barrier::Probed;
 use crate::index::{Index, IndexPart, Record, Snapshot, admit};
+use crate::throttle::Throttle;
+use crate::timing::THROTTLE_INTERVAL;
 
 /// One for each core, within these. One decodes about 1 GB/s, and a member prepares one block at a
 /// time for each. A small machine needs more than it has cores, to fill its link.
@@ -73,26 +77,31 @@ pub async fn refill(mirror: Arc<Mirror>, start: Probed, catalog: Arc<Catalog>) -
     let ends = cuts.into_iter().map(Some).chain([range.end.clone()]);
     let ranges = starts.zip(ends).map(|(start, end)| KeyRange { start, end });
     let queue = Vec::from_iter(ranges.enumerate());
-    if queue.len() as u64 > MIN_PARTS && !mirror.history.view().is_whole {
-        // A long copy lets the first clients ask for their own objects before it takes the links.
-        mirror.demand.note_backlog();
-    }
     let cores = Handle::current().metrics().num_workers();
     let streams = queue.len().min(cores.clamp(MIN_STREAMS, MAX_STREAMS));
+    // A short copy is over before it could hold anyone up, and everyone waits for a later fill.
+    let is_throttled = queue.len() as u64 > MIN_PARTS && !mirror.history.view().is_whole;
+    let throttle = Arc::new(Throttle::new(
+        if is_throttled { 1 } else { streams },
+        streams,
+    ));
     let queue = Arc::new(Mutex::new(queue));
-    let streams = (0..streams)
-        .zip(mirror.members.rotation())
-        .map(|(stream, member)| {
-            let source = Source::new(&mirror, start, member);
-            // A block is then still in one core's cache from the socket to the index.
-            threads::run_alone(copy_parts(
-                source,
-                catalog.clone(),
-                queue.clone(),
-                stream > 0,
-            ))
-        });
-    let mut parts = Vec::from_iter(join_all(streams).await.into_iter().flatten());
+    let streams = mirror.members.rotation().take(streams).map(|member| {
+        let source = Source::new(&mirror, start, member);
+        // A block is then still in one core's cache from the socket to the index.
+        threads::run_alone(copy_parts(
+            source,
+            catalog.clone(),
+            queue.clone(),
+            throttle.clone(),
+        ))
+    });
+    let parts = tokio::select! {
+        biased;
+        parts = join_all(streams) => parts,
+        never = steer(&mirror, &throttle), if is_throttled => match never {},
+    };
+    let mut parts = Vec::from_iter(parts.into_iter().flatten());
     parts.sort_by_key(|part| part.position);
     threads::run_alone(async move { assemble(catalog, parts) }).await
 }
@@ -116,18 +125,24 @@ fn assemble(catalog: Arc<Catalog>, parts: Vec<Part>) -> Copy {
     }
 }
 
-/// One stream's work. All streams but one give way to waiting clients, so the copy always goes on.
+async fn steer(mirror: &Mirror, throttle: &Throttle) -> Infallible {
+    loop {
+        mirror.request_probe();
+        sleep(THROTTLE_INTERVAL).await;
+        throttle.adjust(mirror.congestion.lock().is_present(Instant::now()));
+    }
+}
+
+/// One stream's work.
 async fn copy_parts(
     mut source: Source,
     catalog: Arc<Catalog>,
     queue: Arc<Mutex<Vec<(usize, KeyRange)>>>,
-    gives_way: bool,
+    throttle: Arc<Throttle>,
 ) -> Vec<Part> {
     let mut copied = Vec::new();
     loop {
-        if gives_way && !queue.lock().is_empty() {
-            source.mirror.demand.lull().await;
-        }
+        let _turn = throttle.turn().await;
         let Some((position, rest)) = take_part(&source, &mut queue.lock()) else {
             return copied;
         };

@@ -83,7 +83,7 @@ async fn fetch(source: &mut Source, batch: &mut VecDeque<(Subset, Waiters)>) -> 
         }
         source.mirror.metrics.subsets.inc();
         if is_backlog {
-            source.mirror.demand.note_backlog();
+            source.mirror.note_backlog();
         }
     }
     // Reading to the end closes the stream without a reset, of which a server tolerates only so many.

@@ -1,0 +1,134 @@
+//! Decides how many parts of a long copy are read at once.
+//!
+//! Agents do not wait for the copy, so it should take only what writers and waiting clients leave.
+//! A probe crosses the same links and queues as a write. When probes take longer than usual, or
+//! clients queue for their own objects, the copy halves its pace. Otherwise it speeds up by a step.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::Instant;
+
+use crate::timing::{LULL, TOLERATED_PROBE_DELAY};
+
+/// The signs that the store, the network or this process has too much to do.
+#[derive(Default)]
+pub struct Congestion {
+    /// When clients last had to queue for the store.
+    backlog: Option<Instant>,
+    probe_sent: Option<Instant>,
+    last_round_trip: Duration,
+    least_round_trip: Option<Duration>,
+}
+
+impl Congestion {
+    pub fn note_backlog(&mut self, now: Instant) {
+        self.backlog = Some(now);
+    }
+
+    pub fn note_probe_sent(&mut self, now: Instant) {
+        self.probe_sent = Some(now);
+    }
+
+    pub fn note_probe_answered(&mut self, now: Instant) {
+        let round_trip = self
+            .probe_sent
+            .take()
+            .map_or(Duration::ZERO, |sent| now - sent);
+        self.last_round_trip = round_trip;
+        self.least_round_trip = Some(
+            self.least_round_trip
+                .map_or(round_trip, |it| it.min(round_trip)),
+        );
+    }
+
+    pub fn is_present(&self, now: Instant) -> bool {
+        let unanswered_for = self.probe_sent.map_or(Duration::ZERO, |sent| now - sent);
+        let usual = self.least_round_trip.unwrap_or_default();
+        self.backlog.is_some_and(|last| now - last < LULL)
+            || unanswered_for.max(self.last_round_trip) > 2 * usual + TOLERATED_PROBE_DELAY
+    }
+}
+
+/// Lets between one and `most` streams run, in turns.
+pub struct Throttle {
+    turns: Semaphore,
+    most: usize,
+    count: Mutex<Count>,
+}
+
+struct Count {
+    allowed: usize,
+    /// Turns that exist, free or taken. Those above `allowed` are not passed on when they end.
+    issued: usize,
+}
+
+impl Throttle {
+    pub fn new(allowed: usize, most: usize) -> Self {
+        Self {
+            turns: Semaphore::new(allowed),
+            most,
+            count: Mutex::new(Count {
+                allowed,
+                issued: allowed,
+            }),
+        }
+    }
+
+    pub async fn turn(&self) -> SemaphorePermit<'_> {
+        loop {
+            let turn = self.turns.acquire().await.expect("it is never closed");
+            let mut count = self.count.lock();
+            if count.issued <= count.allowed {
+                return turn;
+            }
+            count.issued -= 1;
+            turn.forget();
+        }
+    }
+
+    pub fn adjust(&self, is_congested: bool) {
+        let mut count = self.count.lock();
+        count.allowed = match is_congested {
+            true => count.allowed.div_ceil(2),
+            false => self.most.min(count.allowed + 1),
+        };
+        if count.issued < count.allowed {
+            count.issued += 1;
+            self.turns.add_permits(1);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_copy_slows_to_one_stream_and_speeds_up_to_its_most() {
+        let throttle = Throttle::new(1, 8);
+        let running =
+            || Vec::from_iter(std::iter::from_fn(|| throttle.turn().now_or_never())).len();
+        let after = |is_congested| {
+            throttle.adjust(is_congested);
+            running()
+        };
+        assert_eq!([false; 9].map(after), [2, 3, 4, 5, 6, 7, 8, 8, 8]);
+        assert_eq!([true; 4].map(after), [4, 2, 1, 1]);
+    }
+
+    #[test]
+    fn a_probe_counts_as_slow_before_it_is_answered_and_only_beside_the_usual_round_trip() {
+        let (mut congestion, start) = (Congestion::default(), Instant::now());
+        let at = |millis| start + Duration::from_millis(millis);
+        congestion.note_probe_sent(at(0));
+        congestion.note_probe_answered(at(100));
+        congestion.note_probe_sent(at(100));
+        assert!(!congestion.is_present(at(250)) && congestion.is_present(at(400)));
+        congestion.note_probe_answered(at(400));
+        assert!(congestion.is_present(at(500)));
+    }
+}
