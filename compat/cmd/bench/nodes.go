@@ -36,6 +36,7 @@ func nodes(args []string, figures *table) {
 	routes := subset(flags, "routes", "tidemark,direct", "tidemark", "direct")
 	scenarios := subset(flags, "scenarios", "resume-prompt", restartScenarios...)
 	cacheFlags := flags.String("cache-flags", "", "further flags for the caches, separated by spaces")
+	apiServerFlags := flags.String("apiserver-flags", "", "further flags for the kube-apiservers, separated by spaces")
 	load.parse(flags, args)
 	figures.title = fmt.Sprintf("%s, ten watches a node, on %s", &load, store)
 
@@ -45,7 +46,7 @@ func nodes(args []string, figures *table) {
 			stores := harness.Store(store).Start(t, 3)
 			s.writer = fleet.NewWriter(load.Population, harness.EtcdClient(t, stores, stores.Endpoints()...), serializer(runtime.ContentTypeProtobuf).Serializer)
 			require.NoError(t, s.writer.Load(t.Context()))
-			plane := load.release.StartControlPlane(t, stores, 3)
+			plane := load.release.StartControlPlane(t, stores, 3, strings.Fields(*apiServerFlags)...)
 			held := populate(t, plane, load.Population)
 			held["pods"] = &collection{ledger: &s.writer.Ledger}
 

@@ -25,7 +25,7 @@ const (
 	// settling lets every watch grow old enough that client-go resumes it, should it break.
 	settling = 3 * time.Second
 	// giveUpAfter is when a reader that is not fresh counts as never fresh.
-	giveUpAfter = 80 * time.Second
+	giveUpAfter = 3 * time.Minute
 )
 
 // tier is the servers that the clients talk to, and the balancer in front of them.
@@ -126,6 +126,9 @@ func (s *storm) restart(scenario string) {
 		s.whileSteady()
 	}
 
+	// The write latency that is reported is that from the kill on.
+	stopWrites()
+	stopWrites = s.churn()
 	killed := time.Now()
 	s.unhealthy.Store(meets == "prompt" && s.needsHealthCheck)
 	s.kill()
@@ -159,6 +162,9 @@ func (s *storm) churn() (stop func() time.Duration) {
 	return func() time.Duration {
 		latencies, err := stopWriter()
 		require.NoError(s, err, "a write failed, so the ledger is incomplete")
+		if len(latencies) == 0 {
+			return 0
+		}
 		return quantile(latencies, 0.99)
 	}
 }
