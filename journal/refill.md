@@ -66,13 +66,7 @@ new machine or after a long outage, and etcd's identity is too weak a proof for 
 Leaving out zstd gains 0.1 s on loopback, and `74fce8a` did so for loopback only. The test of a relist storm then
 failed, as the store sent twice the bytes. `cb47301` went back to one way for all.
 
-## Not built: an index first
+## An index first
 
-Agents could be served before the rest has arrived if the cache knew which objects are whose. But only a decoded
-value says so, so either the store learns JSON or a running cache sends the index. And agents reach every cache at
-random, so between them they want something from every block. Packing gives most of what we wanted from it: agents
-wait for 0.3 GB on the wire and 0.6 GB of values in memory, not 2 GB.
-
-What is left, in core-seconds for three caches without zstd: JSON 3, clearing pages 2.6, unpacking 1.7, everything else
-in the caches 3, and the members 3. Next would be to send each value's labels and layout with it, decoded once by a
-running cache or a member, which would save the JSON and the unpacking.
+We first argued against serving agents before the rest had arrived, since only a decoded value says whose it is. At 10 GB and
+twelve caches that was wrong: see [serving before the state has arrived](starting-without-state.md).
