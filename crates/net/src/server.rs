@@ -13,7 +13,7 @@ use http::{Request, Response};
 use http_body_util::{Either, Full};
 use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
@@ -27,7 +27,9 @@ use crate::monitoring::HEALTH_PATHS;
 use crate::preface::Sniffed;
 use crate::socket::{Io, Socket};
 use crate::tls::Tls;
-use crate::{BoxError, Caller, Connection, Listener, Peer, Upgrade, inherited, refusal};
+use crate::{
+    BoxError, Caller, CoarseClock, Connection, Listener, Peer, Upgrade, inherited, refusal,
+};
 
 /// The time allowed for a handshake, and then for each HTTP/1.1 request's head.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -103,6 +105,7 @@ pub async fn serve(
         service,
         tls: listener.tls.clone(),
         is_open: listener.is_open,
+        clock: CoarseClock::default(),
         stop: stop.clone(),
         cut_off: cut_off.clone(),
     });
@@ -134,7 +137,7 @@ pub async fn serve_stream(io: impl Io, service: impl Service, peer: Peer) -> any
     let conversation = async {
         let mut io = Sniffed::new(Box::new(io));
         let is_http2 = timeout(HEAD_TIMEOUT, io.is_http2()).await??;
-        speak(io, is_http2, service, peer).await
+        speak(io, is_http2, service, peer, CoarseClock::default()).await
     };
     let outcome = aborted.run_until_cancelled(conversation).await;
     outcome.unwrap_or(Ok(()))
@@ -145,6 +148,7 @@ struct Port<S> {
     tls: Option<Arc<Tls>>,
     /// See [`Listener::open_to_all`].
     is_open: bool,
+    clock: CoarseClock,
     stop: CancellationToken,
     cut_off: CancellationToken,
 }
@@ -191,16 +195,24 @@ impl<S: Service> Port<S> {
                 // Clients are told different delays, so that they do not all return together.
                 Ok::<_, Infallible>(refusal::too_many_connections(&request, 1 + port % 5))
             });
-            return Box::pin(timeout(REFUSAL_TIMEOUT, speak(io, is_http2, refuse, peer))).await?;
+            return Box::pin(timeout(
+                REFUSAL_TIMEOUT,
+                speak(io, is_http2, refuse, peer, self.clock),
+            ))
+            .await?;
         }
         let service = self.service.clone();
         let Some(lack) = client.lack else {
-            return speak(io, is_http2, service, peer).await;
+            return speak(io, is_http2, service, peer, self.clock).await;
         };
         assert_eq!(peer.caller, Caller::unauthenticated(), "despite {lack:?}");
         let checks =
             tower::service_fn(move |request| health_checks_only(service.clone(), request, lack));
-        Box::pin(timeout(HEAD_TIMEOUT, speak(io, is_http2, checks, peer))).await?
+        Box::pin(timeout(
+            HEAD_TIMEOUT,
+            speak(io, is_http2, checks, peer, self.clock),
+        ))
+        .await?
     }
 
     /// Does the handshake, if any, and finds out whether the client speaks HTTP/2.
@@ -248,6 +260,7 @@ async fn speak<S: Service>(
     is_http2: bool,
     service: S,
     peer: Peer,
+    clock: CoarseClock,
 ) -> anyhow::Result<()> {
     let closing = peer.connection.closing.clone();
     let upgrade = Upgrade::none();
@@ -264,10 +277,10 @@ async fn speak<S: Service>(
             })
     });
     if is_http2 {
-        let mut http = Box::new(http2_settings().serve_connection(TokioIo::new(io), service));
+        let mut http = Box::new(http2_settings(clock).serve_connection(TokioIo::new(io), service));
         return Ok(finish(&mut *http, &closing, http2::Connection::graceful_shutdown).await?);
     }
-    let mut http = Box::new(http1_settings().serve_connection(TokioIo::new(io), service));
+    let mut http = Box::new(http1_settings(clock).serve_connection(TokioIo::new(io), service));
     let outcome = finish(&mut *http, &closing, http1::Connection::graceful_shutdown).await;
     let http1::Parts { io, read_buf, .. } = http.into_parts();
     let mut io = io.into_inner();
@@ -306,19 +319,19 @@ async fn finish<C: Future + Unpin>(
     http.await
 }
 
-fn http1_settings() -> http1::Builder {
+fn http1_settings(clock: CoarseClock) -> http1::Builder {
     let mut settings = http1::Builder::new();
     settings
-        .timer(TokioTimer::new())
+        .timer(clock)
         .header_read_timeout(HEAD_TIMEOUT)
         .max_buf_size(BUFFER_BYTES);
     settings
 }
 
-fn http2_settings() -> http2::Builder<TokioExecutor> {
+fn http2_settings(clock: CoarseClock) -> http2::Builder<TokioExecutor> {
     let mut settings = http2::Builder::new(TokioExecutor::new());
     settings
-        .timer(TokioTimer::new())
+        .timer(clock)
         .max_concurrent_streams(STREAMS_PER_CONNECTION)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)

@@ -2,6 +2,7 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::LazyLock;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -11,8 +12,15 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep};
 use tokio_util::sync::CancellationToken;
 
+use crate::CoarseClock;
+
 /// How often each connection asks the kernel whether its peer still acknowledges anything.
-const CHECK_INTERVAL: Duration = Duration::from_secs(4);
+/// It is a little longer than the time between a watch's bookmarks.
+const CHECK_INTERVAL: Duration = Duration::from_millis(4100);
+/// A connection that is awake anyway checks up to this much early, which saves waking it later.
+const CHECK_SLACK: Duration = Duration::from_secs(2);
+
+static CLOCK: LazyLock<CoarseClock> = LazyLock::new(CoarseClock::default);
 
 /// Any byte stream that HTTP can run on.
 pub trait Io: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
@@ -92,13 +100,18 @@ impl Socket {
         Ok((count > 0).then_some(first[0]))
     }
 
+    fn is_check_due(&mut self, cx: &mut Context<'_>) -> bool {
+        Instant::now() + CHECK_SLACK >= self.next_check.deadline()
+            || self.next_check.as_mut().poll(cx).is_ready()
+    }
+
     /// Turns waiting on a dead peer into an error.
     fn unless_dead<T>(
         &mut self,
         cx: &mut Context<'_>,
         poll: Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
-        while poll.is_pending() && self.next_check.as_mut().poll(cx).is_ready() {
+        while poll.is_pending() && self.is_check_due(cx) {
             if kernel::peer_is_silent(&self.stream)? {
                 self.stream.set_zero_linger()?;
                 return Poll::Ready(Err(io::Error::new(
@@ -106,9 +119,8 @@ impl Socket {
                     "the peer acknowledges nothing",
                 )));
             }
-            self.next_check
-                .as_mut()
-                .reset(Instant::now() + CHECK_INTERVAL);
+            let next = CLOCK.round_up(Instant::now() + CHECK_INTERVAL);
+            self.next_check.as_mut().reset(next);
         }
         poll
     }

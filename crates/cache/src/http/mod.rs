@@ -30,6 +30,7 @@ use tidemark_history::Revision;
 use tidemark_mirror::selection::unreadable;
 use tidemark_mirror::ticks::Ticks;
 use tidemark_mirror::{Mirror, Record};
+use tidemark_net::CoarseClock;
 
 use self::admission::Admission;
 use self::advance::Advancer;
@@ -54,6 +55,7 @@ pub struct HttpApi {
     transfers: Transfers,
     blocks: SharedBlocks,
     advancer: Advancer,
+    clock: CoarseClock,
     random: Mutex<SmallRng>,
     pub(crate) metrics: Metrics,
 }
@@ -72,6 +74,7 @@ impl HttpApi {
             hand_off,
             admission: Admission::default(),
             blocks: SharedBlocks::default(),
+            clock: CoarseClock::default(),
             advancer: Advancer::default(),
             random: Mutex::new(random),
             metrics: Metrics::default(),

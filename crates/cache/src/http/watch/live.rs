@@ -81,6 +81,7 @@ pub fn stream(
                     if !rest.is_zero() {
                         sleep(rest).await;
                     }
+                    let until = api.clock.round_up(until);
                     if timer.deadline() != until || timer.is_elapsed() {
                         timer.as_mut().reset(until);
                     }
