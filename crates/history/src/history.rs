@@ -1,5 +1,7 @@
 //! The single writer of a history.
 
+mod mass_delete;
+
 use std::sync::Arc;
 
 use crate::subscriptions::Hub;
@@ -19,6 +21,9 @@ pub struct History<I: Indexes = ()> {
     /// The topics of the events that are not published yet.
     touched: Vec<(Topic, Revision)>,
     events_since_checkpoint: usize,
+    /// Views from before a mass delete. Freeing what only they hold takes long, so another thread
+    /// does it after the next publication.
+    retired: Vec<View<I>>,
 }
 
 impl<I: Indexes> History<I> {
@@ -58,6 +63,7 @@ impl<I: Indexes> History<I> {
             hub,
             touched: Vec::new(),
             events_since_checkpoint: 0,
+            retired: Vec::new(),
         }
     }
 
@@ -253,6 +259,9 @@ impl<I: Indexes> History<I> {
     pub fn publish(&mut self) {
         self.hub
             .publish(self.draft.clone(), &mut std::mem::take(&mut self.touched));
+        for view in self.retired.drain(..) {
+            rayon::spawn(move || drop(view));
+        }
     }
 
     /// Publishes, and makes every cursor too old that is in a group for which `is_ended` holds.

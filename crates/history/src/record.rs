@@ -1,7 +1,7 @@
 //! The vocabulary: revisions, versions of keys, and the changes between them.
 
 use std::fmt;
-use std::ops::{Add, Sub};
+use std::ops::{Add, RangeInclusive, Sub};
 use std::sync::Arc;
 
 use crate::Value;
@@ -46,6 +46,10 @@ pub trait Indexes: Clone + Send + Sync + 'static {
     /// Accounts for one change to the head.
     fn update(&mut self, event: &Event<Self::Note>);
 
+    /// Accounts for the deletion of all live keys in `keys`, in place of an [`Indexes::update`] for
+    /// each. `topics` are sorted, and include every topic of those keys.
+    fn remove_range(&mut self, keys: RangeInclusive<&[u8]>, topics: &[Topic]);
+
     /// Notes an event that enters the window, at either end, whether or not it changes the head.
     fn remember(&mut self, _event: &Event<Self::Note>) {}
 
@@ -57,6 +61,7 @@ pub trait Indexes: Clone + Send + Sync + 'static {
 impl Indexes for () {
     type Note = ();
     fn update(&mut self, _: &Event<()>) {}
+    fn remove_range(&mut self, _: RangeInclusive<&[u8]>, _: &[Topic]) {}
     fn topics(&self, _: &Record<()>, _: impl FnMut(Topic)) {}
 }
 

@@ -112,6 +112,12 @@ impl<N> Snapshot<N> {
         self.records.slice(self.positions(range))
     }
 
+    /// Takes out the records at `positions`, whose [`Record::bytes`] add up to `bytes`.
+    pub(crate) fn remove_range(&mut self, positions: Range<usize>, bytes: usize) {
+        self.records.remove_range(positions);
+        self.bytes -= bytes;
+    }
+
     /// Gives `key` this version, or none, and returns the one that it had.
     pub fn set(&mut self, key: &[u8], version: Option<Arc<Record<N>>>) -> Option<Arc<Record<N>>> {
         let (position, found) = self.find(key);

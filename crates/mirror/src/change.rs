@@ -3,16 +3,21 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use tidemark_history::{Key, Revision};
 use tidemark_kube::Catalog;
 use tidemark_proto::mvccpb::KeyValue;
 
 use crate::index::{Record, admit};
 
+/// A longer run of events is decoded on all cores.
+const SHORT_RUN: usize = 4096;
+
 /// An event as upstream sent it.
 pub struct RawEvent {
     pub version: KeyValue,
-    pub previous: Option<KeyValue>,
+    /// Boxed, because a huge revision holds all its events at once, and most watches ask for none.
+    pub previous: Option<Box<KeyValue>>,
 }
 
 /// A new version of a key, or its tombstone.
@@ -46,19 +51,25 @@ impl Changes {
         }
     }
 
-    /// Adds an event without its previous version.
-    pub fn push_alone(&mut self, event: &RawEvent) {
-        self.all.push_back(Change {
+    /// Adds events without their previous versions.
+    pub fn extend_alone(&mut self, events: &[RawEvent]) {
+        let decode = |event: &RawEvent| Change {
             record: admit(&self.catalog, (&event.version).into()),
             previous: None,
-        });
+        };
+        if events.len() <= SHORT_RUN {
+            self.all.extend(events.iter().map(decode));
+        } else {
+            self.all
+                .extend(events.par_iter().map(decode).collect::<Vec<_>>());
+        }
     }
 
     /// Adds an event from a watch that asked for previous versions.
     pub fn push_event(&mut self, event: &RawEvent) {
         let record = admit(&self.catalog, (&event.version).into());
         self.push(record, |catalog| {
-            Some(admit(catalog, event.previous.as_ref()?.into()))
+            Some(admit(catalog, event.previous.as_deref()?.into()))
         });
     }
 

@@ -1,6 +1,6 @@
 //! The cache's indexes: from labels, fields and unreadable values to the keys that have them.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use rayon::prelude::*;
@@ -256,6 +256,23 @@ impl Indexes for Index {
         self.change(event.previous.as_deref(), &event.record);
     }
 
+    fn remove_range(&mut self, keys: RangeInclusive<&[u8]>, topics: &[Topic]) {
+        let mut by_shard = vec![Vec::new(); SHARDS];
+        topics
+            .iter()
+            .for_each(|&topic| by_shard[shard_of(topic)].push(topic));
+        let after_last = [keys.end(), &[0][..]].concat();
+        let shards = Arc::make_mut(&mut self.shards).par_iter_mut().zip(by_shard);
+        shards.with_max_len(1).for_each(|(shard, topics)| {
+            for topic in topics {
+                let start = position(shard, topic, keys.start());
+                if shard.get(start).is_some_and(|first| first.topic == topic) {
+                    shard.remove_range(start..position(shard, topic, &after_last));
+                }
+            }
+        });
+    }
+
     fn remember(&mut self, event: &Event) {
         let replaced = event.previous.as_ref().and_then(|old| old.note.as_ref());
         if replaced.is_some_and(|old| !matches!(old, Decoded::Object(_))) {
@@ -274,5 +291,56 @@ impl Indexes for Index {
             found(Topic::EVERY);
         }
         topics_of(&self.catalog, record).into_iter().for_each(found);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_history::{History, HistoryId, ValueRef};
+
+    use super::*;
+
+    #[test]
+    fn a_mass_delete_leaves_exactly_the_postings_of_the_other_keys() {
+        let catalog = Arc::new(Catalog::new("/registry/", "").unwrap());
+        let pod = |number: usize| {
+            let key = format!("/registry/pods/default/{number:05}");
+            let value = format!(
+                r#"{{"metadata":{{"labels":{{"id":"{number}","all":"x"}}}},"spec":{{"nodeName":"n{}"}}}}"#,
+                number % 900
+            );
+            let (key, value) = (key.as_bytes(), ValueRef::Slice(value.as_bytes()));
+            admit(
+                &catalog,
+                Entry {
+                    key,
+                    value,
+                    create_revision: 1,
+                    mod_revision: 1,
+                    version: 1,
+                    lease: 0,
+                },
+            )
+        };
+        let index_of = |records: &[Arc<Record>]| {
+            let mut part = IndexPart::default();
+            records
+                .iter()
+                .for_each(|record| part.push(&catalog, record));
+            Index::assemble(catalog.clone(), vec![part])
+        };
+        let postings = |index: &Index| {
+            let all = index.shards.iter().flat_map(Tree::iter);
+            Vec::from_iter(all.map(|posting| (posting.topic, posting.key.clone())))
+        };
+        let mut pods: Vec<_> = (0..6000).map(pod).collect();
+        let state = Snapshot::from_sorted(Revision(1), pods.iter().cloned());
+        let mut history = History::new(HistoryId(1), state, index_of(&pods));
+        let tombstone =
+            |old: Arc<Record>| Arc::new(Record::tombstone(old.key.clone(), Revision(2)));
+        history.delete_all(&Vec::from_iter(pods.drain(500..5500).map(tombstone)));
+
+        let left = postings(&history.draft().indexes);
+        assert!(left.len() >= 3 * pods.len() && left == postings(&index_of(&pods)));
     }
 }

@@ -237,9 +237,7 @@ impl Ingest<'_> {
             events += batch.changes.len();
             self.mirror.members.witness.lock().extend(&batch);
             let (from, to) = (&batch.catalog, &self.catalog());
-            for change in batch.changes {
-                self.change(change, Redecoder { from, to });
-            }
+            self.change_all(batch.changes, Redecoder { from, to });
             self.through = batch.through;
             next = (events < MAX_UNPUBLISHED_EVENTS)
                 .then(|| feed.batch().now_or_never())
@@ -257,6 +255,24 @@ impl Ingest<'_> {
             tokio::task::yield_now().await;
         }
         next.transpose().map(drop)
+    }
+
+    fn change_all(&mut self, changes: Vec<Change>, to_history: Redecoder) {
+        let mut changes = changes.into_iter().peekable();
+        while let Some(change) = changes.next() {
+            if self.fill.is_some() || !change.record.is_tombstone() {
+                self.change(change, to_history);
+                continue;
+            }
+            let revision = change.record.mod_revision;
+            let is_alike =
+                |next: &Change| next.record.is_tombstone() && next.record.mod_revision == revision;
+            let run = [change]
+                .into_iter()
+                .chain(std::iter::from_fn(|| changes.next_if(is_alike)));
+            self.history
+                .delete_all(&Vec::from_iter(run.map(|change| change.record)));
+        }
     }
 
     fn change(&mut self, Change { record, previous }: Change, to_history: Redecoder) {

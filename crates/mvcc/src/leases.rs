@@ -111,14 +111,21 @@ impl Leases {
         if previous.map_or(0, |previous| previous.lease) == next.lease {
             return;
         }
-        if let Some(old) = previous.and_then(attachment) {
-            let position = self.attached.partition_point(|entry| *entry < old);
-            let removed = self.attached.remove(position);
-            assert_eq!(removed, old, "a leased key was not attached");
-        }
+        previous
+            .into_iter()
+            .for_each(|previous| self.detach(previous));
         if let Some(new) = attachment(next) {
             let position = self.attached.partition_point(|entry| *entry < new);
             self.attached.insert(position, new);
+        }
+    }
+
+    /// Takes a key off its lease, if this version of it has one.
+    pub(crate) fn detach(&mut self, version: &Record) {
+        if let Some(old) = attachment(version) {
+            let position = self.attached.partition_point(|entry| *entry < old);
+            let removed = self.attached.remove(position);
+            assert_eq!(removed, old, "a leased key was not attached");
         }
     }
 

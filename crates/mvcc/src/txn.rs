@@ -1,11 +1,17 @@
 //! Transactions: choose the branches, check them, then run them in one revision.
 
+use std::sync::Arc;
+
+use rayon::prelude::*;
 use tidemark_history::{KeyRange, Record, Revision, View};
 use tidemark_kv::{Error, StepResult, TxnOutcome, query};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::request_op::Request;
 
 use crate::Machine;
+
+/// The keys of a large delete that one core prepares at a time.
+const KEYS_PER_PART: usize = 4096;
 
 /// The branch that a transaction takes, every compare in it already decided.
 struct Plan {
@@ -142,14 +148,39 @@ impl Machine {
 
     fn delete_range(&mut self, delete: &pb::DeleteRangeRequest, revision: Revision) -> StepResult {
         let keys = KeyRange::from_etcd(&delete.key, &delete.range_end);
-        let doomed: Vec<_> = self.history.draft().head.range(&keys).cloned().collect();
-        for record in &doomed {
-            self.delete(record.key.clone(), revision);
+        let before = &self.history.draft().head;
+        let positions = before.positions(&keys);
+        // Only the versions that are returned, or that leave a lease, are needed one by one.
+        let prepare = |start: usize| {
+            let part = before
+                .records()
+                .slice(start..positions.end.min(start + KEYS_PER_PART));
+            let tombstones = part
+                .clone()
+                .map(|old| Arc::new(Record::tombstone(old.key.clone(), revision)));
+            let needed = part.filter(|old| delete.prev_kv || old.lease != 0).cloned();
+            (Vec::from_iter(tombstones), Vec::from_iter(needed))
+        };
+        let parts: Vec<_> = match positions.len() <= KEYS_PER_PART {
+            true => vec![prepare(positions.start)],
+            false => positions
+                .clone()
+                .into_par_iter()
+                .step_by(KEYS_PER_PART)
+                .map(prepare)
+                .collect(),
+        };
+        let (mut tombstones, mut needed) = (Vec::with_capacity(positions.len()), Vec::new());
+        for part in parts {
+            tombstones.extend(part.0);
+            needed.extend(part.1);
         }
+        self.history.delete_all(&tombstones);
+        needed.iter().for_each(|old| self.leases.detach(old));
         StepResult::Delete {
             revision: self.revision(),
-            deleted: doomed.len(),
-            previous: if delete.prev_kv { doomed } else { Vec::new() },
+            deleted: positions.len(),
+            previous: if delete.prev_kv { needed } else { Vec::new() },
         }
     }
 }

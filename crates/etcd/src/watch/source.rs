@@ -116,7 +116,10 @@ impl<I: Indexes> Local<I> {
                     record: event.record.clone(),
                     previous,
                 };
-                bytes += change.encoded_len();
+                // The rest of a huge revision has to be read anyway, so it is not measured.
+                if bytes < CHUNK_BYTES {
+                    bytes += change.encoded_len();
+                }
                 changes.push(change);
             }
             if bytes < CHUNK_BYTES {

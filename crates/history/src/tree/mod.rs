@@ -5,6 +5,7 @@
 
 mod excerpt;
 mod lookup;
+mod splice;
 
 use std::hint::black_box;
 use std::ops::Range;

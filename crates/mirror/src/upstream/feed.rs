@@ -84,7 +84,7 @@ impl Feed<'_> {
         if with_previous {
             events.iter().for_each(|event| changes.push_event(event));
         } else {
-            events.iter().for_each(|event| changes.push_alone(event));
+            changes.extend_alone(&events);
         }
         Ok(match changes.incomplete {
             Some(_) => Err(Compacted),
@@ -122,7 +122,12 @@ impl Feed<'_> {
     async fn wait(&mut self, watch: &mut Watch) -> anyhow::Result<Update> {
         let members = &self.mirror.members;
         self.pace.listen(Instant::now());
+        let mut held = watch.held_events();
         loop {
+            // A member that is sending the fragments of a huge revision is not silent.
+            if std::mem::replace(&mut held, watch.held_events()) != held {
+                self.pace.listen(Instant::now());
+            }
             let probed = *self.probed.borrow_and_update();
             let probed = Some(probed.revision).filter(|_| probed.era == self.start.era);
             let is_suspect =

@@ -89,6 +89,11 @@ impl Watch {
         });
     }
 
+    /// How many events have arrived of a revision that is not complete yet.
+    pub fn held_events(&self) -> usize {
+        self.unfinished.len()
+    }
+
     /// Like [`Watch::next`], but keeps asking for progress. On a quiet range, only that shows that
     /// no more events are coming.
     pub async fn next_or_progress(&mut self) -> anyhow::Result<Update> {
@@ -122,7 +127,8 @@ impl Watch {
                 self.through = through;
                 let whole =
                     (self.unfinished).partition_point(|it| it.version.mod_revision <= through.0);
-                let events = self.unfinished.drain(..whole).collect();
+                let later = self.unfinished.split_off(whole);
+                let events = std::mem::replace(&mut self.unfinished, later);
                 return Ok(Update::Events { events, through });
             }
         }
@@ -148,7 +154,7 @@ impl Watch {
             last = Some(revision);
             self.unfinished.push(RawEvent {
                 version,
-                previous: prev_kv,
+                previous: prev_kv.map(Box::new),
             });
         }
         Ok(last)

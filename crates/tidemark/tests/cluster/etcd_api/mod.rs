@@ -5,6 +5,7 @@ mod chain;
 mod heavy_calls;
 mod leases;
 mod locks;
+mod mass_delete;
 mod operations;
 mod probes;
 mod progress;
