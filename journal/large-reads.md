@@ -59,7 +59,7 @@ sent to a member and through a cache, took the member to 5.2 GB and the cache to
 | Measure, claim memory, then unpack (not built) | A claim is capped at 64 MiB, and an answer may be 2 GiB |
 | Write the answer from its records, as a read's | It holds its snapshot while it waits and while it leaves, five minutes at most for each |
 
-**Choice: the last** (`etcd/src/kv/outcome.rs`, 1b20946). A cache decoded such answers whole, so it now pipes a write that
+**Choice: the last** (`kv/src/outcome.rs`, 1b20946). A cache decoded such answers whole, so it now pipes a write that
 may return more than four values, on a connection of its own. The same test peaks at 0.16 GB in the member and 0.25 in
 the cache (one run each way).
 

@@ -53,7 +53,7 @@ impl EtcdSide {
     /// Waits until the mirror meets `need`. One that has lost its window sends the client to
     /// another cache instead.
     async fn holds(&self, need: Need<'_>, is_met: bool) -> Result<(), Status> {
-        if !is_met && self.refers(Revision(0)).await {
+        if !is_met && self.sends_elsewhere(Revision(0)).await {
             return Err(Error::Unhealthy.into());
         }
         proven(self.cache.mirror.any_view(need).await)
@@ -107,7 +107,7 @@ impl Backend for EtcdSide {
         self.cache.hand_off.evacuated_since(arrived).await;
     }
 
-    async fn refers(&self, after: Revision) -> bool {
+    async fn sends_elsewhere(&self, after: Revision) -> bool {
         let Resume::SendOn(pause) = self.cache.hand_off.resume(after) else {
             return false;
         };

@@ -15,7 +15,7 @@ use tonic::Status;
 
 use crate::backend::{Authority, Backend, Store};
 use crate::call::Call;
-use crate::grpc::{Outlet, Reply};
+use crate::grpc::{Reply, ResponseWriter};
 use crate::health::ETCD_VERSION;
 use crate::{access, bulk, kv};
 
@@ -158,23 +158,23 @@ pub async fn snapshot<B: Backend>(mut call: Call<B>) -> Reply {
     let pieces = store.snapshot().await?;
     let mut header = None;
     call.front.complete_header(&mut header);
-    let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
+    let (mut writer, response) = call.begin_response(bulk::CHUNK_BYTES);
     threads::pool().spawn(async move {
-        let outcome = send_backup(&mut outlet, header, pieces).await;
-        outlet.finish(outcome).await;
+        let outcome = send_backup(&mut writer, header, pieces).await;
+        writer.finish(outcome).await;
         drop(slot);
     });
     Ok(response)
 }
 
 async fn send_backup(
-    outlet: &mut Outlet,
+    writer: &mut ResponseWriter,
     header: Option<pb::ResponseHeader>,
     mut pieces: BoxStream<'static, Result<Bytes, Status>>,
 ) -> Result<(), Status> {
     while let Some(piece) = pieces.next().await {
         let version = ETCD_VERSION.into();
-        outlet
+        writer
             .put(&pb::SnapshotResponse {
                 header,
                 remaining_bytes: 0,

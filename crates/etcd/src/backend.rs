@@ -61,9 +61,9 @@ pub trait Backend: Send + Sync + 'static {
         std::future::pending().await
     }
 
-    /// Whether a watch from `after` should try another server before it is told "too old". It takes
-    /// its time to say so, lest the client spin.
-    async fn refers(&self, _after: Revision) -> bool {
+    /// Whether a watch from `after` should try another server before it is told "too old". It pauses
+    /// before it says yes, so that a client which is sent straight back does not spin.
+    async fn sends_elsewhere(&self, _after: Revision) -> bool {
         false
     }
 

@@ -15,7 +15,7 @@ use tonic::Status;
 use crate::access::Footprint;
 use crate::backend::{Authority, Backend, Store};
 use crate::front::Front;
-use crate::grpc::{self, Inlet, Outlet, Reply};
+use crate::grpc::{self, Reply, RequestReader, ResponseWriter};
 use crate::metrics::{Kind, Method};
 use crate::route::Route;
 use crate::tally::Tally;
@@ -36,7 +36,7 @@ pub struct Call<B> {
     pub route: Route,
     pub accepts_zstd: bool,
     /// Behind a lock only because a body is not `Sync`.
-    inlet: Option<parking_lot::Mutex<Inlet>>,
+    reader: Option<parking_lot::Mutex<RequestReader>>,
 }
 
 impl<B: Backend> Call<B> {
@@ -58,7 +58,8 @@ impl<B: Backend> Call<B> {
         {
             return Err(Error::NoLeader.into());
         }
-        let inlet = Some(Inlet::new(body, front.request_budget.clone(), peer.clone()).into());
+        let reader =
+            Some(RequestReader::new(body, front.request_budget.clone(), peer.clone()).into());
         Ok(Self {
             front,
             method,
@@ -67,13 +68,13 @@ impl<B: Backend> Call<B> {
             peer,
             route,
             accepts_zstd: grpc::accepts_zstd(&head.headers),
-            inlet,
+            reader,
         })
     }
 
     /// The requests of a streaming call.
-    pub fn requests(&mut self) -> Inlet {
-        self.inlet
+    pub fn requests(&mut self) -> RequestReader {
+        self.reader
             .take()
             .expect("a call's requests are taken once")
             .into_inner()
@@ -197,10 +198,10 @@ impl<B: Backend> Call<B> {
             .response_budget
             .wait_for(&self.peer, length)
             .await;
-        let (mut outlet, response) = self.outlet(bulk::CHUNK_BYTES);
+        let (mut writer, response) = self.begin_response(bulk::CHUNK_BYTES);
         threads::pool().spawn(async move {
-            let outcome = bulk::within_lifetime(async { outlet.send(frame()?.into()).await }).await;
-            outlet.finish(outcome).await;
+            let outcome = bulk::within_lifetime(async { writer.send(frame()?.into()).await }).await;
+            writer.finish(outcome).await;
             drop(memory);
         });
         Ok(response)
@@ -223,9 +224,9 @@ impl<B: Backend> Call<B> {
     }
 
     /// Begins an answer that a task will write piece by piece.
-    pub fn outlet(&self, chunk_bytes: usize) -> (Outlet, http::Response<Body>) {
+    pub fn begin_response(&self, chunk_bytes: usize) -> (ResponseWriter, http::Response<Body>) {
         let stalls = self.front.stalls.clone();
-        Outlet::new(
+        ResponseWriter::new(
             chunk_bytes,
             self.peer.connection.clone(),
             self.method.sent_bytes.clone(),

@@ -15,7 +15,7 @@ use crate::access;
 use crate::backend::{Authority, Backend, Upstream};
 use crate::call::Call;
 use crate::front::Front;
-use crate::grpc::{Outlet, Reply};
+use crate::grpc::{Reply, ResponseWriter};
 use crate::pass_on::{ended, ended_by};
 use crate::waiting_line::{self, Changes};
 
@@ -106,13 +106,13 @@ pub async fn observe<B: Backend>(mut call: Call<B>) -> Reply {
     let request: LeaderRequest = call.request().await?;
     let line = waiting_line::authorize(&call, &request.name)?;
     let memory = waiting_line::admit(&call, request.name.len()).await?;
-    let (mut outlet, response) = call.outlet(CHUNK_BYTES);
+    let (mut writer, response) = call.begin_response(CHUNK_BYTES);
     tokio::spawn(async move {
         let sending = async {
             match &call.front.authority {
-                Authority::Local(_) => announce_leaders(&call.front, &line, &mut outlet).await,
+                Authority::Local(_) => announce_leaders(&call.front, &line, &mut writer).await,
                 Authority::Upstream(upstream) => {
-                    relay_leaders(&call, &**upstream, request, &mut outlet).await
+                    relay_leaders(&call, &**upstream, request, &mut writer).await
                 }
             }
         };
@@ -121,7 +121,7 @@ pub async fn observe<B: Backend>(mut call: Call<B>) -> Reply {
             status = call.interruption() => Err(status),
             outcome = sending => outcome,
         };
-        outlet.finish(outcome).await;
+        writer.finish(outcome).await;
         drop(memory);
     });
     Ok(response)
@@ -131,7 +131,7 @@ pub async fn observe<B: Backend>(mut call: Call<B>) -> Reply {
 async fn announce_leaders<B: Backend>(
     front: &Front<B>,
     line: &KeyRange,
-    outlet: &mut Outlet,
+    writer: &mut ResponseWriter,
 ) -> Result<(), Status> {
     loop {
         front.backend.barrier().await?;
@@ -139,16 +139,16 @@ async fn announce_leaders<B: Backend>(
         let Some(mut leader) = waiting_line::holder(&view, line).await else {
             let mut candidates = Changes::after(front, &view, line.clone());
             drop(view);
-            outlet.unless_abandoned(candidates.next()).await?;
+            writer.unless_abandoned(candidates.next()).await?;
             continue;
         };
         let mut changes = Changes::after(front, &view, KeyRange::key(&leader.key));
         let mut revision = view.revision();
         drop(view);
         loop {
-            outlet.put(&announcement(front, &leader, revision)).await?;
-            outlet.flush().await?;
-            match outlet.unless_abandoned(changes.next()).await? {
+            writer.put(&announcement(front, &leader, revision)).await?;
+            writer.flush().await?;
+            match writer.unless_abandoned(changes.next()).await? {
                 Some(record) if !record.is_tombstone() => {
                     (revision, leader) = (record.mod_revision, record)
                 }
@@ -162,19 +162,19 @@ async fn relay_leaders<B: Backend>(
     call: &Call<B>,
     upstream: &dyn Upstream,
     request: LeaderRequest,
-    outlet: &mut Outlet,
+    writer: &mut ResponseWriter,
 ) -> Result<(), Status> {
     // The handle is kept to the end, or hyper would stop the pings that notice a frozen server.
     let channel = upstream.dedicated_channel();
     let opening = call.stream_upstream(channel.clone(), futures::stream::iter([request]));
-    let mut leaders = outlet.unless_abandoned(opening).await??;
+    let mut leaders = writer.unless_abandoned(opening).await??;
     loop {
-        let next: Option<LeaderResponse> = outlet
+        let next: Option<LeaderResponse> = writer
             .unless_abandoned(leaders.message())
             .await?
             .map_err(ended_by)?;
-        outlet.put(&next.ok_or_else(ended)?).await?;
-        outlet.flush().await?;
+        writer.put(&next.ok_or_else(ended)?).await?;
+        writer.flush().await?;
     }
 }
 

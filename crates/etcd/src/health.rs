@@ -16,7 +16,7 @@ use tonic::Status;
 use crate::backend::Backend;
 use crate::call::Call;
 use crate::front::Front;
-use crate::grpc::{self, Outlet, Reply};
+use crate::grpc::{self, Reply, ResponseWriter};
 
 /// The etcd release whose API this is. kube-apiserver reads it to learn that progress
 /// notifications can be trusted.
@@ -50,14 +50,14 @@ pub async fn check<B: Backend>(mut call: Call<B>) -> Reply {
 pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
     let request = read_request(&mut call).await?;
     let slot = call.front.health_watches.take(&call.peer, 1).await?;
-    let (mut outlet, response) = call.outlet(MESSAGE_BYTES);
+    let (mut writer, response) = call.begin_response(MESSAGE_BYTES);
     tokio::spawn(async move {
         let outcome = tokio::select! {
             biased;
             status = call.closing() => Err(status),
-            outcome = send_changes(&call.front, &request.service, &mut outlet) => outcome,
+            outcome = send_changes(&call.front, &request.service, &mut writer) => outcome,
         };
-        outlet.finish(outcome).await;
+        writer.finish(outcome).await;
         drop(slot);
     });
     Ok(response)
@@ -66,20 +66,20 @@ pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
 async fn send_changes<B: Backend>(
     front: &Front<B>,
     service: &str,
-    outlet: &mut Outlet,
+    writer: &mut ResponseWriter,
 ) -> Result<(), Status> {
     let mut sent = None;
     loop {
         let status = status_of(front, service);
         if sent.replace(status) != Some(status) {
-            outlet
+            writer
                 .put(&HealthCheckResponse {
                     status: status.into(),
                 })
                 .await?;
-            outlet.flush().await?;
+            writer.flush().await?;
         }
-        if let Ok(gone) = timeout(WATCH_INTERVAL, outlet.abandoned()).await {
+        if let Ok(gone) = timeout(WATCH_INTERVAL, writer.abandoned()).await {
             return Err(gone);
         }
     }

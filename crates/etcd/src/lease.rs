@@ -15,7 +15,7 @@ use crate::access;
 use crate::backend::{Authority, Backend};
 use crate::budget::Claim;
 use crate::call::Call;
-use crate::grpc::{Inlet, Outlet, Reply};
+use crate::grpc::{Reply, RequestReader, ResponseWriter};
 
 pub const TIME_TO_LIVE: &str = "/etcdserverpb.Lease/LeaseTimeToLive";
 
@@ -102,22 +102,22 @@ pub async fn list<B: Backend>(mut call: Call<B>) -> Reply {
 pub async fn keep_alive<B: Backend>(mut call: Call<B>) -> Reply {
     access::require(call.peer.caller.may_write())?;
     let requests = call.requests();
-    let (mut outlet, response) = call.outlet(RENEWAL_BYTES);
+    let (mut writer, response) = call.begin_response(RENEWAL_BYTES);
     tokio::spawn(async move {
         let outcome = tokio::select! {
             biased;
             status = call.interruption() => Err(status),
-            outcome = renew_all(&call, requests, &mut outlet) => outcome,
+            outcome = renew_all(&call, requests, &mut writer) => outcome,
         };
-        outlet.finish(outcome).await;
+        writer.finish(outcome).await;
     });
     Ok(response)
 }
 
 async fn renew_all<B: Backend>(
     call: &Call<B>,
-    requests: Inlet,
-    outlet: &mut Outlet,
+    requests: RequestReader,
+    writer: &mut ResponseWriter,
 ) -> Result<(), Status> {
     let requests = futures::stream::try_unfold(requests, async |mut requests| {
         Ok::<_, Status>(
@@ -133,8 +133,8 @@ async fn renew_all<B: Backend>(
             .buffered(CONCURRENT_RENEWALS)
     );
     while let Some(answer) = answers.next().await {
-        outlet.put(&answer?).await?;
-        outlet.flush().await?;
+        writer.put(&answer?).await?;
+        writer.flush().await?;
     }
     Ok(())
 }

@@ -20,7 +20,7 @@ use tower::ServiceExt;
 use crate::backend::{Backend, Upstream};
 use crate::budget::Claim;
 use crate::call::Call;
-use crate::grpc::{self, Outlet, Reply};
+use crate::grpc::{self, Reply, ResponseWriter};
 use crate::route::Route;
 use crate::{bulk, unsent};
 
@@ -114,15 +114,15 @@ impl<B: Backend> Call<B> {
     /// Passes on a request whose answer may be huge, and copies the answer back without parsing it.
     pub async fn pipe(&self, upstream: &dyn Upstream, request: impl Message + 'static) -> Reply {
         let slot = self.front.large_reads.take(&self.peer, 1).await?;
-        let (outlet, response) = self.outlet(bulk::CHUNK_BYTES);
-        self.pipe_into(outlet, slot, upstream, request).await?;
+        let (writer, response) = self.begin_response(bulk::CHUNK_BYTES);
+        self.pipe_into(writer, slot, upstream, request).await?;
         Ok(response)
     }
 
-    /// Starts a task that copies upstream's answer to `outlet`, and holds `claim` until it is done.
+    /// Starts a task that copies upstream's answer to `writer`, and holds `claim` until it is done.
     pub async fn pipe_into(
         &self,
-        mut outlet: Outlet,
+        mut writer: ResponseWriter,
         claim: Claim,
         upstream: &dyn Upstream,
         request: impl Message + 'static,
@@ -145,7 +145,7 @@ impl<B: Backend> Call<B> {
                     // when the connection breaks.
                     let frame = frame.inspect_err(|_| connection.abort());
                     match frame.map_err(unreachable)?.into_data() {
-                        Ok(bytes) => outlet.send(bytes).await?,
+                        Ok(bytes) => writer.send(bytes).await?,
                         Err(last) => {
                             return last
                                 .trailers_ref()
@@ -157,7 +157,7 @@ impl<B: Backend> Call<B> {
                 Err(ended())
             };
             let outcome = copy.await;
-            outlet.finish(outcome).await;
+            writer.finish(outcome).await;
             drop((channel, claim));
         });
         Ok(())

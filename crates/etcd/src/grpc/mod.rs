@@ -4,12 +4,12 @@
 //! stalled. Framing by hand lets one 2 GB message leave in small pieces, straight from a snapshot.
 
 mod framing;
-mod inlet;
-mod outlet;
+mod reader;
+mod writer;
 
 pub use framing::{
     PREFIX_BYTES, Reply, accepts_zstd, announce_zstd, claimed, complete, put_compressed,
     put_message, put_prefix,
 };
-pub use inlet::{Inlet, decode};
-pub use outlet::{Outlet, Stalls};
+pub use reader::{RequestReader, decode};
+pub use writer::{ResponseWriter, Stalls};

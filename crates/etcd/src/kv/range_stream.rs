@@ -17,7 +17,7 @@ use crate::backend::Backend;
 use crate::bulk;
 use crate::call::Call;
 use crate::front::Front;
-use crate::grpc::{self, Outlet, Reply};
+use crate::grpc::{self, Reply, ResponseWriter};
 
 /// `RangeStreamResponse.range_response`.
 const RANGE_RESPONSE: u32 = 1;
@@ -33,8 +33,8 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     let streams = &call.front.range_streams;
     if let Some(upstream) = call.front.upstream_for(&keys) {
         let memory = streams.take(&call.peer, PASSED_ON_BYTES).await?;
-        let (outlet, response) = call.outlet(bulk::CHUNK_BYTES);
-        call.pipe_into(outlet.allowing_pauses(), memory, &*upstream, request)
+        let (writer, response) = call.begin_response(bulk::CHUNK_BYTES);
+        call.pipe_into(writer.allowing_pauses(), memory, &*upstream, request)
             .await?;
         return Ok(response);
     }
@@ -54,12 +54,12 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     } else {
         (choose(&call.front, &view)?, None)
     };
-    let (outlet, response) = call.outlet(MESSAGE_BYTES);
-    let mut outlet = outlet.allowing_pauses();
+    let (writer, response) = call.begin_response(MESSAGE_BYTES);
+    let mut writer = writer.allowing_pauses();
     threads::pool().spawn(async move {
-        let outcome = bulk::within_lifetime(send(&mut outlet, summary, selection)).await;
+        let outcome = bulk::within_lifetime(send(&mut writer, summary, selection)).await;
         drop(slot);
-        outlet.finish(outcome).await;
+        writer.finish(outcome).await;
         drop(memory);
     });
     Ok(response)
@@ -68,7 +68,7 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
 /// As in etcd, `summary` travels in the message that holds the last keys. kube-apiserver stops
 /// reading once its page is full, and would never see a message after that one.
 async fn send<N: Send + Sync>(
-    outlet: &mut Outlet,
+    writer: &mut ResponseWriter,
     summary: RangeResponse,
     selection: Selection<N>,
 ) -> Result<(), Status> {
@@ -85,20 +85,20 @@ async fn send<N: Send + Sync>(
         }
         let summary = (records.len() == 0).then_some(&summary);
         length += summary.map_or(0, Message::encoded_len);
-        outlet
+        writer
             .buffer
             .reserve(grpc::PREFIX_BYTES + field_len(length).min(2 * MESSAGE_BYTES));
-        grpc::put_prefix(&mut outlet.buffer, field_len(length))?;
-        put_field(&mut outlet.buffer, RANGE_RESPONSE, length);
+        grpc::put_prefix(&mut writer.buffer, field_len(length))?;
+        put_field(&mut writer.buffer, RANGE_RESPONSE, length);
         for entry in entries.drain(..) {
-            put_key_value_head(&mut outlet.buffer, KVS, &entry);
-            outlet.put_value(entry.value).await?;
+            put_key_value_head(&mut writer.buffer, KVS, &entry);
+            writer.put_value(entry.value).await?;
         }
         if let Some(summary) = summary {
-            summary.encode_raw(&mut outlet.buffer);
+            summary.encode_raw(&mut writer.buffer);
             return Ok(());
         }
-        outlet.flush().await?;
+        writer.flush().await?;
         tokio::task::yield_now().await;
     }
 }

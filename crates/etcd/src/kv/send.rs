@@ -11,7 +11,7 @@ use crate::backend::Backend;
 use crate::budget::Claim;
 use crate::bulk;
 use crate::call::Call;
-use crate::grpc::{self, Outlet};
+use crate::grpc::{self, ResponseWriter};
 
 /// `answer` behind gRPC's prefix. Fails if no client could receive it.
 pub fn framed<N: Send + Sync + 'static>(answer: Answer<N>) -> Result<Answer<N>, Status> {
@@ -26,10 +26,10 @@ pub fn begin<B: Backend, N: Send + Sync + 'static>(
     call: &Call<B>,
     claim: Claim,
 ) -> http::Response<Body> {
-    let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
+    let (mut writer, response) = call.begin_response(bulk::CHUNK_BYTES);
     threads::pool().spawn(async move {
-        let outcome = bulk::within_lifetime(send_pieces(answer, &mut outlet)).await;
-        outlet.finish(outcome).await;
+        let outcome = bulk::within_lifetime(send_pieces(answer, &mut writer)).await;
+        writer.finish(outcome).await;
         drop(claim);
     });
     response
@@ -37,29 +37,29 @@ pub fn begin<B: Backend, N: Send + Sync + 'static>(
 
 async fn send_pieces<N: Send + Sync + 'static>(
     answer: Answer<N>,
-    outlet: &mut Outlet,
+    writer: &mut ResponseWriter,
 ) -> Result<(), Status> {
     for piece in answer.into_pieces() {
         match piece {
-            Piece::Encoded(bytes) => outlet.buffer.extend_from_slice(&bytes),
+            Piece::Encoded(bytes) => writer.buffer.extend_from_slice(&bytes),
             Piece::Records(selection) => {
                 let shown = selection.records().map(|record| selection.shown(record));
-                send_entries(outlet, KVS, shown).await?
+                send_entries(writer, KVS, shown).await?
             }
-            Piece::Listed(tag, records) => send_entries(outlet, tag, entries(&records)).await?,
+            Piece::Listed(tag, records) => send_entries(writer, tag, entries(&records)).await?,
         }
     }
     Ok(())
 }
 
 async fn send_entries(
-    outlet: &mut Outlet,
+    writer: &mut ResponseWriter,
     tag: u32,
     entries: impl Iterator<Item = Entry<'_>>,
 ) -> Result<(), Status> {
     for entry in entries {
-        put_key_value(&mut outlet.buffer, tag, &entry);
-        outlet.flush_if_full().await?;
+        put_key_value(&mut writer.buffer, tag, &entry);
+        writer.flush_if_full().await?;
     }
     Ok(())
 }

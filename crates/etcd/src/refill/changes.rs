@@ -42,7 +42,7 @@ pub async fn changes<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -
         .min(through);
     let header = call.front.header(view.identity, view.revision());
     let lineage = (view.identity.0, call.front.backend.replacements());
-    let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
+    let (mut writer, response) = call.begin_response(bulk::CHUNK_BYTES);
     let frames = frames.join();
     threads::pool().spawn(async move {
         let in_range = |event: &&Event<_>| keys.contains(&event.record.key);
@@ -56,7 +56,7 @@ pub async fn changes<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -
                 let frame = frames
                     .compress(lineage, contents, &entries, &mut scratch)
                     .await;
-                send_block(&mut outlet, header, after, entries.len(), frame).await?;
+                send_block(&mut writer, header, after, entries.len(), frame).await?;
                 if events.len() == 0 {
                     break;
                 }
@@ -65,7 +65,7 @@ pub async fn changes<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -
             Ok(())
         };
         let outcome = bulk::within_lifetime(sending).await;
-        outlet.finish(outcome).await;
+        writer.finish(outcome).await;
         drop((slot, events));
         frames.linger().await;
     });

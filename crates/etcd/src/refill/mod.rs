@@ -21,7 +21,7 @@ use tonic::Status;
 use crate::backend::Backend;
 use crate::call::Call;
 use crate::front::{Front, Lineage};
-use crate::grpc::{self, Outlet, Reply};
+use crate::grpc::{self, Reply, ResponseWriter};
 use crate::{access, bulk};
 pub use changes::changes;
 pub use frames::SharedFrames;
@@ -83,14 +83,14 @@ pub async fn scan<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -> R
         view.head.clone(),
         call.front.header(view.identity, view.revision()),
     );
-    let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
+    let (mut writer, response) = call.begin_response(bulk::CHUNK_BYTES);
     let lineage = (view.identity.0, call.front.backend.replacements());
     let frames = frames.join();
     threads::pool().spawn(async move {
         let positions = snapshot.positions(&keys);
-        let sending = send_blocks(&mut outlet, header, snapshot, positions, &frames, lineage);
+        let sending = send_blocks(&mut writer, header, snapshot, positions, &frames, lineage);
         let outcome = bulk::within_lifetime(sending).await;
-        outlet.finish(outcome).await;
+        writer.finish(outcome).await;
         drop(slot);
         frames.linger().await;
     });
@@ -115,7 +115,7 @@ async fn view_from<B: Backend>(
 
 /// Sends the records at `positions`.
 async fn send_blocks<N>(
-    outlet: &mut Outlet,
+    writer: &mut ResponseWriter,
     header: Option<ResponseHeader>,
     snapshot: Snapshot<N>,
     positions: Range<usize>,
@@ -138,7 +138,7 @@ async fn send_blocks<N>(
         let frame = frames
             .compress(lineage, contents, &entries, &mut scratch)
             .await;
-        send_block(outlet, header, snapshot.revision, entries.len(), frame).await?;
+        send_block(writer, header, snapshot.revision, entries.len(), frame).await?;
         if records.len() == 0 {
             return Ok(());
         }
@@ -148,7 +148,7 @@ async fn send_blocks<N>(
 
 /// Sends a block whose payload leaves from where it lies.
 async fn send_block(
-    outlet: &mut Outlet,
+    writer: &mut ResponseWriter,
     header: Option<ResponseHeader>,
     revision: Revision,
     count: usize,
@@ -162,8 +162,8 @@ async fn send_block(
         ..Block::default()
     };
     let length = block.encoded_len() + field_len(frame.payload.len());
-    grpc::put_prefix(&mut outlet.buffer, length)?;
-    block.encode_raw(&mut outlet.buffer);
-    put_field(&mut outlet.buffer, PAYLOAD, frame.payload.len());
-    outlet.send(frame.payload).await
+    grpc::put_prefix(&mut writer.buffer, length)?;
+    block.encode_raw(&mut writer.buffer);
+    put_field(&mut writer.buffer, PAYLOAD, frame.payload.len());
+    writer.send(frame.payload).await
 }

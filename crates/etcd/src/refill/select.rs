@@ -12,7 +12,7 @@ use crate::backend::{Backend, Found};
 use crate::bulk;
 use crate::call::Call;
 use crate::front::Front;
-use crate::grpc::{Outlet, Reply};
+use crate::grpc::{Reply, ResponseWriter};
 
 const MAX_SUBSETS: usize = 256;
 /// A larger subset is declined, and its readers wait for the cache's whole copy.
@@ -35,18 +35,18 @@ pub async fn select<B: Backend>(mut call: Call<B>) -> Reply {
         .collect::<Result<_, _>>()?;
     let slot = call.front.scans.take(&call.peer, 1).await?;
     view_from(&call.front, Revision(request.min_revision)).await?;
-    let (mut outlet, response) = call.outlet(bulk::CHUNK_BYTES);
+    let (mut writer, response) = call.begin_response(bulk::CHUNK_BYTES);
     let front = call.front.clone();
     threads::pool().spawn(async move {
-        let outcome = bulk::within_lifetime(send_subsets(&mut outlet, &front, subsets)).await;
-        outlet.finish(outcome).await;
+        let outcome = bulk::within_lifetime(send_subsets(&mut writer, &front, subsets)).await;
+        writer.finish(outcome).await;
         drop(slot);
     });
     Ok(response)
 }
 
 async fn send_subsets<B: Backend>(
-    outlet: &mut Outlet,
+    writer: &mut ResponseWriter,
     front: &Front<B>,
     subsets: Vec<(KeyRange, Subset)>,
 ) -> Result<(), Status> {
@@ -74,7 +74,7 @@ async fn send_subsets<B: Backend>(
                 declined: true,
                 ..Block::default()
             };
-            outlet.put(&declined).await?;
+            writer.put(&declined).await?;
             continue;
         };
         // An owner's records may lie outside the keys that were authorized.
@@ -83,7 +83,7 @@ async fn send_subsets<B: Backend>(
         entries.sort_by_key(|entry| entry.key);
         let frame = Frame::new(&entries, &mut scratch);
         let header = front.header(found.identity, found.revision);
-        send_block(outlet, header, found.revision, entries.len(), frame).await?;
+        send_block(writer, header, found.revision, entries.len(), frame).await?;
         tokio::task::yield_now().await;
     }
     Ok(())

@@ -80,7 +80,7 @@ impl<B: Backend> WatchStream<B> {
             Ok(memory) => memory,
             Err(cancel_reason) => {
                 return self
-                    .outlet
+                    .writer
                     .put(&WatchResponse {
                         canceled: true,
                         cancel_reason,
@@ -94,7 +94,7 @@ impl<B: Backend> WatchStream<B> {
             start => FIRST_REVISION.max(Revision(start - 1)),
         };
         let (source, created) = match upstream {
-            None if self.call.front.backend.refers(after).await => {
+            None if self.call.front.backend.sends_elsewhere(after).await => {
                 return Err(self.send_elsewhere());
             }
             None => (self.follow(&request, keys, identity, after), created),
@@ -114,7 +114,7 @@ impl<B: Backend> WatchStream<B> {
                 };
                 let (relay, answer) = Relay::open(&self.call, channel, onward).await?;
                 if answer.canceled {
-                    return self.outlet.put(&answer).await;
+                    return self.writer.put(&answer).await;
                 }
                 // Revisions of two histories must not meet in one progress notification.
                 if answer
@@ -148,7 +148,7 @@ impl<B: Backend> WatchStream<B> {
             },
         );
         self.call.front.metrics.watches.inc();
-        self.outlet
+        self.writer
             .put(&WatchResponse {
                 watch_id: id,
                 ..created

@@ -15,7 +15,7 @@ use tidemark_proto::mvccpb::Event;
 use tidemark_proto::mvccpb::event::EventType;
 use tonic::Status;
 
-use crate::grpc::{self, Outlet};
+use crate::grpc::{self, ResponseWriter};
 
 /// About how much one watch may send before the next has its turn, and the size of the pieces in
 /// which the stream is written. A stalled stream holds five of these, or more if a single revision
@@ -90,18 +90,18 @@ impl<N> Change<N> {
         }
     }
 
-    async fn send(&self, outlet: &mut Outlet) -> Result<(), Status> {
-        for (tag, entry) in self.begin(&mut outlet.buffer) {
-            put_key_value_head(&mut outlet.buffer, tag, &entry);
-            outlet.put_value(entry.value).await?;
+    async fn send(&self, writer: &mut ResponseWriter) -> Result<(), Status> {
+        for (tag, entry) in self.begin(&mut writer.buffer) {
+            put_key_value_head(&mut writer.buffer, tag, &entry);
+            writer.put_value(entry.value).await?;
         }
-        outlet.flush_if_full().await
+        writer.flush_if_full().await
     }
 }
 
 /// Sends `changes` in `response`: one message, or a run of fragments if the watch allows them.
 pub async fn send<N>(
-    outlet: &mut Outlet,
+    writer: &mut ResponseWriter,
     mut response: WatchResponse,
     mut changes: &[Change<N>],
     fragment: bool,
@@ -123,18 +123,18 @@ pub async fn send<N>(
         changes = later;
         if may_compress && COMPRESSED_BYTES.contains(&length) {
             let frame = compress(&response, now, length);
-            grpc::put_compressed(&mut outlet.buffer, &frame);
+            grpc::put_compressed(&mut writer.buffer, &frame);
             drop(frame);
-            outlet.flush_if_full().await?;
+            writer.flush_if_full().await?;
             continue;
         }
-        outlet
+        writer
             .buffer
             .reserve(grpc::PREFIX_BYTES + length.min(2 * CHUNK_BYTES));
-        grpc::put_prefix(&mut outlet.buffer, length)?;
-        response.encode_raw(&mut outlet.buffer);
+        grpc::put_prefix(&mut writer.buffer, length)?;
+        response.encode_raw(&mut writer.buffer);
         for change in now {
-            change.send(outlet).await?;
+            change.send(writer).await?;
         }
     }
     Ok(())

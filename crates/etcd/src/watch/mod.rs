@@ -26,7 +26,7 @@ use tonic::Status;
 
 use crate::backend::Backend;
 use crate::call::Call;
-use crate::grpc::{self, Inlet, Reply};
+use crate::grpc::{self, Reply, RequestReader};
 use events::CHUNK_BYTES;
 use progress::Progress;
 use stream::WatchStream;
@@ -41,14 +41,14 @@ pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
     let arrived = Instant::now();
     call.front.backend.ready_to_watch().await?;
     let requests = call.requests();
-    let (outlet, mut response) = call.outlet(CHUNK_BYTES);
+    let (writer, mut response) = call.begin_response(CHUNK_BYTES);
     if call.accepts_zstd {
         grpc::announce_zstd(&mut response);
     }
     let mut stream = WatchStream {
         call,
         arrived,
-        outlet,
+        writer,
         watches: BTreeMap::new(),
         next_id: 0,
         ready: Default::default(),
@@ -60,7 +60,7 @@ pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
         while let Some(&id) = stream.watches.keys().next() {
             stream.remove(id);
         }
-        stream.outlet.finish(Err(status)).await;
+        stream.writer.finish(Err(status)).await;
     });
     Ok(response)
 }
@@ -68,7 +68,10 @@ pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
 impl<B: Backend> WatchStream<B> {
     /// Runs until the stream must end, which is always between two messages unless the client is
     /// no longer reading.
-    async fn serve(&mut self, mut requests: Inlet) -> Result<std::convert::Infallible, Status> {
+    async fn serve(
+        &mut self,
+        mut requests: RequestReader,
+    ) -> Result<std::convert::Infallible, Status> {
         let (interruption, backend) = (self.call.interruption(), self.call.front.backend.clone());
         let evacuated = backend.evacuated_since(self.arrived);
         // These wait on locks that all streams share. In this set they are polled only when they
@@ -89,7 +92,7 @@ impl<B: Backend> WatchStream<B> {
             tokio::select! {
                 biased;
                 status = ending.select_next_some() => return Err(status.unwrap_or_else(|| self.send_elsewhere())),
-                status = self.outlet.abandoned() => return Err(status),
+                status = self.writer.abandoned() => return Err(status),
                 () = self.progress.awaited() => {}
                 _ = ticks.tick() => self.send_periodic_progress().await?,
                 first = requests.next(MAX_REQUEST_BYTES), if sending => match first? {
@@ -102,7 +105,7 @@ impl<B: Backend> WatchStream<B> {
                 self.take_turn(id).await?;
             }
             self.answer_progress_request().await?;
-            self.outlet.flush().await?;
+            self.writer.flush().await?;
             tokio::task::consume_budget().await;
         }
     }
@@ -146,7 +149,7 @@ impl<B: Backend> WatchStream<B> {
 
 fn with_those_waiting(
     first: WatchRequest,
-    requests: &mut Inlet,
+    requests: &mut RequestReader,
 ) -> Result<Vec<WatchRequest>, Status> {
     let waiting =
         std::iter::from_fn(|| requests.next(MAX_REQUEST_BYTES).now_or_never()?.transpose());

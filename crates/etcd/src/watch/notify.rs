@@ -84,7 +84,7 @@ impl<B: Backend> WatchStream<B> {
             match self.watches.get_mut(&id).map(|watch| &mut watch.source) {
                 Some(source) if source.position() >= revision => return Ok(()),
                 Some(Source::Relay(relay)) if relay.is_waiting() => {
-                    self.outlet.flush().await?;
+                    self.writer.flush().await?;
                     relay.await_advance().await;
                 }
                 Some(_) => {}
@@ -133,7 +133,7 @@ impl<B: Backend> WatchStream<B> {
         revision: Revision,
     ) -> Result<(), Status> {
         let header = self.call.front.header(identity, revision);
-        self.outlet
+        self.writer
             .put(&WatchResponse {
                 header,
                 watch_id,

@@ -21,7 +21,7 @@ use super::source::{SEARCH_STEP, Source};
 use crate::backend::Backend;
 use crate::budget::Claim;
 use crate::call::Call;
-use crate::grpc::Outlet;
+use crate::grpc::ResponseWriter;
 
 /// The id of a response that is about the whole stream, or about no watch.
 pub const NO_WATCH: i64 = -1;
@@ -30,7 +30,7 @@ const NO_LIMIT: Revision = Revision(i64::MAX);
 pub struct WatchStream<B: Backend> {
     pub call: Call<B>,
     pub arrived: Instant,
-    pub outlet: Outlet,
+    pub writer: ResponseWriter,
     pub watches: BTreeMap<i64, Watch<B::Indexes>>,
     /// Where the search for a free automatic id starts.
     pub next_id: i64,
@@ -133,7 +133,7 @@ impl<B: Backend> WatchStream<B> {
             ..WatchResponse::default()
         };
         let (fragment, may_compress) = (watch.fragment, self.call.accepts_zstd);
-        events::send(&mut self.outlet, response, &changes, fragment, may_compress).await
+        events::send(&mut self.writer, response, &changes, fragment, may_compress).await
     }
 
     /// `oldest` is the first revision that a watch could still start from.
@@ -158,7 +158,7 @@ impl<B: Backend> WatchStream<B> {
     pub async fn cancel(&mut self, id: i64, response: WatchResponse) -> Result<(), Status> {
         if self.remove(id) {
             self.progress.reconsider();
-            self.outlet
+            self.writer
                 .put(&WatchResponse {
                     watch_id: id,
                     canceled: true,

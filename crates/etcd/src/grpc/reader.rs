@@ -21,7 +21,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 const UNMETERED_BYTES: usize = 64 << 10;
 
 /// The receiving half of a call.
-pub struct Inlet {
+pub struct RequestReader {
     body: Body,
     /// Received, and not yet part of `partial`.
     unread: Bytes,
@@ -34,7 +34,7 @@ pub struct Inlet {
     claim: Option<Claim>,
 }
 
-impl Inlet {
+impl RequestReader {
     /// Large messages count against `budget`, in bytes, for as long as any part of them lives.
     pub fn new(body: Body, budget: Arc<Budget>, peer: Peer) -> Self {
         Self {
@@ -143,19 +143,19 @@ mod tests {
 
     use super::*;
 
-    /// Everything that an inlet yields when `bytes` arrive `step` at a time.
+    /// Everything that a reader yields when `bytes` arrive `step` at a time.
     fn read(bytes: &[u8], step: usize) -> Result<Vec<Bytes>, tonic::Code> {
         let frames: Vec<_> = bytes
             .chunks(step)
             .map(|frame| Ok::<_, Infallible>(frame.to_vec()))
             .collect();
         let body = Body::from_stream(futures::stream::iter(frames));
-        let mut inlet = Inlet::new(
+        let mut reader = RequestReader::new(
             body,
             Arc::new(Budget::new(0)),
             Peer::detached(tidemark_net::Caller::anonymous()),
         );
-        std::iter::from_fn(|| block_on(inlet.next(1000)).transpose())
+        std::iter::from_fn(|| block_on(reader.next(1000)).transpose())
             .map(|message| message.map_err(|status| status.code()))
             .collect()
     }

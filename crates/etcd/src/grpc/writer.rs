@@ -47,7 +47,7 @@ impl Stalls {
 }
 
 /// The sending half of a call. It never holds more than four chunks.
-pub struct Outlet {
+pub struct ResponseWriter {
     /// Framed messages that have not been flushed. A flush may fall inside a message.
     pub buffer: Vec<u8>,
     chunk_bytes: usize,
@@ -61,8 +61,8 @@ pub struct Outlet {
     tally: Arc<Tally>,
 }
 
-impl Outlet {
-    /// An outlet, and the response that it feeds.
+impl ResponseWriter {
+    /// A writer, and the response that it feeds.
     pub fn new(
         chunk_bytes: usize,
         connection: Connection,
@@ -74,7 +74,7 @@ impl Outlet {
         let response =
             framing::response(futures::stream::poll_fn(move |cx| receiver.poll_recv(cx)));
         let window = Arc::new(Semaphore::new(CHUNKS_IN_FLIGHT * chunk_bytes));
-        let outlet = Self {
+        let writer = Self {
             buffer: Vec::new(),
             chunk_bytes,
             frames,
@@ -85,10 +85,10 @@ impl Outlet {
             tally,
             allows_pauses: false,
         };
-        (outlet, response)
+        (writer, response)
     }
 
-    /// Lets the reader pause for [`PAUSE_TIMEOUT`]. The caller must bound the number of such outlets.
+    /// Lets the reader pause for [`PAUSE_TIMEOUT`]. The caller must bound the number of such writers.
     pub fn allowing_pauses(self) -> Self {
         Self {
             allows_pauses: true,
