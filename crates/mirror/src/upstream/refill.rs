@@ -42,7 +42,9 @@ const MIN_PART_KEYS: u64 = 64;
 /// again for every page.
 const MAX_PART_KEYS: u64 = 2048;
 const ETCD_PAGE_KEYS: i64 = 500;
-const ETCD_SURVEY_KEYS: i64 = 100_000;
+/// etcd before 3.7 loads the values of a page even if only its keys are asked for, so large pages cost
+/// it memory. Small ones cost it time, since it counts the rest of the range for each.
+const ETCD_SURVEY_PAGES: u64 = 32;
 
 /// Every key, each as it was at some revision from the start's up to `newest`.
 pub struct Copy {
@@ -190,9 +192,11 @@ async fn survey(source: &mut Source) -> anyhow::Result<Vec<Bytes>> {
             .step_by(stride)
             .collect());
     }
-    let mut cuts = Vec::new();
+    let (mut cuts, mut page_keys) = (Vec::new(), MAX_PART_KEYS);
     loop {
-        let page = page(source, &rest, ETCD_SURVEY_KEYS, true).await?;
+        let page = page(source, &rest, page_keys as i64, true).await?;
+        page_keys =
+            page_keys.max((page.count as u64 / ETCD_SURVEY_PAGES).next_multiple_of(MAX_PART_KEYS));
         let ends = page
             .kvs
             .chunks(MAX_PART_KEYS as usize)
