@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_history::{Cursor, History, HistoryId, KeyRange, Reader, Revision, Topic};
 use tidemark_kube::{Catalog, Collection, Read};
-use tidemark_net::Dialer;
+use tidemark_net::{Dialer, threads};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, timeout};
 use tonic::transport::Channel;
@@ -124,7 +124,10 @@ impl Mirror {
             metrics: Metrics::default(),
             probe_wanted: Notify::new(),
         });
-        Ok((mirror.clone(), upkeep::run(mirror, history, random)))
+        Ok((
+            mirror.clone(),
+            threads::run_apart(upkeep::run(mirror, history, random)),
+        ))
     }
 
     /// Waits for a view that meets `need` and holds every write acknowledged before this call.

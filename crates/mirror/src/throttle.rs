@@ -3,6 +3,7 @@
 //! Agents do not wait for the copy, so it should take only what writers and waiting clients leave.
 //! A probe crosses the same links and queues as a write. When probes take longer than usual, or
 //! clients queue for their own objects, the copy halves its pace. Otherwise it speeds up by a step.
+//! Even one stream for each cache can fill the store's links, so it may stop altogether for a while.
 
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
-use crate::timing::{LULL, TOLERATED_PROBE_DELAY};
+use crate::timing::{LULL, MAX_REFILL_REST, THROTTLE_INTERVAL, TOLERATED_PROBE_DELAY};
 
 /// The signs that the store, the network or this process has too much to do.
 #[derive(Default)]
@@ -51,7 +52,7 @@ impl Congestion {
     }
 }
 
-/// Lets between one and `most` streams run, in turns.
+/// Lets up to `most` streams run, in turns.
 pub struct Throttle {
     turns: Semaphore,
     most: usize,
@@ -62,6 +63,8 @@ struct Count {
     allowed: usize,
     /// Turns that exist, free or taken. Those above `allowed` are not passed on when they end.
     issued: usize,
+    /// How much longer the copy may stand still. It earns more by running, so it always ends.
+    rest_left: Duration,
 }
 
 impl Throttle {
@@ -72,6 +75,7 @@ impl Throttle {
             count: Mutex::new(Count {
                 allowed,
                 issued: allowed,
+                rest_left: MAX_REFILL_REST,
             }),
         }
     }
@@ -88,11 +92,16 @@ impl Throttle {
         }
     }
 
+    /// Call once in each [`THROTTLE_INTERVAL`].
     pub fn adjust(&self, is_congested: bool) {
         let mut count = self.count.lock();
         count.allowed = match is_congested {
-            true => count.allowed.div_ceil(2),
+            true => (count.allowed / 2).max(usize::from(count.rest_left.is_zero())),
             false => self.most.min(count.allowed + 1),
+        };
+        count.rest_left = match count.allowed {
+            0 => count.rest_left.saturating_sub(THROTTLE_INTERVAL),
+            _ => MAX_REFILL_REST.min(count.rest_left + THROTTLE_INTERVAL),
         };
         if count.issued < count.allowed {
             count.issued += 1;
@@ -108,7 +117,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_copy_slows_to_one_stream_and_speeds_up_to_its_most() {
+    fn a_copy_speeds_up_to_its_most_and_stops_but_not_for_good() {
         let throttle = Throttle::new(1, 8);
         let running =
             || Vec::from_iter(std::iter::from_fn(|| throttle.turn().now_or_never())).len();
@@ -117,7 +126,13 @@ mod tests {
             running()
         };
         assert_eq!([false; 9].map(after), [2, 3, 4, 5, 6, 7, 8, 8, 8]);
-        assert_eq!([true; 4].map(after), [4, 2, 1, 1]);
+        assert_eq!([true; 4].map(after), [4, 2, 1, 0]);
+        let stopped = std::iter::repeat_with(|| after(true)).take_while(|&running| running == 0);
+        assert_eq!(
+            THROTTLE_INTERVAL * (stopped.count() as u32 + 1),
+            MAX_REFILL_REST
+        );
+        assert_eq!([true; 4].map(after), [0, 1, 0, 1]);
     }
 
     #[test]

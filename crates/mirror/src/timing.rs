@@ -54,6 +54,8 @@ pub const RETRY_PAUSE: Duration = Duration::from_millis(25);
 pub const LULL: Duration = Duration::from_millis(50);
 /// It also gives way while a probe takes this much longer than twice its least time.
 pub const TOLERATED_PROBE_DELAY: Duration = Duration::from_millis(15);
+/// The longest that a refill stands still for that. After it, the refill runs at least half the time.
+pub const MAX_REFILL_REST: Duration = Duration::from_secs(4);
 /// How often a long refill sends a probe, and changes its pace.
 pub const THROTTLE_INTERVAL: Duration = Duration::from_millis(10);
 /// A fill from the same revision would probably fail as the last did, so the next one waits this

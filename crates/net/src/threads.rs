@@ -15,6 +15,16 @@ static POOL: LazyLock<Runtime> = LazyLock::new(|| {
         .expect("threads can be started")
 });
 
+static APART: LazyLock<Runtime> = LazyLock::new(|| {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    Builder::new_multi_thread()
+        .thread_name("apart")
+        .worker_threads(cores.clamp(2, 8))
+        .enable_all()
+        .build()
+        .expect("threads can be started")
+});
+
 fn is_single_threaded() -> bool {
     Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread
 }
@@ -32,6 +42,21 @@ pub fn pool() -> Handle {
 pub async fn run_pooled<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
     let task = AbortOnDropHandle::new(pool().spawn(work));
     task.await.expect("the work does not panic")
+}
+
+/// Runs `work`, with the tasks and connections that it makes, on threads that serve no requests. Among
+/// thousands of busy tasks, each of its steps would otherwise wait for all of them to have a turn.
+pub async fn run_apart<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
+    if is_single_threaded() {
+        return work.await;
+    }
+    let task = AbortOnDropHandle::new(APART.spawn(work));
+    task.await.expect("the work does not panic")
+}
+
+/// How many cores there are to spread work over.
+pub fn cores() -> usize {
+    pool().metrics().num_workers()
 }
 
 /// Runs `work`, and the connections that it makes, on a thread of its own, and waits for it.

@@ -191,7 +191,7 @@ impl Segment {
                 changes.shrink_to(room);
             }
             source.mirror.note_backlog();
-            tokio::task::coop::consume_budget().await;
+            tokio::task::yield_now().await;
         }
         Ok(())
     }

@@ -18,7 +18,6 @@ use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
 use tidemark_proto::tidemark::v1::{ScanRequest, SplitRequest};
-use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
 use super::revision_in;
@@ -79,12 +78,13 @@ pub async fn refill(mirror: Arc<Mirror>, start: Probed, catalog: Arc<Catalog>) -
     let ends = cuts.into_iter().map(Some).chain([range.end.clone()]);
     let ranges = starts.zip(ends).map(|(start, end)| KeyRange { start, end });
     let queue = Vec::from_iter(ranges.enumerate());
-    let cores = Handle::current().metrics().num_workers();
-    let streams = queue.len().min(cores.clamp(MIN_STREAMS, MAX_STREAMS));
+    let streams = queue
+        .len()
+        .min(threads::cores().clamp(MIN_STREAMS, MAX_STREAMS));
     // A short copy is over before it could hold anyone up, and everyone waits for a later fill.
     let is_throttled = queue.len() as u64 > MIN_PARTS && !mirror.history.view().is_whole;
     let throttle = Arc::new(Throttle::new(
-        if is_throttled { 1 } else { streams },
+        if is_throttled { 0 } else { streams },
         streams,
     ));
     let queue = Arc::new(Mutex::new(queue));
@@ -128,6 +128,8 @@ fn assemble(catalog: Arc<Catalog>, parts: Vec<Part>) -> Copy {
 }
 
 async fn steer(mirror: &Mirror, throttle: &Throttle) -> Infallible {
+    // The first clients get to ask for their own objects before the copy takes the links.
+    mirror.note_backlog();
     loop {
         mirror.request_probe();
         sleep(THROTTLE_INTERVAL).await;
