@@ -16,11 +16,12 @@ use hyper::client::conn::TrySendError;
 use hyper_util::rt::TokioIo;
 use tidemark_net::{Peer, Upgrade};
 
-use crate::apiservers::{ApiServers, Connection, Lane, Server, USUAL_PREFIX, remove_headers};
+use crate::apiservers::{
+    ApiServers, Connection, Lane, OUR_MARK, Server, USUAL_PREFIX, remove_headers,
+};
 use crate::caller::Credential;
 use crate::refusal::Refusal;
 
-const OUR_MARK: HeaderValue = HeaderValue::from_static("1.1 tidemark");
 const FORWARDED_FOR: &str = "x-forwarded-for";
 /// These describe one connection, and not the message.
 const HOP_BY_HOP: [&str; 10] = [
@@ -39,6 +40,9 @@ const HOP_BY_HOP: [&str; 10] = [
 /// A body of a known length up to this is kept, so that a write that kube-apiserver turned away
 /// unread can go to another. Most writes are far smaller.
 const MAX_KEPT_BYTES: u64 = 64 << 10;
+
+/// Beyond one for each server, because a server that is up may have just closed a connection.
+const EXTRA_ATTEMPTS: usize = 3;
 
 /// A response, and the shared connection on which it occupies a stream until its body ends.
 pub type Forwarded = (Response<Body>, Option<Arc<Connection>>);
@@ -72,15 +76,6 @@ impl Errand<'_> {
         servers: &ApiServers,
         mut body: Body,
     ) -> Result<Forwarded, Refusal> {
-        if self
-            .request
-            .headers
-            .get_all(VIA)
-            .iter()
-            .any(|via| via == OUR_MARK)
-        {
-            return Err(Refusal::Loop);
-        }
         let mut kept = body.is_end_stream().then(Bytes::new);
         let is_small = body
             .size_hint()
@@ -97,8 +92,7 @@ impl Errand<'_> {
         let is_repeatable = self.request.method.is_safe() && !self.is_upgrade();
         let mut failure = String::new();
         let order = Vec::from_iter(servers.in_turn());
-        // The first gets a second try, because its pooled connection may have closed just now.
-        for server in order.iter().chain(order.first()) {
+        for server in order.iter().cycle().take(order.len() + EXTRA_ATTEMPTS) {
             let Failed { why, progress } = match self.attempt(server, body).await {
                 Ok(forwarded) => return Ok(forwarded),
                 Err(failed) => failed,

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use axum::body::Body;
 use futures::FutureExt;
+use http::header::VIA;
 use http::request::Parts;
 use http::{Request, Response, StatusCode};
 use prometheus_client::registry::Registry;
@@ -12,7 +13,7 @@ use tidemark_net::{Peer, Security};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use crate::apiservers::{ApiServers, ServerReport};
+use crate::apiservers::{ApiServers, OUR_MARK, ServerReport};
 use crate::attributes::{Attributes, Verb, continue_token, wants_table};
 use crate::audit::AuditLog;
 use crate::body::Followed;
@@ -187,6 +188,14 @@ impl Gateway {
         body: Body,
     ) -> Result<Response<Body>, Refusal> {
         let (peer, request, verb) = (visit.peer, visit.request, visit.verb());
+        if request
+            .headers
+            .get_all(VIA)
+            .iter()
+            .any(|via| via == OUR_MARK)
+        {
+            return Err(Refusal::Loop);
+        }
         let caller = Credential::of(&peer.certificate, &request.headers)?;
         if let Credential::Certified(user) = &caller {
             visit.user = Some(user.clone());

@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 pub use self::credentials::Lane;
 use self::credentials::{Credentials, Files};
 pub use self::front_proxy::{USUAL_PREFIX, remove_headers};
-pub use self::server::{Answer, Connection, JSON, Query, Server};
+pub use self::server::{Answer, Connection, JSON, OUR_MARK, Query, Server};
 use crate::Options;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);

@@ -8,9 +8,9 @@ use anyhow::{Context, anyhow, ensure};
 use arc_swap::ArcSwap;
 use axum::body::Body;
 use bytes::Bytes;
-use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, USER_AGENT};
+use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, USER_AGENT, VIA};
 use http::uri::{Authority, PathAndQuery, Scheme};
-use http::{Method, Request, StatusCode, Uri};
+use http::{HeaderValue, Method, Request, StatusCode, Uri};
 use http_body_util::BodyExt;
 use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -26,6 +26,8 @@ use tokio_rustls::TlsConnector;
 use super::credentials::{Credentials, Lane};
 use super::front_proxy::IdentityHeaders;
 
+/// In the `Via` header of all that we send, so that a cache can tell if it comes back.
+pub const OUR_MARK: HeaderValue = HeaderValue::from_static("1.1 tidemark");
 pub const JSON: &str = "application/json";
 /// kube-apiserver takes 100 by default. One more would wait behind watches that never end.
 const STREAMS_PER_CONNECTION: usize = 90;
@@ -183,6 +185,7 @@ impl Server {
             .method(&query.method)
             .uri(self.uri(query.path.parse()?))
             .header(USER_AGENT, concat!("tidemark/", env!("CARGO_PKG_VERSION")))
+            .header(VIA, OUR_MARK)
             .header(ACCEPT, query.accept);
         Ok(match query.body {
             Some(body) => request
