@@ -1,5 +1,6 @@
 //! Chooses the way of each request: from memory, on to kube-apiserver, or refused.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -13,7 +14,7 @@ use tidemark_net::{Peer, Security};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use crate::apiservers::{ApiServers, OUR_MARK, ServerReport};
+use crate::apiservers::{ApiServers, ClientAuthorities, OUR_MARK, ServerReport};
 use crate::attributes::{Attributes, Verb, continue_token, wants_table};
 use crate::audit::AuditLog;
 use crate::body::Followed;
@@ -34,6 +35,7 @@ pub struct Gateway {
     pub(crate) metrics: Metrics,
     memory: SharedMemory,
     servers: Arc<ApiServers>,
+    authorities: Arc<ClientAuthorities>,
     routes: Arc<Routes>,
     rights: Rights,
     audit: Option<AuditLog>,
@@ -67,10 +69,12 @@ impl Outcome {
 }
 
 impl Gateway {
-    /// Reads the credentials, and starts following kube-apiserver and its kinds.
+    /// Reads the credentials, and starts following kube-apiserver and its kinds. `port_authorities`
+    /// is the file by which the port checks client certificates.
     pub fn start(
         options: &Options,
         security: &Security,
+        port_authorities: &Path,
         memory: Arc<dyn Memory>,
     ) -> anyhow::Result<Arc<Self>> {
         let metrics = Metrics::default();
@@ -91,8 +95,11 @@ impl Gateway {
             &metrics,
         );
         let mut upkeep = JoinSet::new();
-        let checked = servers.clone();
-        upkeep.spawn(async move { checked.keep_checking().await });
+        let authorities = Arc::new(ClientAuthorities::new(port_authorities.to_owned()));
+        let (checked, followed) = (servers.clone(), authorities.clone());
+        upkeep.spawn(async move {
+            tokio::join!(checked.keep_checking(), followed.keep_reading(&checked));
+        });
         upkeep.spawn(crate::kinds::follow(
             servers.clone(),
             memory.clone(),
@@ -102,6 +109,7 @@ impl Gateway {
             metrics,
             memory,
             servers,
+            authorities,
             routes,
             rights,
             audit,
@@ -196,7 +204,8 @@ impl Gateway {
         {
             return Err(Refusal::Loop);
         }
-        let caller = Credential::of(&peer.certificate, &request.headers)?;
+        let certificate = self.authorities.judge(&peer.certificate).await?;
+        let caller = Credential::of(&certificate, &request.headers)?;
         if let Credential::Certified(user) = &caller {
             visit.user = Some(user.clone());
         }

@@ -4,7 +4,7 @@ mod memory;
 
 use std::sync::Arc;
 
-use anyhow::ensure;
+use anyhow::Context;
 use axum::Router;
 use axum::extract::Request;
 use axum::middleware::{Next, from_fn};
@@ -25,12 +25,13 @@ pub fn start(
     if options.gateway.kubeconfig.is_none() {
         return Ok(None);
     }
-    ensure!(
-        options.security.cert.is_some(),
-        "--kubeconfig needs --ca, --cert and --key"
-    );
+    let authorities = options
+        .security
+        .ca
+        .as_deref()
+        .context("--kubeconfig needs --ca, --cert and --key")?;
     let memory = Arc::new(GatewayMemory::new(cache.clone(), options.root()));
-    Gateway::start(&options.gateway, security, memory).map(Some)
+    Gateway::start(&options.gateway, security, authorities, memory).map(Some)
 }
 
 /// Gives the gateway every path but the cache's own. The port takes callers with no certificate,

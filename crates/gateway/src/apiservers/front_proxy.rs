@@ -11,8 +11,8 @@ use serde_json::{Value, json};
 use super::server::{JSON, Query, Server, exchange};
 use crate::caller::User;
 
-/// Where kube-apiserver publishes its `--requestheader-*` flags.
-const SETTINGS: &str =
+/// Where kube-apiserver publishes its `--client-ca-file` and `--requestheader-*` flags.
+pub(super) const SETTINGS: &str =
     "/api/v1/namespaces/kube-system/configmaps/extension-apiserver-authentication";
 /// Every header that kubeadm and the documentation use starts with this.
 pub const USUAL_PREFIX: &str = "x-remote-";

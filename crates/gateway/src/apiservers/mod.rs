@@ -1,5 +1,6 @@
 //! The kube-apiservers behind the gateway: which are up, and which release each runs.
 
+mod client_authorities;
 mod credentials;
 mod front_proxy;
 mod kubeconfig;
@@ -19,6 +20,7 @@ use tidemark_net::Security;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+pub use self::client_authorities::ClientAuthorities;
 pub use self::credentials::Lane;
 use self::credentials::{Credentials, Files};
 pub use self::front_proxy::{USUAL_PREFIX, remove_headers};

@@ -21,6 +21,8 @@ pub const REVIEWS: &str = "/apis/authorization.k8s.io/v1/subjectaccessreviews";
 #[derive(Default)]
 pub struct Script {
     pub release: String,
+    /// The PEM of its client authorities.
+    pub authorities: String,
     pub pods: Vec<Value>,
     /// Added to the revision of lists, as if they came from another etcd.
     pub revision_offset: i64,
@@ -120,6 +122,7 @@ fn document(script: &mut Script, request: &Parts, body: Value) -> (u16, Value) {
         ),
         "extension-apiserver-authentication" => {
             let data = json!({
+                "client-ca-file": script.authorities,
                 "requestheader-username-headers": r#"["X-Remote-User"]"#,
                 "requestheader-group-headers": r#"["X-Remote-Group","X-Teams"]"#,
             });

@@ -111,3 +111,14 @@ async fn a_refusal_that_kube_apiserver_never_sees_is_audited() {
     assert_eq!(event["responseStatus"]["code"], 401);
     assert_eq!(event["verb"], "list");
 }
+
+#[tokio::test]
+async fn an_authority_that_only_the_port_trusts_vouches_for_nobody() {
+    let (world, etcd) = (World::new(1), World::new(1));
+    let (ann, stranger) = (world.certified("ann"), etcd.certified("ann"));
+    let bundle = [&world, &etcd].map(|world| world.script.lock().authorities.clone());
+    std::fs::write(world.directory.path().join("ca.crt"), bundle.concat()).unwrap();
+    let gateway = world.ready_gateway().await;
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    assert_eq!(source(&get(&gateway, &stranger, PODS, &[]).await), "401");
+}

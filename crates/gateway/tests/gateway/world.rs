@@ -38,6 +38,7 @@ impl World {
         issue(Subject::client("tidemark", &[]));
         let script = Arc::new(Mutex::new(Script {
             release: "v1.1.0".into(),
+            authorities: std::fs::read_to_string(directory.path().join("ca.crt")).unwrap(),
             pods: pods(30),
             ..Script::default()
         }));
@@ -69,7 +70,14 @@ users: [{name: u, user: {client-certificate: tidemark.crt, client-key: tidemark.
     }
 
     pub fn start(&self) -> Arc<Gateway> {
-        Gateway::start(&self.options, &Security::default(), self.memory.clone()).unwrap()
+        let authorities = self.directory.path().join("ca.crt");
+        Gateway::start(
+            &self.options,
+            &Security::default(),
+            &authorities,
+            self.memory.clone(),
+        )
+        .unwrap()
     }
 
     pub async fn ready_gateway(&self) -> Arc<Gateway> {
