@@ -51,3 +51,24 @@ The 5 KB tail is high even at 3,000 a second, just after loading, so the write r
 explain it. Three suspects are not yet told apart: snapshots syncing to the same disk, deleted
 segments on a file system mounted with `discard`, and first touches of memory, which were a quarter of
 all samples while history grew. [write-path.md](write-path.md) takes it from there.
+
+## Fast overwrites of large values
+
+**Problem.** Overwriting 143 MiB of 1.5 MB values at 150 to 530 MB/s took a member to 4.6 to 8.8 GB against a documented 3.3, and its
+disk to 19 GB. Reading the code gave four causes, which I did not measure apart.
+
+| Cause | Change (7ee7878) |
+|---|---|
+| History waited 3 s to be trimmed, however much that was | No delay beyond 192 MiB over the limit, unless a delete put it there |
+| A snapshot held its whole view until it was done | It holds only the records that it has yet to write |
+| Nothing tied the writers to the snapshot's progress | Commands may get ahead of it by half of `--snapshot-log-bytes`, counted before compression |
+| Old files were freed at about 300 MB/s | No rests while the log grows quickly |
+
+I considered holding writes at admission while history is too large. A single large delete would then stop all writes, and the
+compaction that ends the wait needs a later write.
+
+One member, 45 s each: at 150 MB/s, 2,819 MiB of memory and 5,961 of disk. Offered 600 MB/s, it took 448, with 2,998 and 7,886 MiB.
+No write failed.
+
+My first version trimmed all of the excess in one command. On 100,000 small events that stopped the applier for 60 to 210 ms. A step is
+now 1,024 events, or twice what was written during the step before (756ae45).

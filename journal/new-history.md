@@ -19,3 +19,18 @@ wrong (at or below the backup's revision) is refused, and `--revision` overrides
 etcd restores on every member, which works because its result is a function of the flags. Ours draws
 an identity and reads a clock, so it runs on one member. The others start empty and refill as they
 would after losing a disk, which needed no new code.
+
+## A new cluster needs the same
+
+**Problem.** After all members were wiped and reloaded, the store counted from 1 again. Its identity was new, so a running cache
+noticed. But HTTP clients resume by revision alone, and once the new counter passed theirs they mixed two histories.
+
+| Option | Why not |
+|---|---|
+| Each empty member starts its state from its own clock | They would differ |
+| A field in the first membership entry | A released member that replays the log ignores the field, and diverges |
+| A command after the first membership entry | A member could serve between the two, if the leader died there |
+| **The restore's own command, just before that entry** | Chosen (d432d9d). No member serves until the history has an identity, and every version reads the command |
+
+It broke 24 process tests and the simulation's checker, all of which named revisions. Those that test the main job now run on high
+revisions, and the others pass `--first-revision 1`.

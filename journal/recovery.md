@@ -69,18 +69,18 @@ T is the greatest term and P the greatest last position in the reports.
   responder. Z must report again after L's restart, and then shows e.
 - *Removed members.* They are not asked, yet one may hold the earlier incarnation's vote, and win with
   that of a responder that has not heard of the removal. Hence a report counts only if its sender knows
-  the charter (the committed list of members). Its next report then stops the removed one. A member
-  without a leader takes a newer charter from a report, or this could wait for ever.
+  the membership (the committed list of members). Its next report then stops the removed one. A member
+  without a leader takes a newer membership from a report, or this could wait for ever.
 
 Empty disks, unlike old ones, are known. If a majority is empty while a history exists, the
 assumption is known to be broken, and the members wait for the operator. So they do if no log reaches
-the charter's index. A member that sets a
+the membership's index. A member that sets a
 damaged log aside keeps its `member` file for this reason: three damaged disks must not look like a
 first boot.
 
 ## Rule 2: a trusted majority answers, and someone is absent
 
-This needs four or more voters, or three of which one does not know the charter yet. The obvious rule, the same maxima over the majority, is **wrong**.
+This needs four or more voters, or three of which one does not know the membership yet. The obvious rule, the same maxima over the majority, is **wrong**.
 The absent X may hold the earlier incarnation's vote for a term that no responder has seen. X then
 gains one more vote and leads, while the old leader, the recovered member and one other go on
 committing. My first fix was to abstain in that term. That is not enough, because a vote is also a
@@ -104,7 +104,7 @@ two rounds of syncs. The member first waits one election timeout for the absente
 restart causes no election. Sending every member's incarnation with every message would avoid that
 election, but needs the numbers to be ordered: a second protocol, for five members with two down.
 
-## Rule 3: a farewell
+## Rule 3: a shutdown notice
 
 With one of three dead, restarting a second stops the store. Can the survivor A vouch for B alone?
 
@@ -116,7 +116,7 @@ only partitioned, which plain Raft survives.
 After a clean stop of a **voter** it can. B's last act is to tell **one** witness its term and synced position.
 The witness hands that to the first new incarnation of B that it sees, and to no other. With at most
 three voters every recovery of B needs the witness's report, so no incarnation can have acted in
-between. The farewell lives in the witness's memory only, and is void if the members have changed
+between. The shutdown notice lives in the witness's memory only, and is void if the members have changed
 since B sent it, or a change is pending. A learner says none, since it can recover without any given voter. Two witnesses would be unsafe: the second would vouch again after the first
 had been used.
 
@@ -138,7 +138,7 @@ voter, if all that it reaches are former members and learners that missed what c
 more voters, every change leaves a witness among the previous ones. With one, that chain breaks.
 
 A removed member leaves Raft at once but goes on reporting, until a majority of the new voters has
-written the charter to its `member` file. A log holds the entry but need not show that it is committed,
+written the membership to its `member` file. A log holds the entry but need not show that it is committed,
 and members in that state wait for the removed one.
 
 A leader appends no writes behind the pending removal of a voter. Otherwise the leaving voter could
@@ -172,7 +172,7 @@ lasting learners, restarts removed members, never overrules, and checks only wha
 | Bug | What it took, beyond that test |
 |---|---|
 | A removed member was elected with a forgotten vote | A removal that one member knows of, then an old disk and a late request, each within milliseconds |
-| A learner's farewell vouched for it as a voter | A learner that stops cleanly, and two promotions behind its witness's back |
+| A learner's shutdown notice vouched for it as a voter | A learner that stops cleanly, and two promotions behind its witness's back |
 | An overrule was undone by a snapshot being fetched | An overrule, on a slow disk |
 | Two voters went on without what a removed third had helped to commit | An empty disk on one of two, which is outside the model but can be noticed |
 
@@ -186,7 +186,7 @@ asked may still list a removed one. With those, the first bug fails about 1 seed
 |---|---|---|
 | A leader that removed itself from two voters handed over to one that was still syncing, which panicked | That test, about 1 seed in 50 | No test went from two voters to one under load |
 | A removed member stopped while the others could still forget its removal, and they waited for it for ever | Reading, and that test, about 1 seed in 130 | The older test restarted removed members |
-| A farewell that arrived after two promotions was filed under the new charter, and vouched for an old disk | That test's check of terms, 1 seed in 6,400 | It needs a frame held up across two changes |
+| A shutdown notice that arrived after two promotions was filed under the new membership, and vouched for an old disk | That test's check of terms, 1 seed in 6,400 | It needs a frame held up across two changes |
 | A write committed together with a removal was lost unnoticed when one of the two voters left lost its disk | Reading | Outside the model |
 | A fetch that failed after its rename left a snapshot that undid a later overrule | Reading | No test failed a sync at that point |
 | An emptied retired machine took the stream of its replacement of the same name, whose writes timed out | Reading | Every test tied a name to one URL |
@@ -194,3 +194,34 @@ asked may still list a removed one. With those, the first bug fails about 1 seed
 
 The retired machine still takes the id, because a member that has moved looks the same to discovery.
 Its peers now give a stream only to the process that also answers at the member's URL.
+
+## A member that was once alone
+
+**Problem.** The case called not provable above was wider than it had to be. The member's command line named the others, and it did
+not ask them. It led alone and acknowledged writes. Its entries got the same terms and indexes as the cluster's, so after one more
+restart Raft took the two logs for one, and three ready members held different data.
+
+Three rules now apply (fdc5905; `engine/sole_voter.rs` and `engine/comparison.rs`).
+
+1. **Ask everyone in `--members`** while any membership in the poll has this member as its only voter. This is in the engine and not
+   at loading, because an old disk of two voters can learn of its time alone from a report. The cost is that a cluster which shrank to
+   one voter waits for removed members until its command line is corrected. Remembering removed names would not help, since a name can
+   be added again.
+2. **A sole voter logs every membership before anyone else knows of it.** So a peer with a later one proves the disk old, and the log
+   is set aside whether or not it really forked. That waits until a peer's log reaches that membership, because until then the old disk
+   may be the best one left for an overrule. A member that has served stops, which ends its clients' streams.
+3. **Compare digests,** for forks that older versions have merged already, and for bugs and bad memory.
+
+| To notice a fork | Why not |
+|---|---|
+| A hash chain through the log | A new log format, which released members cannot extend |
+| A random jump in the term when a sole voter starts | The fork would then win elections |
+| A running hash of all records | Every write must unpack and hash the value that it replaces, on the thread that limits throughput |
+| A hash of the whole state each time | About 20 s of a core at 25 GB, by the speed of a snapshot |
+| **A rotating part, at an entry that the leader logs** | Chosen. Released members read that entry as an empty one |
+
+With rules 1 and 2 switched off, four of the six tests in `divergence.rs` fail. `random_members.rs` now keeps copies from times alone,
+but 150 of its seeds did not find the fault, so the scripted tests are what guards it.
+
+What is left is a member whose disk and command line are both old, while no peer can reach it. A cache that copied its writes keeps
+them until it is restarted.

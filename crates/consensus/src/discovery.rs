@@ -3,7 +3,7 @@
 use futures::future::join_all;
 
 use crate::node::Shared;
-use crate::wire::{Charter, DescribeRequest, Description, Identity};
+use crate::wire::{DescribeRequest, Description, Identity, Membership};
 use crate::{Config, Phase};
 
 /// Asks the members on the command line until one knows the cluster, or all agree to found it.
@@ -46,39 +46,42 @@ fn decide(
     config: &Config,
     answers: &[(&str, Result<Description, String>)],
 ) -> Result<Identity, String> {
-    let charters = answers
+    let memberships = answers
         .iter()
-        .filter_map(|(_, answer)| answer.as_ref().ok()?.charter.as_ref());
-    let charter = match charters
-        .filter(|charter| charter.history != 0)
-        .max_by_key(|charter| charter.recency())
+        .filter_map(|(_, answer)| answer.as_ref().ok()?.membership.as_ref());
+    let membership = match memberships
+        .filter(|membership| membership.history != 0)
+        .max_by_key(|membership| membership.recency())
     {
-        Some(charter) => charter.clone(),
+        Some(membership) => membership.clone(),
         None => {
             answers
                 .iter()
                 .try_for_each(|(name, answer)| check_founder(config, name, answer))?;
-            Charter::founding(&config.members)
+            Membership::founding(&config.members)
         }
     };
     let url = &config.members[&config.name];
-    let named = charter.seats.iter().find(|seat| seat.name == config.name);
-    let seat = named.or_else(|| {
-        charter
-            .seats
+    let named = membership
+        .members
+        .iter()
+        .find(|member| member.name == config.name);
+    let member = named.or_else(|| {
+        membership
+            .members
             .iter()
-            .find(|seat| seat.name.is_empty() && seat.url == *url)
+            .find(|member| member.name.is_empty() && member.url == *url)
     });
-    let seat = seat.ok_or_else(|| {
+    let member = member.ok_or_else(|| {
         format!(
             "the cluster has no member {} at {url}; add it first",
             config.name
         )
     })?;
     Ok(Identity {
-        id: seat.id,
+        id: member.id,
         name: config.name.clone(),
-        charter: Some(charter),
+        membership: Some(membership),
     })
 }
 

@@ -10,7 +10,6 @@
 
 mod applier;
 mod apply;
-mod charter;
 mod commands;
 mod config;
 mod discovery;
@@ -18,6 +17,7 @@ mod disk;
 mod engine;
 mod error;
 mod machine;
+mod membership;
 mod metrics;
 mod node;
 mod recovery;

@@ -14,7 +14,9 @@ use crate::applier::Replier;
 use crate::metrics::Metrics;
 use crate::service::{PeerHandler, PeerService};
 use crate::wire::peer_client::PeerClient;
-use crate::wire::{Change, Charter, Entry, Frame, Role, Seat, SnapshotPiece, Subscription, change};
+use crate::wire::{
+    Change, Entry, Frame, MemberRecord, Membership, Role, SnapshotPiece, Subscription, change,
+};
 use crate::{
     ChangeError, Config, Disk, Error, MAX_COMMAND_BYTES, Member, MemberId, Phase, Progress, Runner,
     StateMachine, Status,
@@ -32,7 +34,7 @@ pub(crate) struct Shared {
     pub metrics: Metrics,
     pub status: watch::Sender<Status>,
     /// `None` while the disk is empty or unread.
-    pub charter: Mutex<Option<Charter>>,
+    pub membership: Mutex<Option<Membership>>,
     pub committed: AtomicU64,
     pub applied: AtomicU64,
     pub unapplied_bytes: AtomicU64,
@@ -84,7 +86,7 @@ pub(crate) type ChangeReplier<T> = oneshot::Sender<Result<T, ChangeError>>;
 pub(crate) enum Request<R> {
     Propose(Bytes, Replier<R>, OwnedSemaphorePermit),
     Barrier(Replier<()>, OwnedSemaphorePermit),
-    Change(change::Body, ChangeReplier<Seat>),
+    Change(change::Body, ChangeReplier<MemberRecord>),
     Overrule(Bytes, ChangeReplier<u64>),
     HandOver(MemberId, ChangeReplier<()>),
     Subscribe(Subscription, mpsc::Sender<Frame>),
@@ -123,7 +125,7 @@ impl<R: Send + 'static> Node<R> {
             dialer,
             metrics: Metrics::default(),
             status: watch::Sender::default(),
-            charter: Mutex::default(),
+            membership: Mutex::default(),
             committed: AtomicU64::default(),
             applied: AtomicU64::default(),
             unapplied_bytes: AtomicU64::default(),
@@ -212,15 +214,15 @@ impl<R: Send + 'static> Node<R> {
         } else {
             Role::Joining
         };
-        let seat = self
-            .change(change::Body::Add(Seat {
+        let member = self
+            .change(change::Body::Add(MemberRecord {
                 id: 0,
                 name,
                 url,
                 role: role.into(),
             }))
             .await?;
-        Ok(Member::from(&seat))
+        Ok(Member::from(&member))
     }
 
     /// Removes a member, which then stops. Refused if the rest would have no live majority.
@@ -255,7 +257,7 @@ impl<R: Send + 'static> Node<R> {
         reply.await.unwrap_or(Err(Error::Unknown.into()))
     }
 
-    async fn change(&self, body: change::Body) -> Result<Seat, ChangeError> {
+    async fn change(&self, body: change::Body) -> Result<MemberRecord, ChangeError> {
         self.read_barrier().await?;
         let Status {
             id,
@@ -278,13 +280,16 @@ impl<R: Send + 'static> Node<R> {
         let Ok(Ok(outcome)) = tokio::time::timeout(config.request_timeout, forwarded).await else {
             return Err(Error::Unknown.into());
         };
-        let seat = Result::from(outcome.into_inner())?;
+        let member = Result::from(outcome.into_inner())?;
         // Lets this member's status show the change, which stands even if this fails.
         let _ = self.read_barrier().await;
-        Ok(seat)
+        Ok(member)
     }
 
-    pub(crate) async fn change_here(&self, body: change::Body) -> Result<Seat, ChangeError> {
+    pub(crate) async fn change_here(
+        &self,
+        body: change::Body,
+    ) -> Result<MemberRecord, ChangeError> {
         let (replier, reply) = oneshot::channel();
         self.send(Request::Change(body, replier))?;
         let reply = tokio::time::timeout(self.shared.config.request_timeout, reply).await;

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use crate::MemberId;
-use crate::wire::{Charter, Position, Promises, Report};
+use crate::wire::{Membership, Position, Promises, Report};
 
 pub const OVERRULE_HINT: &str = "if they are gone for good, see `tidemark overrule --help`";
 
@@ -44,17 +44,17 @@ impl Promises {
 
 impl Report {
     /// Whether its sender believes that it is a member.
-    pub fn is_seated(&self) -> bool {
-        let charter = self.charter.as_ref();
-        charter.is_some_and(|charter| charter.seat(self.id).is_some())
+    pub fn is_member(&self) -> bool {
+        let membership = self.membership.as_ref();
+        membership.is_some_and(|membership| membership.member(self.id).is_some())
     }
 }
 
 /// What a member has heard since it started.
 pub struct Poll<'a> {
     pub me: MemberId,
-    /// The newest charter known to be committed.
-    pub charter: &'a Charter,
+    /// The newest membership known to be committed.
+    pub membership: &'a Membership,
     /// The latest report of each member of this history, `me` included.
     pub reports: BTreeMap<MemberId, &'a Report>,
     /// Whether absent members have had time to connect. Doing without them costs an election.
@@ -64,11 +64,11 @@ pub struct Poll<'a> {
 impl Poll<'_> {
     /// The bound on this member's promises, or why there is none yet.
     pub fn conclude(&self) -> Result<Promises, String> {
-        // Any charter in anyone's log may turn out to have been committed.
+        // Any membership in anyone's log may turn out to have been committed.
         let proposed = self.reports.values().flat_map(|report| &report.proposed);
-        let charters: Vec<_> = proposed
-            .filter(|charter| charter.index > self.charter.index)
-            .chain([self.charter])
+        let memberships: Vec<_> = proposed
+            .filter(|membership| membership.index > self.membership.index)
+            .chain([self.membership])
             .collect();
         let term = self
             .reports
@@ -83,14 +83,15 @@ impl Poll<'_> {
             .max()
             .unwrap_or_default();
 
-        let absent: Vec<_> = charters
+        let absent: Vec<_> = memberships
             .iter()
-            .flat_map(|charter| self.absent(charter))
+            .flat_map(|membership| self.absent(membership))
             .collect();
         if absent.is_empty() {
             self.check_enough_disks_remain(log)?;
-            // With an even number of voters, one that has since been removed may hold the only copy.
-            if log.index < self.charter.index {
+            // No log reaches the last change of members. With an even number of voters, a member
+            // that has since been removed may hold the only copy.
+            if log.index < self.membership.index {
                 return Err(format!(
                     "waiting for lost data: no member holds the last change of members, so \
                      acknowledged writes may be missing; {OVERRULE_HINT}"
@@ -101,13 +102,17 @@ impl Poll<'_> {
                 log: Some(log),
             });
         }
-        if let Some(voucher) = self.reports.values().find_map(|report| report.voucher) {
-            return Ok(voucher);
+        if let Some(predecessor_promises) = self
+            .reports
+            .values()
+            .find_map(|report| report.predecessor_promises)
+        {
+            return Ok(predecessor_promises);
         }
         if self.waited
-            && charters
+            && memberships
                 .iter()
-                .all(|charter| self.has_trusted_majority(charter))
+                .all(|membership| self.has_trusted_majority(membership))
         {
             // An absent member may hold this one's vote for the next term, or its acknowledgement
             // of entries that nobody present has yet. A leader of a later term settles both.
@@ -124,22 +129,23 @@ impl Poll<'_> {
         absent.dedup();
         Err(format!(
             "waiting for {}: this member's disk could be an old copy, and only they could tell; {OVERRULE_HINT}",
-            self.charter.names(absent)
+            self.membership.names(absent)
         ))
     }
 
-    /// Those whose word is needed under `charter` and is missing.
-    fn absent(&self, charter: &Charter) -> Vec<MemberId> {
+    /// Those whose word is needed under `membership` and is missing.
+    fn absent(&self, membership: &Membership) -> Vec<MemberId> {
         // A sole voter may since have promoted its learners, and nobody else would know.
-        let alone = charter.voters().eq([self.me]);
-        let needed: Vec<_> = charter
-            .seats
+        let alone = membership.voters().eq([self.me]);
+        let needed: Vec<_> = membership
+            .members
             .iter()
-            .filter(|seat| alone || seat.votes())
-            .map(|seat| seat.id)
+            .filter(|member| alone || member.votes())
+            .map(|member| member.id)
             .collect();
-        // A report must be younger than every untrusted process. Otherwise an entry could pass
-        // from a member's previous incarnation to one that has already reported.
+        // A report counts only if it was made after every untrusted member had started. Otherwise
+        // an entry could move from such a member's previous incarnation to a member that has
+        // already reported, and appear in no report.
         let untrusted = || {
             let reports = needed
                 .iter()
@@ -151,12 +157,13 @@ impl Poll<'_> {
             untrusted()
                 .all(|other| other.id == report.id || report.seen.contains(&other.incarnation))
         };
-        // A removed member is not asked, yet may hold this one's vote or acknowledgement. Anyone
-        // who has not heard of the removal could still complete its majority; anyone who has, stops it.
-        let knows_charter = |report: &&Report| {
-            report.charter.as_ref().map(|its| its.index) >= Some(self.charter.index)
+        // A removed member is not asked, yet it may hold this member's vote or acknowledgement. A
+        // member that has not heard of the removal could still complete its majority. So a report
+        // counts only if its sender knows the membership.
+        let knows_membership = |report: &&Report| {
+            report.membership.as_ref().map(|its| its.index) >= Some(self.membership.index)
         };
-        let counts = |report| is_current(report) && knows_charter(report);
+        let counts = |report| is_current(report) && knows_membership(report);
         needed
             .iter()
             .copied()
@@ -164,30 +171,31 @@ impl Poll<'_> {
             .collect()
     }
 
-    fn has_trusted_majority(&self, charter: &Charter) -> bool {
+    fn has_trusted_majority(&self, membership: &Membership) -> bool {
         let incarnation = self.reports[&self.me].incarnation;
         let vouches = |report: &&&Report| report.trusted && report.seen.contains(&incarnation);
-        let vouching = charter
+        let vouching = membership
             .voters()
             .filter_map(|id| self.reports.get(&id).filter(vouches));
-        vouching.count() >= charter.majority()
+        vouching.count() >= membership.majority()
     }
 
-    /// Old disks go unnoticed, but empty ones do not: a majority of them may have held a write.
+    /// An old disk cannot be recognised, but an empty one can. If a majority is empty, an
+    /// acknowledged write may have been on those disks alone.
     fn check_enough_disks_remain(&self, log: Position) -> Result<(), String> {
         let blank: Vec<_> = self
-            .charter
+            .membership
             .voters()
             .filter(|id| self.reports[id].blank)
             .collect();
-        let is_first_boot = log.index == 0 && self.charter.history == 0;
-        if is_first_boot || blank.len() < self.charter.majority() {
+        let is_first_boot = log.index == 0 && self.membership.history == 0;
+        if is_first_boot || blank.len() < self.membership.majority() {
             return Ok(());
         }
         Err(format!(
             "waiting for the data of {}: a majority has lost its disks, so acknowledged writes may be \
              missing; {OVERRULE_HINT}",
-            self.charter.names(blank)
+            self.membership.names(blank)
         ))
     }
 }
@@ -195,22 +203,22 @@ impl Poll<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::Seat;
+    use crate::wire::MemberRecord;
 
-    fn charter(index: u64, voters: &[MemberId]) -> Charter {
-        let seats = voters
+    fn membership(index: u64, voters: &[MemberId]) -> Membership {
+        let members = voters
             .iter()
-            .map(|&id| Seat {
+            .map(|&id| MemberRecord {
                 id,
                 name: format!("m{id}"),
-                ..Seat::default()
+                ..MemberRecord::default()
             })
             .collect();
-        Charter {
+        Membership {
             index,
             history: 1,
-            seats,
-            ..Charter::default()
+            members,
+            ..Membership::default()
         }
     }
 
@@ -219,7 +227,7 @@ mod tests {
         let report = |&id| Report {
             id,
             incarnation: id,
-            charter: Some(charter(1, ids)),
+            membership: Some(membership(1, ids)),
             term: 4,
             last: Some(Position {
                 term: 4,
@@ -236,7 +244,7 @@ mod tests {
         let reports = reports.iter().map(|report| (report.id, report)).collect();
         let promises = Poll {
             me: 1,
-            charter: &charter(1, voters),
+            membership: &membership(1, voters),
             reports,
             waited: true,
         }
@@ -277,10 +285,10 @@ mod tests {
     }
 
     #[test]
-    fn a_charter_that_may_be_committed_must_be_satisfied_too() {
+    fn a_membership_that_may_be_committed_must_be_satisfied_too() {
         let mut reports = reports(&[1, 2]);
         assert!(conclude(&[1, 2], &reports).is_ok());
-        reports[1].proposed = vec![charter(2, &[1, 2, 3])];
+        reports[1].proposed = vec![membership(2, &[1, 2, 3])];
         assert!(conclude(&[1, 2], &reports).is_err());
     }
 }

@@ -10,12 +10,12 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use crate::apply::replay_entries;
-use crate::charter::{founder_id, random_id};
 use crate::engine::{Engine, Exit, Overrule, Restart};
 use crate::machine::Machine;
+use crate::membership::{founder_id, random_id};
 use crate::node::{Request, Shared};
 use crate::storage::{self, Loaded, fatal, snapshot};
-use crate::wire::{Charter, Identity, Position, SnapshotHeader};
+use crate::wire::{Identity, Membership, Position, SnapshotHeader};
 use crate::workers::Workers;
 use crate::{Config, Disk, Error, Fatal, Phase, applier, discovery};
 
@@ -39,11 +39,11 @@ pub async fn found(
     }
     let mut random = StdRng::seed_from_u64(config.seed);
     let (id, history) = (founder_id(&config.name), random_id(&mut random));
-    let charter =
-        Some(Charter::founding(&config.members).refounded(id, RESTORED_POSITION.index, history));
+    let membership =
+        Some(Membership::founding(&config.members).refounded(id, RESTORED_POSITION.index, history));
     let header = SnapshotHeader {
         position: Some(RESTORED_POSITION),
-        charter: charter.clone(),
+        membership: membership.clone(),
     };
     snapshot::write(disk, &header, state, random.random()).await?;
     storage::write_identity(
@@ -51,7 +51,7 @@ pub async fn found(
         &Identity {
             id,
             name: config.name.clone(),
-            charter,
+            membership,
         },
     )
     .await?;
@@ -141,36 +141,40 @@ impl<R: Send + 'static> Runner<R> {
             (held_index, has_founded) = (0, matches!(restart, Restart::Overruled(_)));
             let disk = disk.clone();
             match restart {
-                Restart::Superseded { id, charter } => {
+                Restart::Superseded { id, membership } => {
                     tracing::warn!(
                         "an overrule has ended this member's history; setting its data aside"
                     );
                     let identity = Identity {
                         id,
-                        charter: Some(charter),
+                        membership: Some(membership),
                         ..identity
                     };
                     workers.run("rejoin", start_over(disk, identity)).await?;
                 }
-                Restart::LeftBehind { id, charter } => {
+                Restart::LeftBehind { id, membership } => {
                     tracing::warn!(
                         "this member's disk is an old copy from its time as the only voter; \
                          setting its data aside"
                     );
                     let identity = Identity {
                         id,
-                        charter: Some(charter),
+                        membership: Some(membership),
                         ..identity
                     };
                     workers.run("rejoin", start_over(disk, identity)).await?;
                     // The leader may send its log from the beginning, in place of a snapshot.
                     machine.restore(&mut empty_state.iter().cloned().map(Ok))?;
                 }
-                Restart::Reseated { id, charter, held } => {
+                Restart::AddedAgain {
+                    id,
+                    membership,
+                    held,
+                } => {
                     tracing::warn!("this member was removed and added again; taking its new id");
                     let identity = Identity {
                         id,
-                        charter: Some(charter),
+                        membership: Some(membership),
                         ..identity
                     };
                     held_index = held.position.unwrap_or_default().index;
@@ -234,9 +238,9 @@ async fn open<R: Send + 'static>(
         .run("load", async move { storage::read_identity(&*reader) })
         .await
         .map_err(fatal)?;
-    *shared.charter.lock() = stored
+    *shared.membership.lock() = stored
         .as_ref()
-        .and_then(|identity| identity.charter.clone());
+        .and_then(|identity| identity.membership.clone());
     let is_new = stored.is_none();
     let identity = match stored {
         Some(identity) => identity,
@@ -252,16 +256,18 @@ async fn open<R: Send + 'static>(
         if is_new {
             storage::write_identity(&*disk, &identity).await?;
         }
-        let charter = identity.charter.clone().unwrap_or_default();
+        let membership = identity.membership.clone().unwrap_or_default();
         // Starting over replays the log from its beginning, which needs an empty machine.
-        let can_start_over = held_index == 0 && charter.voters().any(|voter| voter != identity.id);
-        let loaded = match storage::load(&*disk, charter.clone(), &mut machine, held_index).await {
+        let can_start_over =
+            held_index == 0 && membership.voters().any(|voter| voter != identity.id);
+        let loaded = match storage::load(&*disk, membership.clone(), &mut machine, held_index).await
+        {
             Err(error) if error.kind() == io::ErrorKind::InvalidData && can_start_over => {
                 tracing::error!(
                     "{error}; setting the data aside to fetch it from the other members"
                 );
                 storage::set_aside(&*disk).await?;
-                storage::load(&*disk, charter, &mut machine, 0).await?
+                storage::load(&*disk, membership, &mut machine, 0).await?
             }
             loaded => loaded?,
         };
@@ -279,11 +285,11 @@ async fn refound<R: Send + 'static>(
     Overrule {
         uncommitted,
         position,
-        charter,
+        membership,
         replier,
     }: Overrule,
 ) -> io::Result<Machine<R>> {
-    let history = charter.history;
+    let history = membership.history;
     tracing::warn!(
         history = format!("{history:x}"),
         "overruled: starting a new history from this member's log"
@@ -291,10 +297,10 @@ async fn refound<R: Send + 'static>(
     replay_entries(&mut machine, history, &uncommitted);
     let header = SnapshotHeader {
         position: Some(position),
-        charter: Some(charter),
+        membership: Some(membership),
     };
     let identity = Identity {
-        charter: header.charter.clone(),
+        membership: header.membership.clone(),
         ..identity
     };
     let machine = checkpoint(disk, machine, header, identity).await?;

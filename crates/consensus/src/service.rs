@@ -72,7 +72,7 @@ impl<R: Send + 'static> Peer for PeerHandler<R> {
         Ok(Response::new(Description {
             name: shared.config.name.clone(),
             founders: shared.config.members.keys().cloned().collect(),
-            charter: shared.charter.lock().clone(),
+            membership: shared.membership.lock().clone(),
         }))
     }
 

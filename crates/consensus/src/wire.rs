@@ -36,7 +36,8 @@ impl PartialOrd for Position {
     }
 }
 
-const CHARTER_TAG: &[u8] = b"charter";
+/// These bytes are in logs on disk, so they stay as they are.
+const MEMBERSHIP_TAG: &[u8] = b"charter";
 /// Followed by the round. The whole tag is shorter than that of commands, so neither passes for
 /// the other. To a member that predates it, such an entry is an empty list of commands.
 const COMPARISON_TAG: &[u8] = b"digest";
@@ -54,10 +55,10 @@ impl Entry {
         }
     }
 
-    pub fn with_charter(charter: &Charter) -> Self {
-        let tag = Bytes::from_static(CHARTER_TAG);
+    pub fn with_membership(membership: &Membership) -> Self {
+        let tag = Bytes::from_static(MEMBERSHIP_TAG);
         Self {
-            data: charter.encode_to_vec().into(),
+            data: membership.encode_to_vec().into(),
             tag,
             ..Self::default()
         }
@@ -82,13 +83,14 @@ impl Entry {
         Some(u64::from_le_bytes(sequence.try_into().ok()?))
     }
 
-    pub fn charter(&self) -> Option<Charter> {
-        let decode = || Charter::decode(self.data.clone()).expect("members log valid charters");
-        (self.tag == CHARTER_TAG).then(decode)
+    pub fn membership(&self) -> Option<Membership> {
+        let decode =
+            || Membership::decode(self.data.clone()).expect("members log valid memberships");
+        (self.tag == MEMBERSHIP_TAG).then(decode)
     }
 
     pub fn commands(&self) -> Vec<Bytes> {
-        if self.tag == CHARTER_TAG {
+        if self.tag == MEMBERSHIP_TAG {
             return Vec::new();
         }
         commands::unpack(self.data.clone())
@@ -96,7 +98,7 @@ impl Entry {
 
     /// Roughly what [`commands`](Self::commands) takes in memory.
     pub fn unpacked_bytes(&self) -> usize {
-        if self.tag == CHARTER_TAG {
+        if self.tag == MEMBERSHIP_TAG {
             return 0;
         }
         commands::unpacked_bytes(self.data.clone())
@@ -195,11 +197,11 @@ impl RaftMessage {
     }
 }
 
-impl From<Result<Seat, ChangeError>> for ChangeOutcome {
-    fn from(result: Result<Seat, ChangeError>) -> Self {
+impl From<Result<MemberRecord, ChangeError>> for ChangeOutcome {
+    fn from(result: Result<MemberRecord, ChangeError>) -> Self {
         use change_outcome::Body;
         let body = match result {
-            Ok(seat) => Some(Body::Changed(seat)),
+            Ok(member) => Some(Body::Changed(member)),
             Err(ChangeError::NotFound(id)) => Some(Body::NotFound(id)),
             Err(ChangeError::Exists) => Some(Body::Exists(true)),
             Err(ChangeError::NotLearner) => Some(Body::NotLearner(true)),
@@ -212,11 +214,11 @@ impl From<Result<Seat, ChangeError>> for ChangeOutcome {
     }
 }
 
-impl From<ChangeOutcome> for Result<Seat, ChangeError> {
+impl From<ChangeOutcome> for Result<MemberRecord, ChangeError> {
     fn from(outcome: ChangeOutcome) -> Self {
         use change_outcome::Body;
         Err(match outcome.body {
-            Some(Body::Changed(seat)) => return Ok(seat),
+            Some(Body::Changed(member)) => return Ok(member),
             Some(Body::NotFound(id)) => ChangeError::NotFound(id),
             Some(Body::Exists(_)) => ChangeError::Exists,
             Some(Body::NotLearner(_)) => ChangeError::NotLearner,

@@ -16,7 +16,8 @@ use crate::replica::Reply;
 /// Under the one second that a Kubernetes probe waits by default, so that it sees the reason.
 const READINESS_TIMEOUT: Duration = Duration::from_millis(900);
 const QUORUM_RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// etcd's figure. It leaves room for one split vote.
+/// A member reports that it has no leader after this many election timeouts, as etcd does. That
+/// leaves room for one split vote.
 const ELECTIONS_BEFORE_LEADERLESS: u32 = 3;
 
 pub(crate) struct Member {
@@ -38,14 +39,27 @@ impl Member {
         }
     }
 
-    /// The outer error is the cluster's, the inner one the command's.
+    /// The outer error says that the cluster did not answer. The inner one says that the command
+    /// was committed, and failed.
     pub async fn propose(&self, command: Command) -> Result<Reply, Status> {
         let encoded = command.encode();
         drop(command);
-        self.node
+        let history = self.published.history().view().identity;
+        let reply = self
+            .node
             .propose(encoded)
             .await
-            .map_err(|error| self.refusal(error))
+            .map_err(|error| self.refusal(error))?;
+        if let Ok(outcome) = &reply {
+            // A read that follows an acknowledgement must see the write.
+            let (view, written) = (self.published.history().view(), outcome.revision());
+            assert!(
+                written <= view.revision() || view.identity != history,
+                "revision {written} would be acknowledged while readers see {}",
+                view.revision()
+            );
+        }
+        Ok(reply)
     }
 
     pub async fn barrier(&self) -> Result<(), Status> {
@@ -72,7 +86,7 @@ impl Member {
         (status.is_leader() && status.phase == Phase::Serving).then_some(status.term)
     }
 
-    /// Ready means able to prove freshness, so it is proven anew each time.
+    /// A member is ready if it can prove that its state is current, so each check makes it do that.
     pub async fn readiness(self: Arc<Self>) -> Result<(), String> {
         self.serving()
             .map_err(|status| status.message().to_owned())?;

@@ -20,7 +20,7 @@ use crate::{FirstRevision, Limits, assemble};
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     #[command(flatten)]
-    seat: Seat,
+    member: MemberOptions,
     /// Address for clients, other members, /metrics, /livez and /readyz
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400")]
     listen: String,
@@ -50,7 +50,7 @@ pub struct Options {
 
 /// Which member of which cluster this is, and where its files are.
 #[derive(Clone, Debug, clap::Args)]
-pub(crate) struct Seat {
+pub(crate) struct MemberOptions {
     /// This member's name in --members
     #[arg(long, default_value = "store-1", value_parser = parse_name)]
     name: String,
@@ -62,7 +62,7 @@ pub(crate) struct Seat {
     pub data_dir: PathBuf,
 }
 
-impl Seat {
+impl MemberOptions {
     /// `own_url` stands in for a missing `--members`.
     pub fn config(&self, own_url: Option<String>) -> anyhow::Result<Config> {
         let mut members = BTreeMap::new();
@@ -123,7 +123,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     let security = options.security.load()?;
     let listener = security.bind(&options.listen)?;
     let own_url = format!("{}://{}", security.scheme(), listener.local_addr());
-    let mut config = options.seat.config(Some(own_url))?;
+    let mut config = options.member.config(Some(own_url))?;
     config.snapshot_log_bytes = options.snapshot_log_bytes.as_u64();
     config.election_timeout = options.election_timeout.unwrap_or(config.election_timeout);
     config.first_command = options.first_revision.command()?;
@@ -132,14 +132,15 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
         history_bytes: options.history_bytes.as_u64() as usize,
         quota_bytes: options.quota_bytes.as_u64() as usize,
     };
-    let disk = Arc::new(options.seat.open_disk()?);
+    let disk = Arc::new(options.member.open_disk()?);
     tracing::info!(name = config.name, address = %listener.local_addr(), "store listening");
 
     let (routes, member) = assemble(config, limits, disk, security.dialer(), shutdown);
     // The port outlives the member, which needs it to hand over its leadership.
     let stopped = CancellationToken::new();
     let member = async {
-        // As a task it runs on the thread that read its input. Here, each message would wake two.
+        // As a task, the member runs on the thread that has just read its input. If it ran in this
+        // future, every message would have to wake the main thread too.
         let outcome = AbortOnDropHandle::new(tokio::spawn(member)).await?;
         stopped.cancel();
         anyhow::Ok(outcome)

@@ -5,7 +5,7 @@ use std::io;
 use bytes::Bytes;
 use tidemark_consensus::{Chunk, Chunks, Digester, StateMachine};
 use tidemark_etcd::Error;
-use tidemark_history::HistoryId;
+use tidemark_history::{HistoryId, Revision};
 use tidemark_kv::Packer;
 use tidemark_mvcc::{Machine, Outcome, State};
 
@@ -21,6 +21,7 @@ const COMMANDS_PER_STEP: usize = 256;
 #[derive(Default)]
 pub(crate) struct Replica {
     pub machine: Machine,
+    /// Used only for backlogs. Other values are packed in the background, after their publication.
     packer: Packer,
 }
 
@@ -31,7 +32,10 @@ impl StateMachine for Replica {
         let before = self.machine.head().revision;
         for step in commands.chunks(COMMANDS_PER_STEP) {
             for command in lookahead::prepare(step, self.machine.head().clone()) {
-                reply(self.machine.apply_prepared(command));
+                let revision = self.machine.head().revision;
+                let outcome = self.machine.apply_prepared(command);
+                assert_step(revision, self.machine.head().revision, &outcome);
+                reply(outcome);
             }
         }
         let bytes: usize = commands.iter().map(|(command, _)| command.len()).sum();
@@ -77,4 +81,17 @@ impl StateMachine for Replica {
     fn restore(&mut self, chunks: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {
         self.machine.restore(chunks)
     }
+}
+/// The revision never falls, a reply names the revision that its command left, and a transaction
+/// takes at most one. A member that broke this would give its clients a history of its own.
+fn assert_step(before: Revision, after: Revision, reply: &Reply) {
+    let holds = match reply {
+        Ok(Outcome::Txn(txn)) => txn.revision == after && (before..=before + 1).contains(&after),
+        Ok(outcome) => outcome.revision() == after && before <= after,
+        Err(_) => before == after,
+    };
+    assert!(
+        holds,
+        "a command took the store from revision {before} to {after}, which its reply contradicts"
+    );
 }

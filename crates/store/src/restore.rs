@@ -8,7 +8,7 @@ use tidemark_history::Revision;
 use tidemark_mvcc::Machine;
 
 use crate::operator::raise;
-use crate::process::Seat;
+use crate::process::MemberOptions;
 use crate::{NewHistory, backup};
 
 /// The flags of `tidemark restore`.
@@ -26,7 +26,7 @@ pub struct Options {
 #[command(mut_arg("members", |members| members.required(true).help("Every member of the new cluster, this one included")))]
 pub struct Founder {
     #[command(flatten)]
-    seat: Seat,
+    member: MemberOptions,
     #[command(flatten)]
     history: NewHistory,
 }
@@ -57,13 +57,13 @@ pub async fn run(options: Options) -> anyhow::Result<Restored> {
 impl Founder {
     /// Refuses bad flags before the slow work of getting the data.
     pub fn check(&self) -> anyhow::Result<()> {
-        self.seat.config(None).map(drop)
+        self.member.config(None).map(drop)
     }
 
     /// Writes `machine` as the start of a new history. That starts above `reached`, the highest
     /// revision that the data's source is known to have issued.
     pub async fn found(&self, mut machine: Machine, reached: Revision) -> anyhow::Result<Restored> {
-        let config = self.seat.config(None)?;
+        let config = self.member.config(None)?;
         let source_revision = machine.state().view.revision();
         let revision = self.history.revision()?;
         machine.apply(
@@ -73,9 +73,9 @@ impl Founder {
 
         let state = machine.state();
         let keys = state.view.head.records().len();
-        let history = tidemark_consensus::found(&config, &self.seat.open_disk()?, state.chunks())
+        let history = tidemark_consensus::found(&config, &self.member.open_disk()?, state.chunks())
             .await
-            .with_context(|| format!("cannot restore into {}", self.seat.data_dir.display()))?;
+            .with_context(|| format!("cannot restore into {}", self.member.data_dir.display()))?;
         Ok(Restored {
             keys,
             source_revision: source_revision.0,

@@ -149,6 +149,12 @@ impl Newest {
             (self.floor, self.bytes) = (view.floor, view.window_bytes);
         }
         self.through = view.revision();
+        assert!(
+            self.bytes <= view.window_bytes,
+            "a part of the window counts for {} bytes of {}",
+            self.bytes,
+            view.window_bytes
+        );
         for event in view.events(self.floor, self.through) {
             // A revision goes as a whole.
             if self.bytes <= max_bytes && event.revision > self.floor {
@@ -163,6 +169,7 @@ impl Newest {
 /// Follows a rising revision at a fixed distance in time.
 struct Trail {
     delay: Duration,
+    /// Oldest first. Each is younger than `delay` as of the last call.
     samples: VecDeque<(Instant, Revision)>,
     reached: Revision,
 }

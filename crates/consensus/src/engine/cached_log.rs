@@ -7,7 +7,7 @@ use raft::eraftpb::{self, HardState};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
 use crate::storage::Loaded;
-use crate::storage::outline::Outline;
+use crate::storage::summary::LogSummary;
 use crate::wire::{Entry, Position};
 
 /// Runs read back from the disk that are kept: one for each follower of a cluster of five.
@@ -15,7 +15,7 @@ const READ_BACK_RUNS: usize = 4;
 
 pub struct CachedLog {
     initial: RaftState,
-    pub outline: Outline,
+    pub summary: LogSummary,
     /// The newest entries, including all that are not yet synced or not yet handed to the applier.
     recent: VecDeque<Entry>,
     recent_bytes: u64,
@@ -31,7 +31,7 @@ impl CachedLog {
     pub fn new(
         Loaded {
             log,
-            charter,
+            membership,
             uncommitted,
             ..
         }: &Loaded,
@@ -43,14 +43,14 @@ impl CachedLog {
             ..HardState::default()
         };
         Self {
-            initial: RaftState::new(hard_state, charter.conf_state()),
-            outline: log.outline.clone(),
+            initial: RaftState::new(hard_state, membership.conf_state()),
+            summary: log.summary.clone(),
             recent: uncommitted.iter().cloned().collect(),
             recent_bytes: uncommitted.iter().map(Entry::weight).sum(),
             read_back: VecDeque::new(),
             missed: RefCell::default(),
             applied: log
-                .outline
+                .summary
                 .position(log.commit)
                 .expect("the log holds its commit index"),
         }
@@ -58,7 +58,7 @@ impl CachedLog {
 
     /// Adds an entry, dropping any from its index on.
     pub fn append(&mut self, entry: Entry) {
-        self.outline.append(&entry);
+        self.summary.append(&entry);
         while let Some(replaced) = self.recent.pop_back_if(|last| last.index >= entry.index) {
             self.recent_bytes -= replaced.weight();
         }
@@ -68,7 +68,7 @@ impl CachedLog {
 
     /// Replaces the whole log with a snapshot.
     pub fn restart_after(&mut self, position: Position) {
-        self.outline = Outline::after(position);
+        self.summary = LogSummary::after(position);
         self.applied = position;
         self.recent.clear();
         self.recent_bytes = 0;
@@ -85,7 +85,7 @@ impl CachedLog {
     }
 
     pub fn first_recent_index(&self) -> u64 {
-        self.outline.last_index + 1 - self.recent.len() as u64
+        self.summary.last_index + 1 - self.recent.len() as u64
     }
 
     /// The entries from `index` on, which must be in memory.
@@ -145,18 +145,18 @@ impl raft::Storage for CachedLog {
 
     fn term(&self, index: u64) -> raft::Result<u64> {
         Ok(self
-            .outline
+            .summary
             .position(index)
             .ok_or(StorageError::Unavailable)?
             .term)
     }
 
     fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.outline.base.index + 1)
+        Ok(self.summary.base.index + 1)
     }
 
     fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.outline.last_index)
+        Ok(self.summary.last_index)
     }
 
     /// Only an invitation: the follower fetches the state itself, as it is by then.

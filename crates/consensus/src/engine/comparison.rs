@@ -36,7 +36,7 @@ pub struct Comparison {
 impl<R: Send + 'static> Engine<R> {
     pub(super) fn tick_comparison(&mut self) {
         let is_due = self.now >= self.comparison.last_round_at + INTERVAL_TICKS;
-        let has_company = self.charter.seats.len() > 1 && self.charter.history != 0;
+        let has_company = self.membership.members.len() > 1 && self.membership.history != 0;
         if is_due && has_company && self.may_change() {
             self.comparison.last_round_at = self.now;
             self.append(Entry::with_comparison(self.comparison.next_round));
@@ -79,12 +79,12 @@ impl<R: Send + 'static> Engine<R> {
                 let mut digests = peer.report.as_ref()?.digests.iter();
                 Some((id, digests.find(|its| its.index == own.index)?.digest))
             };
-            let voters = self.charter.voters().filter_map(digest_of);
+            let voters = self.membership.voters().filter_map(digest_of);
             let differing: Vec<_> = voters.filter(|(_, its)| *its != own.digest).collect();
             if differing.is_empty() {
                 continue;
             }
-            let others = self.charter.names(differing.iter().map(|(id, _)| *id));
+            let others = self.membership.names(differing.iter().map(|(id, _)| *id));
             let finding = format!(
                 "its state at log entry {} differs from that of {others}",
                 own.index
@@ -92,7 +92,7 @@ impl<R: Send + 'static> Engine<R> {
             let holders = |digest| differing.iter().filter(|(_, its)| *its == digest).count();
             if differing
                 .iter()
-                .any(|(_, digest)| holders(*digest) >= self.charter.majority())
+                .any(|(_, digest)| holders(*digest) >= self.membership.majority())
             {
                 self.exit = Some(Exit::Diverged(finding));
                 return;

@@ -19,9 +19,11 @@ const STAGGER_TICKS: usize = 2;
 
 #[derive(Default)]
 pub struct Election {
-    /// The leader or candidate to wait a whole timeout for. Without one, campaign soon.
+    /// The leader or candidate that this member gives a whole election timeout. If there is none,
+    /// it campaigns soon.
     awaited: Option<MemberId>,
-    /// The leader most recently followed, which takes no turn.
+    /// The leader that this member last followed. It is presumed dead, so the order of campaigns
+    /// leaves it out.
     last_leader: MemberId,
     /// Terms entered as a candidate since the last leader. Each doubles the wait, up to a limit,
     /// so that an election completes even on slow disks.
@@ -53,7 +55,8 @@ impl<R: Send + 'static> Engine<R> {
                 self.election.attempts += 1;
             }
             if !self.writes.is_idle() {
-                // Its requests leave only once its own vote is durable.
+                // A candidate's requests for votes leave only once its own vote is durable, so the
+                // wait for answers has not begun.
                 self.raft.election_elapsed = 0;
             }
         }
@@ -68,7 +71,8 @@ impl<R: Send + 'static> Engine<R> {
         }
     }
 
-    /// The library asserts that a winner's log is synced, which a sole voter must see to itself.
+    /// The Raft library asserts that the winner of an election has synced its log. A sole voter
+    /// wins at once, so it must wait for its disk before it campaigns.
     fn may_campaign(&self) -> bool {
         self.trust.is_trusted()
             && self.raft.promotable()
@@ -76,15 +80,16 @@ impl<R: Send + 'static> Engine<R> {
             && self.stop_by.is_none()
     }
 
-    /// Such a member leaves its campaign to the timer, which waits for the disk.
+    /// Whether a campaign now would win at once, with entries that are not synced. The member must
+    /// then leave its campaign to the timer, which waits for the disk.
     fn would_win_unsynced(&self) -> bool {
         let log = &self.raft.raft_log;
-        self.charter.voters().eq([self.id]) && log.persisted < log.last_index()
+        self.membership.voters().eq([self.id]) && log.persisted < log.last_index()
     }
 
     fn patience(&mut self) -> usize {
         let rivals = self
-            .charter
+            .membership
             .voters()
             .filter(|voter| *voter != self.election.last_leader);
         let turn = STAGGER_TICKS * rivals.take_while(|voter| *voter != self.id).count();
@@ -114,15 +119,15 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     pub(super) fn hand_over_to(&mut self, successor: MemberId) -> Result<(), ChangeError> {
-        let seat = self
-            .charter
-            .seat(successor)
+        let member = self
+            .membership
+            .member(successor)
             .ok_or(ChangeError::NotFound(successor))?;
         if !self.is_leader() {
             return Err(ChangeError::Refused(
                 "this member is not the leader".to_owned(),
             ));
-        } else if !seat.votes() || !self.is_healthy(successor) {
+        } else if !member.votes() || !self.is_healthy(successor) {
             return Err(ChangeError::Refused(
                 "only a healthy voter can lead".to_owned(),
             ));
@@ -133,13 +138,14 @@ impl<R: Send + 'static> Engine<R> {
 
     pub(super) fn successor(&self) -> Option<MemberId> {
         let candidates = self
-            .charter
+            .membership
             .voters()
             .filter(|voter| *voter != self.id && self.is_healthy(*voter));
         candidates.max_by_key(|voter| self.raft.prs().get(*voter).map(|progress| progress.matched))
     }
 
-    /// Has this leader elected again in the next term, for a recovering member that needs one.
+    /// Has this leader elected again in the next term. A member that recovers while a voter is
+    /// absent needs a leader of a new term.
     pub(super) fn renew_term(&mut self) {
         let term = self.raft.term;
         self.raft.become_follower(term, INVALID_ID);
@@ -206,7 +212,8 @@ impl<R: Send + 'static> Engine<R> {
         }
         let invited_index = message.index;
         if kind == MsgSnapshot {
-            // The invitation holds no state, but is as good a sign of the leader as any.
+            // This message only invites the follower to fetch a snapshot. The library is shown a
+            // heartbeat in its place, since it is a sign of life from the leader.
             message.msg_type = MsgHeartbeat;
         }
         if self.is_removed() {
@@ -229,7 +236,8 @@ impl<R: Send + 'static> Engine<R> {
         }
     }
 
-    /// The sender may be the only member that can campaign, and would ask for a spent term for ever.
+    /// Tells the sender of an ignored pre-vote about this member's term. The sender may be the only
+    /// member that can campaign, and would otherwise ask for a term that is already used for ever.
     fn tell_of_later_term(&mut self, request: &Message) {
         if request.msg_type == MessageType::MsgRequestPreVote && request.term <= self.raft.term {
             self.raft.msgs.push(Message {
@@ -255,15 +263,16 @@ impl<R: Send + 'static> Engine<R> {
         }
     }
 
-    /// A late rejection can move the library's probe below what is known to match, where it stays.
+    /// A rejection that arrives late can make the library probe below what the follower is known to
+    /// hold. It would never move on from there, so this puts it back.
     fn repair_progress(&mut self, follower: MemberId) {
         if let Some(progress) = self.raft.mut_prs().get_mut(follower) {
             progress.next_idx = progress.next_idx.max(progress.matched + 1);
         }
     }
 
-    /// Forgets what a peer's previous incarnation acknowledged, since its disk may have too, and
-    /// the unsent messages that build on it.
+    /// Forgets what a peer's previous incarnation acknowledged, because its disk may have lost
+    /// that. Unsent messages that rely on those acknowledgements are dropped too.
     pub(super) fn forget_progress(&mut self, follower: MemberId) {
         self.raft.msgs.retain(|message| message.to != follower);
         self.writes.drop_held_for(follower);

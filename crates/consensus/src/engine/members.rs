@@ -1,4 +1,4 @@
-//! Changing the charter: one member at a time, each change taking effect once committed.
+//! Changing the membership: one member at a time, each change taking effect once committed.
 
 use std::collections::VecDeque;
 
@@ -6,73 +6,81 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use tokio::sync::mpsc;
 
 use super::{Engine, Event, Exit, Readiness};
-use crate::charter::random_id;
+use crate::membership::random_id;
 use crate::node::ChangeReplier;
 use crate::recovery::Trust;
 use crate::wire::change::Body;
-use crate::wire::{Charter, Entry, Identity, Role, Seat};
+use crate::wire::{Entry, Identity, MemberRecord, Membership, Role};
 use crate::{ChangeError, Error, Fatal, MemberId, storage};
 
 #[derive(Default)]
 pub struct Changes {
-    pub queue: VecDeque<(Body, ChangeReplier<Seat>)>,
-    /// The charter proposed for a caller, and what to tell the caller.
-    proposed: Option<(Charter, Seat, ChangeReplier<Seat>)>,
+    pub queue: VecDeque<(Body, ChangeReplier<MemberRecord>)>,
+    /// The membership proposed for a caller, and what to tell the caller.
+    proposed: Option<(Membership, MemberRecord, ChangeReplier<MemberRecord>)>,
     /// The commit index at the last tick and the one before. A learner that holds the older one
     /// is keeping up.
     recent_commits: (u64, u64),
-    pub saved_charter_index: u64,
+    pub saved_membership_index: u64,
     /// Writes the identity file, in order.
     saver: Option<mpsc::UnboundedSender<Identity>>,
 }
 
 impl<R: Send + 'static> Engine<R> {
-    /// The charters in the log that have not taken effect.
-    pub(super) fn proposed_charters(&self) -> Vec<Charter> {
+    /// The memberships in the log that have not taken effect.
+    pub(super) fn proposed_memberships(&self) -> Vec<Membership> {
         let log = &self.raft.raft_log;
         let unstored = log
             .unstable_entries()
             .iter()
-            .filter_map(|entry| Entry::from(entry.clone()).charter());
-        let logged = log.store.outline.charters.iter().cloned().chain(unstored);
+            .filter_map(|entry| Entry::from(entry.clone()).membership());
+        let logged = log
+            .store
+            .summary
+            .memberships
+            .iter()
+            .cloned()
+            .chain(unstored);
         logged
-            .filter(|charter| charter.index > self.charter.index)
+            .filter(|membership| membership.index > self.membership.index)
             .collect()
     }
 
-    /// What a sole voter has synced is committed, though its disk may not say so yet. Recovery
-    /// waits for a learner that such a charter adds, and only the charter lets that learner join.
-    pub(super) fn adopt_own_charters(&mut self) {
-        for charter in self.proposed_charters() {
-            if self.charter.voters().eq([self.id]) {
-                self.adopt_charter(charter);
+    /// Adopts the memberships in a sole voter's log. Whatever it has synced is committed, although its
+    /// disk may not record that yet. It must do so before it recovers: recovery waits for any
+    /// learner that such a membership adds, and that learner can join only once the membership is in
+    /// force.
+    pub(super) fn adopt_own_memberships(&mut self) {
+        for membership in self.proposed_memberships() {
+            if self.membership.voters().eq([self.id]) {
+                self.adopt_membership(membership);
             }
         }
     }
 
-    /// Takes on a committed charter, unless a later one is known already.
-    pub(super) fn commit_charter(&mut self, charter: Charter) {
+    /// Takes on a committed membership, unless a later one is known already.
+    pub(super) fn commit_membership(&mut self, membership: Membership) {
         self.raft
             .mut_store()
-            .outline
-            .charters
-            .retain(|logged| logged.index > charter.index);
+            .summary
+            .memberships
+            .retain(|logged| logged.index > membership.index);
         let answer = self
             .changes
             .proposed
-            .take_if(|(proposed, ..)| *proposed == charter);
-        if charter.seat(self.id).is_none() && charter.index > self.charter.index {
-            self.leave(charter);
-        } else if charter.index > self.charter.index {
-            self.adopt_charter(charter);
+            .take_if(|(proposed, ..)| *proposed == membership);
+        if membership.member(self.id).is_none() && membership.index > self.membership.index {
+            self.leave(membership);
+        } else if membership.index > self.membership.index {
+            self.adopt_membership(membership);
         }
-        if let Some((_, seat, replier)) = answer {
-            drop(replier.send(Ok(seat)));
+        if let Some((_, member, replier)) = answer {
+            drop(replier.send(Ok(member)));
         }
     }
 
     /// Takes a removed member out of Raft. A leader first tells the others, and names its successor.
-    pub(super) fn leave(&mut self, charter: Charter) {
+    pub(super) fn leave(&mut self, membership: Membership) {
         if self.is_leader() {
             self.raft.bcast_append();
             if let Some(successor) = self.successor() {
@@ -81,54 +89,56 @@ impl<R: Send + 'static> Engine<R> {
             self.replicate();
         }
         self.raft.become_follower(self.raft.term, raft::INVALID_ID);
-        self.adopt_charter(charter);
+        self.adopt_membership(membership);
         self.linger();
     }
 
     pub(super) fn is_removed(&self) -> bool {
-        self.charter.seat(self.id).is_none()
+        self.membership.member(self.id).is_none()
     }
 
-    /// A removed member only reports, and stops once the news cannot be lost. Members that forgot
-    /// it, or never heard it, would wait for this one for ever.
+    /// A removed member takes no part in Raft but keeps sending reports. It stops once a majority
+    /// has saved its removal. If it stopped sooner, members that forgot the removal or never heard
+    /// of it would wait for it for ever.
     pub(super) fn linger(&mut self) {
         self.trust = Trust::Waiting(
             "this member was removed; waiting until the others have recorded that".to_owned(),
         );
-        self.readiness = Readiness::Behind { laps: 0 };
+        self.readiness = Readiness::Behind { rounds: 0 };
         let has_saved = |id: &MemberId| {
             let peer = self.peers.get(id).filter(|peer| peer.is_compatible);
             peer.and_then(|peer| peer.report.as_ref())
-                .is_some_and(|report| report.saved_charter_index >= self.charter.index)
+                .is_some_and(|report| report.saved_membership_index >= self.membership.index)
         };
-        if self.charter.voters().filter(has_saved).count() >= self.charter.majority() {
+        if self.membership.voters().filter(has_saved).count() >= self.membership.majority() {
             self.exit = Some(Exit::Failed(Fatal::Removed));
         }
     }
 
     /// Whether the log holds the removal of a voter that has not taken effect.
     pub(super) fn is_losing_voter(&self) -> bool {
-        let is_smaller = |next: &Charter| next.voters().count() < self.charter.voters().count();
-        self.proposed_charters().iter().any(is_smaller)
+        let is_smaller =
+            |next: &Membership| next.voters().count() < self.membership.voters().count();
+        self.proposed_memberships().iter().any(is_smaller)
     }
 
-    pub(super) fn adopt_charter(&mut self, charter: Charter) {
+    pub(super) fn adopt_membership(&mut self, membership: Membership) {
         use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
         // Voters are added first, because the library insists on having one at every step.
-        let voters = charter.voters().map(|id| (AddNode, id));
-        let learners = charter
-            .seats
+        let voters = membership.voters().map(|id| (AddNode, id));
+        let learners = membership
+            .members
             .iter()
-            .filter(|seat| !seat.votes())
-            .map(|seat| (AddLearnerNode, seat.id));
+            .filter(|member| !member.votes())
+            .map(|member| (AddLearnerNode, member.id));
         let removed = self
-            .charter
-            .seats
+            .membership
+            .members
             .iter()
-            .filter(|seat| charter.seat(seat.id).is_none());
+            .filter(|member| membership.member(member.id).is_none());
         for (change_type, node_id) in voters
             .chain(learners)
-            .chain(removed.map(|seat| (RemoveNode, seat.id)))
+            .chain(removed.map(|member| (RemoveNode, member.id)))
         {
             let changes = vec![ConfChangeSingle {
                 change_type,
@@ -144,19 +154,20 @@ impl<R: Send + 'static> Engine<R> {
                 .expect("one member changes");
         }
         tracing::info!(
-            history = format!("{:x}", charter.history),
-            voters = charter.names(charter.voters()),
-            members = charter.seats.len(),
-            "new charter"
+            history = format!("{:x}", membership.history),
+            voters = membership.names(membership.voters()),
+            members = membership.members.len(),
+            "new membership"
         );
-        self.charter = charter;
-        self.announce_charter();
+        self.membership = membership;
+        self.announce_membership();
         self.save_identity();
         self.reports_due = true;
     }
 
-    /// Only a removed member waits for this, since the log holds the charter too. The copy shows
-    /// that it is committed, and outlasts a damaged log.
+    /// Writes the membership to the `member` file in the background. The log holds it too, so only a
+    /// removed member waits for this copy. The copy shows that the membership is committed, and it
+    /// survives damage to the log.
     fn save_identity(&mut self) {
         let saver = self.changes.saver.get_or_insert_with(|| {
             let (saver, mut identities) = mpsc::unbounded_channel::<Identity>();
@@ -164,9 +175,9 @@ impl<R: Send + 'static> Engine<R> {
             self.workers.spawn("identity", async move {
                 while let Some(identity) = identities.recv().await {
                     let saved = storage::write_identity(&*disk, &identity).await;
-                    let index = identity.charter.map_or(0, |charter| charter.index);
+                    let index = identity.membership.map_or(0, |membership| membership.index);
                     let event =
-                        saved.map_or_else(Event::DiskFailed, |()| Event::CharterSaved(index));
+                        saved.map_or_else(Event::DiskFailed, |()| Event::MembershipSaved(index));
                     drop(events.send(event));
                 }
             });
@@ -175,7 +186,7 @@ impl<R: Send + 'static> Engine<R> {
         drop(saver.send(Identity {
             id: self.id,
             name: self.shared.config.name.clone(),
-            charter: Some(self.charter.clone()),
+            membership: Some(self.membership.clone()),
         }));
     }
 
@@ -184,14 +195,14 @@ impl<R: Send + 'static> Engine<R> {
         self.is_leader()
             && self.raft.lead_transferee.is_none()
             && self.raft.apply_to_current_term()
-            && self.proposed_charters().is_empty()
+            && self.proposed_memberships().is_empty()
     }
 
-    fn propose_charter(&mut self, mut charter: Charter) -> Charter {
-        charter.index = self.raft.raft_log.last_index() + 1;
-        charter.seats.sort_by_key(|seat| seat.id);
-        self.append(Entry::with_charter(&charter));
-        charter
+    fn propose_membership(&mut self, mut membership: Membership) -> Membership {
+        membership.index = self.raft.raft_log.last_index() + 1;
+        membership.members.sort_by_key(|member| member.id);
+        self.append(Entry::with_membership(&membership));
+        membership
     }
 
     /// Adds an entry of the leader's own to its log.
@@ -209,79 +220,86 @@ impl<R: Send + 'static> Engine<R> {
                 .for_each(|(_, replier)| drop(replier.send(Err(Error::NoLeader.into()))));
             return;
         }
-        if self.charter.history == 0 && self.may_change() {
+        if self.membership.history == 0 && self.may_change() {
             // No member serves before the history has an identity, so this comes before all writes.
             if let Some(command) = self.shared.config.first_command.clone() {
                 self.append(Entry::with_commands(0, 0, vec![command]));
             }
             let history = random_id(&mut self.random);
-            self.propose_charter(Charter {
+            self.propose_membership(Membership {
                 history,
-                ..self.charter.clone()
+                ..self.membership.clone()
             });
         }
         while !self.changes.queue.is_empty() && self.may_change() {
             let (change, replier) = self.changes.queue.pop_front().expect("checked above");
             match self.amend(change) {
-                Ok((charter, seat)) => {
-                    self.changes.proposed = Some((self.propose_charter(charter), seat, replier))
+                Ok((membership, member)) => {
+                    self.changes.proposed =
+                        Some((self.propose_membership(membership), member, replier))
                 }
                 Err(error) => drop(replier.send(Err(error))),
             }
         }
     }
 
-    /// The charter after `change`, and the seat concerned.
-    fn amend(&mut self, change: Body) -> Result<(Charter, Seat), ChangeError> {
-        let mut charter = self.charter.clone();
+    /// The membership after `change`, and the member concerned.
+    fn amend(&mut self, change: Body) -> Result<(Membership, MemberRecord), ChangeError> {
+        let mut membership = self.membership.clone();
         let place_of = |id| {
-            self.charter
-                .seats
+            self.membership
+                .members
                 .iter()
-                .position(|seat| seat.id == id)
+                .position(|member| member.id == id)
                 .ok_or(ChangeError::NotFound(id))
         };
-        let seat = match change {
-            Body::Add(seat) => {
-                let clashes = |other: &Seat| {
-                    other.url == seat.url || (!seat.name.is_empty() && other.name == seat.name)
+        let member = match change {
+            Body::Add(member) => {
+                let clashes = |other: &MemberRecord| {
+                    other.url == member.url
+                        || (!member.name.is_empty() && other.name == member.name)
                 };
-                if charter.seats.iter().any(clashes) {
+                if membership.members.iter().any(clashes) {
                     return Err(ChangeError::Exists);
                 }
                 self.shared
-                    .dial(&seat.url)
+                    .dial(&member.url)
                     .map_err(|status| ChangeError::Refused(status.message().to_owned()))?;
-                let seat = Seat {
+                let member = MemberRecord {
                     id: random_id(&mut self.random),
-                    ..seat
+                    ..member
                 };
-                charter.seats.push(seat.clone());
-                seat
+                membership.members.push(member.clone());
+                member
             }
-            Body::Remove(id) => charter.seats.remove(place_of(id)?),
+            Body::Remove(id) => membership.members.remove(place_of(id)?),
             Body::Promote(id) => {
-                let seat = &mut charter.seats[place_of(id)?];
-                if seat.votes() {
+                let member = &mut membership.members[place_of(id)?];
+                if member.votes() {
                     return Err(ChangeError::NotLearner);
                 } else if !self.keeps_up(id) {
                     return Err(ChangeError::LearnerBehind);
                 }
-                seat.set_role(Role::Voter);
-                seat.clone()
+                member.set_role(Role::Voter);
+                member.clone()
             }
         };
-        if charter.voters().filter(|id| self.is_healthy(*id)).count() < charter.majority() {
+        if membership
+            .voters()
+            .filter(|id| self.is_healthy(*id))
+            .count()
+            < membership.majority()
+        {
             return Err(ChangeError::Refused(
                 "too few healthy voters would remain for a majority".to_owned(),
             ));
         }
-        Ok((charter, seat))
+        Ok((membership, member))
     }
 
     fn keeps_up(&self, id: MemberId) -> bool {
         let is_current = |progress: &raft::Progress| {
-            progress.matched >= self.changes.recent_commits.0.max(self.charter.index)
+            progress.matched >= self.changes.recent_commits.0.max(self.membership.index)
         };
         self.is_healthy(id) && self.raft.prs().get(id).is_some_and(is_current)
     }
@@ -289,25 +307,36 @@ impl<R: Send + 'static> Engine<R> {
     /// Names and promotes members that have joined.
     pub(super) fn tick_members(&mut self) {
         self.changes.recent_commits = (self.changes.recent_commits.1, self.raft.raft_log.committed);
-        if self.charter.history == 0 || !self.may_change() {
+        if self.membership.history == 0 || !self.may_change() {
             return;
         }
-        let mut charter = self.charter.clone();
-        for seat in charter.seats.iter_mut().filter(|seat| seat.name.is_empty()) {
-            let name = self.live_report(seat.id).map(|report| report.name.clone());
-            seat.name = name
-                .filter(|name| self.charter.seats.iter().all(|other| other.name != *name))
+        let mut membership = self.membership.clone();
+        for member in membership
+            .members
+            .iter_mut()
+            .filter(|member| member.name.is_empty())
+        {
+            let name = self
+                .live_report(member.id)
+                .map(|report| report.name.clone());
+            member.name = name
+                .filter(|name| {
+                    self.membership
+                        .members
+                        .iter()
+                        .all(|other| other.name != *name)
+                })
                 .unwrap_or_default();
         }
-        if let Some(seat) = charter
-            .seats
+        if let Some(member) = membership
+            .members
             .iter_mut()
-            .find(|seat| seat.role() == Role::Joining && self.keeps_up(seat.id))
+            .find(|member| member.role() == Role::Joining && self.keeps_up(member.id))
         {
-            seat.set_role(Role::Voter);
+            member.set_role(Role::Voter);
         }
-        if charter != self.charter {
-            self.propose_charter(charter);
+        if membership != self.membership {
+            self.propose_membership(membership);
         }
     }
 }

@@ -6,6 +6,7 @@
 mod cached_log;
 mod comparison;
 mod election;
+mod lifecycle;
 mod link;
 mod members;
 mod pacing;
@@ -15,7 +16,6 @@ mod reads;
 mod replication;
 mod snapshots;
 mod sole_voter;
-mod standing;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -32,6 +32,7 @@ use tokio_util::sync::CancellationToken;
 use self::cached_log::CachedLog;
 use self::comparison::Comparison;
 use self::election::Election;
+use self::lifecycle::Readiness;
 use self::members::Changes;
 use self::peers::Peer;
 use self::proposals::Proposals;
@@ -39,16 +40,15 @@ use self::reads::Reads;
 use self::replication::Writes;
 use self::snapshots::Snapshots;
 use self::sole_voter::Outsiders;
-use self::standing::Readiness;
 use crate::applier::Job;
-use crate::charter::random_id;
 use crate::config::ELECTION_TICKS;
+use crate::membership::random_id;
 use crate::node::{ChangeReplier, Request, Shared};
 use crate::recovery::Trust;
 use crate::storage::segments::Segments;
 use crate::storage::snapshot::Snapshot;
 use crate::storage::{Loaded, fatal};
-use crate::wire::{Charter, Entry, Position, SnapshotHeader, StateDigest, frame};
+use crate::wire::{Entry, Membership, Position, SnapshotHeader, StateDigest, frame};
 use crate::workers::Workers;
 use crate::{Disk, Fatal, Member, MemberId, Phase};
 
@@ -70,21 +70,22 @@ pub enum Exit {
 
 /// Why the member goes on as a new incarnation.
 pub enum Restart {
-    /// An overrule elsewhere ended this history, in favour of the charter's, which seats it as `id`.
+    /// An operator has overruled on another member, which ended this history. The new history has
+    /// this membership, which lists this member as `id`.
     Superseded {
         id: MemberId,
-        charter: Charter,
+        membership: Membership,
     },
     /// This member's disk is from a time as the only voter, and the cluster has moved on to
-    /// `charter`, which lists it as `id`. It has served nothing since it started.
+    /// `membership`, which lists it as `id`. It has served nothing since it started.
     LeftBehind {
         id: MemberId,
-        charter: Charter,
+        membership: Membership,
     },
     /// This member was removed and added again, as `id`. Its state machine is at `held`.
-    Reseated {
+    AddedAgain {
         id: MemberId,
-        charter: Charter,
+        membership: Membership,
         held: SnapshotHeader,
     },
     /// An empty member took an id from a peer that did not know of its removal yet.
@@ -93,10 +94,10 @@ pub enum Restart {
 }
 
 pub struct Overrule {
-    /// Still to be applied; the operator's command comes last.
+    /// The entries that are still to be applied. The last one holds the operator's command.
     pub uncommitted: Vec<Entry>,
     pub position: Position,
-    pub charter: Charter,
+    pub membership: Membership,
     pub replier: ChangeReplier<u64>,
 }
 
@@ -107,7 +108,7 @@ enum Event {
         link: u64,
         body: frame::Body,
     },
-    /// A peer's address turned a connection away, so the peer is probably dead.
+    /// A connection to this peer was refused, so its process is probably dead.
     Refused(MemberId),
     /// This many more batches are durable.
     Synced(usize),
@@ -116,12 +117,12 @@ enum Event {
     SnapshotSaved(io::Result<Box<Snapshot>>),
     SnapshotFetched(io::Result<Box<Snapshot>>),
     Trimmed,
-    /// The identity file holds the charter of this index.
-    CharterSaved(u64),
-    /// The state machine has published a lap of catching up.
-    LapApplied,
-    /// The member of this name on the command line knows this charter.
-    Described(String, Charter),
+    /// The identity file holds the membership of this index.
+    MembershipSaved(u64),
+    /// The state machine has published a round of catching up.
+    RoundApplied,
+    /// The member of this name on the command line knows this membership.
+    Described(String, Membership),
     /// `None` if the applier has failed.
     Digested(Option<StateDigest>),
     DiskFailed(io::Error),
@@ -138,13 +139,14 @@ pub struct Engine<R> {
 
     id: MemberId,
     incarnation: u64,
-    /// Ticks so far. A stalled process counts its stall as one, so it blames no peer for it.
+    /// The number of ticks so far. However long this process stalls, that counts as one tick, so it
+    /// does not mistake its own stall for silence from a peer.
     now: u64,
     /// `raft_log.applied` is the last entry handed to the applier.
     raft: Raft<CachedLog>,
     segments: Segments,
-    /// The newest charter known to be committed.
-    charter: Charter,
+    /// The newest membership known to be committed.
+    membership: Membership,
     trust: Trust,
     readiness: Readiness,
     peers: BTreeMap<MemberId, Peer>,
@@ -160,7 +162,8 @@ pub struct Engine<R> {
     snapshots: Snapshots,
     changes: Changes,
     comparison: Comparison,
-    /// Set on shutdown: the tick by which to stop even without a successor.
+    /// Set once a shutdown has begun. At this tick the member stops even if no other has taken
+    /// over.
     stop_by: Option<u64>,
     exit: Option<Exit>,
 }
@@ -213,11 +216,11 @@ impl<R: Send + 'static> Engine<R> {
             raft: raft.expect("the settings are valid"),
             segments: loaded.log.segments.clone(),
             snapshots: Snapshots::new(&loaded),
-            charter: loaded.charter,
+            membership: loaded.membership,
             trust: Trust::Waiting(
                 "asking the other members whether this disk is current".to_owned(),
             ),
-            readiness: Readiness::Behind { laps: 0 },
+            readiness: Readiness::Behind { rounds: 0 },
             peers: BTreeMap::new(),
             reports_due: false,
             outsiders: Outsiders::default(),
@@ -238,9 +241,9 @@ impl<R: Send + 'static> Engine<R> {
             inbox,
             applier,
         };
-        engine.changes.saved_charter_index = engine.charter.index;
-        engine.announce_charter();
-        engine.adopt_own_charters();
+        engine.changes.saved_membership_index = engine.membership.index;
+        engine.announce_membership();
+        engine.adopt_own_memberships();
         engine
     }
 
@@ -307,12 +310,14 @@ impl<R: Send + 'static> Engine<R> {
             Event::SnapshotSaved(result) => self.handle_snapshot_saved(result),
             Event::SnapshotFetched(result) => self.handle_snapshot_fetched(result),
             Event::Trimmed => self.snapshots.trimming = false,
-            Event::CharterSaved(index) => {
-                self.changes.saved_charter_index = index;
+            Event::MembershipSaved(index) => {
+                self.changes.saved_membership_index = index;
                 self.reports_due = true;
             }
-            Event::LapApplied => self.finish_lap(),
-            Event::Described(name, charter) => drop(self.outsiders.answers.insert(name, charter)),
+            Event::RoundApplied => self.finish_round(),
+            Event::Described(name, membership) => {
+                drop(self.outsiders.answers.insert(name, membership))
+            }
             Event::Digested(digest) => self.handle_digest(digest),
             Event::DiskFailed(error) => self.exit = Some(Exit::Failed(fatal(error))),
         }
@@ -347,7 +352,8 @@ impl<R: Send + 'static> Engine<R> {
         self.tick_comparison();
     }
 
-    /// Acts on the turn's inputs. Whatever readers and writers wait for goes first.
+    /// Acts on everything that arrived in this turn. Work that readers and writers wait for comes
+    /// first.
     fn flush(&mut self) {
         self.store_new_entries();
         self.apply_committed();
@@ -358,7 +364,7 @@ impl<R: Send + 'static> Engine<R> {
         self.flush_changes();
         self.flush_proposals();
         self.replicate();
-        self.update_standing();
+        self.update_readiness();
         if std::mem::take(&mut self.reports_due) {
             self.send_reports();
         }
@@ -383,7 +389,7 @@ impl<R: Send + 'static> Engine<R> {
             if leader.is_some() && std::mem::replace(&mut self.election.last_led_term, term) != term
             {
                 shared.metrics.leader_changes.inc();
-                tracing::info!(term, leader = self.charter.names(leader), "new leader");
+                tracing::info!(term, leader = self.membership.names(leader), "new leader");
             }
         }
         shared.set_phase(match (&self.trust, self.readiness) {
@@ -393,13 +399,13 @@ impl<R: Send + 'static> Engine<R> {
         });
     }
 
-    /// Lets the rest of the process, and the links, follow the charter.
-    fn announce_charter(&mut self) {
-        *self.shared.charter.lock() = Some(self.charter.clone());
+    /// Lets the rest of the process, and the links, follow the membership.
+    fn announce_membership(&mut self) {
+        *self.shared.membership.lock() = Some(self.membership.clone());
         self.shared.status.send_modify(|status| {
             status.id = self.id;
-            status.history = self.charter.history;
-            status.members = self.charter.seats.iter().map(Member::from).collect();
+            status.history = self.membership.history;
+            status.members = self.membership.members.iter().map(Member::from).collect();
         });
         self.link_members();
         self.publish_lowest_version();

@@ -1,7 +1,8 @@
 //! Who this member talks to, and with which of their incarnations.
 //!
-//! Each start of a member is a new incarnation, which may have forgotten anything. A stream joins
-//! two incarnations, and nothing said by or meant for one ever reaches or passes for another.
+//! Each start of a member is a new incarnation, which may have forgotten anything that the earlier
+//! ones knew. A stream joins exactly two incarnations. So a message for one incarnation never
+//! reaches another, and a message from one is never taken for another's.
 
 use rand::RngExt;
 use tokio::sync::mpsc;
@@ -11,7 +12,7 @@ use super::link::Link;
 use super::{Engine, Exit, Restart};
 use crate::config::ELECTION_TICKS;
 use crate::recovery::Trust;
-use crate::wire::{Charter, Frame, Promises, Report, Seat, Subscription, frame};
+use crate::wire::{Frame, MemberRecord, Membership, Promises, Report, Subscription, frame};
 use crate::{Config, Fatal, MemberId};
 
 pub struct Peer {
@@ -20,24 +21,25 @@ pub struct Peer {
     _link: AbortOnDropHandle<()>,
     /// The stream that it opened to us, and the incarnation that did.
     outbox: Option<(u64, mpsc::Sender<Frame>)>,
-    /// The same for another process that claims its id. That is its next incarnation only if it
-    /// also answers at its URL; it could be a retired machine of the same name.
+    /// The same, for another process that claims this peer's id. It counts as the peer's next
+    /// incarnation only once it also answers at the peer's URL, because it could be a retired
+    /// machine of the same name.
     claimant: Option<(u64, mpsc::Sender<Frame>)>,
     /// The latest report on our stream from it, which names its current incarnation.
     pub report: Option<Report>,
     heard_at: u64,
     /// Whether its report shows that it keeps the same history.
     pub is_compatible: bool,
-    pub farewell: Option<Farewell>,
+    pub shutdown_notice: Option<ShutdownNotice>,
 }
 
 /// What a peer said of itself as it stopped, to this member alone.
-pub struct Farewell {
+pub struct ShutdownNotice {
     promises: Promises,
-    /// It is void under any other charter.
-    charter_index: u64,
-    /// The next incarnation, once seen. No later one may use it.
-    heir: Option<u64>,
+    /// The membership under which it was sent. It does not count under any other.
+    membership_index: u64,
+    /// The peer's next incarnation, once it has been seen. Only that one may use these promises.
+    next_incarnation: Option<u64>,
 }
 
 impl Peer {
@@ -54,10 +56,19 @@ impl Peer {
 
 impl<R: Send + 'static> Engine<R> {
     pub(super) fn link_members(&mut self) {
-        for seat in self.charter.seats.clone() {
-            let url = self.shared.config.url_of(&seat.name, &seat.url).to_owned();
-            if seat.id != self.id && self.peers.get(&seat.id).is_none_or(|peer| peer.url != url) {
-                self.link(seat.id, url);
+        for member in self.membership.members.clone() {
+            let url = self
+                .shared
+                .config
+                .url_of(&member.name, &member.url)
+                .to_owned();
+            if member.id != self.id
+                && self
+                    .peers
+                    .get(&member.id)
+                    .is_none_or(|peer| peer.url != url)
+            {
+                self.link(member.id, url);
             }
         }
     }
@@ -95,7 +106,7 @@ impl<R: Send + 'static> Engine<R> {
                 report: None,
                 heard_at: self.now,
                 is_compatible: true,
-                farewell: None,
+                shutdown_notice: None,
             },
         };
         self.peers.insert(id, peer);
@@ -114,7 +125,7 @@ impl<R: Send + 'static> Engine<R> {
             return;
         }
         match self.peers.get(&id) {
-            // This member's charter, or the caller's, is out of date. Their reports will settle it.
+            // This member's membership, or the caller's, is out of date. Their reports will settle it.
             None => self.link(id, url),
             Some(peer) => {
                 let [subscriber, claimant] =
@@ -173,7 +184,7 @@ impl<R: Send + 'static> Engine<R> {
 
     pub(super) fn tick_peers(&mut self) {
         let is_wanted = |id: &MemberId, peer: &mut Peer| {
-            self.charter.seat(*id).is_some()
+            self.membership.member(*id).is_some()
                 || peer
                     .outbox
                     .as_ref()
@@ -187,8 +198,8 @@ impl<R: Send + 'static> Engine<R> {
             id: self.id,
             incarnation: self.incarnation,
             name: self.shared.config.name.clone(),
-            charter: Some(self.charter.clone()),
-            proposed: self.proposed_charters(),
+            membership: Some(self.membership.clone()),
+            proposed: self.proposed_memberships(),
             term: self.raft.term,
             last: Some(self.last_position()),
             trusted: self.trust.is_trusted(),
@@ -196,8 +207,8 @@ impl<R: Send + 'static> Engine<R> {
             seen: self.peers.values().filter_map(Peer::incarnation).collect(),
             needs_term: self.trust.promises().map_or(0, |promises| promises.term),
             fetching_snapshot: self.snapshots.fetching,
-            voucher: None,
-            saved_charter_index: self.changes.saved_charter_index,
+            predecessor_promises: None,
+            saved_membership_index: self.changes.saved_membership_index,
             version: self.shared.config.version,
             digests: self.comparison.digests.iter().copied().collect(),
         }
@@ -205,9 +216,13 @@ impl<R: Send + 'static> Engine<R> {
 
     pub(super) fn publish_lowest_version(&self) {
         let version_of = |id| Some(self.peers.get(&id)?.report.as_ref()?.version);
-        let others = self.charter.seats.iter().filter(|seat| seat.id != self.id);
+        let others = self
+            .membership
+            .members
+            .iter()
+            .filter(|member| member.id != self.id);
         let lowest = others
-            .map(|seat| version_of(seat.id).unwrap_or(0))
+            .map(|member| version_of(member.id).unwrap_or(0))
             .fold(self.shared.config.version, u32::min);
         self.shared.status.send_if_modified(|status| {
             std::mem::replace(&mut status.lowest_version, lowest) != lowest
@@ -224,18 +239,18 @@ impl<R: Send + 'static> Engine<R> {
             let Some((subscriber, outbox)) = &peer.outbox else {
                 continue;
             };
-            let is_valid = |farewell: &&Farewell| {
-                farewell.heir == Some(*subscriber)
-                    && farewell.charter_index == self.charter.index
+            let is_valid = |notice: &&ShutdownNotice| {
+                notice.next_incarnation == Some(*subscriber)
+                    && notice.membership_index == self.membership.index
                     && report.proposed.is_empty()
             };
-            let voucher = peer
-                .farewell
+            let predecessor_promises = peer
+                .shutdown_notice
                 .as_ref()
                 .filter(is_valid)
-                .map(|farewell| farewell.promises);
+                .map(|notice| notice.promises);
             let report = Box::new(Report {
-                voucher,
+                predecessor_promises,
                 ..report.clone()
             });
             drop(outbox.try_send(Frame {
@@ -260,13 +275,14 @@ impl<R: Send + 'static> Engine<R> {
             frame::Body::Forward(entry) => self.handle_forwarded(entry),
             frame::Body::Probe(probe) => self.answer_probe(from, probe),
             frame::Body::ProbeAnswer(answer) => self.handle_probe_answer(from, answer),
-            frame::Body::Farewell(promises) => {
-                // Its own charter counts: this member's may have changed while the frame travelled.
-                let charter = peer.report.as_ref().and_then(|its| its.charter.as_ref());
-                peer.farewell = charter.map(|charter| Farewell {
+            frame::Body::ShutdownNotice(promises) => {
+                // The sender's membership is recorded, because this member's may have changed while
+                // the frame was on its way.
+                let membership = peer.report.as_ref().and_then(|its| its.membership.as_ref());
+                peer.shutdown_notice = membership.map(|membership| ShutdownNotice {
                     promises,
-                    charter_index: charter.index,
-                    heir: None,
+                    membership_index: membership.index,
+                    next_incarnation: None,
                 });
                 self.suspect(from);
             }
@@ -275,11 +291,12 @@ impl<R: Send + 'static> Engine<R> {
 
     fn handle_report(&mut self, report: Report) {
         let (from, needs_term) = (report.id, report.needs_term);
-        let charter = report.charter.clone().unwrap_or_default();
+        let membership = report.membership.clone().unwrap_or_default();
         let last = report.last.unwrap_or_default();
         let is_left_behind =
-            charter.history == self.charter.history && self.is_left_behind_by(&charter);
-        let is_compatible = self.charter.is_compatible(&charter) && !self.contradicts_log(&charter);
+            membership.history == self.membership.history && self.is_left_behind_by(&membership);
+        let is_compatible =
+            self.membership.is_compatible(&membership) && !self.contradicts_log(&membership);
         let peer = self
             .peers
             .get_mut(&from)
@@ -289,12 +306,12 @@ impl<R: Send + 'static> Engine<R> {
             let is_heard = |(claimant, _): &mut (u64, _)| *claimant == report.incarnation;
             peer.outbox = peer.claimant.take_if(is_heard).or(peer.outbox.take());
             let unused = peer
-                .farewell
+                .shutdown_notice
                 .take()
-                .filter(|farewell| farewell.heir.is_none());
-            peer.farewell = unused.map(|farewell| Farewell {
-                heir: Some(report.incarnation),
-                ..farewell
+                .filter(|notice| notice.next_incarnation.is_none());
+            peer.shutdown_notice = unused.map(|notice| ShutdownNotice {
+                next_incarnation: Some(report.incarnation),
+                ..notice
             });
         }
         if std::mem::replace(&mut peer.is_compatible, is_compatible) && !is_compatible {
@@ -310,21 +327,22 @@ impl<R: Send + 'static> Engine<R> {
             self.reports_due = true;
         }
 
-        if charter.superseded.contains(&self.charter.history) {
-            self.exit = Some(match self.seat_in(&charter) {
-                Some(id) => Exit::Restart(Restart::Superseded { id, charter }),
+        if membership.superseded.contains(&self.membership.history) {
+            self.exit = Some(match self.own_id_in(&membership) {
+                Some(id) => Exit::Restart(Restart::Superseded { id, membership }),
                 None => Exit::Failed(Fatal::Removed),
             });
         } else if is_left_behind {
-            self.abandon_fork(charter, last);
+            self.abandon_fork(membership, last);
         } else if is_compatible {
-            let is_newer = charter.index > self.charter.index;
-            if charter.index >= self.charter.index && charter.seat(self.id).is_none() {
-                return self.handle_unseated(charter);
+            let is_newer = membership.index > self.membership.index;
+            if membership.index >= self.membership.index && membership.member(self.id).is_none() {
+                return self.handle_being_left_out(membership);
             }
-            // Without a leader no log brings it, and a recovering member waits until all know it.
+            // Normally a new membership arrives through the log. Without a leader it never would, and
+            // a recovering member waits until every voter knows it. So it is taken from the report.
             if is_newer && (!self.trust.is_trusted() || self.leader().is_none()) {
-                self.adopt_charter(charter);
+                self.adopt_membership(membership);
             }
             if self.is_leader() && needs_term > self.raft.term {
                 self.renew_term();
@@ -334,29 +352,41 @@ impl<R: Send + 'static> Engine<R> {
         }
     }
 
-    /// This member's id under `charter`: a new one, if it was removed and added again.
-    pub(super) fn seat_in(&self, charter: &Charter) -> Option<MemberId> {
+    /// This member's id under `membership`: a new one, if it was removed and added again.
+    pub(super) fn own_id_in(&self, membership: &Membership) -> Option<MemberId> {
         let Config { name, members, .. } = &self.shared.config;
-        // The URL must match too, or a retired machine could take its replacement's seat.
-        let is_ours = |seat: &&Seat| seat.url == members[name] && ["", name].contains(&&*seat.name);
-        let seat = charter.seat(self.id);
-        Some(seat.or_else(|| charter.seats.iter().find(is_ours))?.id)
+        // The URL must match too, or a retired machine could take its replacement's place.
+        let is_ours = |member: &&MemberRecord| {
+            member.url == members[name] && ["", name].contains(&&*member.name)
+        };
+        let member = membership.member(self.id);
+        Some(
+            member
+                .or_else(|| membership.members.iter().find(is_ours))?
+                .id,
+        )
     }
 
-    /// Acts on a committed charter that lacks this member's id.
-    fn handle_unseated(&mut self, charter: Charter) {
-        if let Some(id) = self.seat_in(&charter) {
+    /// Acts on a committed membership that lacks this member's id.
+    fn handle_being_left_out(&mut self, membership: Membership) {
+        if let Some(id) = self.own_id_in(&membership) {
             let held = self.snapshot_header();
-            self.exit = Some(Exit::Restart(Restart::Reseated { id, charter, held }));
+            self.exit = Some(Exit::Restart(Restart::AddedAgain {
+                id,
+                membership,
+                held,
+            }));
         } else if self.is_blank() && self.shared.config.members.len() > 1 {
-            // With nobody on its command line to ask, it would found a cluster of its own.
+            // It starts again as an empty member. That needs others on its command line, or it
+            // would found a cluster of its own.
             self.exit = Some(Exit::Restart(Restart::Misidentified));
-        } else if charter.index > self.charter.index {
-            self.leave(charter);
+        } else if membership.index > self.membership.index {
+            self.leave(membership);
         } else if self.is_removed() {
             self.linger();
         } else {
-            // Founding charters that differ share an index.
+            // Two founding lists have the same index, zero, even if they differ. This one leaves
+            // the member out.
             self.exit = Some(Exit::Failed(Fatal::Removed));
         }
     }

@@ -32,9 +32,10 @@ struct Sent<R> {
 }
 
 pub struct Proposals<R> {
-    /// Known not to be in any log that could commit.
+    /// Proposals that are certainly in no log that could be committed, and so are safe to send.
     unsent: VecDeque<Proposal<R>>,
-    /// By sequence number, and so by term.
+    /// Entries that were offered to a leader, by sequence number. Their terms rise in the same
+    /// order.
     sent: BTreeMap<u64, Sent<R>>,
     next_sequence: u64,
     /// On the leader: entries to append, each with the tick at which its proposer gives up.
@@ -132,8 +133,8 @@ impl<R: Send + 'static> Engine<R> {
         let leader_has_room = self.is_leader()
             && self.raft.lead_transferee.is_none()
             && !self.is_backlogged()
-            // The voter that leaves must not help to commit a write behind its removal. Recovery
-            // would not notice that the others lack it.
+            // A voter that is being removed must not help to commit a later write. Recovery does
+            // not ask removed members, so it would not notice that the others lack that write.
             && !self.is_losing_voter();
         while !self.proposals.unsent.is_empty()
             && let Some(leader) = self

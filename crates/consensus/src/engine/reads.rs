@@ -25,9 +25,10 @@ struct Barrier {
 
 #[derive(Default)]
 pub struct Reads {
-    /// Each with the first round sent after it arrived. Any later round serves it as well.
+    /// Barriers that no majority has confirmed yet, each with the first round that was sent after
+    /// it arrived. That round or any later one can confirm it.
     unconfirmed: VecDeque<(u64, Barrier)>,
-    /// Each group with the index that must be applied.
+    /// Confirmed barriers in groups, each with the log index that must be applied before they pass.
     confirmed: VecDeque<(u64, Vec<Barrier>)>,
     /// The last round sent. Numbers are never reused, so a late answer confirms no newer barrier.
     round: u64,
@@ -36,11 +37,11 @@ pub struct Reads {
     answers: Answers,
 }
 
-/// The latest answers, all given in one term under one charter.
+/// The latest answers, all given in one term under one membership.
 #[derive(Default)]
 struct Answers {
     term: u64,
-    charter_index: u64,
+    membership_index: u64,
     rounds: BTreeMap<MemberId, u64>,
     /// The round that the leader last answered, and its commit index then.
     leader: (u64, u64),
@@ -74,7 +75,7 @@ impl<R: Send + 'static> Engine<R> {
                 term,
                 round,
                 commit: self.leaders_commit(),
-                charter_index: self.charter.index,
+                membership_index: self.membership.index,
             };
             self.send(from, frame::Body::ProbeAnswer(answer));
         }
@@ -94,8 +95,9 @@ impl<R: Send + 'static> Engine<R> {
         answers.rounds.insert(from, answer.round);
         if let Some(commit) = answer.commit {
             self.raft.raft_log.maybe_commit(commit, answer.term);
-            // A majority must be one by the leader's list of members.
-            if answer.charter_index == answers.charter_index {
+            // The leader's answer counts only if it has the same list of members. Otherwise this
+            // member's majority might not be one.
+            if answer.membership_index == answers.membership_index {
                 answers.leader = (answer.round, commit);
             }
         }
@@ -103,12 +105,13 @@ impl<R: Send + 'static> Engine<R> {
 
     pub(super) fn flush_reads(&mut self) {
         if !self.reads.unconfirmed.is_empty() {
-            let (term, charter_index) = (self.raft.term, self.charter.index);
-            if (self.reads.answers.term, self.reads.answers.charter_index) != (term, charter_index)
+            let (term, membership_index) = (self.raft.term, self.membership.index);
+            if (self.reads.answers.term, self.reads.answers.membership_index)
+                != (term, membership_index)
             {
                 self.reads.answers = Answers {
                     term,
-                    charter_index,
+                    membership_index,
                     ..Answers::default()
                 };
                 self.reads.resend = true;
@@ -174,12 +177,12 @@ impl<R: Send + 'static> Engine<R> {
             self.reads.answers.leader = (probe.round, commit);
         }
         let pair = self
-            .charter
+            .membership
             .voters()
             .filter(|voter| [self.id, leader].contains(voter));
-        let leader_is_enough = pair.count() >= self.charter.majority();
+        let leader_is_enough = pair.count() >= self.membership.majority();
         for voter in self
-            .charter
+            .membership
             .voters()
             .filter(|voter| !leader_is_enough || *voter == leader)
         {
@@ -191,12 +194,12 @@ impl<R: Send + 'static> Engine<R> {
     fn confirmed_round(&self) -> u64 {
         let answers = &self.reads.answers;
         let mut rounds: Vec<_> = self
-            .charter
+            .membership
             .voters()
             .map(|id| answers.rounds.get(&id).copied().unwrap_or(0))
             .collect();
         rounds.sort_unstable();
-        rounds[rounds.len() - self.charter.majority()].min(answers.leader.0)
+        rounds[rounds.len() - self.membership.majority()].min(answers.leader.0)
     }
 
     pub(super) fn tick_reads(&mut self) {

@@ -32,7 +32,8 @@ pub struct Writes {
     writer: mpsc::UnboundedSender<Batch>,
     unsynced: VecDeque<Unsynced>,
     unsynced_bytes: u64,
-    /// The term and vote last given to the writer, and last synced.
+    /// The term and vote that were last given to the writer. `synced_vote` holds the last durable
+    /// ones.
     written_vote: (u64, MemberId),
     synced_vote: (u64, MemberId),
     /// What the next batch will carry.
@@ -50,7 +51,8 @@ struct Unsynced {
     vote: (u64, MemberId),
     last: Option<Position>,
     bytes: u64,
-    /// Messages that promise this batch, or an earlier one, is durable.
+    /// Messages that may leave only when this batch is durable, because they promise that it or an
+    /// earlier one is.
     held: Vec<Message>,
 }
 
@@ -172,9 +174,9 @@ impl<R: Send + 'static> Engine<R> {
                 .expect("unapplied entries stay in memory")
                 .clone();
             log.store.applied = Position::of(&entry);
-            if let Some(charter) = entry.charter() {
+            if let Some(membership) = entry.membership() {
                 self.replay(std::mem::take(&mut backlog));
-                self.commit_charter(charter);
+                self.commit_membership(membership);
             }
             let repliers = self.settle_proposals(&entry);
             let (index, comparison_round) = (entry.index, entry.comparison_round());
@@ -184,7 +186,7 @@ impl<R: Send + 'static> Engine<R> {
             if self.readiness == Readiness::Serving {
                 self.submit(Job::Apply {
                     entry,
-                    history: self.charter.history,
+                    history: self.membership.history,
                     repliers,
                 });
             } else {
@@ -202,7 +204,7 @@ impl<R: Send + 'static> Engine<R> {
 
     fn replay(&self, entries: Vec<Entry>) {
         if !entries.is_empty() {
-            let history = self.charter.history;
+            let history = self.membership.history;
             self.submit(Job::Replay { entries, history });
         }
     }
@@ -227,7 +229,8 @@ impl<R: Send + 'static> Engine<R> {
             };
             let promises_nothing = match message.msg_type {
                 MsgHeartbeatResponse => true,
-                // A sole voter leads before its term is durable, and must not reuse that term.
+                // A sole voter leads before its term is durable. If it told anyone and then
+                // crashed, it could lead that same term again with other entries.
                 MsgAppend | MsgHeartbeat | MsgSnapshot | MsgTimeoutNow => vote_is_synced,
                 _ => false,
             };
@@ -239,13 +242,15 @@ impl<R: Send + 'static> Engine<R> {
         self.read_back_missed();
     }
 
-    /// The messages that may go out. A learner is sent only what is committed: recovery waits for
-    /// a leader with the longest log, and after a power loss that must not be a learner's.
+    /// Takes the messages that may go out. A learner is sent only committed entries. Recovery waits
+    /// for a leader whose log is as long as any, so after a power loss the longest log must not
+    /// belong to a learner, which can never lead.
     fn take_messages(&mut self) -> Vec<Message> {
         let (term, committed) = (self.raft.term, self.raft.raft_log.committed);
         let mut messages = std::mem::take(&mut self.writes.for_learners);
         messages.retain(|message| message.term == term && self.is_leader());
-        // A learner that has been promoted must find that out with its first uncommitted entry.
+        // A held message gets the current commit index. A learner that was promoted meanwhile then
+        // learns of that no later than it gets its first uncommitted entry.
         messages
             .iter_mut()
             .for_each(|message| message.commit = committed);
@@ -254,9 +259,9 @@ impl<R: Send + 'static> Engine<R> {
             message.msg_type == MessageType::MsgAppend
                 && message.index + message.entries.len() as u64 > committed
                 && self
-                    .charter
-                    .seat(message.to)
-                    .is_some_and(|seat| !seat.votes())
+                    .membership
+                    .member(message.to)
+                    .is_some_and(|member| !member.votes())
         };
         self.writes.for_learners = messages.extract_if(.., is_early).collect();
         messages

@@ -23,7 +23,7 @@ use crate::storage::Loaded;
 use crate::storage::segments::Retention;
 use crate::storage::snapshot::{Snapshot, SnapshotWriter};
 use crate::wire::snapshot_piece::Body;
-use crate::wire::{Charter, SnapshotHeader, SnapshotPiece, SnapshotRequest};
+use crate::wire::{Membership, SnapshotHeader, SnapshotPiece, SnapshotRequest};
 use crate::{Chunks, Disk, MayRest, MemberId};
 
 const RETRY_TICKS: u64 = 5 * ELECTION_TICKS;
@@ -73,13 +73,15 @@ impl<R: Send + 'static> Engine<R> {
             self.segments.bytes_after(0) + snapshots.bytes,
             Ordering::Relaxed,
         );
-        // Writing the state costs no more than writing the log that it replaces.
+        // The log may grow to the size of the last snapshot, so that snapshots never take more
+        // writing than the log does.
         let threshold = self.shared.config.snapshot_log_bytes.max(snapshots.bytes);
         let grown = growth(&self.shared, &self.segments, snapshots.index);
         let is_due = grown >= threshold && self.now >= snapshots.save_after;
-        let has_news = self.raft.raft_log.applied > snapshots.index && self.charter.history != 0;
+        let has_news = self.raft.raft_log.applied > snapshots.index && self.membership.history != 0;
         if is_due && has_news && !snapshots.saving && !snapshots.fetching {
-            // One that begins late, behind another, has that much less time.
+            // The snapshot should be done by the time that the log is half again as large. If it
+            // begins late, it has that much less room.
             self.save_snapshot((threshold + threshold / 2).saturating_sub(grown));
         }
         if !self.snapshots.trimming {
@@ -98,7 +100,7 @@ impl<R: Send + 'static> Engine<R> {
     pub(super) fn snapshot_header(&self) -> SnapshotHeader {
         SnapshotHeader {
             position: Some(self.raft.store().applied),
-            charter: Some(self.charter.clone()),
+            membership: Some(self.membership.clone()),
         }
     }
 
@@ -177,7 +179,7 @@ impl<R: Send + 'static> Engine<R> {
         if names.is_empty() {
             return;
         }
-        self.raft.mut_store().outline.trim(last_index);
+        self.raft.mut_store().summary.trim(last_index);
         self.snapshots.trimming = true;
         let (disk, may_rest) = (self.disk.clone(), removal_pace(&self.shared));
         self.in_background("trim-log", async move {
@@ -217,7 +219,7 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     pub(super) fn send_snapshot(&mut self, sender: mpsc::Sender<SnapshotPiece>) {
-        if self.charter.history == 0 || self.raft.raft_log.applied == 0 {
+        if self.membership.history == 0 || self.raft.raft_log.applied == 0 {
             return;
         }
         let (header, chunks) = self.freeze();
@@ -254,10 +256,10 @@ impl<R: Send + 'static> Engine<R> {
             self.disk.clone(),
             self.peers[&leader].url.clone(),
         );
-        let (charter, salt) = (self.charter.clone(), self.random.random());
+        let (membership, salt) = (self.membership.clone(), self.random.random());
         self.in_background("fetch-snapshot", async move {
             Event::SnapshotFetched(
-                fetch(shared, &*disk, &url, &charter, salt)
+                fetch(shared, &*disk, &url, &membership, salt)
                     .await
                     .map(Box::new),
             )
@@ -284,12 +286,13 @@ impl<R: Send + 'static> Engine<R> {
                 .become_follower(self.raft.term.max(position.term), INVALID_ID);
         }
         self.store_new_entries();
-        self.commit_charter(snapshot.charter.clone());
+        self.commit_membership(snapshot.membership.clone());
         let mut description = describe_snapshot(position);
         description
             .mut_metadata()
-            .set_conf_state(self.charter.conf_state());
-        // Declined if the log reaches the snapshot by now, in which case it is merely committed.
+            .set_conf_state(self.membership.conf_state());
+        // The library declines the snapshot if the log has reached it meanwhile. It then only moves
+        // the commit index.
         if self.exit.is_none() && self.raft.restore(description) {
             let log = &mut self.raft.raft_log;
             log.stable_snap(position.index);
@@ -344,7 +347,8 @@ async fn save(
         // Lets a shutdown through.
         tokio::task::yield_now().await;
     }
-    // The applier froze this state, so it has finished with every older one.
+    // Older snapshots can be removed: the applier froze this state, so it is no longer restoring
+    // any of them.
     writer.finish_gently(&removal_pace(&pace.shared)).await
 }
 
@@ -364,7 +368,7 @@ async fn fetch(
     shared: Arc<Shared>,
     disk: &dyn Disk,
     url: &str,
-    charter: &Charter,
+    membership: &Membership,
     salt: u64,
 ) -> io::Result<Snapshot> {
     let mut client = shared.dial(url).map_err(io::Error::other)?;
@@ -377,9 +381,9 @@ async fn fetch(
             .map_err(io::Error::other)?;
         let is_ours = |header: &SnapshotHeader| {
             header
-                .charter
+                .membership
                 .as_ref()
-                .is_some_and(|its| its.is_compatible(charter))
+                .is_some_and(|its| its.is_compatible(membership))
         };
         writer = match (piece.and_then(|piece| piece.body), writer) {
             (Some(Body::Header(header)), None) if is_ours(&header) => {

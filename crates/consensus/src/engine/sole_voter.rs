@@ -12,46 +12,49 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{Engine, Event, Exit, Readiness, Restart};
 use crate::discovery::describe;
 use crate::recovery::Trust;
-use crate::wire::{Charter, Position, Seat};
+use crate::wire::{MemberRecord, Membership, Position};
 
-/// The members on the command line that the charter lacks, by name.
+/// The members on the command line that the membership lacks, by name.
 #[derive(Default)]
 pub struct Outsiders {
     questions: BTreeMap<String, AbortOnDropHandle<()>>,
-    /// The latest answer of each. An empty member's charter is the default one.
-    pub answers: BTreeMap<String, Charter>,
+    /// The latest answer of each. An empty member's membership is the default one.
+    pub answers: BTreeMap<String, Membership>,
 }
 
 impl<R: Send + 'static> Engine<R> {
-    fn is_sole_voter(&self, charter: &Charter) -> bool {
-        charter.voters().eq([self.id])
+    fn is_sole_voter(&self, membership: &Membership) -> bool {
+        membership.voters().eq([self.id])
     }
 
     /// Fails, with the reason, while this member might lead alone and someone on its command line
     /// might know better.
     pub(super) fn hear_outsiders(&mut self) -> Result<(), String> {
-        let mut charters = self.proposed_charters();
-        charters.push(self.charter.clone());
-        if !charters.iter().any(|charter| self.is_sole_voter(charter)) {
+        let mut memberships = self.proposed_memberships();
+        memberships.push(self.membership.clone());
+        if !memberships
+            .iter()
+            .any(|membership| self.is_sole_voter(membership))
+        {
             self.outsiders.questions.clear();
             return Ok(());
         }
         let mut awaited = Vec::new();
         for (name, url) in self.shared.config.members.clone() {
-            let is_theirs = |seat: &Seat| seat.name == name || seat.url == url;
-            if name == self.shared.config.name || self.charter.seats.iter().any(is_theirs) {
+            let is_theirs = |member: &MemberRecord| member.name == name || member.url == url;
+            if name == self.shared.config.name || self.membership.members.iter().any(is_theirs) {
                 continue;
             }
             self.keep_asking(&name, url);
             match self.outsiders.answers.get(&name) {
                 None => awaited.push(name),
-                Some(its) if !its.is_compatible(&self.charter) => {
+                Some(its) if !its.is_compatible(&self.membership) => {
                     // A history that an overrule has ended says nothing about this one.
-                    if !self.charter.superseded.contains(&its.history) {
+                    if !self.membership.superseded.contains(&its.history) {
                         awaited.push(format!("{name} (which keeps another history)"));
                     }
                 }
-                Some(its) if its.index > self.charter.index => {
+                Some(its) if its.index > self.membership.index => {
                     awaited.push(format!("{name} (which knows a later list of members)"));
                 }
                 Some(_) => {}
@@ -76,8 +79,8 @@ impl<R: Send + 'static> Engine<R> {
         let question = tokio::spawn(async move {
             loop {
                 if let Ok(answer) = describe(&shared, &url).await {
-                    let charter = answer.charter.unwrap_or_default();
-                    drop(events.send(Event::Described(asked.clone(), charter)));
+                    let membership = answer.membership.unwrap_or_default();
+                    drop(events.send(Event::Described(asked.clone(), membership)));
                 }
                 tokio::time::sleep(shared.config.tick()).await;
             }
@@ -86,28 +89,28 @@ impl<R: Send + 'static> Engine<R> {
         self.outsiders.questions.insert(name.to_owned(), question);
     }
 
-    /// Whether a peer's committed `charter` shows that the cluster went on without this disk.
+    /// Whether a peer's committed `membership` shows that the cluster went on without this disk.
     ///
-    /// A sole voter logs every charter before anyone else learns of it. If its log lacks one, the
+    /// A sole voter logs every membership before anyone else learns of it. If its log lacks one, the
     /// disk is old. Whatever it has logged since it was put back may have the same terms and indexes
     /// as the cluster's entries, so Raft could not tell the two apart.
-    pub(super) fn is_left_behind_by(&self, charter: &Charter) -> bool {
-        self.is_sole_voter(&self.charter)
-            && self.charter.history != 0
+    pub(super) fn is_left_behind_by(&self, membership: &Membership) -> bool {
+        self.is_sole_voter(&self.membership)
+            && self.membership.history != 0
             && self.raft.raft_log.last_index() > 0
-            && charter.index > self.charter.index
-            && !self.proposed_charters().contains(charter)
+            && membership.index > self.membership.index
+            && !self.proposed_memberships().contains(membership)
     }
 
     /// Gives up this member's log, because of a peer whose log ends at `peers_last`.
-    pub(super) fn abandon_fork(&mut self, charter: Charter, peers_last: Position) {
-        if self.readiness != (Readiness::Behind { laps: 0 }) {
+    pub(super) fn abandon_fork(&mut self, membership: Membership, peers_last: Position) {
+        if self.readiness != (Readiness::Behind { rounds: 0 }) {
             // Clients may be following the fork, and only the end of the process reaches them all.
             let finding = "it served alone from an old disk, and the writes that it took are not in the cluster's log";
             self.exit = Some(Exit::Diverged(finding.to_owned()));
-        } else if peers_last.index >= charter.index {
-            self.exit = Some(match self.seat_in(&charter) {
-                Some(id) => Exit::Restart(Restart::LeftBehind { id, charter }),
+        } else if peers_last.index >= membership.index {
+            self.exit = Some(match self.own_id_in(&membership) {
+                Some(id) => Exit::Restart(Restart::LeftBehind { id, membership }),
                 None => Exit::Failed(crate::Fatal::Removed),
             });
         } else {
@@ -122,10 +125,10 @@ impl<R: Send + 'static> Engine<R> {
         }
     }
 
-    /// Whether a peer's committed `charter` cannot be in this member's committed log.
-    pub(super) fn contradicts_log(&self, charter: &Charter) -> bool {
+    /// Whether a peer's committed `membership` cannot be in this member's committed log.
+    pub(super) fn contradicts_log(&self, membership: &Membership) -> bool {
         let applied = self.raft.raft_log.applied;
-        charter.history == self.charter.history
-            && (self.charter.index + 1..=applied).contains(&charter.index)
+        membership.history == self.membership.history
+            && (self.membership.index + 1..=applied).contains(&membership.index)
     }
 }

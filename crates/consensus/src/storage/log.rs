@@ -1,8 +1,8 @@
 //! The durable log: appending with group commit, and reading it back after a crash.
 //!
-//! A record's mark says how much of its file was synced when it was written, and each sync is
-//! followed by an empty record. So a bad record was either never synced (a torn tail, which is cut
-//! off), or a later mark shows that it was (damage, which is reported).
+//! Each record's header says how much of its file was synced when it was written, and each sync is
+//! followed by an empty record. So a bad record is one of two things. If no later record shows that
+//! it was synced, it is a torn tail, which is cut off. Otherwise it is damage, which is reported.
 //!
 //! The newest segment ends in zeroes, written ahead. A sync that changes a file's length must also
 //! write the file system's records, which takes twice as long as one that only overwrites.
@@ -14,9 +14,9 @@ use prost::Message;
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use super::outline::Outline;
 use super::record::{FILE_HEADER_BYTES, RecordFile, damaged, decode};
 use super::segments::{SEGMENTS, Segments};
+use super::summary::LogSummary;
 use crate::Disk;
 use crate::wire::{Batch, Position};
 
@@ -28,7 +28,7 @@ const ZEROES_BYTES: u64 = 128 << 10;
 pub struct Scan {
     pub segments: Segments,
     /// The term of its base is unknown (zero) if the log was trimmed.
-    pub outline: Outline,
+    pub summary: LogSummary,
     pub term: u64,
     pub vote: u64,
     pub commit: u64,
@@ -58,7 +58,7 @@ impl Scan {
             let intact = scan.read_segment(&file, size)?;
             let is_newest = Some(number) == numbers.last();
             if intact < size {
-                if !is_newest || file.greatest_mark_from(intact, size)? > intact {
+                if !is_newest || file.synced_size_shown_from(intact, size)? > intact {
                     return Err(file.damage_at(intact));
                 }
                 let tail = file.file.read_at(intact, (size - intact) as usize)?;
@@ -99,7 +99,7 @@ impl Scan {
     fn replay(&mut self, batch: &Batch) -> Result<(), String> {
         (self.term, self.vote, self.commit) = (batch.term, batch.vote, batch.commit);
         if let Some(base) = batch.restart_after {
-            self.outline = Outline::after(base);
+            self.summary = LogSummary::after(base);
         }
         if batch
             .entries
@@ -110,19 +110,19 @@ impl Scan {
         }
         for entry in &batch.entries {
             let before = entry.index.checked_sub(1).ok_or("an entry has index 0")?;
-            if self.outline.last_index == 0 || before < self.outline.base.index {
+            if self.summary.last_index == 0 || before < self.summary.base.index {
                 // What came before was in segments that have been trimmed.
-                self.outline = Outline::after(Position {
+                self.summary = LogSummary::after(Position {
                     term: 0,
                     index: before,
                 });
-            } else if before > self.outline.last_index {
+            } else if before > self.summary.last_index {
                 return Err(format!(
                     "entries {} to {before} are missing",
-                    self.outline.last_index + 1
+                    self.summary.last_index + 1
                 ));
             }
-            self.outline.append(entry);
+            self.summary.append(entry);
         }
         Ok(())
     }
@@ -190,13 +190,15 @@ impl LogWriter {
             let size = file.write(self.synced_size, self.synced_size, &[])?;
             (file, size)
         } else {
-            // A full segment must end with synced bytes, so its successor vouches for it instead.
+            // A full segment gets no empty record, because it must end with synced bytes. That the
+            // next segment exists shows that all of it was synced.
             self.start_segment().await?
         });
         Ok(end - start)
     }
 
-    /// Pads a group that outgrows the file, unless too few like it would fit to repay the padding.
+    /// Adds zeroes after a group that makes the file longer, so that the next groups only
+    /// overwrite. That pays only if at least four groups of this size fit in the zeroes.
     fn add_zeroes(&mut self, start: u64, end: u64) {
         let zeroes = ZEROES_BYTES
             .min(end / 4)

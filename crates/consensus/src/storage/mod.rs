@@ -1,10 +1,10 @@
 //! The data directory: the member's identity, its newest snapshot and its log.
 
 pub mod log;
-pub mod outline;
 mod record;
 pub mod segments;
 pub mod snapshot;
+pub mod summary;
 #[cfg(test)]
 mod tests;
 
@@ -13,13 +13,13 @@ use std::io;
 use prost::Message;
 
 use self::log::Scan;
-use self::outline::Outline;
 use self::record::{FILE_HEADER_BYTES, RecordFile, TEMPORARY_PREFIX, damaged, decode};
 use self::segments::SEGMENTS;
 use self::snapshot::{SNAPSHOTS, Snapshot};
+use self::summary::LogSummary;
 use crate::apply::replay_entries;
 use crate::machine::Machine;
-use crate::wire::{Charter, Entry, Identity, Position};
+use crate::wire::{Entry, Identity, Membership, Position};
 use crate::{Disk, Fatal};
 
 const IDENTITY_FILE: &str = "member";
@@ -88,7 +88,7 @@ fn remove_all(disk: &dyn Disk, prefix: &str) -> io::Result<()> {
 
 /// A data directory after its committed part has been applied.
 pub struct Loaded {
-    pub charter: Charter,
+    pub membership: Membership,
     /// Its `commit` has been applied.
     pub log: Scan,
     /// The entries after `log.commit`.
@@ -104,7 +104,7 @@ pub struct Loaded {
 /// the index of a snapshot that the machine holds already, or zero.
 pub async fn load<R: Send + 'static>(
     disk: &dyn Disk,
-    mut charter: Charter,
+    mut membership: Membership,
     machine: &mut Machine<R>,
     held_index: u64,
 ) -> io::Result<Loaded> {
@@ -119,7 +119,8 @@ pub async fn load<R: Send + 'static>(
         .unwrap_or_default();
     let restart_after = join(&mut log, position)?;
     if let Some(snapshot) = snapshot {
-        charter = std::cmp::max_by_key(charter, snapshot.charter.clone(), Charter::recency);
+        membership =
+            std::cmp::max_by_key(membership, snapshot.membership.clone(), Membership::recency);
         if position.index != held_index {
             snapshot.restore(&mut **machine)?;
         }
@@ -127,32 +128,32 @@ pub async fn load<R: Send + 'static>(
     }
 
     let (mut uncommitted, mut next, mut replay_cost) = (Vec::new(), position.index + 1, 0);
-    while next <= log.outline.last_index {
+    while next <= log.summary.last_index {
         // The machine has changed by now, so damage can no longer be repaired in this process.
         let mut entries = log
             .segments
-            .read(next, log.outline.last_index, REPLAY_BYTES)
+            .read(next, log.summary.last_index, REPLAY_BYTES)
             .map_err(io::Error::other)?;
         next = entries.last().expect("the scan found this entry").index + 1;
         let committed = entries.partition_point(|entry| entry.index <= log.commit);
         uncommitted.extend(entries.split_off(committed));
-        // A charter may name the history, so each begins a run.
-        for run in entries.chunk_by(|_, next| next.charter().is_none()) {
+        // A membership may name the history, so each begins a run.
+        for run in entries.chunk_by(|_, next| next.membership().is_none()) {
             if let Some(newer) = run[0]
-                .charter()
-                .filter(|logged| logged.index > charter.index)
+                .membership()
+                .filter(|logged| logged.index > membership.index)
             {
-                charter = newer;
+                membership = newer;
             }
-            replay_cost += replay_entries(machine, charter.history, run);
+            replay_cost += replay_entries(machine, membership.history, run);
         }
     }
-    log.outline
-        .charters
-        .retain(|logged| logged.index > charter.index.max(log.commit));
+    log.summary
+        .memberships
+        .retain(|logged| logged.index > membership.index.max(log.commit));
     machine.publish();
     Ok(Loaded {
-        charter,
+        membership,
         log,
         uncommitted,
         restart_after,
@@ -164,8 +165,8 @@ pub async fn load<R: Send + 'static>(
 
 /// Fits the log to the snapshot at `position`. Returns that position if the log is void.
 fn join(log: &mut Scan, position: Position) -> io::Result<Option<Position>> {
-    let outline = &mut log.outline;
-    let base = outline.base.index;
+    let summary = &mut log.summary;
+    let base = summary.base.index;
     if base > position.index {
         return Err(damaged(format!(
             "entries {} to {base} are in no snapshot or log",
@@ -174,15 +175,15 @@ fn join(log: &mut Scan, position: Position) -> io::Result<Option<Position>> {
     }
     let mut restart_after = None;
     if base == position.index {
-        outline.base = position;
-    } else if outline.position(position.index) == Some(position) {
+        summary.base = position;
+    } else if summary.position(position.index) == Some(position) {
         // The first entry becomes the base, whose term Raft must know.
-        outline.trim(base + 1);
+        summary.trim(base + 1);
     } else {
-        *outline = Outline::after(position);
+        *summary = LogSummary::after(position);
         restart_after = Some(position);
     }
-    log.commit = log.commit.clamp(position.index, outline.last_index);
+    log.commit = log.commit.clamp(position.index, summary.last_index);
     if log.term < position.term {
         (log.term, log.vote) = (position.term, 0);
     }

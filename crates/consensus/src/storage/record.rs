@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! header  "TIDEMARK" | version u32 | salt u64 | crc32 u32
-//! record  salt u64 | mark u64 | length u32 | crc32 u32 | payload
+//! record  salt u64 | metadata u64 | length u32 | crc32 u32 | payload
 //! ```
 //!
 //! Integers are little-endian. A record's checksum also covers its offset. The salt is random for
@@ -31,8 +31,9 @@ pub fn decode<M: prost::Message + Default>(payload: Bytes) -> io::Result<M> {
 }
 
 pub struct Record {
-    /// A number whose meaning depends on the kind of file.
-    pub mark: u64,
+    /// In a log, how much of the file was synced when this record was written. In a snapshot,
+    /// whether this record is the last.
+    pub metadata: u64,
     pub payload: Bytes,
     /// Where the next record starts.
     pub end: u64,
@@ -100,7 +101,7 @@ impl RecordFile {
         &self,
         buffer: &mut Vec<u8>,
         buffer_offset: u64,
-        mark: u64,
+        metadata: u64,
         fill: impl FnOnce(&mut Vec<u8>),
     ) {
         let start = buffer.len();
@@ -108,15 +109,15 @@ impl RecordFile {
         fill(buffer);
         let (mut header, payload) = buffer[start..].split_at_mut(RECORD_HEADER_BYTES);
         header.put_u64_le(self.salt);
-        header.put_u64_le(mark);
+        header.put_u64_le(metadata);
         header.put_u32_le(u32::try_from(payload.len()).expect("records are bounded"));
-        header.put_u32_le(checksum(buffer_offset + start as u64, mark, payload));
+        header.put_u32_le(checksum(buffer_offset + start as u64, metadata, payload));
     }
 
     /// Writes one record, and returns where the next starts.
-    pub fn write(&self, offset: u64, mark: u64, payload: &[u8]) -> io::Result<u64> {
+    pub fn write(&self, offset: u64, metadata: u64, payload: &[u8]) -> io::Result<u64> {
         let mut buffer = Vec::with_capacity(RECORD_HEADER_BYTES + payload.len());
-        self.encode(&mut buffer, offset, mark, |buffer| {
+        self.encode(&mut buffer, offset, metadata, |buffer| {
             buffer.extend_from_slice(payload)
         });
         self.file.write_at(offset, &buffer)?;
@@ -130,7 +131,7 @@ impl RecordFile {
             return Ok(None);
         }
         let mut header = self.file.read_at(offset, RECORD_HEADER_BYTES)?;
-        let (salt, mark, length) = (
+        let (salt, metadata, length) = (
             header.get_u64_le(),
             header.get_u64_le(),
             header.get_u32_le(),
@@ -141,8 +142,8 @@ impl RecordFile {
         }
         let payload = self.file.read_at(start, length as usize)?;
         Ok(
-            (header.get_u32_le() == checksum(offset, mark, &payload)).then_some(Record {
-                mark,
+            (header.get_u32_le() == checksum(offset, metadata, &payload)).then_some(Record {
+                metadata,
                 payload,
                 end,
             }),
@@ -159,13 +160,13 @@ impl RecordFile {
         damaged(format!("{} fails its checksum at byte {offset}", self.name))
     }
 
-    /// The greatest mark of any intact record from `offset` on.
-    pub fn greatest_mark_from(&self, offset: u64, size: u64) -> io::Result<u64> {
+    /// The most of this log file that any intact record from `offset` on shows to have been synced.
+    pub fn synced_size_shown_from(&self, offset: u64, size: u64) -> io::Result<u64> {
         let rest = self.file.read_at(offset, (size - offset) as usize)?;
         let mut greatest = 0;
         for found in memchr::memmem::find_iter(&rest, &self.salt.to_le_bytes()) {
             if let Some(record) = self.try_read(offset + found as u64, size)? {
-                greatest = greatest.max(record.mark);
+                greatest = greatest.max(record.metadata);
             }
         }
         Ok(greatest)
@@ -176,10 +177,10 @@ pub fn temporary_name(name: &str, salt: u64) -> String {
     format!("{TEMPORARY_PREFIX}{name}-{salt:016x}")
 }
 
-fn checksum(offset: u64, mark: u64, payload: &[u8]) -> u32 {
+fn checksum(offset: u64, metadata: u64, payload: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(&offset.to_le_bytes());
-    hasher.update(&mark.to_le_bytes());
+    hasher.update(&metadata.to_le_bytes());
     hasher.update(payload);
     hasher.finalize()
 }

@@ -7,7 +7,7 @@ use prost::Message;
 
 use super::record::{FILE_HEADER_BYTES, RecordFile, Series, decode, temporary_name};
 use crate::disk::MayRest;
-use crate::wire::{Charter, Position, SnapshotHeader};
+use crate::wire::{Membership, Position, SnapshotHeader};
 use crate::{Disk, MAX_CHUNK_BYTES, StateMachine};
 
 pub const SNAPSHOTS: Series = Series("snapshot");
@@ -127,7 +127,7 @@ fn names_before(disk: &dyn Disk, index: u64) -> io::Result<Vec<String>> {
 /// An open snapshot, whose chunks are checked as they are read.
 pub struct Snapshot {
     pub position: Position,
-    pub charter: Charter,
+    pub membership: Membership,
     pub size: u64,
     file: RecordFile,
     /// `None` after the end or an error.
@@ -144,13 +144,13 @@ impl Snapshot {
         let size = file.file.size()?;
         let record = file.read(FILE_HEADER_BYTES, size)?;
         let header: SnapshotHeader = decode(record.payload)?;
-        let (position, charter) = (
+        let (position, membership) = (
             header.position.unwrap_or_default(),
-            header.charter.unwrap_or_default(),
+            header.membership.unwrap_or_default(),
         );
         Ok(Self {
             position,
-            charter,
+            membership,
             size,
             file,
             next_offset: Some(record.end),
@@ -161,7 +161,7 @@ impl Snapshot {
         mut self,
         machine: &mut dyn StateMachine<Reply = R>,
     ) -> io::Result<()> {
-        machine.set_history(self.charter.history);
+        machine.set_history(self.membership.history);
         machine.restore(&mut self)
     }
 }
@@ -171,7 +171,7 @@ impl Iterator for Snapshot {
 
     fn next(&mut self) -> Option<Self::Item> {
         match self.file.read(self.next_offset.take()?, self.size) {
-            Ok(record) if record.mark == END => None,
+            Ok(record) if record.metadata == END => None,
             Ok(record) => {
                 self.next_offset = Some(record.end);
                 Some(Ok(record.payload))

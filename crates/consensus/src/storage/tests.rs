@@ -93,13 +93,13 @@ impl Modelled {
 fn read_all(disk: &dyn Disk) -> io::Result<Vec<Entry>> {
     let scan = block_on(Scan::of(disk))?;
     let entries = scan.segments.read(
-        scan.outline.base.index + 1,
-        scan.outline.last_index,
+        scan.summary.base.index + 1,
+        scan.summary.last_index,
         u64::MAX,
     )?;
     for entry in &entries {
         assert_eq!(
-            scan.outline.position(entry.index),
+            scan.summary.position(entry.index),
             Some(Position::of(entry))
         );
     }
@@ -110,7 +110,7 @@ fn write_snapshot(chunks: &[Vec<u8>]) -> MemoryDisk {
     let disk = MemoryDisk::default();
     let header = SnapshotHeader {
         position: Some(Position { term: 1, index: 1 }),
-        charter: None,
+        membership: None,
     };
     let chunks: Vec<_> = chunks.iter().cloned().map(Bytes::from).collect();
     block_on(snapshot::write(

@@ -108,7 +108,7 @@ async fn a_removed_member_that_is_cut_off_serves_nothing_across_restarts() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_removed_member_that_is_added_again_before_it_stops_takes_its_new_seat() {
+async fn a_removed_member_that_is_added_again_before_it_stops_takes_its_new_id() {
     let mut cluster = Cluster::start(3, 1).await;
     let (removed, stays) = strand_removed_leader(&mut cluster).await;
     let node = cluster.node(stays);

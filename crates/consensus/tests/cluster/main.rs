@@ -2,6 +2,7 @@
 
 mod disks;
 mod divergence;
+mod five_members;
 mod forgetful_changes;
 mod harness;
 mod leaving;

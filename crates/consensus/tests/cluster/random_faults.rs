@@ -73,9 +73,13 @@ impl Run {
             return;
         };
         let (node, status) = (self.cluster.node(through), self.cluster.status(through));
-        match status.members.iter().find(|seat| seat.name == name(member)) {
+        match status
+            .members
+            .iter()
+            .find(|listed| listed.name == name(member))
+        {
             _ if status.phase != Phase::Serving => {}
-            Some(seat) if seat.id == old_id => {
+            Some(listed) if listed.id == old_id => {
                 drop(tokio::spawn(
                     async move { node.remove_member(old_id).await },
                 ))
@@ -83,7 +87,7 @@ impl Run {
             None => drop(tokio::spawn(async move {
                 node.add_member(name(member), url(member), false).await
             })),
-            Some(seat) if !seat.is_learner => self.replacing = None,
+            Some(listed) if !listed.is_learner => self.replacing = None,
             Some(_) if self.cluster.has_exited(member) => {
                 assert!(matches!(
                     self.cluster.exit_of(member).await,

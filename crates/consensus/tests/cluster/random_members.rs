@@ -19,7 +19,7 @@ use crate::harness::{COMMAND_BYTES, Client, Cluster, name, seconds};
 
 const MACHINES: usize = 5;
 const STEPS: usize = 120;
-/// Until then, a starting member does without no voter's report, unless it said farewell.
+/// Until then, a starting member does without no voter's report, unless it sent a shutdown notice.
 const ALMOST_AN_ELECTION_TIMEOUT: Duration = Duration::from_millis(750);
 
 /// What clients and the operator have seen. Ids are never reused, so all of it only grows.
@@ -113,9 +113,9 @@ impl Seen {
     }
 
     /// Each member's machine and id.
-    fn seats(&self) -> BTreeMap<usize, MemberId> {
-        let seats = self.added.iter();
-        seats
+    fn member_ids(&self) -> BTreeMap<usize, MemberId> {
+        let member_ids = self.added.iter();
+        member_ids
             .filter(|(id, _)| !self.removed.contains(id))
             .map(|(id, machine)| (*machine, *id))
             .collect()
@@ -130,7 +130,8 @@ impl Seen {
         let is_sound = |(machine, id): &(usize, MemberId)| {
             self.voters.contains(id) && !self.is_leaving(*id) && !forgetful.contains(machine)
         };
-        forgetful.is_empty() || forgetful.len() < self.seats().into_iter().filter(is_sound).count()
+        forgetful.is_empty()
+            || forgetful.len() < self.member_ids().into_iter().filter(is_sound).count()
     }
 }
 
@@ -238,9 +239,9 @@ impl Run {
                 self.boot(machine);
             }
         }
-        let seats = self.seen.lock().seats();
+        let member_ids = self.seen.lock().member_ids();
         for machine in self.retired.clone() {
-            if seats.contains_key(&machine) {
+            if member_ids.contains_key(&machine) {
                 self.boot(machine);
             }
         }
@@ -266,10 +267,11 @@ impl Run {
         let members = self.cluster.status(leader).members;
         let (as_learner, against_the_trend) = (self.below(2) == 0, self.below(4) == 0);
         let shrinks = (members.len() > self.wanted) != against_the_trend;
-        let seat = members.iter().find(|it| machine_of(it) == machine);
+        let listed = members.iter().find(|it| machine_of(it) == machine);
         let learner = members.iter().find(|it| it.is_learner);
-        let vacant = (0..MACHINES).find(|it| members.iter().all(|seat| machine_of(seat) != *it));
-        let request = match (seat, learner, vacant) {
+        let vacant =
+            (0..MACHINES).find(|it| members.iter().all(|listed| machine_of(listed) != *it));
+        let request = match (listed, learner, vacant) {
             (Some(&Member { id, .. }), ..) if shrinks => {
                 tracing::info!(machine, "remove");
                 *seen.lock().leaving.entry(id).or_default() += 1;
@@ -487,14 +489,14 @@ async fn run(seed: u64) {
         run.take_stock().await;
     }
     run.clients.clear();
-    let seats = run.seen.lock().seats();
+    let member_ids = run.seen.lock().member_ids();
     for machine in run.cluster.running() {
         // A machine that knows none of the members cannot learn that it is to stop.
         let known = run.cluster.status(machine).members;
-        let is_seated = |member: &Member| seats.get(&machine_of(member)) == Some(&member.id);
+        let is_current = |member: &Member| member_ids.get(&machine_of(member)) == Some(&member.id);
         let phase = run.cluster.status(machine).phase;
         let is_new = phase.to_string().contains("add it first");
-        if !seats.contains_key(&machine) && (is_new || !known.iter().any(is_seated)) {
+        if !member_ids.contains_key(&machine) && (is_new || !known.iter().any(is_current)) {
             run.cluster.kill(machine).await;
         }
     }

@@ -175,7 +175,7 @@ async fn with_one_of_three_dead_another_can_restart_if_it_stopped_cleanly() {
         cluster.boot(restarted);
         cluster.assert_holds_all_writes().await;
     }
-    // A farewell serves one start only.
+    // A shutdown notice serves one start only.
     cluster.kill(leader).await;
     cluster.boot(leader);
     cluster.assert_waits(leader).await;

@@ -1,4 +1,4 @@
-//! The charter: who the members are, and which history they keep.
+//! The membership says who the members are, and which history they keep.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,7 @@ use raft::eraftpb::ConfState;
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use crate::wire::{Charter, Role, Seat};
+use crate::wire::{MemberRecord, Membership, Role};
 use crate::{Member, MemberId};
 
 /// A new id for a member, a history or an incarnation.
@@ -19,31 +19,31 @@ pub fn founder_id(name: &str) -> MemberId {
     xxhash_rust::xxh3::xxh3_64(name.as_bytes()).max(1)
 }
 
-impl Charter {
-    /// The charter that members with empty disks start from.
+impl Membership {
+    /// The membership that members with empty disks start from.
     pub fn founding(members: &BTreeMap<String, String>) -> Self {
-        let seat = |(name, url): (&String, &String)| Seat {
+        let member = |(name, url): (&String, &String)| MemberRecord {
             id: founder_id(name),
             name: name.clone(),
             url: url.clone(),
             role: Role::Voter.into(),
         };
-        let mut seats: Vec<_> = members.iter().map(seat).collect();
-        seats.sort_by_key(|seat| seat.id);
+        let mut members: Vec<_> = members.iter().map(member).collect();
+        members.sort_by_key(|member| member.id);
         Self {
-            seats,
+            members,
             ..Self::default()
         }
     }
 
-    /// The charter of a new history that starts at `index` from the state of `founder` alone. The
+    /// The membership of a new history that starts at `index` from the state of `founder` alone. The
     /// other voters get their votes back once they hold that state.
     pub fn refounded(mut self, founder: MemberId, index: u64, history: u64) -> Self {
-        for seat in &mut self.seats {
-            if seat.id == founder {
-                seat.set_role(Role::Voter);
-            } else if seat.votes() {
-                seat.set_role(Role::Joining);
+        for member in &mut self.members {
+            if member.id == founder {
+                member.set_role(Role::Voter);
+            } else if member.votes() {
+                member.set_role(Role::Joining);
             }
         }
         self.superseded
@@ -55,15 +55,15 @@ impl Charter {
         }
     }
 
-    pub fn seat(&self, id: MemberId) -> Option<&Seat> {
-        self.seats.iter().find(|seat| seat.id == id)
+    pub fn member(&self, id: MemberId) -> Option<&MemberRecord> {
+        self.members.iter().find(|member| member.id == id)
     }
 
     pub fn voters(&self) -> impl Iterator<Item = MemberId> + Clone {
-        self.seats
+        self.members
             .iter()
-            .filter(|seat| seat.votes())
-            .map(|seat| seat.id)
+            .filter(|member| member.votes())
+            .map(|member| member.id)
     }
 
     pub fn majority(&self) -> usize {
@@ -75,25 +75,25 @@ impl Charter {
         self.history == other.history || self.history == 0 || other.history == 0
     }
 
-    /// Greater for the later of two charters of one cluster.
+    /// Greater for the later of two memberships of one cluster.
     pub fn recency(&self) -> (usize, u64) {
         (self.superseded.len(), self.index)
     }
 
     pub fn conf_state(&self) -> ConfState {
         let learners = self
-            .seats
+            .members
             .iter()
-            .filter(|seat| !seat.votes())
-            .map(|seat| seat.id);
+            .filter(|member| !member.votes())
+            .map(|member| member.id);
         ConfState::from((self.voters(), learners))
     }
 
     /// The members' names, for a message.
     pub fn names(&self, ids: impl IntoIterator<Item = MemberId>) -> String {
-        let name = |id| match self.seat(id) {
-            Some(seat) if seat.name.is_empty() => seat.url.clone(),
-            Some(seat) => seat.name.clone(),
+        let name = |id| match self.member(id) {
+            Some(member) if member.name.is_empty() => member.url.clone(),
+            Some(member) => member.name.clone(),
             None => format!("{id:x}"),
         };
         let mut names: Vec<_> = ids.into_iter().map(name).collect();
@@ -102,19 +102,19 @@ impl Charter {
     }
 }
 
-impl Seat {
+impl MemberRecord {
     pub fn votes(&self) -> bool {
         self.role() == Role::Voter
     }
 }
 
-impl From<&Seat> for Member {
-    fn from(seat: &Seat) -> Self {
+impl From<&MemberRecord> for Member {
+    fn from(member: &MemberRecord) -> Self {
         Self {
-            id: seat.id,
-            name: seat.name.clone(),
-            url: seat.url.clone(),
-            is_learner: !seat.votes(),
+            id: member.id,
+            name: member.name.clone(),
+            url: member.url.clone(),
+            is_learner: !member.votes(),
         }
     }
 }

@@ -1,20 +1,20 @@
 //! The shape of the log without its contents.
 
-use crate::wire::{Charter, Entry, Position};
+use crate::wire::{Entry, Membership, Position};
 
-/// Which indexes the log holds, their terms, and the charters among them.
+/// Which indexes the log holds, their terms, and the memberships among them.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Outline {
+pub struct LogSummary {
     /// The entry just before the first.
     pub base: Position,
     pub last_index: u64,
     /// The first entry of each term, in order.
     term_starts: Vec<Position>,
-    /// Charters that have not taken effect yet, in order.
-    pub charters: Vec<Charter>,
+    /// Memberships that have not taken effect yet, in order.
+    pub memberships: Vec<Membership>,
 }
 
-impl Outline {
+impl LogSummary {
     /// An empty log that continues from `base`.
     pub fn after(base: Position) -> Self {
         Self {
@@ -35,7 +35,8 @@ impl Outline {
         );
         if entry.index <= self.last_index {
             self.term_starts.retain(|start| start.index < entry.index);
-            self.charters.retain(|charter| charter.index < entry.index);
+            self.memberships
+                .retain(|membership| membership.index < entry.index);
         }
         if self
             .term_starts
@@ -44,7 +45,7 @@ impl Outline {
         {
             self.term_starts.push(Position::of(entry));
         }
-        self.charters.extend(entry.charter());
+        self.memberships.extend(entry.membership());
         self.last_index = entry.index;
     }
 

@@ -1,5 +1,5 @@
-//! A member's own standing: earning trust after a start, leaving it behind at a stop, and the
-//! operator's overrule.
+//! A member's life in the cluster: earning trust after a start, catching up, stopping cleanly, and
+//! the operator's overrule.
 
 use bytes::Bytes;
 use raft::INVALID_ID;
@@ -7,41 +7,44 @@ use raft::INVALID_ID;
 use super::{Engine, Event, Exit, Overrule, Restart};
 use crate::ChangeError;
 use crate::applier::Job;
-use crate::charter::random_id;
 use crate::config::ELECTION_TICKS;
+use crate::membership::random_id;
 use crate::node::ChangeReplier;
 use crate::recovery::{Poll, Trust};
 use crate::wire::{Entry, Position, Promises, frame};
 
-/// A sole voter has nobody to ask. If it has since been given company, they dial within a tick.
+/// A cluster's only member waits this long before it serves. If its disk is old and the cluster has
+/// grown, the other members dial it once a tick, and so get the chance to tell it.
 const SOLE_VOTER_GRACE_TICKS: u64 = 5;
 
-/// A lap this short leaves the member close enough behind to serve.
-const LAST_LAP_TICKS: u64 = 2;
-/// A member that cannot get that close is still better than none.
-const MAX_LAPS: u32 = 8;
+/// If a round took no longer than this, few writes arrived during it, and the member may serve.
+const LAST_ROUND_TICKS: u64 = 2;
+/// After this many rounds the member serves anyway, because a slow member is more use than none.
+const MAX_ROUNDS: u32 = 8;
 
-/// Writes go on while a member catches up, and a client that it took on too early would wait for
-/// all of them. So it chases the leader in laps, and serves after a short one.
+/// Writes go on while a member catches up. If it took clients too early, they would wait for the
+/// whole backlog. So it catches up in rounds, each to where the leader's log ended when that round
+/// began, and serves after a short one.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Readiness {
-    Behind { laps: u32 },
-    Fetching(Lap),
-    Applying(Lap),
+    Behind { rounds: u32 },
+    Fetching(CatchUpRound),
+    Applying(CatchUpRound),
     Serving,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub struct Lap {
-    /// How many came before.
-    laps: u32,
+pub struct CatchUpRound {
+    /// The number of rounds before this one.
+    rounds: u32,
     /// The leader's last index when it began.
     goal: u64,
     began_at: u64,
 }
 
 impl<R: Send + 'static> Engine<R> {
-    /// Skips the poll, for a disk that this very process has just founded a history on.
+    /// Trusts the disk without asking anyone. That is safe only because this process has just
+    /// founded a new history on it.
     pub fn trust_disk(&mut self) {
         self.trust = Trust::Bounded(Promises {
             term: self.raft.term,
@@ -54,7 +57,7 @@ impl<R: Send + 'static> Engine<R> {
             return self.linger();
         }
         let is_early_for_sole_voter =
-            self.charter.seats.len() == 1 && self.now < SOLE_VOTER_GRACE_TICKS;
+            self.membership.members.len() == 1 && self.now < SOLE_VOTER_GRACE_TICKS;
         if self.trust.is_trusted() || is_early_for_sole_voter || self.is_left_behind {
             return;
         }
@@ -65,8 +68,9 @@ impl<R: Send + 'static> Engine<R> {
             .values()
             .filter(|peer| peer.is_compatible)
             .filter_map(|peer| peer.report.as_ref())
-            // No leader may ever hold the log of a member that knows it is removed.
-            .filter(|report| report.is_seated());
+            // A member that knows that it was removed is left out. No future leader need hold its
+            // log, so a bound taken from that log might never be reached.
+            .filter(|report| report.is_member());
         let reports = peers
             .chain([&own])
             .map(|report| (report.id, report))
@@ -74,7 +78,7 @@ impl<R: Send + 'static> Engine<R> {
         let waited = self.now >= ELECTION_TICKS;
         let poll = Poll {
             me: self.id,
-            charter: &self.charter,
+            membership: &self.membership,
             reports,
             waited,
         };
@@ -82,13 +86,15 @@ impl<R: Send + 'static> Engine<R> {
             outsiders.and_then(|()| poll.conclude()),
             self.trust.promises(),
         ) {
-            // Each conclusion is safe by itself. The log that an earlier one named may be gone.
+            // Every bound that a poll gives is safe, so a lower one may replace an earlier one.
+            // That matters when the log that gave the earlier bound has been lost since.
             (Ok(promises), earlier)
                 if earlier.is_none_or(|earlier| promises.position() < earlier.position()) =>
             {
                 self.trust = Trust::Bounded(promises);
                 self.reports_due = true;
-                // A term that somebody is known to have reached; the promised one may be ahead.
+                // Only a term that some member has really reached may be adopted. The promised term
+                // can be one higher.
                 let reached = self.peers.values().filter(|peer| peer.is_compatible);
                 let reached = reached
                     .filter_map(|peer| Some(peer.report.as_ref()?.term))
@@ -114,29 +120,29 @@ impl<R: Send + 'static> Engine<R> {
         }
     }
 
-    pub(super) fn update_standing(&mut self) {
+    pub(super) fn update_readiness(&mut self) {
         if let Trust::Bounded(promises) = self.trust
             && self.position(self.raft.raft_log.persisted) >= promises.position()
         {
             self.trust = Trust::Trusted(promises);
             self.reports_due = true;
         }
-        if let Readiness::Behind { laps } = self.readiness
+        if let Readiness::Behind { rounds } = self.readiness
             && self.has_recovered()
         {
-            self.readiness = Readiness::Fetching(Lap {
-                laps,
+            self.readiness = Readiness::Fetching(CatchUpRound {
+                rounds,
                 goal: self.leaders_last_index(),
                 began_at: self.now,
             });
         }
-        if let Readiness::Fetching(lap) = self.readiness
-            && self.raft.raft_log.applied >= lap.goal.min(self.leaders_last_index())
+        if let Readiness::Fetching(round) = self.readiness
+            && self.raft.raft_log.applied >= round.goal.min(self.leaders_last_index())
         {
-            self.readiness = Readiness::Applying(lap);
+            self.readiness = Readiness::Applying(round);
             let events = self.events.clone();
             self.submit(Job::Then(Box::new(move || {
-                drop(events.send(Event::LapApplied))
+                drop(events.send(Event::RoundApplied))
             })));
         }
     }
@@ -146,14 +152,15 @@ impl<R: Send + 'static> Engine<R> {
         let applied = self.raft.store().applied;
         matches!(self.trust, Trust::Trusted(promises) if applied >= promises.position())
             && applied.term == self.raft.term
-            && applied.index >= self.charter.index
+            && applied.index >= self.membership.index
             && self.leader().is_some()
-            && self.charter.history != 0
-            // It can serve on the others' syncs, but would then come back as an emptied disk.
+            && self.membership.history != 0
+            // With nothing synced it could already serve, on the others' syncs. But a crash would
+            // then leave it with an empty disk, which counts against the disks that may be lost.
             && self.raft.raft_log.persisted > 0
     }
 
-    /// Zero on the leader itself.
+    /// Where the leader's log ended in its last report. It is zero on the leader itself.
     fn leaders_last_index(&self) -> u64 {
         let report = self.leader().and_then(|leader| self.live_report(leader));
         report
@@ -161,13 +168,16 @@ impl<R: Send + 'static> Engine<R> {
             .map_or(0, |last| last.index)
     }
 
-    pub(super) fn finish_lap(&mut self) {
-        if let Readiness::Applying(Lap { laps, began_at, .. }) = self.readiness {
-            let is_close = self.now <= began_at + LAST_LAP_TICKS || laps == MAX_LAPS;
+    pub(super) fn finish_round(&mut self) {
+        if let Readiness::Applying(CatchUpRound {
+            rounds, began_at, ..
+        }) = self.readiness
+        {
+            let is_close = self.now <= began_at + LAST_ROUND_TICKS || rounds == MAX_ROUNDS;
             self.readiness = if is_close {
                 Readiness::Serving
             } else {
-                Readiness::Behind { laps: laps + 1 }
+                Readiness::Behind { rounds: rounds + 1 }
             };
         }
     }
@@ -186,32 +196,34 @@ impl<R: Send + 'static> Engine<R> {
         if self.now < stop_by && is_busy && self.trust.is_trusted() {
             return self.replicate();
         }
-        self.say_farewell();
+        self.send_shutdown_notice();
         self.exit = Some(Exit::Stopped);
     }
 
-    /// Tells one witness exactly what this member has promised, so that its next incarnation needs
-    /// to hear from nobody else. Sound only where no recovery can bypass the witness.
-    fn say_farewell(&mut self) {
-        let is_small = self.charter.voters().count() <= 3 && self.proposed_charters().is_empty();
+    /// Tells one other member, the witness, exactly what this member has promised. Its next
+    /// incarnation then needs to hear only from that witness. This is safe only with at most three
+    /// voters, where no incarnation can recover without the witness noticing.
+    fn send_shutdown_notice(&mut self) {
+        let is_small =
+            self.membership.voters().count() <= 3 && self.proposed_memberships().is_empty();
         // The other voters could take a learner back, and promote it, without the witness.
-        let votes = self.charter.voters().any(|id| id == self.id);
+        let votes = self.membership.voters().any(|id| id == self.id);
         if !self.trust.is_trusted() || !is_small || !votes {
             return;
         }
         let agrees = |id| {
             self.live_report(id)
-                .is_some_and(|report| report.charter.as_ref() == Some(&self.charter))
+                .is_some_and(|report| report.membership.as_ref() == Some(&self.membership))
         };
         let witnesses = self
-            .charter
+            .membership
             .voters()
             .filter(|id| self.is_healthy(*id) && agrees(*id));
         if let Some(witness) = witnesses.max_by_key(|id| Some(*id) == self.leader()) {
             let log = Some(self.position(self.raft.raft_log.persisted));
             self.send(
                 witness,
-                frame::Body::Farewell(Promises {
+                frame::Body::ShutdownNotice(Promises {
                     term: self.raft.term,
                     log,
                 }),
@@ -239,20 +251,20 @@ impl<R: Send + 'static> Engine<R> {
             term: position.term,
             ..Entry::with_commands(0, 0, vec![command])
         });
-        let charter =
-            self.charter
+        let membership =
+            self.membership
                 .clone()
                 .refounded(self.id, position.index, random_id(&mut self.random));
         self.exit = Some(Exit::Restart(Restart::Overruled(Box::new(Overrule {
             uncommitted,
             position,
-            charter,
+            membership,
             replier,
         }))));
     }
 
     fn check_overrule(&self) -> Result<(), String> {
-        if self.charter.history == 0 || self.raft.raft_log.last_index() == 0 {
+        if self.membership.history == 0 || self.raft.raft_log.last_index() == 0 {
             return Err(
                 "this member holds no data; overrule on another, or restore a backup".to_owned(),
             );
@@ -260,20 +272,21 @@ impl<R: Send + 'static> Engine<R> {
         if self.is_removed() {
             return Err("this member was removed; overrule on another".to_owned());
         }
-        let healthy = self.charter.voters().filter(|id| self.is_healthy(*id));
-        if self.leader().is_some() || healthy.count() >= self.charter.majority() {
+        let healthy = self.membership.voters().filter(|id| self.is_healthy(*id));
+        if self.leader().is_some() || healthy.count() >= self.membership.majority() {
             return Err(
                 "the cluster has a leader or can elect one, so there is nothing to overrule"
                     .to_owned(),
             );
         }
-        // It may be on the disk already, where it would pass for newer than the overrule's.
+        // The fetched snapshot may already be on the disk. At the next start it would be taken for
+        // newer than the overrule's snapshot, and undo the overrule.
         if self.snapshots.fetching {
             return Err("this member is still fetching a snapshot; try again".to_owned());
         }
         let live = self.peers.keys().filter_map(|id| self.live_report(*id));
         match live
-            .filter(|report| report.is_seated())
+            .filter(|report| report.is_member())
             .max_by_key(|report| report.last)
             .filter(|report| report.last > Some(self.last_position()))
         {
