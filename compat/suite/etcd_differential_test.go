@@ -31,13 +31,19 @@ const (
 
 func TestRandomRequestsGetEtcdsAnswers(t *testing.T) {
 	t.Parallel()
+	// etcd keeps history until it is compacted, so a cache must keep its window however long the test takes.
+	const window = "--window-age=24h"
+	up := func(t *testing.T) harness.Tidemark { return harness.Up(t, "--first-revision=1", "--cache-arg="+window) }
+	cacheOn := func(t *testing.T, upstream string) string {
+		cache := harness.NewCache(t, upstream)
+		cache.Argv = append(cache.Argv, window)
+		return cache.Launch().Await().Etcd
+	}
 	subjects := map[string]func(*testing.T) string{
-		"store": func(t *testing.T) string { return harness.Up(t, "--first-revision=1").Stores[1].Endpoint },
-		"cache": func(t *testing.T) string { return harness.Up(t, "--first-revision=1").Cache.Etcd },
-		"cache on cache": func(t *testing.T) string {
-			return harness.StartCache(t, harness.Up(t, "--first-revision=1").Cache.Etcd).Etcd
-		},
-		"cache on etcd": func(t *testing.T) string { return harness.StartCache(t, harness.StartEtcd(t, 1)[0].Endpoint).Etcd },
+		"store":          func(t *testing.T) string { return up(t).Stores[1].Endpoint },
+		"cache":          func(t *testing.T) string { return up(t).Cache.Etcd },
+		"cache on cache": func(t *testing.T) string { return cacheOn(t, up(t).Cache.Etcd) },
+		"cache on etcd":  func(t *testing.T) string { return cacheOn(t, harness.StartEtcd(t, 1)[0].Endpoint) },
 		// Shows that the test demands nothing that etcd itself leaves to chance.
 		"etcd": func(t *testing.T) string { return harness.StartEtcd(t, 1)[0].Endpoint },
 	}
