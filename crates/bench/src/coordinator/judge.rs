@@ -22,7 +22,7 @@ const DRAIN_POLL_SECONDS: f64 = 0.25;
 /// However steadily events still arrive, the wait for the last ends after this many `drain_seconds`.
 const LONGEST_DRAIN: f64 = 10.0;
 const AUDIT_PAGE: u32 = 500;
-const AUDITS_IN_FLIGHT: usize = 12;
+const AUDITS_IN_FLIGHT: usize = 48;
 const AUDIT_ATTEMPTS: usize = 30;
 
 /// One thread's part of the judging. All of a worker's reports go to the same judge, in order.
