@@ -9,6 +9,7 @@ mod accept;
 mod address;
 mod caller;
 mod capacity;
+mod chunked;
 mod coarse;
 mod connection;
 mod dialer;

@@ -1,15 +1,17 @@
 //! Serves one port: the handshake, the choice of protocol, its limits, and the drain.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
 use futures::TryFutureExt;
-use http::{Request, Response};
+use http::{Method, Request, Response, Version};
 use http_body_util::{Either, Full};
 use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
@@ -27,9 +29,8 @@ use crate::monitoring::HEALTH_PATHS;
 use crate::preface::Sniffed;
 use crate::socket::{Io, Socket};
 use crate::tls::Tls;
-use crate::{
-    BoxError, Caller, CoarseClock, Connection, Listener, Peer, Upgrade, inherited, refusal,
-};
+use crate::upgrade::{Lent, Takeover};
+use crate::{BoxError, Caller, CoarseClock, Connection, Listener, Peer, inherited, refusal};
 
 /// The time allowed for a handshake, and then for each HTTP/1.1 request's head.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -263,29 +264,41 @@ async fn speak<S: Service>(
     clock: CoarseClock,
 ) -> anyhow::Result<()> {
     let closing = peer.connection.closing.clone();
-    let upgrade = Upgrade::none();
-    let offered = upgrade.clone();
+    let takeover = Takeover::default();
+    let inspector = takeover.clone();
     let service = hyper::service::service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(peer.clone());
-        let offered = offered.clone();
-        service
-            .clone()
-            .respond(request)
-            .map_ok(move |mut response| {
-                offered.take_from(&mut response);
-                response
-            })
+        let may_stream = request.method() == Method::GET && request.version() == Version::HTTP_11;
+        let (inspector, responding) = (inspector.clone(), service.clone().respond(request));
+        responding.map_ok(move |response| inspector.inspect(response, may_stream))
     });
     if is_http2 {
         let mut http = Box::new(http2_settings(clock).serve_connection(TokioIo::new(io), service));
         return Ok(finish(&mut *http, &closing, http2::Connection::graceful_shutdown).await?);
     }
-    let mut http = Box::new(http1_settings(clock).serve_connection(TokioIo::new(io), service));
-    let outcome = finish(&mut *http, &closing, http1::Connection::graceful_shutdown).await;
-    let http1::Parts { io, read_buf, .. } = http.into_parts();
-    let mut io = io.into_inner();
+    let io = TokioIo::new(Lent {
+        io,
+        takeover: takeover.clone(),
+    });
+    let mut http = Box::new(http1_settings(clock).serve_connection(io, service));
+    // It falls due only while hyper is polled, just before this is, so it needs no waking.
+    let is_due = poll_fn(|_| match takeover.is_due() {
+        true => Poll::Ready(()),
+        false => Poll::Pending,
+    });
+    let outcome = tokio::select! {
+        biased;
+        outcome = finish(&mut *http, &closing, http1::Connection::graceful_shutdown) => outcome,
+        () = is_due => Ok(()),
+    };
+    // In a block of its own, so that all else that hyper held is freed before a long takeover.
+    let (mut io, read_buf) = {
+        let finished = http;
+        let http1::Parts { io, read_buf, .. } = finished.into_parts();
+        (io.into_inner().io, read_buf)
+    };
     let Err(error) = outcome else {
-        if let Some(conversation) = upgrade.run(read_buf, io) {
+        if let Some(conversation) = takeover.run(read_buf, io) {
             conversation.await;
         }
         return Ok(());

@@ -1,14 +1,22 @@
-//! Lets a service take over an HTTP/1.1 connection after it has answered "101 Switching Protocols".
+//! Takes an HTTP/1.1 connection away from hyper, once the head of its last response has left.
+//!
+//! That happens after "101 Switching Protocols", for the service to speak another protocol, and for
+//! a long last response, whose body [`chunked`] sends with less memory.
 
+use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use http::Response;
+use http_body::Body;
+use http_body_util::Either;
 use parking_lot::Mutex;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
 use crate::Io;
+use crate::chunked::{self, Withheld};
 
 type Conversation = Pin<Box<dyn Future<Output = ()> + Send>>;
 type Speaker = Box<dyn FnOnce(Box<dyn Io>) -> Conversation + Send>;
@@ -26,27 +34,110 @@ impl Upgrade {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let speaker: Speaker = Box::new(|io| Box::pin(speak(io)));
-        Self(Arc::new(Mutex::new(Some(speaker))))
+        Self(Arc::new(Mutex::new(Some(boxed(speak)))))
     }
+}
 
-    /// A place for the upgrade that one of a connection's responses may bring.
-    pub(crate) fn none() -> Self {
-        Self(Arc::default())
-    }
+fn boxed<F>(speak: impl FnOnce(Box<dyn Io>) -> F + Send + 'static) -> Speaker
+where
+    F: Future<Output = ()> + Send + 'static,
+{
+    Box::new(|io| Box::pin(speak(io)))
+}
 
-    /// Takes the upgrade out of `response`, if it has one.
-    pub(crate) fn take_from<B>(&self, response: &mut Response<B>) {
-        if let Some(upgrade) = response.extensions_mut().remove::<Self>() {
-            *self.0.lock() = upgrade.0.lock().take();
+/// Who takes over one connection, if anybody. Its service, its stream and its task share this.
+#[derive(Clone, Default)]
+pub(crate) struct Takeover(Arc<Mutex<Successor>>);
+
+#[derive(Default)]
+struct Successor {
+    speaker: Option<Speaker>,
+    /// hyper has flushed since `speaker` was set. It encodes a response's head as soon as it has the
+    /// response, and flushes only after writing all that it holds, so nothing is left in its buffers.
+    is_due: bool,
+}
+
+impl Takeover {
+    /// Call with each response, just before hyper gets it. `may_stream` says whether the request was
+    /// a GET over HTTP/1.1.
+    pub fn inspect<B: Body<Data = Bytes> + Send + 'static>(
+        &self,
+        mut response: Response<B>,
+        may_stream: bool,
+    ) -> Response<Either<B, Withheld>> {
+        if let Some(Upgrade(speaker)) = response.extensions_mut().remove() {
+            self.0.lock().speaker = speaker.lock().take();
+        } else if may_stream && chunked::is_last_stream(&response) {
+            return response.map(|body| {
+                let body = Box::pin(body);
+                self.0.lock().speaker = Some(boxed(|io| chunked::send(io, body)));
+                Either::Right(Withheld)
+            });
         }
+        response.map(Either::Left)
     }
 
-    /// Speaks the new protocol, if there is one. `unread` is what arrived behind the request.
-    pub(crate) fn run(self, unread: Bytes, io: impl Io) -> Option<Conversation> {
-        let speak = self.0.lock().take()?;
+    pub fn is_due(&self) -> bool {
+        self.0.lock().is_due
+    }
+
+    /// Gives the stream to its successor, if it has one. `unread` is what arrived behind the request.
+    pub fn run(self, unread: Bytes, io: impl Io) -> Option<Conversation> {
+        let speak = self.0.lock().speaker.take()?;
+        if unread.is_empty() {
+            return Some(speak(Box::new(io)));
+        }
         let (reader, writer) = tokio::io::split(io);
-        let reader = std::io::Cursor::new(unread).chain(reader);
+        let reader = io::Cursor::new(unread).chain(reader);
         Some(speak(Box::new(tokio::io::join(reader, writer))))
+    }
+}
+
+/// The stream that hyper is given. It tells the [`Takeover`] when hyper has flushed.
+pub(crate) struct Lent<T> {
+    pub io: T,
+    pub takeover: Takeover,
+}
+
+impl<T: Io> AsyncRead for Lent<T> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_read(cx, buffer)
+    }
+}
+
+impl<T: Io> AsyncWrite for Lent<T> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.io).poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.io.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(Pin::new(&mut self.io).poll_flush(cx))?;
+        let mut successor = self.takeover.0.lock();
+        successor.is_due = successor.speaker.is_some();
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_shutdown(cx)
     }
 }
