@@ -102,7 +102,12 @@ func (r Release) StartControlPlane(t T, store cluster.Description, count int, fl
 			}, tlsFlags(store, "--etcd-cafile", "--etcd-certfile", "--etcd-keyfile"), flags),
 		}, c.Admin))
 	}
-	StartAll(c.APIServers)
+	// Servers that start together on an empty store race to create the `kubernetes` Service, and all can lose.
+	first := c.APIServers[0].Launch().Await()
+	client, err := c.Admin.HTTPClient()
+	require.NoError(t, err)
+	require.NoError(t, first.process.AwaitOK(Context(t), client, first.HTTP+"/api/v1/namespaces/default/services/kubernetes"))
+	StartAll(c.APIServers[1:])
 	return c
 }
 

@@ -172,15 +172,19 @@ func (s *Server) Crash() { s.Stop(syscall.SIGKILL) }
 // Running reports whether the server's process exists.
 func (s *Server) Running() bool { return syscall.Kill(s.PID, 0) == nil }
 
-// AwaitExit waits until the server is gone.
-func (s *Server) AwaitExit() {
-	Eventually(s.t, func() error {
-		if s.Running() {
-			return fmt.Errorf("%s is still running", s.Name)
-		}
-		return nil
-	})
+// Exited fails while the server is running.
+func (s *Server) Exited() error {
+	if s.Running() {
+		return fmt.Errorf("%s is still running", s.Name)
+	}
+	return nil
 }
+
+// AwaitExit waits until the server is gone.
+func (s *Server) AwaitExit() { Eventually(s.t, s.Exited) }
+
+// Terminate asks a program that the harness started to stop, if it has not already, and waits for that.
+func (s *Server) Terminate() { s.process.Stop(syscall.SIGTERM) }
 
 // WriteFile saves text until the test ends, and returns its path.
 func WriteFile(t T, text string) string {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -43,7 +42,7 @@ func UpWith(t T, program string, caches int, flags ...string) Tidemark {
 	dir := t.TempDir()
 	argv := []string{program, "up", "--data-dir", dir, "--base-port", strconv.Itoa(reservePorts(t)), "--caches", strconv.Itoa(caches)}
 	up := Background(t, "up", append(argv, flags...)...)
-	t.Cleanup(func() { up.process.Stop(syscall.SIGTERM) })
+	t.Cleanup(up.Terminate)
 	started := Tidemark{Kubeconfig: filepath.Join(dir, "kubeconfig")}
 	Eventually(t, func() (err error) {
 		select {
