@@ -119,7 +119,9 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     // In a virtual machine the first touch of a huge page takes up to 10 ms, and all writes wait
     // for it. Small pages cost about the same in all, a little at a time.
     #[cfg(target_os = "linux")]
-    rustix::thread::disable_transparent_huge_pages(true)?;
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::info!(%error, "cannot turn off huge pages, so writes may pause briefly");
+    }
     let security = options.security.load()?;
     let listener = security.bind(&options.listen)?;
     let own_url = format!("{}://{}", security.scheme(), listener.local_addr());
