@@ -17,6 +17,9 @@ begun renders it itself, and a busy machine costs it no wait.
 | Protobuf, TLS, HTTP/2, Go's client discarding the body | 0.70 to 0.88 | 0.62 to 0.73 |
 | Eight readers, HTTP/1.1 (they get no help) | 0.37 to 0.39 | 0.37 to 0.58 |
 
+Beside the released build, for 2 GB of JSON and with the machine loaded to 140, eight reads each: 1.59 to 2.39 s became 0.89 to
+1.52 s, and over HTTP/2 2.66 to 2.94 s became 1.91 to 2.37 s. Over HTTP/1.1 the cache spends about a fifth more CPU on it.
+
 With TLS and HTTP/2 the gain is small. What is left is about 1 GB/s with a flat profile: copies 9%, encryption 4 to 7%, and the
 kernel's sending and waking. That is several times what an informer decodes, so we stopped there.
 

@@ -34,6 +34,9 @@ into lists, and damage deep in one object would make a client's decoder fail on 
 first use would make a list unpack every value before its first byte. So every nested message is walked on arrival, which is
 most of the 1.0 µs.
 
+The function that read one field alone (in 70d184c) was meant for the store's index by owner. That index must also find the
+values that cannot be decoded, so it decodes in full, and the function was removed.
+
 A fast path for fields with a one-byte tag and length changed nothing (0.95 to 1.12 µs before, 1.03 to 1.05 after), and was not
 kept. The walk waits for each length before it can find the next field.
 

@@ -72,9 +72,6 @@ fn main() -> Result<(), Box<dyn Error>> {
         time("decode", count, |nth| {
             drop(black_box(decode(pods, &values[nth])))
         });
-        time("read one field", count, |nth| {
-            black_box(pods.read_field("spec.nodeName", KEY, &values[nth]));
-        });
         let decoded: Vec<_> = values.iter().map(|value| decode(pods, value)).collect();
         for wanted in [Encoding::Json, Encoding::Protobuf] {
             let (mut renderer, mut out) = (renderer(wanted), Vec::new());

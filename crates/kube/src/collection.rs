@@ -1,17 +1,14 @@
 //! One kind of object: where its keys lie, and what can be asked about it.
 
-use std::borrow::Cow;
-
 use tidemark_history::KeyRange;
 
 use crate::convert::Converter;
-use crate::decoded::{Decoded, decode};
 use crate::json::PathTree;
-use crate::protobuf::{self, MessageId, Routes};
+use crate::protobuf::{MessageId, Routes};
 use crate::status::Status;
 use crate::table::Column;
 
-/// Names a collection by everything that [`decode`] depends on. It is the same in every process
+/// Names a collection by everything that [`decode`](crate::decode) depends on. It is the same in every process
 /// and every catalog, so what was decoded or indexed under an id stays valid as long as the id does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CollectionId(pub u64);
@@ -71,8 +68,6 @@ pub(crate) struct Field {
     pub path: String,
     /// The position of the field that stands in for it when it is empty.
     pub fallback: Option<usize>,
-    /// The way to it alone, for [`Collection::read_field`].
-    pub route: Option<Routes>,
     pub indexed: bool,
     /// What the field reads as in an object that lacks it.
     pub default: String,
@@ -148,33 +143,6 @@ impl Collection {
             _ => (&rest[..0], rest),
         };
         ObjectName { namespace, name }
-    }
-
-    /// The selectable field `name` of the object stored at `key`, as [`decode`] would find it in a
-    /// valid value. `None` if there is no such field, or if the value was found to be unreadable.
-    ///
-    /// Of protobuf, this reads only what lies on the way to the field, so it costs a small part of
-    /// decoding and can miss damage elsewhere. JSON has to be scanned to its end in any case.
-    pub fn read_field<'a>(
-        &'a self,
-        name: &str,
-        key: &'a [u8],
-        value: &'a [u8],
-    ) -> Option<Cow<'a, [u8]>> {
-        let id = FieldId::find(&self.fields, name)?;
-        let field = match id {
-            FieldId::Name => return Some(self.name_of(key).name.into()),
-            FieldId::Namespace => return Some(self.name_of(key).namespace.into()),
-            FieldId::Declared(position) => &self.fields[position],
-        };
-        if let (Some(route), None) = (&field.route, field.fallback)
-            && value.starts_with(protobuf::envelope::MAGIC)
-        {
-            let found = protobuf::read_field(route, value).ok()?;
-            return Some(found.unwrap_or(field.default.as_bytes().into()));
-        }
-        let decoded = decode(self, value);
-        matches!(decoded, Decoded::Object(_)).then(|| decoded.field(self, key, id).to_vec().into())
     }
 
     /// Whether [`rule_out_misplaced`](Self::rule_out_misplaced) can fail at all.

@@ -207,7 +207,7 @@ impl Definition {
             .filter(|it| **it != self.version);
         let equivalent_api_versions: Vec<_> = equivalents.map(|it| self.api_version(it)).collect();
         let message = MessageId::of_kind(&api_version, &self.kind);
-        let fields = self.fields(message)?;
+        let fields = self.fields()?;
         let paths = || fields.iter().map(|field| field.path.as_str());
         let namespaced = self.namespaced.unwrap_or(true);
         let identity = serde_json::json!([
@@ -288,7 +288,7 @@ impl Definition {
         Ok(())
     }
 
-    fn fields(&self, message: Option<MessageId>) -> Result<Vec<Field>, String> {
+    fn fields(&self) -> Result<Vec<Field>, String> {
         // Every node selects by the owner field, so it is always indexed.
         let indexed = self
             .owner
@@ -304,7 +304,6 @@ impl Definition {
                     name: name.clone(),
                     path: path.clone(),
                     fallback: None,
-                    route: message.and_then(|it| Routes::new(it, [(0, path.as_str())].into_iter())),
                     indexed,
                     default: self.defaults.get(name).cloned().unwrap_or_default(),
                 });

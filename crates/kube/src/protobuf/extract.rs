@@ -2,9 +2,9 @@
 
 use super::layout::{Layout, METADATA, NAME, NAMESPACE, RESOURCE_VERSION};
 use super::wire::{self, Reader};
-use super::{MessageId, Routes, check, envelope, to_json};
+use super::{MessageId, check, envelope, to_json};
 use crate::collection::Collection;
-use crate::decoded::{self, Defect, Findings, Object, Span, Text};
+use crate::decoded::{self, Defect, Findings, Object, Span};
 use crate::json;
 
 const UID: usize = 5;
@@ -40,14 +40,6 @@ pub(crate) fn decode_layout(message: MessageId, value: &[u8]) -> Result<Layout, 
     let (_, object) = envelope::open(value)?;
     check::check(message, object)?;
     read_metadata(value, object, &mut Findings::default())
-}
-
-/// The one field that `routes` lead to. Nothing is checked that lies off the way there.
-pub(crate) fn read_field<'a>(routes: &Routes, value: &'a [u8]) -> Result<Option<Text<'a>>, Defect> {
-    let mut found = [None];
-    routes.follow(envelope::open(value)?.1, &mut found)?;
-    let [field] = found;
-    Ok(field)
 }
 
 fn read_metadata<'a>(

@@ -74,10 +74,6 @@ fn selectors_see_the_same_object_in_either_encoding() {
                     .matches(POD_KEY, &decode(list.collection(), &value)),
                 "{target}"
             );
-            let node = list
-                .collection()
-                .read_field("spec.nodeName", POD_KEY, &value);
-            assert_eq!(node.as_deref(), Some(&b"n1"[..]));
         }
     }
     let off_the_host = read("/api/v1/pods?fieldSelector=spec.hostNetwork=false");

@@ -42,7 +42,6 @@ pub fn served(
 pub fn check(pods: &Arc<Collection>, value: &[u8]) {
     let key = &pods.key("shop", "web");
     let decoded = decode(pods, value);
-    let node = pods.read_field("spec.nodeName", key, value);
     let [json, protobuf] = [Encoding::Json, Encoding::Protobuf].map(|encoding| {
         let _may_fail = served(pods, value, Shape::Metadata, encoding);
         served(pods, value, Shape::Object, encoding).ok()
@@ -51,9 +50,9 @@ pub fn check(pods: &Arc<Collection>, value: &[u8]) {
         assert_eq!((json, protobuf), (None, None));
         return;
     }
-    let node = node.expect("a valid object has its fields");
-    let mut terms = decoded.terms(pods, key);
-    assert!(terms.any(|term| term.name == b"spec.nodeName" && *term.value == *node));
+    let node = decoded
+        .owner(pods, key)
+        .expect("a valid pod has an owner field");
     assert!(
         json.is_some() || protobuf.is_some(),
         "an object is always served as it is stored"
@@ -79,7 +78,7 @@ pub fn check(pods: &Arc<Collection>, value: &[u8]) {
         && let Ok(object) = serde_json::from_slice::<Value>(&json)
     {
         assert_eq!(object["metadata"]["resourceVersion"], "7");
-        if let Ok(node) = str::from_utf8(&node) {
+        if let Ok(node) = str::from_utf8(node) {
             assert_eq!(object["spec"]["nodeName"].as_str().unwrap_or(""), node);
         }
         assert!(matches!(decode(pods, &json), Decoded::Object(_)));
