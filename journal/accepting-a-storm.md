@@ -69,3 +69,26 @@ then start their state again, on a link that is already full. Pinging more often
 An idle HTTP/1.1 watcher costs this layer about 26 KB (8,000 took 208 MB; 19,000 took 454 MB). mimalloc asks for transparent huge
 pages by itself: with the system at `madvise`, 96% of that was `AnonHugePages`. With TLS the peak during the storm was about
 50 KB a connection.
+
+## Memory is what a connection costs in time
+
+A profile of 12,000 plain HTTP/1.1 watches being opened had 62% of its samples in the kernel's clearing of fresh pages. Parsing,
+admission and our locks were each under 1%. A count of live allocations then showed why: of 21 KB asked for by an idle watcher, 16 KB were
+hyper's two buffers, which it cannot be told to shrink. Our own part is under 4 KB.
+
+A watch's response says `Connection: close`, so after its head nothing is left of HTTP but chunks. The connection is now taken from hyper
+at that point, and `net/src/chunked.rs` frames the rest. All figures are from a 32-core machine at a load average of 60 or more from other work.
+
+| | With hyper (`e5577e9` or just before) | Without (`74f7e6f` or just before) |
+|---|---|---|
+| Resident memory for each of 8,000 idle watchers, one run | 27 KB | 4.6 KB |
+| 4,000 agents and 4 controllers sync 300 MB: agents' p99, three alternating runs | 0.29, 0.29, 0.42 s | 0.13, 0.16, 0.26 s |
+| The last controller in those runs | 0.77, 0.57, 0.77 s | 0.42, 0.53, 0.77 s |
+
+The two builds also differed by a few unrelated commits. Our first draft wrote whatever was ready and only then asked the body for more. A reader that
+stalled during that write would never have been noticed, because the cache measures a stall from the last chunk that it handed over. It now
+keeps asking until 128 KiB are queued, as hyper does.
+
+HTTP/2 with TLS, which client-go uses, still costs 55 KB a connection and 4 KB for each further watch on it. About 33 KB of that are
+fixed buffers of h2 and rustls. Clearing pages is a quarter of such a connection's set-up, and the handshake's arithmetic most of the rest.
+Turning huge pages off brought a plain watcher from 26 to 16 KB before this change, in one run; its cost to the refill was not measured.

@@ -27,3 +27,17 @@ caches have far fewer than 32 cores.
 
 Resting loses at light load, where it adds delay and saves nothing. Worth trying: rest only once the topic's recent writes
 exceed the bound.
+
+## Timers that fire together
+
+An idle fleet still cost CPU, and a thread was woken about once for each bookmark. Every connection had timers of its own for bookmarks, pings and the
+check for a dead peer. They now fall on a grid of 20 ms, and a connection that is awake for a bookmark makes its check then. 8,000 idle
+watchers, before and after side by side, one run each on a busy machine:
+
+| | Cores before | After | Context switches a second before | After |
+| --- | --- | --- | --- | --- |
+| HTTP/1.1 | 0.103 | 0.061 | 3,480 | 932 |
+| HTTP/2 with TLS | 0.211 | 0.129 | 4,845 | 925 |
+
+With 3,000 writes a second and 16,000 agents on one cache, context switches fell by a fifth, but the CPU (0.48 and 0.47 cores) did not change by more
+than that machine's noise. What is left there is a wake-up for each batch from the store, and one for each delivery.

@@ -75,3 +75,10 @@ count. When resumes have raised it by a quarter, some cache has lost those clien
 In one `rolling` run at a quarter of the size, the three caches held 1002, 1000 and 0 watchers after the last restart, and
 535, 897 and 574 twelve seconds later. They then wandered between 390 and 810, because the simulator never sends a client
 straight back to the cache that it left. With twelve caches the loss of one is no surge, and evens out at the usual pace.
+
+## One policy
+
+Evacuation, being cut off and evening out are now decided in one place, `cache/src/handoff/policy.rs`, from plain facts and no clock. The passing on
+of routine reconnects by a starting cache, described above, is gone: a starting cache now serves resumes at once.
+
+A cache cannot tell a restart of all caches from the loss of one. So after the former the whole fleet also goes through the rounds of evening out.

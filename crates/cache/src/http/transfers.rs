@@ -51,9 +51,10 @@ impl Client {
 pub struct Transfer {
     pub client: Client,
     pub connection: Connection,
-    /// When the connection was handed bytes that it has not finished with.
+    /// When the connection last took a chunk, if it has not asked for the next one since.
     blocked_since: AtomicU64,
-    /// While it is written from a snapshot: the bytes that writes had replaced when that was taken.
+    /// The total memory that writes had replaced when this answer's snapshot was taken. Whatever they
+    /// have replaced since may be kept alive by it. It is `u64::MAX` while it holds no snapshot.
     replaced_before_snapshot: AtomicU64,
 }
 

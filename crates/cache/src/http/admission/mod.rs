@@ -26,12 +26,15 @@ use crate::timing::{
 #[derive(Clone, Copy)]
 struct Limits {
     max_bytes: usize,
-    /// Answers that are using the processor.
+    /// The most answers that may be using the processor at once.
     running: usize,
-    /// Those, plus the ones that wait for their readers. Fewer, if they hold much memory.
+    /// The most that may have begun, which includes those that wait for a slow reader. A lane also
+    /// counts as full with fewer, if they hold much memory.
     open: usize,
+    /// The most that may wait for their turn.
     waiting: usize,
-    /// How much of [`FLOODED_BYTES_PER_SECOND`] a quiet lane saves up.
+    /// A quiet lane saves up this much time at [`FLOODED_BYTES_PER_SECOND`], so that a short flood,
+    /// such as a fleet that lists once, is not slowed.
     burst: Duration,
 }
 
@@ -61,11 +64,13 @@ const LANES: [Limits; 3] = [
 /// A lane is flooded when twice as many answers wait as it runs. No speed would satisfy such a
 /// crowd, so the lane slows to about one core's worth and leaves the machine to everything else.
 const FLOODED_BYTES_PER_SECOND: f64 = 500e6;
-/// What open answers may hold on average. A piece is never less than a whole object.
+/// The memory that a lane's open answers may hold on average. Their number alone would not bound
+/// it, because each piece of an answer holds at least one whole object.
 const HELD_BYTES_PER_ANSWER: usize = 512 << 10;
 /// This many smaller answers at once are a crowd.
 const CROWD: usize = 4;
-/// A bulk answer gives way for at most as long as it would take at this speed, about its best.
+/// A bulk answer gives way to smaller ones for at most as long as it would take at this speed,
+/// which is about the best that it can reach.
 const COURTESY_BYTES_PER_SECOND: f64 = 2e9;
 
 /// The lane is full, or stayed full for too long.
@@ -92,19 +97,21 @@ struct Lane {
     clients: BTreeMap<Client, Share>,
     /// The clients that have answers waiting, next one first.
     turns: VecDeque<Client>,
+    /// How many of `answers` are running. It is never more than `open`.
     running: usize,
+    /// How many of `answers` are running or parked.
     open: usize,
     held_bytes: usize,
     next_serial: u64,
     now: Ticks,
-    /// When the bytes sent so far are paid for, at the flooded rate.
+    /// When the bytes sent so far would have been sent, at the rate of a flooded lane.
     paid_until: Option<Instant>,
     flooded_until: Ticks,
 }
 
 #[derive(Default)]
 struct Share {
-    /// May still name answers that have given up.
+    /// Serial numbers, oldest first. Some may be of answers that have given up since.
     waiting: VecDeque<u64>,
     running: usize,
 }
@@ -122,6 +129,7 @@ enum State {
         start: oneshot::Sender<()>,
     },
     Running,
+    /// It has begun, but waits for its reader, and so leaves its turn to another.
     Parked,
 }
 
@@ -370,6 +378,13 @@ impl Lane {
                 .running += 1;
             self.running += 1;
         }
+        assert!(
+            self.running <= self.open && self.open <= self.answers.len(),
+            "a lane of {} answers has {} open and {} running",
+            self.answers.len(),
+            self.open,
+            self.running
+        );
         self.turns
             .retain(|client| !self.clients[client].waiting.is_empty());
         self.clients

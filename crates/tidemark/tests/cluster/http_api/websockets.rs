@@ -13,9 +13,14 @@ use crate::harness::{Cluster, Node, patiently, until};
 type Socket = WebSocketStream<Box<dyn Io>>;
 
 async fn open(cache: &Node, path: &str) -> Result<Socket, Error> {
+    open_accepting(cache, path, "application/json").await
+}
+
+async fn open_accepting(cache: &Node, path: &str, format: &str) -> Result<Socket, Error> {
     let stream = Security::default().connect(&cache.url).await;
     let mut request = format!("ws://tidemark{path}").into_client_request()?;
     let headers = request.headers_mut();
+    headers.insert("accept", format.try_into().unwrap());
     headers.insert("accept-encoding", "gzip".try_into().unwrap());
     headers.insert("sec-websocket-protocol", "any".try_into().unwrap());
     let handshake = client_async(request, Box::new(stream.unwrap()) as Box<dyn Io>);
@@ -101,4 +106,27 @@ async fn a_websocket_is_refused_before_the_handshake_but_is_too_old_after_it() {
     assert_eq!(event["type"], "ERROR");
     message_of(&event["object"], 410);
     expect_goodbye(&mut socket).await;
+}
+
+#[tokio::test]
+async fn a_message_of_protobuf_is_a_plain_watchs_frame_without_its_length() {
+    const PROTOBUF: &str = "application/vnd.kubernetes.protobuf";
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    store.put_pod("a", "n1").await;
+    store.put_pod("b", "n1").await;
+    let path = format!("{PODS}?watch=true&timeoutSeconds=1");
+    let plain = cache.http().header("accept", PROTOBUF).get(&path).await;
+
+    let mut socket = open_accepting(cache, &path, PROTOBUF).await.unwrap();
+    let mut framed = Vec::new();
+    for _ in 0..2 {
+        let Message::Binary(event) = next_message(&mut socket).await else {
+            panic!("the message is not binary");
+        };
+        framed.extend((event.len() as u32).to_be_bytes());
+        framed.extend(event);
+    }
+    expect_goodbye(&mut socket).await;
+    assert_eq!(framed, plain.body);
 }
