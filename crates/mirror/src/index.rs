@@ -102,6 +102,8 @@ impl IndexPart {
 pub struct Index {
     /// Every record of the view was decoded under this.
     pub(crate) catalog: Arc<Catalog>,
+    /// The era of the view's history. Unlike the identity, it tells a restored etcd from the old one.
+    pub(crate) era: u64,
     /// Each sorted by topic, then key.
     shards: Arc<[Tree<Posting>]>,
     /// No event of the window after this revision replaced an unreadable value.
@@ -127,6 +129,7 @@ impl Index {
         let shards: Vec<_> = runs.into_par_iter().with_max_len(1).map(build).collect();
         Self {
             catalog,
+            era: 0,
             shards: shards.into(),
             last_healed: Revision(0),
         }

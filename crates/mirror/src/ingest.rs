@@ -113,7 +113,8 @@ impl Ingest<'_> {
             self.history.trim(self.history.draft().revision());
             self.history.publish();
         } else {
-            let index = Index::assemble(mirror.decoding(), Vec::new());
+            let mut index = Index::assemble(mirror.decoding(), Vec::new());
+            index.era = start.era;
             self.serve(History::without_state(
                 start.identity,
                 start.revision,
@@ -181,7 +182,6 @@ impl Ingest<'_> {
         self.mirror.reach.send_replace(Reach {
             wanted: None,
             is_extensible: self.backfill.is_some(),
-            era: self.start.era,
         });
         self.history.restart(history);
         self.note_holding();
@@ -197,6 +197,7 @@ impl Ingest<'_> {
         let (from, to) = (&index.catalog.clone(), &self.catalog());
         Redecoder { from, to }.state(&mut state, &mut index);
         let (objects, bytes) = (state.records().len(), state.bytes());
+        index.era = self.start.era;
         self.fill = None;
         if self.history.draft().is_whole {
             self.serve(History::new(self.start.identity, state, index));

@@ -17,7 +17,7 @@ use tonic::transport::Channel;
 use crate::barrier::{Barrier, Holding, Probed, Unproven, Wants};
 use crate::index::{Index, View, foreign_topic, group_of, malformed_topic};
 use crate::selection::watch_topic;
-use crate::subset::{Demand, Subset, view_of};
+use crate::subset::{Demand, Subset};
 use crate::throttle::Congestion;
 use crate::timing::{CUT_OFF, FILL_TIMEOUT, duration_of};
 use crate::trimmed::Trimmed;
@@ -61,8 +61,6 @@ pub(crate) struct Reach {
     pub wanted: Option<Revision>,
     /// Whether upstream may still have events from before the window.
     pub is_extensible: bool,
-    /// The era of the published history. It changes just before that history is published.
-    pub era: u64,
 }
 
 /// A cache's condition, as `/tidemark/status` gives it.
@@ -168,7 +166,7 @@ impl Mirror {
                     .next()
                     .is_some()
             };
-            latest.identity == view.identity
+            latest.indexes.era == view.indexes.era
                 && latest.indexes.decodes(collection)
                 && (view.is_whole || !hides_foreign())
         };
@@ -238,7 +236,7 @@ impl Mirror {
 
     /// How many histories the mirror followed before this one. Clients may still have their revisions.
     pub fn replacements(&self) -> u64 {
-        self.reach.borrow().era.saturating_sub(1)
+        self.history.view().indexes.era.saturating_sub(1)
     }
 
     /// Whether the store behind this mirror takes a new identity for every new history.
@@ -332,21 +330,20 @@ impl Mirror {
             self.prove(Wants::Window).await?;
         }
         let (subset, topics) = Subset::of(read);
-        let Some(fetched) = self.demand.fetch(subset).await else {
+        let fetched = match self.demand.recall(&subset, &self.history.view(), read) {
+            Some(kept) => Some(kept),
+            None => self.demand.fetch(subset.clone()).await,
+        };
+        let Some(fetched) = fetched else {
             return Ok(None);
         };
         // This probe is sent after the subset was read, so it also brings the window that far.
         let view = self.prove(Wants::Window).await?;
-        Ok(match view.is_whole {
-            true => Some(view),
-            false
-                if self.reach.borrow().era == fetched.era
-                    && fetched.catalog.get(read.collection().id).is_some() =>
-            {
-                view_of(&view, fetched.objects, &topics)
-            }
-            false => None,
-        })
+        if view.is_whole {
+            return Ok(Some(view));
+        }
+        let view = (fetched.joins(&view, read)).then(|| fetched.into_view(&view, &topics));
+        Ok(view.inspect(|view| self.demand.keep(subset, view)))
     }
 
     async fn prove(&self, wants: Wants) -> Result<Arc<View>, Unproven> {

@@ -2,7 +2,8 @@
 //!
 //! A node's agent needs its own pods and nothing else. While the mirror fills, such reads queue here
 //! and go to the store in shared batches. Each subset comes back exact at one revision, and the
-//! window's events then bring it up to any later one.
+//! window's events then bring it up to any later one. So a range that all agents list, such as the
+//! services, is fetched once and kept, and their answers share its objects.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -14,6 +15,11 @@ use tidemark_kube::{Catalog, Read};
 use tokio::sync::{Notify, oneshot};
 
 use crate::index::{Snapshot, View, foreign_topic, malformed_topic, term_topic};
+
+/// The kept ranges are forgotten together when they pass this. Those still wanted soon come back.
+const MAX_KEPT_BYTES: usize = 256 << 20;
+/// What a kept range is charged beyond its keys and objects.
+const KEPT_OVERHEAD_BYTES: usize = 1 << 10;
 
 /// Keys that include all that some read can select.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,24 +80,37 @@ impl Subset {
     }
 }
 
-/// `view` with `objects` as its head, brought up to its revision by the events on `topics`. Gives
-/// `None` if the window does not join the two.
-///
-/// A key may be on a topic by chance, and then keep a version that is out of date. No read sees
-/// that, because any change to a version that it selects is on one of the topics.
-pub fn view_of(view: &View, mut objects: Snapshot, topics: &[Topic]) -> Option<Arc<View>> {
-    if !(view.floor..=view.revision()).contains(&objects.revision) {
-        return None;
+impl Fetched {
+    /// Whether `view`'s window leads on from this, and both are decoded as `read` needs.
+    pub fn joins(&self, view: &View, read: &Read) -> bool {
+        self.fits(view, read) && self.objects.revision <= view.revision()
     }
-    for event in view.events(objects.revision, view.revision()) {
-        if topics.iter().any(|&topic| event.may_concern(topic)) {
-            objects.set(&event.record.key, event.current().cloned());
+
+    /// The same, but `view` may have yet to reach this.
+    fn fits(&self, view: &View, read: &Read) -> bool {
+        self.era == view.indexes.era
+            && view.floor <= self.objects.revision
+            && self.catalog.get(read.collection().id).is_some()
+            && view.indexes.decodes(read.collection())
+    }
+
+    /// `view`, which this must join, with these objects as its head. The events on `topics` bring
+    /// them up to its revision.
+    ///
+    /// A key may be on a topic by chance, and then keep a version that is out of date. No read sees
+    /// that, because any change to a version that it selects is on one of the topics.
+    pub fn into_view(self, view: &View, topics: &[Topic]) -> Arc<View> {
+        let mut objects = self.objects;
+        for event in view.events(objects.revision, view.revision()) {
+            if topics.iter().any(|&topic| event.may_concern(topic)) {
+                objects.set(&event.record.key, event.current().cloned());
+            }
         }
+        objects.revision = view.revision();
+        let mut view = view.clone();
+        view.head = objects;
+        Arc::new(view)
     }
-    objects.revision = view.revision();
-    let mut view = view.clone();
-    view.head = objects;
-    Some(Arc::new(view))
 }
 
 /// What clients are waiting for while the mirror fills.
@@ -107,6 +126,9 @@ struct Queue {
     order: VecDeque<Subset>,
     waiters: BTreeMap<Subset, Waiters>,
     reads: usize,
+    /// Each range at the latest revision that a read has brought it to.
+    kept: BTreeMap<Subset, Fetched>,
+    kept_bytes: usize,
     is_closed: bool,
 }
 
@@ -116,6 +138,34 @@ impl Demand {
             queue: Mutex::default(),
             arrived: Notify::new(),
             max_waiting,
+        }
+    }
+
+    /// `subset` as an earlier read left it, if that can be used with `view`.
+    pub fn recall(&self, subset: &Subset, view: &View, read: &Read) -> Option<Fetched> {
+        let kept = self.queue.lock().kept.get(subset).cloned();
+        kept.filter(|kept| kept.fits(view, read))
+    }
+
+    /// Keeps the head of `view`, which holds `subset`. An owner's objects have few readers, and
+    /// would only crowd the ranges out.
+    pub fn keep(&self, subset: Subset, view: &View) {
+        let queue = &mut *self.queue.lock();
+        if queue.is_closed || subset.owner.is_some() {
+            return;
+        }
+        if queue.kept_bytes > MAX_KEPT_BYTES {
+            (queue.kept, queue.kept_bytes) = Default::default();
+        }
+        let overhead = KEPT_OVERHEAD_BYTES + subset.key.len() + subset.range_end.len();
+        let fetched = Fetched {
+            era: view.indexes.era,
+            catalog: view.indexes.catalog.clone(),
+            objects: view.head.clone(),
+        };
+        queue.kept_bytes += overhead + fetched.objects.bytes();
+        if let Some(earlier) = queue.kept.insert(subset, fetched) {
+            queue.kept_bytes -= overhead + earlier.objects.bytes();
         }
     }
 

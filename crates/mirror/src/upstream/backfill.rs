@@ -21,7 +21,7 @@ use super::watch::{Update, Watch};
 use crate::Mirror;
 use crate::barrier::Probed;
 use crate::change::Changes;
-use crate::index::Event;
+use crate::index::{Event, View};
 use crate::timing::ETCD_PAST_SILENCE;
 
 /// etcd sends a watch that is catching up this many revisions at a time, ten times a second.
@@ -105,24 +105,57 @@ struct Segment {
     plain_attempts: u32,
 }
 
+/// A segment that was read ahead of its turn is larger than its share of the window's free room.
+#[derive(Debug, thiserror::Error)]
+#[error("the segment has to wait for its turn")]
+struct OutgrewShare;
+
+/// The memory that a segment may take.
+#[derive(Clone, Copy)]
+enum Room {
+    /// It is the next to join the window, and keeps as many of its newest events as fit in this.
+    Rest(usize),
+    /// Newer segments come first, and may leave no room for it at all.
+    Share(usize),
+}
+
+impl Room {
+    fn enforce(self, changes: &mut Changes) -> anyhow::Result<()> {
+        match self {
+            Self::Rest(bytes) => changes.shrink_to(bytes),
+            Self::Share(bytes) => ensure!(changes.replaced_bytes <= bytes, OutgrewShare),
+        }
+        Ok(())
+    }
+}
+
 impl Segment {
     async fn read(mut self, source: &mut Source) -> Past {
-        let view = source.mirror.history.view();
-        let limit = source.mirror.settings.window_limit(view.head.bytes());
-        let (room, indexes) = (
-            limit.saturating_sub(view.window_bytes),
-            view.indexes.clone(),
-        );
-        drop(view);
-        let changes = loop {
+        let (mirror, through) = (source.mirror.clone(), self.through);
+        let is_next = |view: &View| view.floor <= through;
+        let (changes, indexes) = loop {
+            let view = mirror.history.view();
+            let limit = mirror.settings.window_limit(view.head.bytes());
+            let free = limit.saturating_sub(view.window_bytes);
+            let room = match is_next(&view) {
+                true => Room::Rest(free),
+                false => Room::Share(free / SEGMENTS_AT_ONCE),
+            };
+            let indexes = view.indexes.clone();
+            drop(view);
             let mut changes = Changes::new(indexes.catalog.clone());
             match self.try_read(source, &mut changes, room).await {
-                Ok(()) => break changes,
+                Ok(()) => break (changes, indexes),
+                Err(failure) if failure.is::<OutgrewShare>() => {
+                    drop(changes);
+                    self.plain_attempts = 0;
+                    mirror.history.wait_until(is_next).await;
+                }
                 Err(failure) if self.plain_attempts == MAX_PLAIN_ATTEMPTS => {
                     let through = self.through.0;
                     tracing::warn!(through, "giving up on older events: {failure:#}");
                     changes.incomplete = Some(self.through);
-                    break changes;
+                    break (changes, indexes);
                 }
                 Err(failure) => source.move_on("read older events", &failure).await,
             }
@@ -144,7 +177,7 @@ impl Segment {
         &mut self,
         source: &mut Source,
         changes: &mut Changes,
-        room: usize,
+        room: Room,
     ) -> anyhow::Result<()> {
         let (key, range_end) = source.mirror.keys().to_etcd();
         let request = ChangesRequest {
@@ -167,7 +200,7 @@ impl Segment {
         source: &mut Source,
         mut blocks: Streaming<Block>,
         changes: &mut Changes,
-        room: usize,
+        room: Room,
     ) -> anyhow::Result<()> {
         let mut lowest = self.after + 1;
         while let Some(block) = source.patience.wait(blocks.message()).await? {
@@ -188,7 +221,7 @@ impl Segment {
                     _ => Some(records.next().context("it sent no previous version")?),
                 };
                 changes.push(record, |_| previous);
-                changes.shrink_to(room);
+                room.enforce(changes)?;
             }
             source.mirror.note_backlog();
             tokio::task::yield_now().await;
@@ -200,7 +233,7 @@ impl Segment {
         &mut self,
         source: &mut Source,
         changes: &mut Changes,
-        room: usize,
+        room: Room,
     ) -> anyhow::Result<()> {
         let (mirror, mut after) = (source.mirror.clone(), self.after);
         let (channel, identity) = (source.channel().await?, source.start.identity);
@@ -222,7 +255,7 @@ impl Segment {
                             .filter(|it| it.version.mod_revision <= self.through.0);
                         for event in wanted {
                             changes.push_event(event);
-                            changes.shrink_to(room);
+                            room.enforce(changes)?;
                         }
                         mirror.note_backlog();
                         after = through;

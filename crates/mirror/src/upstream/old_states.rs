@@ -5,8 +5,10 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::ensure;
+use futures::FutureExt;
 use tidemark_history::{History, KeyRange, Revision};
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::RangeRequest;
@@ -68,10 +70,11 @@ impl Mirror {
         revision: Revision,
     ) -> Option<Arc<View>> {
         let mut kept = self.old_states.kept.subscribe();
+        let era = self.history.view().indexes.era;
         loop {
             let start = *self.probed.borrow();
             // The revision may be from a replaced history that had the same identity.
-            if start.era > 1 && !self.names_history() {
+            if start.era != era || (era > 1 && !self.names_history()) {
                 return None;
             }
             let is_wanted = |kept: &&Kept| kept.answers(start.era, keys, revision);
@@ -96,10 +99,21 @@ impl Mirror {
         keys: KeyRange,
         revision: Revision,
     ) {
-        let began = Instant::now();
         let room = (self.settings).window_limit(self.history.view().head.bytes());
         let source = Source::new(&self, start, self.members.preferred());
-        let outcome = threads::run_alone(fetch(source, keys.clone(), revision, room)).await;
+        let (rest, mut probed) = (keys.clone(), self.probed.subscribe());
+        let fetching = threads::run_alone(async move {
+            let mut busy = Duration::ZERO;
+            (fetch(source, rest, revision, room, &mut busy).await, busy)
+        });
+        let (outcome, busy) = tokio::select! {
+            biased;
+            // A source waits for good for a connection to a history that has been replaced.
+            () = probed.wait_for(|probed| probed.era != start.era).map(drop) => {
+                (Err(Unanswered), Duration::ZERO)
+            }
+            fetched = fetching => fetched,
+        };
         let expires = Instant::now() + OLD_STATE_LIFETIME;
         self.metrics.old_states.inc();
         if let Ok(fetched) = outcome {
@@ -120,7 +134,7 @@ impl Mirror {
                 }
             });
         }
-        sleep(RETRY_PAUSE.max(began.elapsed() * OLD_STATE_REST_FACTOR)).await;
+        sleep(RETRY_PAUSE.max(busy * OLD_STATE_REST_FACTOR)).await;
         drop(turn);
         sleep_until(expires).await;
         (self.old_states.kept).send_modify(|kept| kept.retain(|it| it.expires > expires));
@@ -131,11 +145,13 @@ impl Mirror {
 struct Unanswered;
 
 /// Gives the view and the memory that it adds, unless that is above `room` or the store lacks it.
+/// `busy` adds up the time that the store spent on it, which leaves out a wait through an outage.
 async fn fetch(
     mut source: Source,
     mut rest: KeyRange,
     revision: Revision,
     room: usize,
+    busy: &mut Duration,
 ) -> Result<Option<(Arc<View>, usize)>, Unanswered> {
     let latest = source.mirror.history.view();
     let (present, catalog) = (latest.head.clone(), latest.indexes.catalog.clone());
@@ -147,7 +163,7 @@ async fn fetch(
     let (mut own_bytes, mut failures) = (0, 0);
     loop {
         let page = first_page(&present, &rest);
-        let (versions, has_more) = match read(&mut source, &page, revision).await {
+        let (versions, has_more) = match read(&mut source, &page, revision, busy).await {
             Ok(answer) => answer,
             Err(failure) if is_compacted(&failure) => return Ok(None),
             Err(failure) => {
@@ -207,6 +223,7 @@ async fn read(
     source: &mut Source,
     page: &KeyRange,
     revision: Revision,
+    busy: &mut Duration,
 ) -> anyhow::Result<(Vec<KeyValue>, bool)> {
     let (key, range_end) = page.to_etcd();
     let request = RangeRequest {
@@ -218,8 +235,10 @@ async fn read(
         ..RangeRequest::default()
     };
     let mut client = KvClient::new(source.channel().await?).max_decoding_message_size(usize::MAX);
-    let answer = source.patience.wait(client.range(request)).await?;
-    let answer = answer.into_inner();
+    let asked = Instant::now();
+    let answer = source.patience.wait(client.range(request)).await;
+    *busy += asked.elapsed();
+    let answer = answer?.into_inner();
     revision_in(answer.header.as_ref(), source.start.identity)?;
     let is_in_page = |it: &KeyValue| page.contains(&it.key) && it.mod_revision <= revision.0;
     ensure!(
