@@ -124,6 +124,8 @@ pub enum Stage {
     Loaded,
     /// It has stopped, and each of its writes has been answered or given up.
     Finished,
+    /// It has read its share of the store's final contents.
+    Audited,
 }
 
 #[derive(Serialize, Deserialize)]

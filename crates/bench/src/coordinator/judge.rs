@@ -1,29 +1,20 @@
 //! After the last write: checks and measures everything that was observed.
 
-use std::sync::Arc;
-
-use anyhow::{Result, anyhow};
-use futures::{StreamExt, TryStreamExt};
+use anyhow::Result;
 use tokio::task::block_in_place;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Run;
 use super::fleet::Fleet;
-use super::server::Role;
 use crate::check::{Checker, Verdict};
 use crate::clock;
-use crate::link::Report;
-use crate::objects::{Filter, Selector};
-use crate::observation::{Answer, Demand, Observation};
-use crate::reader::{Balancer, Route, etcd};
+use crate::link::{Report, Stage};
+use crate::observation::Observation;
 use crate::report::Measurer;
 
 const DRAIN_POLL_SECONDS: f64 = 0.25;
 /// However steadily events still arrive, the wait for the last ends after this many `drain_seconds`.
 const LONGEST_DRAIN: f64 = 10.0;
-const AUDIT_PAGE: u32 = 500;
-const AUDITS_IN_FLIGHT: usize = 48;
-const AUDIT_ATTEMPTS: usize = 30;
 
 /// One thread's part of the judging. All of a worker's reports go to the same judge, in order.
 struct Judge<'a> {
@@ -101,7 +92,9 @@ impl Run<'_> {
         mut measurer: Measurer<'a>,
     ) -> Result<(Verdict, Measurer<'a>)> {
         let books = self.books();
-        let audits = AbortOnDropHandle::new(tokio::spawn(self.read_store()));
+        let writers = self.writers.clone();
+        let audited = async move { writers.reach(Stage::Audited).await };
+        let audited = AbortOnDropHandle::new(tokio::spawn(audited));
         let checker = block_in_place(|| Checker::new(books.catalog.clone(), &books.ledger.lock()));
         let judge = |_| Judge {
             checker: checker.sibling(),
@@ -128,7 +121,10 @@ impl Run<'_> {
                 break;
             }
         }
-        let audits: Vec<_> = (0..).zip(audits.await??).collect();
+        audited.await??;
+        let audits: Vec<_> = (0..)
+            .zip(std::mem::take(&mut *books.audits.lock()))
+            .collect();
         in_parallel(&mut judges, &audits, |judge, _, answer| {
             judge.checker.audit(answer);
             Ok(false)
@@ -143,53 +139,5 @@ impl Run<'_> {
             measurer.merge(judge.measurer);
         }
         Ok((verdict, measurer))
-    }
-
-    /// What the store holds in the end, a namespace at a time.
-    fn read_store(&self) -> impl Future<Output = Result<Vec<Answer>>> + use<> {
-        let stores = self
-            .servers
-            .iter()
-            .filter(|server| server.role == Role::Store);
-        let targets = Balancer::new(stores.map(|store| store.target.clone()).collect());
-        let mut selectors = Vec::new();
-        for (collection, each) in (0..).zip(&self.books().catalog.collections) {
-            let namespaces = 0..=each.namespace_of(each.keys.end - 1);
-            selectors.extend(namespaces.map(|namespace| Selector {
-                collection,
-                filter: Filter::Namespace(namespace),
-                encoding: each.stored,
-            }));
-        }
-        let (dialer, books) = (self.dialer.clone(), self.writers.books.clone());
-        let read = move |(turn, selector): (usize, Selector)| {
-            let route = Route::new(targets.clone(), turn as u32);
-            let mut client = etcd::Client::new(dialer.clone(), route, Arc::default());
-            let collection = books.catalog.collection(selector).clone();
-            let demand = Demand::AtLeast(books.acknowledged());
-            tokio::spawn(async move {
-                let mut failure = anyhow!("no attempt");
-                for _ in 0..AUDIT_ATTEMPTS {
-                    let list = client.list(&collection, selector.filter, demand, AUDIT_PAGE);
-                    match tokio::time::timeout(crate::writer::REQUEST_TIMEOUT * 4, list).await {
-                        Ok(Ok((revision, contents))) => {
-                            return Ok(Answer {
-                                selector,
-                                demand,
-                                revision: Some(revision),
-                                contents,
-                            });
-                        }
-                        other => failure = anyhow!("reading the store's final contents: {other:?}"),
-                    }
-                    clock::sleep_seconds(DRAIN_POLL_SECONDS).await;
-                }
-                Err(failure)
-            })
-        };
-        let reads = futures::stream::iter(selectors.into_iter().enumerate())
-            .map(read)
-            .buffer_unordered(AUDITS_IN_FLIGHT);
-        reads.map(|joined| joined?).try_collect()
     }
 }

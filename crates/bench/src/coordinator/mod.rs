@@ -91,7 +91,6 @@ pub async fn run(
             options,
             workload,
             servers: &servers,
-            dialer,
             writers: writers.clone(),
         };
         let bookkeeping = AbortOnDropHandle::new(tokio::spawn(async move { writers.run().await }));
@@ -143,7 +142,6 @@ struct Run<'a> {
     options: &'a RunOptions,
     workload: &'a Workload,
     servers: &'a [Arc<Server>],
-    dialer: Dialer,
     writers: Arc<Writers>,
 }
 

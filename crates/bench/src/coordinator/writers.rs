@@ -82,7 +82,7 @@ impl Writers {
         match &self.place {
             Place::Here(writer) => loop {
                 tokio::time::sleep(REPORT_INTERVAL).await;
-                self.books.enter(0, clock::now(), writer.take_records());
+                self.books.enter(0, clock::now(), || writer.take_records());
             },
             Place::Elsewhere(remotes) => {
                 let mut failure = remotes.failure.subscribe();
@@ -108,7 +108,7 @@ impl Writers {
         match &self.place {
             Place::Here(writer) => {
                 writer.reach(stage).await?;
-                self.books.enter(0, clock::now(), writer.take_records());
+                self.books.enter(0, clock::now(), || writer.take_records());
             }
             Place::Elsewhere(remotes) => {
                 remotes.tell(ToWriter::Reach(stage));
@@ -169,7 +169,7 @@ impl Writers {
                 if let Some(usage) = report.usage {
                     remote.consumption.lock().record(report.at, usage);
                 }
-                self.books.enter(number, report.at, report.records);
+                self.books.enter(number, report.at, || report.records);
                 remote.reached.send_replace(Some(report.reached));
             }
         };

@@ -9,6 +9,7 @@ use super::Store;
 use crate::check::{Ledger, Write};
 use crate::clock::{self, Micros};
 use crate::objects::{Catalog, Revision};
+use crate::observation::Answer;
 
 /// How one offered write went.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -26,6 +27,8 @@ pub struct Records {
     /// Each failed attempt, since it may still be applied.
     pub unanswered: Vec<Write>,
     pub samples: Vec<Sample>,
+    /// Parts of the store's final contents.
+    pub audits: Vec<Answer>,
     /// The highest Raft term in any answer.
     pub term: u64,
 }
@@ -35,6 +38,7 @@ pub struct Books {
     pub store: Store,
     pub ledger: Mutex<Ledger>,
     pub samples: Mutex<Vec<Sample>>,
+    pub audits: Mutex<Vec<Answer>>,
     /// When each new term was first heard of.
     pub elections: Mutex<Vec<Micros>>,
     /// If set, the store is compacted every second, keeping this much history.
@@ -52,6 +56,7 @@ impl Books {
             store,
             ledger: Mutex::default(),
             samples: Mutex::default(),
+            audits: Mutex::default(),
             elections: Mutex::default(),
             compact_keeping_seconds: Mutex::default(),
             entered_until: (0..writers).map(|_| AtomicI64::new(0)).collect(),
@@ -65,9 +70,11 @@ impl Books {
         self.acknowledged.load(Ordering::SeqCst)
     }
 
-    /// Enters the records that were taken from a writer at time `at`.
-    pub fn enter(&self, writer: u32, at: Micros, records: Records) {
+    /// Enters a writer's records up to time `at`. They are taken under the ledger's lock, so that
+    /// none is still on its way through another call when this one returns.
+    pub fn enter(&self, writer: u32, at: Micros, take: impl FnOnce() -> Records) {
         let mut ledger = self.ledger.lock();
+        let records = take();
         for (revision, write) in records.acknowledged {
             ledger.acknowledge(revision, write);
             self.acknowledged.fetch_max(revision, Ordering::SeqCst);
@@ -76,6 +83,7 @@ impl Books {
             ledger.give_up(write);
         }
         self.samples.lock().extend(records.samples);
+        self.audits.lock().extend(records.audits);
         if (1..records.term).contains(&self.term.fetch_max(records.term, Ordering::Relaxed)) {
             self.elections.lock().push(clock::now());
         }

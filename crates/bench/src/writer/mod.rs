@@ -1,5 +1,6 @@
 //! The writers. They keep to their schedule however slow the store is, and record every answer.
 
+mod audit;
 mod books;
 mod load;
 mod plan;
@@ -38,7 +39,7 @@ use crate::workload::{Encoding, Phase, WriteMix};
 pub use books::{Books, Records, Sample};
 use plan::{Operation, Planner};
 use store::RETRY_PAUSE;
-pub use store::{REQUEST_TIMEOUT, Store};
+pub use store::Store;
 
 /// Beyond this, a write is counted as offered and not sent, which bounds the simulator's memory.
 const MAX_IN_FLIGHT: usize = 100_000;
@@ -139,6 +140,7 @@ impl Writer {
                 self.stop();
                 self.in_flight.wait().await;
             }
+            Stage::Audited => self.audit().await?,
         }
         Ok(())
     }

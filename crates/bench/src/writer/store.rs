@@ -24,6 +24,8 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 pub struct Store {
+    pub dialer: Dialer,
+    pub members: Arc<[Target]>,
     /// Position modulo the number of members is the member.
     channels: Vec<Channel>,
     shunned_until: Arc<[AtomicI64]>,
@@ -37,6 +39,8 @@ impl Store {
             .cycle()
             .take(members.len() * CONNECTIONS_PER_MEMBER);
         Self {
+            dialer: dialer.clone(),
+            members: members.into(),
             channels: connections
                 .map(|member| dialer.channel(member, None))
                 .collect(),
