@@ -103,7 +103,7 @@ pub struct Index {
     /// Every record of the view was decoded under this.
     pub(crate) catalog: Arc<Catalog>,
     /// The era of the view's history. Unlike the identity, it tells a restored etcd from the old one.
-    pub(crate) era: u64,
+    pub era: u64,
     /// Each sorted by topic, then key.
     shards: Arc<[Tree<Posting>]>,
     /// No event of the window after this revision replaced an unreadable value.

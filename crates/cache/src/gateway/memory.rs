@@ -144,7 +144,7 @@ impl Stored {
 impl State for Stored {
     fn position(&self) -> Position {
         Position {
-            history: self.view.identity.0,
+            history: self.view.indexes.era,
             revision: self.view.revision().0,
         }
     }
@@ -174,7 +174,7 @@ impl State for Stored {
 
     fn changed_keys(&self, prefix: &str, since: Position) -> Option<Vec<String>> {
         let (view, after) = (&self.view, Revision(since.revision));
-        if since.history != view.identity.0 || after < view.floor || after > view.revision() {
+        if since.history != view.indexes.era || after < view.floor || after > view.revision() {
             return None;
         }
         let range = KeyRange::prefix(&self.absolute(prefix));
@@ -212,4 +212,27 @@ impl State for Stored {
         });
         is_found
     }
+}
+
+#[test]
+fn a_position_means_nothing_after_a_restore_that_kept_the_identity() {
+    use tidemark_history::{History, HistoryId};
+    use tidemark_mirror::{Index, Snapshot};
+
+    let catalog = Arc::new(Catalog::new("/registry/", "").unwrap());
+    let [before, after] = [1, 2].map(|era| {
+        let mut index = Index::assemble(catalog.clone(), Vec::new());
+        index.era = era;
+        let history = History::new(HistoryId(7), Snapshot::from_sorted(Revision(5), []), index);
+        Stored {
+            view: history.reader().view(),
+            catalog: catalog.clone(),
+            root: "/registry/".into(),
+        }
+    });
+    let changed = |state: &Stored| state.changed_keys("rolebindings/", before.position());
+    assert_eq!(
+        (changed(&before), changed(&after)),
+        (Some(Vec::new()), None)
+    );
 }

@@ -101,7 +101,6 @@ impl Call {
 
     async fn later_resumable_state(&self, first: &View) -> Option<(Arc<View>, Snapshot)> {
         let mirror = &self.api.mirror;
-        let replacements = mirror.replacements();
         // A mirror that has just started does not know the events of its first revision yet.
         _ = timeout(ADVANCE_TIMEOUT, mirror.reach_back(first.revision() - 1)).await;
         let point = self.resume_point_from(first.revision()).await?;
@@ -112,8 +111,7 @@ impl Call {
             state = view.snapshot_at(point).ok()?;
         }
         // Only within one history is a later state at least as fresh as the first.
-        let is_same_history =
-            view.identity == first.identity && mirror.replacements() == replacements;
+        let is_same_history = view.indexes.era == first.indexes.era;
         (is_same_history && state.revision >= first.revision()).then_some((view, state))
     }
 }
