@@ -74,3 +74,9 @@ Twelve caches that started empty on 10 GB raised p99 to 81 and 69 ms, in the two
 the 50 ms goal. The members had 14 to 35% of their cores idle. Two attempts to measure a lower priority for the bulk threads failed
 through mistakes in my scripts, so that is not built. A refill's sockets share the three threads that serve writes, which is the next
 thing to look at.
+
+## The cost to the main job
+
+The narrower nodes are the caches' too. `tidewater` at a scale of 0.15 ran eight times on 756ae45 and on its parent, alternately, on 8
+cores of a machine at a load of 40 to 140. The agents' p99 was 0.43 to 0.65 s (median 0.51) with the change, and 0.36 to 0.93 s (median
+0.47) without. That shows no large loss, and cannot rule out a small one. It should be repeated on an idle machine.
