@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -27,6 +28,7 @@ type Writer struct {
 // slot is the state of one pod. Its lock is held for the whole of a write.
 type slot struct {
 	sync.Mutex
+	busy   atomic.Bool
 	serial int
 	// revision is that of the pod's last write, or 0 while the pod does not exist.
 	revision int64
@@ -59,17 +61,25 @@ func (w *Writer) Churn(ctx context.Context, perSecond float64) (stop func() ([]t
 	offering, stopOffering := context.WithCancel(ctx)
 	random := rand.New(rand.NewPCG(w.Seed, uint64(w.Ledger.Newest())))
 	byPopularity := random.Perm(w.Pods)
+	drawPod := func() int {
+		// This inverts the distribution's cumulative weight, which grows with the rank to the power of 1 - 0.9.
+		return byPopularity[int(math.Pow(1+random.Float64()*(math.Pow(float64(w.Pods), 0.1)-1), 10))-1]
+	}
 	writes.Go(func() error {
 		for next := time.Now(); offering.Err() == nil; {
 			next = next.Add(time.Duration(random.ExpFloat64() / perSecond * float64(time.Second)))
 			time.Sleep(time.Until(next))
-			// This inverts the distribution's cumulative weight, which grows with the rank to the power of 1 - 0.9.
-			rank := int(math.Pow(1+random.Float64()*(math.Pow(float64(w.Pods), 0.1)-1), 10)) - 1
-			due, pod := next, byPopularity[rank]
+			// A pod that is being written is passed over. Queueing for it would be counted as the store's latency.
+			due, pod := next, drawPod()
+			for tries := 0; w.slots[pod].busy.Load() && tries < 100; tries++ {
+				pod = drawPod()
+			}
+			w.slots[pod].busy.Store(true)
 			// A node's first pod stays, because the node's rights to read its config maps and secrets rest on it.
 			remove := random.IntN(20) == 0 && pod >= w.Nodes
 			writes.Go(func() error {
 				err := w.write(ctx, pod, remove)
+				w.slots[pod].busy.Store(false)
 				mutex.Lock()
 				defer mutex.Unlock()
 				latencies = append(latencies, time.Since(due))

@@ -1,0 +1,61 @@
+# Measuring stock clients, and what tests with real servers found
+
+The simulator's readers decode nothing and retry promptly, so its figures hid that a real Go controller was slower on
+Tidemark than on kube-apiserver. `compat/bench` runs real informers instead. [Its method](../docs/stock-clients.md) is in
+the docs; this page has the choices behind it.
+
+**The times here are not results.** They come from 32 cores shared with builds and fault tests, at a load average of 25 to
+200. The figures to quote are in docs/performance.md.
+
+## Why one controller is not within 15% of its own decoding
+
+The goal was that one informer of 40,000 pods should take at most 15% longer than its decoding alone. In three sittings
+(medians of five, in seconds):
+
+| From memory | From a Go server that only writes a prepared buffer | From Tidemark |
+|---|---|---|
+| 1.08 | not measured | 1.86 |
+| 1.00 | 1.56 | 1.90 |
+| 1.30 | 1.80 | 2.24 |
+
+The first guess was that the cache rendered too slowly. But a server that does no work at all is already 40 to 55% over.
+A profile of the client shows one reason: Go's HTTP/2 sends a flow-control frame after every 4 KiB that the application
+reads, and does so on the goroutine that decodes. That is one TLS write for about every pod, and no server setting changes
+it. So the benchmark reports both floors. Tidemark is 22 to 24% over the second. That run also has 300 writes a second
+going on in the client's process, which the floors do not, and the rest of the gap was not traced.
+
+## The peer at its best
+
+One run of each. "Resume" is all servers killed, with refused connections and client-go's backoff.
+
+| Peer | Load average | One controller, s | Resume: agents' p99, s | Last controller, s |
+|---|---|---|---|---|
+| 1.37, streaming lists (client-go's default) | about 88 | 5.45 | 13.7 | 18.2 |
+| 1.37, a list and then a watch | 49 to 197 | 3.14 | 11.9 | 15.9 |
+| 1.34, streaming lists | 25 to 49 | 3.13 | 9.8 | 13.3 |
+
+The load differs more than the settings do, so this does not rank them. In every run all informers had to list again,
+because a restarted kube-apiserver has no history. 1.37 needed two changes to [the peer's flags](peer.md): it refuses to start
+with `APIServerIdentity` off unless `UnknownVersionInteroperabilityProxy` is off too, and it never becomes ready without the
+admission registration API.
+
+## Mistakes in the benchmark
+
+- client-go spaces a process's error reports 1 ms apart. With thousands of informers in one process, that would have coupled
+  their retries, so the benchmark removes that one handler.
+- Go dials once for each waiting request until it knows that the server speaks HTTP/2. 5,000 nodes with ten watches each ran
+  out of sockets. A node now dials once.
+- A key has one write in flight, so that the ledger is in order. Later writes to a popular key used to queue behind it, and
+  the wait was reported as the store's latency. The writer now draws another key.
+- When a server is killed, up to 5% of the nodes' informers list again although the cache could resume them. In the one run whose
+  log was read, Go's HTTP/2 had reported the loss as "force closed via ClientConn.Close", which client-go takes for an undecodable event.
+
+## What the comparisons with real servers found
+
+| Found by | Fault |
+|---|---|
+| Equality of the safe kinds | A new job is stored with no labels and served with its template's, so a selector on jobs missed it. Comparing only settled objects would not have shown this: it took a watch from before the job's creation |
+| The same | A CSI node written by 1.34 gained an empty `status` in JSON, and a list of custom resources lacked its empty `continue` |
+| Random rights | A certificate with no common name but the group `system:masters` could read secrets. kube-apiserver refuses it |
+| The same | Callers with good tokens got 502 at random. kube-apiserver closes an HTTP/2 connection on which it sees an anonymous request or a bad token, and such callers shared one with them |
+| Every kind through the gateway | API services are stored as JSON but served as protobuf. They are now passed on |
