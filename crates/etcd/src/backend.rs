@@ -89,7 +89,7 @@ pub trait Backend: Send + Sync + 'static {
     }
 
     /// For each subset, at the latest revision: its owner's objects, and the values of their kind that
-    /// cannot be decoded. `None` if there are more than `most`, or no index has its definition.
+    /// cannot be decoded; or their events, if it names revisions. `None` if there are more than `most`, or no index has its definition.
     async fn owned(
         &self,
         subsets: &[&Subset],
@@ -102,7 +102,7 @@ pub trait Backend: Send + Sync + 'static {
     fn authority(&self) -> Authority;
 }
 
-/// Some of the records that are live at one revision.
+/// Some of the records that are live at one revision, or the versions of some events up to it.
 #[allow(missing_docs)]
 pub struct Found<N> {
     pub identity: HistoryId,

@@ -174,6 +174,11 @@ impl<N> Event<N> {
         Some(&self.record).filter(|record| !record.is_tombstone())
     }
 
+    /// The new version or tombstone, and then the version that it replaced, if any.
+    pub fn versions(&self) -> impl Iterator<Item = &Arc<Record<N>>> {
+        [&self.record].into_iter().chain(&self.previous)
+    }
+
     /// False only if the event is certainly not on this topic.
     #[inline]
     pub fn may_concern(&self, topic: Topic) -> bool {

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
+use anyhow::{Context, ensure};
 use rayon::prelude::*;
 use tidemark_history::{Key, Revision};
 use tidemark_kube::Catalog;
@@ -100,4 +101,27 @@ impl Changes {
             self.incomplete = self.incomplete.max(Some(oldest.record.mod_revision));
         }
     }
+}
+
+/// Reads the events of one of Tidemark's blocks, which must lie from `lowest` up to `through`.
+pub fn paired(
+    versions: Vec<Arc<Record>>,
+    mut lowest: Revision,
+    through: Revision,
+) -> anyhow::Result<Vec<Change>> {
+    let (mut versions, mut changes) = (versions.into_iter(), Vec::new());
+    while let Some(record) = versions.next() {
+        let revision = record.mod_revision;
+        ensure!(
+            (lowest..=through).contains(&revision),
+            "it sent revision {revision} out of order"
+        );
+        lowest = revision;
+        let previous = match record.version {
+            1 => None,
+            _ => Some(versions.next().context("it sent no previous version")?),
+        };
+        changes.push(Change { record, previous });
+    }
+    Ok(changes)
 }

@@ -17,7 +17,7 @@ use tonic::transport::Channel;
 use crate::barrier::{Barrier, Holding, Probed, Unproven, Wants};
 use crate::index::{Index, View, foreign_topic, group_of, malformed_topic};
 use crate::selection::watch_topic;
-use crate::subset::{Demand, Subset};
+use crate::subset::{Delivery, Demand, Subset};
 use crate::throttle::Congestion;
 use crate::timing::{CUT_OFF, FILL_TIMEOUT, duration_of};
 use crate::trimmed::Trimmed;
@@ -330,12 +330,13 @@ impl Mirror {
             self.prove(Wants::Window).await?;
         }
         let (subset, topics) = Subset::of(read);
-        let fetched = match self.demand.recall(&subset, &self.history.view(), read) {
-            Some(kept) => Some(kept),
-            None => self.demand.fetch(subset.clone()).await,
-        };
-        let Some(fetched) = fetched else {
-            return Ok(None);
+        let kept = self.demand.recall(&subset, &self.history.view(), read);
+        let fetched = match kept {
+            Some(kept) => kept,
+            None => match self.demand.fetch(subset.clone()).await {
+                Some(Delivery::Objects(fetched)) => fetched,
+                _ => return Ok(None),
+            },
         };
         // This probe is sent after the subset was read, so it also brings the window that far.
         let view = self.prove(Wants::Window).await?;

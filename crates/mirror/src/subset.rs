@@ -10,11 +10,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_history::{KeyRange, Topic};
+use tidemark_history::{KeyRange, Revision, Topic};
 use tidemark_kube::{Catalog, Read};
 use tokio::sync::{Notify, oneshot};
 
 use crate::index::{Snapshot, View, foreign_topic, malformed_topic, term_topic};
+use crate::own_past::SubsetEvents;
 
 /// The kept ranges are forgotten together when they pass this. Those still wanted soon come back.
 const MAX_KEPT_BYTES: usize = 256 << 20;
@@ -28,6 +29,8 @@ pub struct Subset {
     pub range_end: Bytes,
     /// Narrows the range to one owner's objects, and the values that cannot be decoded.
     pub owner: Option<Owner>,
+    /// Asks for the events after this revision, in place of the objects.
+    pub events_after: Option<Revision>,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,8 +48,14 @@ pub struct Fetched {
     pub objects: Snapshot,
 }
 
-/// The reads that wait for one subset. Dropping it sends them to wait for the whole state.
-pub type Waiters = Vec<oneshot::Sender<Fetched>>;
+#[derive(Clone)]
+pub enum Delivery {
+    Objects(Fetched),
+    Events(SubsetEvents),
+}
+
+/// The reads that wait for one subset. Dropping it sends them to wait for the refill or the backfill.
+pub type Waiters = Vec<oneshot::Sender<Delivery>>;
 
 impl Subset {
     /// The subset for `read`, and topics that every change to it is on.
@@ -75,6 +84,7 @@ impl Subset {
             key,
             range_end,
             owner,
+            events_after: None,
         };
         (subset, topics)
     }
@@ -169,8 +179,8 @@ impl Demand {
         }
     }
 
-    /// Waits for `subset`. Gives `None` if the read has to wait for the whole state instead.
-    pub async fn fetch(&self, subset: Subset) -> Option<Fetched> {
+    /// Waits for `subset`. Gives `None` if the read has to wait for the refill or the backfill instead.
+    pub async fn fetch(&self, subset: Subset) -> Option<Delivery> {
         let (deliver, delivered) = oneshot::channel();
         {
             let queue = &mut *self.queue.lock();

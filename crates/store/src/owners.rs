@@ -1,16 +1,17 @@
-//! An index of the built-in kinds by owner, so that a starting cache can fetch one node's pods.
+//! An index of the built-in kinds by owner, so that a starting cache can fetch one node's pods,
+//! or what has happened to them lately.
 //!
 //! It trails the history on the threads for heavy work, and no write waits for it. Nothing else in
 //! the store reads it: without it, a cache only has to wait for its whole copy.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_etcd::Found;
-use tidemark_history::{Key, KeyRange, Origin, Reader, Record, Revision, Topic, View};
+use tidemark_history::{Event, Key, KeyRange, Origin, Reader, Record, Revision, Topic, View};
 use tidemark_kube::{Catalog, Collection, decode};
 use tidemark_proto::tidemark::v1::Subset;
 use tokio::sync::Mutex;
@@ -41,9 +42,20 @@ struct Index {
     later_events: usize,
     /// The keys from this one on have not been read yet, unless an event brought them.
     unread: Option<Bytes>,
-    /// The live records of each owner, and the unreadable ones of each kind. Two owners may share
+    /// One for each owner, and one for the unreadable values of each kind. Two owners may share
     /// a group by chance, which is harmless because the cache tests what it is sent.
-    groups: HashMap<Topic, BTreeMap<Key, Arc<Record>>>,
+    groups: HashMap<Topic, Group>,
+    /// The groups have every event of theirs after this revision.
+    floor: Revision,
+    /// The group of each of those events, oldest first, so that they can leave with the window.
+    remembered: VecDeque<(Revision, Topic)>,
+}
+
+#[derive(Default)]
+struct Group {
+    records: BTreeMap<Key, Arc<Record>>,
+    /// Those that put a record into this group, changed it there or took it out. Oldest first.
+    events: VecDeque<Event>,
 }
 
 impl Kind {
@@ -95,7 +107,7 @@ impl Owners {
     }
 
     /// For each subset, its owner's objects and all unreadable values of their kind, at the latest
-    /// revision. `None` if there are more than `most`, the definition is not ours, or the index is
+    /// revision, or else their events. `None` if there are more than `most`, the definition is not ours, or the index is
     /// still being built.
     pub async fn find(&self, subsets: &[&Subset], most: usize) -> Vec<Option<Found<()>>> {
         let mut held = self.index.lock().await;
@@ -108,7 +120,10 @@ impl Owners {
             Some(Found {
                 identity: view.identity,
                 revision: view.revision(),
-                records: index.records_of(kind, &subset.owner, most)?,
+                records: match subset.through {
+                    0 => index.records_of(kind, &subset.owner, most)?,
+                    _ => index.events_of(kind, subset, most)?,
+                },
             })
         };
         subsets.iter().map(find).collect()
@@ -124,6 +139,8 @@ impl Owners {
             later_events: 0,
             unread: Some(Bytes::new()),
             groups: HashMap::new(),
+            floor: view.revision(),
+            remembered: VecDeque::new(),
         });
         for event in view
             .events(index.revision, view.revision())
@@ -135,11 +152,12 @@ impl Owners {
                 .iter()
                 .find(|kind| kind.keys.contains(&event.record.key))
             {
-                index.change(kind, event.previous.as_deref(), event.current());
+                index.apply(kind, event);
                 consume_budget().await;
             }
         }
         (index.revision, index.later_events) = (view.revision(), 0);
+        index.forget_through(view.floor);
         (view, index)
     }
 }
@@ -147,29 +165,88 @@ impl Owners {
 impl Index {
     fn records_of(&self, kind: &Kind, owner: &[u8], most: usize) -> Option<Vec<Arc<Record>>> {
         let groups = [Some(owner), None].map(|owner| self.groups.get(&kind.group(owner)));
-        let count: usize = groups.iter().flatten().map(|group| group.len()).sum();
+        let count: usize = groups
+            .iter()
+            .flatten()
+            .map(|group| group.records.len())
+            .sum();
         if self.unread.is_some() || owner.is_empty() || count > most {
             return None;
         }
-        let records = groups.into_iter().flatten().flat_map(BTreeMap::values);
+        let records = groups
+            .into_iter()
+            .flatten()
+            .flat_map(|group| group.records.values());
         Some(records.cloned().collect())
     }
 
-    fn change(&mut self, kind: &Kind, previous: Option<&Record>, current: Option<&Arc<Record>>) {
-        let replaced = current.and_then(|record| {
-            let group = self.groups.entry(kind.group_of(record)?).or_default();
-            group.insert(record.key.clone(), record.clone())
-        });
+    /// Unreadable values are rare, so an owner's events are given only if none came among them.
+    fn events_of(&self, kind: &Kind, subset: &Subset, most: usize) -> Option<Vec<Arc<Record>>> {
+        let (after, through) = (Revision(subset.after), Revision(subset.through));
+        let events_in = |owner| {
+            let events = self
+                .groups
+                .get(&kind.group(owner))
+                .map(|group| &group.events);
+            let later = events.into_iter().flat_map(move |events| {
+                events.range(events.partition_point(|event| event.revision <= after)..)
+            });
+            later.take_while(move |event| event.revision <= through)
+        };
+        let is_known = self.floor <= after && through <= self.revision && !subset.owner.is_empty();
+        let is_usable = is_known
+            && events_in(None).next().is_none()
+            && events_in(Some(&subset.owner)).nth(most).is_none();
+        is_usable.then(|| {
+            events_in(Some(&subset.owner))
+                .flat_map(Event::versions)
+                .cloned()
+                .collect()
+        })
+    }
+
+    /// Returns the record's group, and whether that held its key already.
+    fn insert(&mut self, kind: &Kind, record: &Arc<Record>) -> Option<(Topic, bool)> {
+        let name = kind.group_of(record)?;
+        let records = &mut self.groups.entry(name).or_default().records;
+        Some((
+            name,
+            records.insert(record.key.clone(), record.clone()).is_some(),
+        ))
+    }
+
+    fn apply(&mut self, kind: &Kind, event: &Event) {
+        let (entered, has_stayed) = event
+            .current()
+            .and_then(|record| self.insert(kind, record))
+            .unzip();
         // Most writes keep the owner, and then the previous version need not be decoded.
-        if let (None, Some(previous)) = (replaced, previous)
-            && let Some(name) = kind.group_of(previous)
-            && let Some(group) = self.groups.get_mut(&name)
-            && group
-                .get(&previous.key)
-                .is_some_and(|held| held.mod_revision == previous.mod_revision)
+        let previous = event.previous.as_ref().filter(|_| has_stayed != Some(true));
+        let left = previous
+            .and_then(|old| kind.group_of(old))
+            .filter(|&left| Some(left) != entered);
+        if let Some(group) = left.and_then(|name| self.groups.get_mut(&name)) {
+            group.records.remove(&event.record.key);
+        }
+        for name in [entered, left].into_iter().flatten() {
+            self.groups
+                .entry(name)
+                .or_default()
+                .events
+                .push_back(event.clone());
+            self.remembered.push_back((event.revision, name));
+        }
+    }
+
+    fn forget_through(&mut self, floor: Revision) {
+        self.floor = self.floor.max(floor);
+        while let Some((_, name)) = self
+            .remembered
+            .pop_front_if(|(revision, _)| *revision <= floor)
         {
-            group.remove(&previous.key);
-            if group.is_empty() {
+            let group = self.groups.get_mut(&name).expect("it has an event");
+            group.events.pop_front();
+            if group.events.is_empty() && group.records.is_empty() {
                 self.groups.remove(&name);
             }
         }
@@ -191,7 +268,7 @@ impl Index {
         });
         let step = Vec::from_iter(unread.take(RECORDS_PER_STEP));
         for &(kind, record) in &step {
-            self.change(kind, None, Some(record));
+            self.insert(kind, record);
             consume_budget().await;
         }
         let last = step.get(RECORDS_PER_STEP - 1);

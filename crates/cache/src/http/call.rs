@@ -6,7 +6,7 @@ use futures::TryFutureExt;
 use tidemark_history::{KeyRange, Revision};
 use tidemark_kube::{Decoded, Freshness, Read, Status, Verb};
 use tidemark_mirror::selection::unreadable;
-use tidemark_mirror::{Need, Record, Snapshot, View};
+use tidemark_mirror::{Need, OwnPast, Record, Snapshot, View};
 use tokio::time::{Instant, timeout};
 
 use super::HttpApi;
@@ -14,6 +14,8 @@ use super::rights::Rights;
 use crate::Unproven;
 use crate::http::transfers::Transfer;
 use crate::timing::{BACKFILL_TIMEOUT, CLOSING_GRACE, FUTURE_REVISION_TIMEOUT, RETRY_AFTER};
+
+const STILL_FETCHING: &str = "the cache is still fetching older events";
 
 /// One read that is being answered.
 pub struct Call {
@@ -123,8 +125,10 @@ impl Call {
         }
         drop(view);
         let extended = timeout(BACKFILL_TIMEOUT, self.api.mirror.reach_back(revision));
-        let why = "the cache is still fetching older events";
-        self.decodable(self.hold(async { extended.await.or(Err(why)) }).await?)
+        self.decodable(
+            self.hold(async { extended.await.or(Err(STILL_FETCHING)) })
+                .await?,
+        )
     }
 
     /// Fails if the collection is empty only because its keys lie under an earlier default prefix.
@@ -140,6 +144,16 @@ impl Call {
             view = self.fresh_view(Need::Everything).await?;
         }
         collection.rule_out_misplaced(|range| has_keys(&view, range))
+    }
+
+    /// The read's own events after `revision`, if a starting mirror can fetch those by themselves.
+    pub async fn own_past(&self, revision: Revision) -> Result<Option<OwnPast>, Status> {
+        let fetched = timeout(
+            BACKFILL_TIMEOUT,
+            self.api.mirror.own_past(&self.read, revision),
+        );
+        self.hold(async { fetched.await.or(Err(STILL_FETCHING)) })
+            .await
     }
 
     /// The state that a get or a list is answered from, and the view that it belongs to.

@@ -78,8 +78,7 @@ fn next_block<'a, N>(events: &mut std::slice::Iter<'a, Event<N>>) -> Vec<Entry<'
     while length < TARGET_BYTES
         && let Some(event) = events.next()
     {
-        let previous = event.previous.iter().filter(|_| event.record.version != 1);
-        for version in [&event.record].into_iter().chain(previous) {
+        for version in event.versions() {
             let entry = Entry::from(&**version);
             length += entry.encoded_len();
             entries.push(entry);

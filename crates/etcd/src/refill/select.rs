@@ -1,6 +1,6 @@
 //! Select, with which a starting cache fetches the few objects that its clients wait for.
 
-use tidemark_history::{Indexes, KeyRange, Revision, View};
+use tidemark_history::{Event, Indexes, KeyRange, Revision, Topic, View};
 use tidemark_kv::block::Entry;
 use tidemark_net::threads;
 use tidemark_proto::tidemark::v1::{Block, SelectRequest, Subset};
@@ -18,6 +18,8 @@ const MAX_SUBSETS: usize = 256;
 /// A larger subset is declined, and its readers wait for the cache's whole copy.
 const MAX_KEYS: usize = 4096;
 const MAX_BYTES: usize = 8 << 20;
+/// A whole fleet may watch one range of keys, so the past of a busy one is better fetched once for all.
+const MAX_RANGE_EVENTS: usize = 8;
 
 pub async fn select<B: Backend>(mut call: Call<B>) -> Reply {
     let request: SelectRequest = call.request().await?;
@@ -62,8 +64,13 @@ async fn send_subsets<B: Backend>(
     for (keys, subset) in &subsets {
         let found = match has_owner(subset) {
             true => owned.next().flatten(),
-            false => in_range(&front.view(), keys),
+            false if subset.through == 0 => in_range(&front.view(), keys),
+            false => events_in_range(&front.view(), keys, subset),
         };
+        // A compaction keeps the events of its own revision, as it does for a watch.
+        let is_compacted =
+            subset.through != 0 && Revision(subset.after) + 1 < front.compacted(&front.view());
+        let found = found.filter(|_| !is_compacted);
         let is_small = |found: &Found<_>| {
             found.records.iter().map(|it| it.bytes()).sum::<usize>() <= MAX_BYTES
         };
@@ -80,7 +87,9 @@ async fn send_subsets<B: Backend>(
         // An owner's records may lie outside the keys that were authorized.
         let entries = found.records.iter().map(|record| Entry::from(&**record));
         let mut entries = Vec::from_iter(entries.filter(|entry| keys.contains(entry.key)));
-        entries.sort_by_key(|entry| entry.key);
+        if subset.through == 0 {
+            entries.sort_by_key(|entry| entry.key);
+        }
         let frame = Frame::new(&entries, &mut scratch);
         let header = front.header(found.identity, found.revision);
         send_block(writer, header, found.revision, entries.len(), frame).await?;
@@ -95,5 +104,26 @@ fn in_range<I: Indexes>(view: &View<I>, keys: &KeyRange) -> Option<Found<I::Note
         identity: view.identity,
         revision: view.revision(),
         records: records.cloned().collect(),
+    })
+}
+
+fn events_in_range<I: Indexes>(
+    view: &View<I>,
+    keys: &KeyRange,
+    subset: &Subset,
+) -> Option<Found<I::Note>> {
+    let (after, through) = (Revision(subset.after), Revision(subset.through));
+    let on_topic = view.events_on(Topic::of_range(keys), after, through);
+    let in_range = on_topic.filter(|event| keys.contains(&event.record.key));
+    let events = Vec::from_iter(in_range.take(MAX_RANGE_EVENTS + 1));
+    let is_known = view.floor <= after && through <= view.revision();
+    (is_known && events.len() <= MAX_RANGE_EVENTS).then(|| Found {
+        identity: view.identity,
+        revision: view.revision(),
+        records: events
+            .into_iter()
+            .flat_map(Event::versions)
+            .cloned()
+            .collect(),
     })
 }

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use tidemark_history::Revision;
@@ -20,7 +20,7 @@ use super::source::Source;
 use super::watch::{Update, Watch};
 use crate::Mirror;
 use crate::barrier::Probed;
-use crate::change::Changes;
+use crate::change::{Change, Changes, paired};
 use crate::index::{Event, View};
 use crate::timing::ETCD_PAST_SILENCE;
 
@@ -202,27 +202,20 @@ impl Segment {
         changes: &mut Changes,
         room: Room,
     ) -> anyhow::Result<()> {
-        let mut lowest = self.after + 1;
         while let Some(block) = source.patience.wait(blocks.message()).await? {
             if Revision(block.revision) > self.after {
                 let compacted = Revision(block.revision).min(self.through);
                 changes.incomplete = changes.incomplete.max(Some(compacted));
             }
-            let mut records = source.read_block(&block, &changes.catalog)?.into_iter();
-            while let Some(record) = records.next() {
-                let revision = record.mod_revision;
-                ensure!(
-                    (lowest..=self.through).contains(&revision),
-                    "it sent revision {revision} out of order"
-                );
-                lowest = revision;
-                let previous = match record.version {
-                    1 => None,
-                    _ => Some(records.next().context("it sent no previous version")?),
-                };
+            let records = source.read_block(&block, &changes.catalog)?;
+            let lowest = changes
+                .all
+                .back()
+                .map_or(self.after + 1, |last| last.record.mod_revision);
+            for Change { record, previous } in paired(records, lowest, self.through)? {
                 changes.push(record, |_| previous);
-                room.enforce(changes)?;
             }
+            room.enforce(changes)?;
             source.mirror.note_backlog();
             tokio::task::yield_now().await;
         }

@@ -13,8 +13,10 @@ use tidemark_proto::tidemark::v1::{self as pb, SelectRequest};
 use super::source::Source;
 use crate::Mirror;
 use crate::barrier::Probed;
-use crate::index::Snapshot;
-use crate::subset::{Fetched, Subset, Waiters};
+use crate::change::paired;
+use crate::index::{Event, Index, Record, Snapshot};
+use crate::own_past::SubsetEvents;
+use crate::subset::{Delivery, Fetched, Subset, Waiters};
 
 /// Each has one call under way, which bounds what a mirror's clients can cost the store.
 const STREAMS: usize = 9;
@@ -42,9 +44,19 @@ async fn keep_fetching(mut source: Source) -> Infallible {
 /// Takes each subset out of `batch` as it delivers it.
 async fn fetch(source: &mut Source, batch: &mut VecDeque<(Subset, Waiters)>) -> anyhow::Result<()> {
     // The window holds every event from here on, which will bring a subset up to date.
-    let min_revision = source.mirror.history.view().revision();
+    let view = source.mirror.history.view();
+    let (min_revision, index) = (view.revision(), view.indexes.clone());
+    // The window has a state's index only once the mirror is filled, and nobody waits for this then.
+    if view.is_whole {
+        return Ok(());
+    }
+    drop(view);
     let request = SelectRequest {
-        subsets: batch.iter().map(|(subset, _)| subset.into()).collect(),
+        subsets: Vec::from_iter(
+            batch
+                .iter()
+                .map(|(subset, _)| describe(subset, min_revision)),
+        ),
         min_revision: min_revision.0,
     };
     let call = source.call(|mut client| async move { client.select(request).await });
@@ -59,27 +71,31 @@ async fn fetch(source: &mut Source, batch: &mut VecDeque<(Subset, Waiters)>) -> 
             batch.pop_front();
             continue;
         }
-        let revision = Revision(block.revision);
-        let catalog = source.mirror.decoding();
-        let records = source.read_block(&block, &catalog)?;
-        let keys = KeyRange::from_etcd(&subset.key, &subset.range_end);
-        ensure!(
-            revision >= min_revision,
-            "it is still at revision {revision}"
+        let records = source.read_block(&block, &index.catalog)?;
+        let (keys, era) = (
+            KeyRange::from_etcd(&subset.key, &subset.range_end),
+            source.start.era,
         );
         ensure!(
-            records.is_sorted_by(|a, b| a.key < b.key)
-                && records.iter().all(|record| keys.contains(&record.key)),
-            "it sent other keys than those asked for, in order"
+            records.iter().all(|record| keys.contains(&record.key)),
+            "it sent other keys"
         );
-        let fetched = Fetched {
-            era: source.start.era,
-            catalog,
-            objects: Snapshot::from_sorted(revision, records),
+        let delivery = match subset.events_after {
+            None => Delivery::Objects(Fetched {
+                era,
+                catalog: index.catalog.clone(),
+                objects: objects(records, Revision(block.revision), min_revision)?,
+            }),
+            Some(after) => Delivery::Events(SubsetEvents {
+                era,
+                events: events(&index, records, after, min_revision)?,
+                index: index.clone(),
+                through: min_revision,
+            }),
         };
         let (_, waiters) = batch.pop_front().expect("it was just seen");
         for waiter in waiters {
-            _ = waiter.send(fetched.clone());
+            _ = waiter.send(delivery.clone());
         }
         source.mirror.metrics.subsets.inc();
         if is_backlog {
@@ -91,16 +107,46 @@ async fn fetch(source: &mut Source, batch: &mut VecDeque<(Subset, Waiters)>) -> 
     Ok(())
 }
 
-impl From<&Subset> for pb::Subset {
-    fn from(subset: &Subset) -> Self {
-        let owner = subset.owner.clone();
-        let (owner_definition, owner) =
-            owner.map(|it| (it.definition, it.name)).unwrap_or_default();
-        Self {
-            key: subset.key.clone(),
-            range_end: subset.range_end.clone(),
-            owner_definition,
-            owner,
-        }
+fn describe(subset: &Subset, through: Revision) -> pb::Subset {
+    let owner = subset.owner.clone();
+    let (owner_definition, owner) = owner.map(|it| (it.definition, it.name)).unwrap_or_default();
+    let (after, through) = subset
+        .events_after
+        .map(|after| (after.0, through.0))
+        .unwrap_or_default();
+    pb::Subset {
+        key: subset.key.clone(),
+        range_end: subset.range_end.clone(),
+        owner_definition,
+        owner,
+        after,
+        through,
     }
+}
+
+fn objects(
+    records: Vec<Arc<Record>>,
+    revision: Revision,
+    lowest: Revision,
+) -> anyhow::Result<Snapshot> {
+    ensure!(revision >= lowest, "it is still at revision {revision}");
+    ensure!(
+        records.is_sorted_by(|a, b| a.key < b.key),
+        "it sent keys out of order"
+    );
+    Ok(Snapshot::from_sorted(revision, records))
+}
+
+/// Each event is paired with the version that was sent for it. A key may have changed between two of
+/// them while it belonged to another owner, so the earlier event's version would not do.
+fn events(
+    index: &Index,
+    versions: Vec<Arc<Record>>,
+    after: Revision,
+    through: Revision,
+) -> anyhow::Result<Vec<Event>> {
+    let changes = paired(versions, after + 1, through)?.into_iter();
+    Ok(Vec::from_iter(
+        changes.map(|it| Event::new(index, it.record, it.previous)),
+    ))
 }

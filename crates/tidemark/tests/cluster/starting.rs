@@ -83,6 +83,17 @@ async fn a_watch_resumes_before_the_state_has_arrived_and_goes_on_after() {
         ("DELETED", "goes".into(), gone)
     );
     assert!(!cache.is_ready().await);
+    let backfilled = async || cache.metric("tidemark_cache_backfilled_events_total").await;
+    assert_eq!(backfilled().await, 0.0, "a node needs only its own past");
+
+    let mut all = cache
+        .http()
+        .watch(&format!("{PODS}?watch=true&resourceVersion={held}"))
+        .await;
+    for revision in held + 1..=gone {
+        assert_eq!(revision_of(&all.next().await["object"]), revision);
+    }
+    assert!(backfilled().await >= 2500.0);
 
     is_held.store(false, SeqCst);
     cache.ready().await;

@@ -30,6 +30,8 @@ pub enum Failure {
 
 pub struct Follower {
     cursor: Cursor<Index>,
+    /// While `cursor` reads a past of its own: the cursor in the shared window that takes over.
+    successor: Option<Box<Cursor<Index>>>,
     pub output: Output,
     /// The events up to this revision are counted, and not sent.
     start: Revision,
@@ -64,6 +66,7 @@ impl Follower {
     pub fn new(cursor: Cursor<Index>, output: Output, after: Revision, start: Start) -> Self {
         Self {
             cursor,
+            successor: None,
             output,
             start: after,
             tally: Tally {
@@ -73,9 +76,16 @@ impl Follower {
         }
     }
 
+    /// Goes on with `successor` once the first cursor has reached its position.
+    pub fn continue_with(&mut self, successor: Cursor<Index>) {
+        self.successor = Some(Box::new(successor));
+    }
+
     /// Completes when there may be events to read.
     pub async fn ready(&self) {
-        self.cursor.ready().await;
+        if self.successor.is_none() {
+            self.cursor.ready().await;
+        }
     }
 
     /// Renders about a chunk of the changes up to `through`.
@@ -86,6 +96,12 @@ impl Follower {
             is_caught_up = self.cursor.position() >= head.min(through);
         }
         self.read_deferred().map_err(Failure::Other)?;
+        let has_met = |next: &mut Box<Cursor<Index>>| {
+            !self.cursor.has_deferred() && self.cursor.position() == next.position()
+        };
+        if let Some(successor) = self.successor.take_if(has_met) {
+            (self.cursor, is_caught_up) = (*successor, false);
+        }
         Ok(Progress {
             has_written: !self.output.is_empty(),
             is_caught_up,
@@ -130,6 +146,7 @@ impl Follower {
             output,
             start,
             tally,
+            ..
         } = self;
         let (mut failure, mut visited) = (None, 0);
         // Where the output of the revision that is being read begins.

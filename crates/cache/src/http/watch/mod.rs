@@ -125,6 +125,23 @@ async fn resume(call: Call, revision: Revision, bookmarks: bool) -> Result<Respo
         true => (Start::Resumable, revision),
         false => (Start::Unverified, revision - 1),
     };
+    if view.floor > oldest_needed && !view.is_whole && !is_known_whole {
+        drop(view);
+        // Boxed, because few resumes get here and all would pay for its size.
+        if let Some(past) = Box::pin(call.own_past(oldest_needed)).await? {
+            call.api.hand_off.note_resume();
+            let later = cursor(&call, &past.view, past.through);
+            return stream_changes(
+                call,
+                &past.view,
+                (past.cursor, Some(later)),
+                revision,
+                start,
+                bookmarks,
+            );
+        }
+        view = call.any_view(Need::Changes).await?;
+    }
     // This comes first, because the history may be replaced while it waits.
     view = call.view_back_to(view, oldest_needed).await?;
     if view.floor > oldest_needed {
@@ -153,24 +170,34 @@ fn changes_after(
     start: Start,
     bookmarks: bool,
 ) -> Result<Response<Body>, Status> {
-    let transfer = open_transfer(&call)?;
-    let bad =
-        Unreadable::find(view, &view.head, &call.read).map_err(|bad| call.unreadable(&bad))?;
-    let passed_over = bad.passed_over.filter(|_| call.may_name_others());
     let cursor = match start {
         Start::Unverified => cursor(&call, view, revision - 1),
         Start::Resumable | Start::Split => cursor(&call, view, revision),
     };
+    stream_changes(call, view, (cursor, None), revision, start, bookmarks)
+}
+
+fn stream_changes(
+    call: Call,
+    view: &View,
+    (cursor, successor): (Cursor<Index>, Option<Cursor<Index>>),
+    revision: Revision,
+    start: Start,
+    bookmarks: bool,
+) -> Result<Response<Body>, Status> {
+    let transfer = open_transfer(&call)?;
+    let bad =
+        Unreadable::find(view, &view.head, &call.read).map_err(|bad| call.unreadable(&bad))?;
+    let passed_over = bad.passed_over.filter(|_| call.may_name_others());
     let renderer = call.read.renderer();
     let content_type = content_type(&renderer);
     // A watch of one node's objects or of one name never gets busy enough to be compressed.
     let is_gzipped = call.may_gzip && !call.read.selector.is_narrow();
-    let follower = Follower::new(
-        cursor,
-        Output::new(call, renderer, is_gzipped),
-        revision,
-        start,
-    );
+    let output = Output::new(call, renderer, is_gzipped);
+    let mut follower = Follower::new(cursor, output, revision, start);
+    if let Some(successor) = successor {
+        follower.continue_with(successor);
+    }
     let mut response = encoding::streamed(
         transfer,
         content_type,
