@@ -119,7 +119,12 @@ pub fn paired(
         lowest = revision;
         let previous = match record.version {
             1 => None,
-            _ => Some(versions.next().context("it sent no previous version")?),
+            _ => {
+                let previous = versions
+                    .next()
+                    .filter(|previous| previous.key == record.key);
+                Some(previous.context("it sent no previous version")?)
+            }
         };
         changes.push(Change { record, previous });
     }

@@ -297,7 +297,7 @@ impl Ingest<'_> {
     fn trim(&mut self) {
         let (now, settings) = (Instant::now(), &self.mirror.settings);
         let (view, head) = (self.history.draft(), self.history.draft().revision());
-        let mut floor = view.floor_to_fit(settings.window_limit(view.head.bytes()));
+        let mut floor = view.floor_to_fit(self.mirror.window_limit(view));
         while let Some((_, aged)) = self
             .ages
             .pop_front_if(|(at, _)| now - *at >= settings.window_age)

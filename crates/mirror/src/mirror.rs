@@ -1,7 +1,7 @@
 //! The mirror's public face: its views, its watches, and its status.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -40,6 +40,8 @@ pub struct Mirror {
     /// The answer to the latest probe.
     pub(crate) probed: watch::Sender<Probed>,
     pub(crate) names_history: AtomicBool,
+    /// The size of the state that is being copied, if upstream has said.
+    pub(crate) expected_bytes: AtomicUsize,
     pub(crate) reach: watch::Sender<Reach>,
     pub(crate) demand: Demand,
     pub(crate) congestion: Mutex<Congestion>,
@@ -116,6 +118,7 @@ impl Mirror {
             decoding: watch::Sender::new(catalog),
             probed: watch::Sender::default(),
             names_history: false.into(),
+            expected_bytes: 0.into(),
             reach: watch::Sender::default(),
             in_touch: watch::Sender::new(true),
             window_lost: watch::Sender::default(),
@@ -370,6 +373,14 @@ impl Mirror {
     /// Notes that clients are queueing for the store, so that the refill should give way.
     pub(crate) fn note_backlog(&self) {
         self.congestion.lock().note_backlog(Instant::now());
+    }
+
+    /// The most memory that the window may take, which grows with the state even before that is there.
+    pub(crate) fn window_limit(&self, view: &View) -> usize {
+        self.settings.window_limit(match view.is_whole {
+            true => view.head.bytes(),
+            false => self.expected_bytes.load(Relaxed),
+        })
     }
 
     pub(crate) fn decoding(&self) -> Arc<Catalog> {

@@ -19,6 +19,8 @@ use tokio::task::coop::consume_budget;
 
 /// Shorter than the wait before values are packed, so that few have to be unpacked for this.
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(100);
+/// A new index begins this far in the past, since caches may restart together with their member.
+const FIRST_REVISIONS: i64 = 65_536;
 /// The index is built in steps, each from the latest view, so that it holds on to no old one.
 const RECORDS_PER_STEP: usize = 4096;
 
@@ -133,13 +135,14 @@ impl Owners {
     async fn catch_up<'a>(&self, held: &'a mut Option<Index>) -> (Arc<View>, &'a mut Index) {
         let view = self.history.view();
         held.take_if(|index| index.origin != view.origin() || index.revision < view.floor);
+        let floor = view.floor.max(view.revision() - FIRST_REVISIONS);
         let index = held.get_or_insert_with(|| Index {
             origin: view.origin(),
-            revision: view.revision(),
+            revision: floor,
             later_events: 0,
             unread: Some(Bytes::new()),
             groups: HashMap::new(),
-            floor: view.revision(),
+            floor,
             remembered: VecDeque::new(),
         });
         for event in view

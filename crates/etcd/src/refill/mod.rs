@@ -66,6 +66,7 @@ pub async fn split<B: Backend>(mut call: Call<B>) -> Reply {
                 .map(|record| Bytes::copy_from_slice(&record.key))
                 .collect(),
             count: all.len() as u64,
+            bytes: (view.head.bytes() / view.head.records().len().max(1) * all.len()) as u64,
         }
     };
     call.reply(answer).await

@@ -135,7 +135,7 @@ impl Segment {
         let is_next = |view: &View| view.floor <= through;
         let (changes, indexes) = loop {
             let view = mirror.history.view();
-            let limit = mirror.settings.window_limit(view.head.bytes());
+            let limit = mirror.window_limit(&view);
             let free = limit.saturating_sub(view.window_bytes);
             let room = match is_next(&view) {
                 true => Room::Rest(free),

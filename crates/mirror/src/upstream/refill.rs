@@ -7,6 +7,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -184,6 +185,7 @@ async fn survey(source: &mut Source) -> anyhow::Result<Vec<Bytes>> {
     };
     let split = source.call(|mut client| async move { client.split(request).await });
     if let Some(split) = split.await? {
+        (source.mirror.expected_bytes).store(split.bytes as usize, Relaxed);
         let part_keys = (split.count / MIN_PARTS).clamp(MIN_PART_KEYS, MAX_PART_KEYS);
         let stride = (part_keys * split.keys.len() as u64).div_ceil(split.count.max(1));
         let stride = stride.max(1) as usize;
