@@ -48,6 +48,7 @@ func recordCommand(arguments []string) error {
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the clients' choices")
 	flags.IntVar(&options.WritesPerSecond, "rate", 500, "writes offered a second")
 	flags.DurationVar(&options.CompactEvery, "compact-every", 20*time.Second, "mean time between compactions; 0 for none")
+	flags.IntVar(&options.BallastMiB, "ballast", 0, "`MiB` to load first, so that restarted caches must answer while they copy")
 	duration := flags.Duration("for", time.Minute, "how long to keep up the load; the faults must be over by then")
 	save := flags.String("save", "", "`file` to save the record in")
 	_ = flags.Parse(arguments) // It exits on an error.

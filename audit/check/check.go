@@ -33,6 +33,9 @@ const (
 type Verdict struct {
 	Violations                                                map[Promise][]string
 	Revisions, Acknowledged, Unknown, Reads, Events, Progress int
+	// Stock counts what client-go was checked on, and Early what caches answered before their copy was done.
+	Stock struct{ Events, Contents int }
+	Early struct{ Gets, NodeLists, Resumes int }
 }
 
 type checker struct {
@@ -40,6 +43,7 @@ type checker struct {
 	Verdict
 	history
 	frontier frontier
+	passed   map[visit]bool
 }
 
 // Check judges a record, which it does not change.
@@ -51,6 +55,7 @@ func Check(r *Record) Verdict {
 	c.rebuildHistory()
 	c.frontier = frontierOf(r)
 	effective := c.checkWrites()
+	c.passed = passedInTime(r, effective)
 	for i := range r.Reads {
 		c.checkRead(&r.Reads[i])
 	}
@@ -60,6 +65,10 @@ func Check(r *Record) Verdict {
 	c.checkLinearizable(effective)
 	if min(c.Acknowledged, c.Reads, c.Events, c.Progress) == 0 {
 		c.fail(Conclusive, "the record lacks writes, reads, events or progress")
+	}
+	c.countEarlyAnswers()
+	if !r.Earlier && min(c.Stock.Events, c.Stock.Contents) == 0 {
+		c.fail(Conclusive, "the record lacks stock clients")
 	}
 	return c.Verdict
 }
@@ -82,5 +91,9 @@ func (v Verdict) String() string {
 	}
 	fmt.Fprintf(&text, "%s: %d revisions, %d writes acknowledged and %d unknown, %d reads, %d events, %d progress marks",
 		map[bool]string{true: "PASS", false: "FAIL"}[v.Passed()], v.Revisions, v.Acknowledged, v.Unknown, v.Reads, v.Events, v.Progress)
+	fmt.Fprintf(&text, "; client-go: %d events, %d contents", v.Stock.Events, v.Stock.Contents)
+	if early := v.Early; early.Gets+early.NodeLists+early.Resumes > 0 {
+		fmt.Fprintf(&text, "; before a copy was done: %d gets, %d nodes' lists, %d resumes", early.Gets, early.NodeLists, early.Resumes)
+	}
 	return text.String()
 }

@@ -77,7 +77,7 @@ type sighting struct {
 }
 
 func frontierOf(r *Record) frontier {
-	all := frontier{{-1, r.Base}}
+	var all []sighting
 	for _, w := range r.Writes {
 		all = append(all, sighting{w.Return, w.Revision})
 	}
@@ -91,14 +91,18 @@ func frontierOf(r *Record) frontier {
 			}
 		}
 	}
+	return rising(r.Base, all)
+}
+
+func rising(base int64, all []sighting) frontier {
 	slices.SortFunc(all, func(a, b sighting) int { return cmp.Compare(a.at, b.at) })
-	rising := all[:1]
+	f := frontier{{-1, base}}
 	for _, s := range all {
-		if s.revision > rising[len(rising)-1].revision {
-			rising = append(rising, s)
+		if s.revision > f[len(f)-1].revision {
+			f = append(f, s)
 		}
 	}
-	return rising
+	return f
 }
 
 func (f frontier) before(moment time.Duration) int64 {

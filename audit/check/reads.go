@@ -24,6 +24,11 @@ func (c *checker) checkRead(r *Read) {
 		return
 	}
 	want := c.snapshot(r.Filter, r.Revision)
+	if r.Held {
+		want = c.heldAt(r)
+		c.Stock.Contents++
+	}
+	c.checkListRevision(r)
 	if r.Count >= 0 && r.Count != len(want) {
 		c.fail(Snapshot, "%s counts %d, not %d", describe(), r.Count, len(want))
 	}
@@ -46,6 +51,26 @@ func (c *checker) checkRead(r *Read) {
 			same++
 		}
 		c.fail(Snapshot, "%s has %+v where %+v belongs", describe(), r.Items[same:min(same+1, len(r.Items))], want[same:min(same+1, len(want))])
+	}
+}
+
+// heldAt gives what an informer must hold: the state before its revision, and at least that revision's first event.
+func (h *history) heldAt(r *Read) (items []Item) {
+	events := h.eventsAt(&Watch{Exchange: r.Exchange, Filter: r.Filter}, r.Revision)
+	for applied := min(1, len(events)); ; applied++ {
+		items = nil
+		for key := r.From; key < r.To; key++ {
+			revision := r.Revision
+			if slices.ContainsFunc(events[applied:], func(e Event) bool { return e.Key == key }) {
+				revision--
+			}
+			if item := h.at(key, revision); r.Matches(item) {
+				items = append(items, overHTTP(item))
+			}
+		}
+		if applied == len(events) || slices.Equal(items, r.Items) {
+			return items
+		}
 	}
 }
 
@@ -83,27 +108,6 @@ func (c *checker) checkWatch(w *Watch) {
 	c.checkResumePoints(w)
 }
 
-// checkResumePoints demands a bookmark before a clean end, and that a recent position is never too old.
-// No bookmark may name a revision of several events, and a cache that cannot reach the store has no later one.
-func (c *checker) checkResumePoints(w *Watch) {
-	reached := w.After
-	if count := len(w.Messages); count > 0 {
-		last := w.Messages[count-1]
-		if reached = last.Progress; len(last.Events) > 0 {
-			if reached = last.Events[len(last.Events)-1].Mod; w.Clean && len(c.eventsAt(w, reached)) <= 1 {
-				c.fail(Bookmarks, "watch %+v ended cleanly with no bookmark after revision %d", w.Exchange, reached)
-			}
-		}
-	}
-	// A client may have only part of a revision that held several events for it, so an HTTP watch cannot start there.
-	if w.HTTP && len(w.Messages) == 0 && w.Return == 0 && len(c.eventsAt(w, w.After)) > 1 {
-		return
-	}
-	if seen, known := c.seen[reached+1]; w.TooOld > 0 && c.record.Resumable > 0 && (!known || w.TooOld-seen < c.record.Resumable) {
-		c.fail(Resumes, "watch %+v of %+v was too old at %v, for revision %d of %v", w.Exchange, w.Filter, w.TooOld, reached+1, seen)
-	}
-}
-
 func (c *checker) replay(w *Watch) error {
 	reached := w.After
 	var owed []Event // The rest of revision reached.
@@ -115,7 +119,9 @@ func (c *checker) replay(w *Watch) error {
 	}
 	for _, message := range w.Messages {
 		for _, event := range message.Events {
-			c.Events++
+			if c.Events++; w.Stock {
+				c.Stock.Events++
+			}
 			if advance(c.head); len(owed) == 0 || owed[0] != event {
 				return fmt.Errorf("at %v got %+v, but next is %+v", message.At, event, owed[:min(1, len(owed))])
 			}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -71,10 +70,7 @@ func (r *run) item(kv *mvccpb.KeyValue) Item {
 	}
 	item := Item{Key: key, Mod: kv.ModRevision, Create: kv.CreateRevision, Version: kv.Version, Lease: kv.Lease}
 	if len(kv.Value) > 0 {
-		_, rest, _ := bytes.Cut(kv.Value, []byte(`"value":`))
-		digits, _, _ := bytes.Cut(rest, []byte(","))
-		number, _ := strconv.ParseInt(string(bytes.TrimSpace(digits)), 10, 64)
-		if item.Value = Value(number); !bytes.Equal(kv.Value, item.Value.Bytes(key)) {
+		if item.Value = ValueIn(kv.Value); !bytes.Equal(kv.Value, item.Value.Bytes(key)) {
 			item.Value = Garbled
 		}
 	} else if key == Advance && kv.Version > 0 {

@@ -15,6 +15,7 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	. "tidemark/audit/record"
@@ -197,7 +198,8 @@ func (r *run) fetch(ctx context.Context, client *http.Client, server, path strin
 	defer response.Body.Close()
 	var object Object
 	var list struct {
-		Metadata struct {
+		Kind, APIVersion string
+		Metadata         struct {
 			ResourceVersion, Continue string
 			RemainingItemCount        *int
 		}
@@ -222,6 +224,10 @@ func (r *run) fetch(ctx context.Context, client *http.Client, server, path strin
 	}
 	read.Items, read.More, read.Count = nil, list.Metadata.Continue != "", -1
 	for _, o := range list.Items {
+		if o.Kind == "" && o.APIVersion == "" {
+			// As in kube-apiserver's lists, an item that was stored as protobuf leaves these to the list.
+			o.Kind, o.APIVersion = strings.TrimSuffix(list.Kind, "List"), list.APIVersion
+		}
 		read.Items = append(read.Items, r.objectItem(o))
 	}
 	if remaining := list.Metadata.RemainingItemCount; remaining != nil {

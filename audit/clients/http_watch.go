@@ -63,7 +63,7 @@ func (r *run) httpWatcher(number int, patient bool) func(context.Context, *rand.
 	}
 }
 
-// follow reads a stream to its end, keeping at on the safe resume point. After 0 means that a state comes first.
+// follow reads a stream to its end, keeping at on the last revision that it has all of. After 0 means that a state comes first.
 func (r *run) follow(w *Watch, response *http.Response, at *position, pause func()) {
 	body := bufio.NewReader(response.Body)
 	var state []Item

@@ -30,6 +30,10 @@ type Options struct {
 	WritesPerSecond              int
 	// CompactEvery is the time between compactions of all that the witnesses have seen. Zero means never.
 	CompactEvery time.Duration
+	// BallastMiB is loaded before the record begins, and never read. It makes a cache's copy take time.
+	BallastMiB int
+	// Earlier leaves out what an earlier build cannot serve: protobuf, and stock clients among transactions.
+	Earlier bool
 }
 
 type run struct {
@@ -57,7 +61,7 @@ type position struct {
 // Run loads an empty store for as long as during runs, which must leave the cluster healed.
 func Run(options Options, during func()) (*Record, error) {
 	r := &run{Options: options, began: time.Now(), lastMod: make([]atomic.Int64, Everything.Len())}
-	r.record.Tally = map[string]int{}
+	r.record = Record{Tally: map[string]int{}, Earlier: r.Earlier, SlowFills: r.BallastMiB > 0}
 	for i, url := range slices.Concat(options.Stores, options.CacheEtcd) {
 		s, err := connect(url, i >= len(options.Stores))
 		if err != nil {
@@ -69,6 +73,11 @@ func Run(options Options, during func()) (*Record, error) {
 	if err := r.findBase(); err != nil {
 		return nil, err
 	}
+	if err := r.loadBallast(); err != nil {
+		return nil, err
+	}
+	r.acknowledged.Store(r.record.Base)
+	r.witnessed.Store(r.record.Base)
 
 	watching, stopWatching := context.WithCancel(context.Background())
 	loading, stopLoading := context.WithCancel(watching)
@@ -84,6 +93,9 @@ func Run(options Options, during func()) (*Record, error) {
 	for i := range 22 {
 		r.repeat(watching, &watchers, 50*time.Millisecond, r.httpWatcher(i, i >= 16))
 	}
+	for i := 0; i < stockClients && !r.Earlier; i++ {
+		r.repeat(watching, &watchers, 50*time.Millisecond, r.stockClient(i))
+	}
 	for range writers {
 		r.repeat(loading, &loaders, writers*time.Second/time.Duration(r.WritesPerSecond), r.writeSomething)
 	}
@@ -96,6 +108,12 @@ func Run(options Options, during func()) (*Record, error) {
 	for _, url := range r.CacheHTTP {
 		for range 4 {
 			r.repeat(loading, &loaders, 25*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.readHTTP(ctx, rng, url) })
+		}
+		if r.BallastMiB > 0 {
+			loaders.Go(func() { r.noteFills(loading, url) })
+			for range 3 {
+				r.repeat(loading, &loaders, 25*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.readAsAgent(ctx, rng, url) })
+			}
 		}
 	}
 	for range 4 {
@@ -129,8 +147,6 @@ func (r *run) findBase() error {
 			return fmt.Errorf("the store must be empty, but holds %d keys", got.Count)
 		default:
 			r.record.Base = got.Header.Revision
-			r.acknowledged.Store(r.record.Base)
-			r.witnessed.Store(r.record.Base)
 			return nil
 		}
 	}

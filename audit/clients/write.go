@@ -12,7 +12,13 @@ import (
 	. "tidemark/audit/record"
 )
 
-func (r *run) put(key Key) Op { return Op{Verb: Put, Span: key.Span(), Value: Value(r.values.Add(1))} }
+func (r *run) put(key Key) Op {
+	value := Value(r.values.Add(1))
+	for r.Earlier && value.InProtobuf(key) {
+		value = Value(r.values.Add(1))
+	}
+	return Op{Verb: Put, Span: key.Span(), Value: value}
+}
 
 func (r *run) fill() {
 	for key := Bulk.From; key < Bulk.To; key += 8 {

@@ -292,3 +292,15 @@ func refillSlowly(l *lane) {
 		l.wait(1500 * time.Millisecond)
 	}
 }
+
+// startSlowly restarts caches behind narrow links, so that they answer for seconds before their copy is done.
+func startSlowly(l *lane) {
+	caches := append([]*node{l.caches[0]}, l.shuffled(l.caches[1:])[:l.IntN(len(l.caches))]...)
+	l.Println("narrow from all to", caches)
+	defer l.impose(narrow, l.nodes(), caches)()
+	l.Println("kill and start", caches)
+	end(syscall.SIGKILL, caches...)
+	each(caches, (*node).start)
+	l.wait(8 * time.Second)
+	l.Println("widen", caches)
+}

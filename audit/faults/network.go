@@ -17,6 +17,8 @@ const (
 	reset trouble = "reset"
 	// delay lets one read's worth of bytes through every 100 ms.
 	delay trouble = "delay"
+	// narrow holds each connection to 400 KB a second. That slows a copy of the ballast, but the load compresses well.
+	narrow trouble = "narrow"
 )
 
 type route struct{ from, to string }
@@ -89,6 +91,9 @@ func (n *network) splice(caller net.Conn, back string) {
 			}
 			if n.has(r, delay) {
 				time.Sleep(100 * time.Millisecond)
+			}
+			if n.has(r, narrow) {
+				time.Sleep(time.Duration(count) * time.Second / 400_000)
 			}
 			if err != nil || n.has(there, reset) {
 				return

@@ -23,6 +23,7 @@ type Scenario struct {
 	CompactEvery           time.Duration
 	Length, LongestFault   time.Duration
 	WritesPerSecond        int
+	BallastMiB             int
 	From                   string // The earlier build that an upgrade starts from.
 	lanes                  [][]fault
 	upgrade                *upgrade
@@ -46,6 +47,7 @@ var Sets = map[string][]Scenario{
 		{Name: "processes", Members: 3, lanes: [][]fault{memberFaults, cacheFaults}},
 		{Name: "disks", Members: 3, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{diskFaults}},
 		{Name: "tight-network", Members: 5, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 300 * time.Millisecond, lanes: [][]fault{networkFaults, cacheFaults}},
+		{Name: "starting", Members: 3, BallastMiB: 24, lanes: [][]fault{{startSlowly}, {killMembers}}},
 	}),
 	"long": sized(3*time.Minute, 600, []Scenario{
 		{Name: "alone", Members: 1, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{{killAllMembers, stopMembers, pauseMembers}, cacheFaults}},
@@ -56,6 +58,8 @@ var Sets = map[string][]Scenario{
 		{Name: "disks-five", Members: 5, StoreFlags: smallLog, lanes: [][]fault{diskFaults, networkFaults}},
 		{Name: "replacements", Members: 3, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{{replaceMember, readdMember, killAllMembers, wipeDisks, oldDisks}, networkFaults}},
 		{Name: "tight-caches", Members: 3, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 100 * time.Millisecond, lanes: [][]fault{cacheFaults, {cutOffCaches}}},
+		{Name: "starting", Members: 3, BallastMiB: 48, lanes: [][]fault{{startSlowly}, memberFaults}},
+		{Name: "tight-starting", Members: 3, BallastMiB: 48, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 300 * time.Millisecond, lanes: [][]fault{{startSlowly, startSlowly, outlastHistory}, slices.Concat(memberFaults, diskFaults), networkFaults}},
 		{Name: "long-outages", Members: 3, CompactEvery: 20 * time.Second, LongestFault: 30 * time.Second, lanes: allFaults},
 		{Name: "everything", Members: 3, StoreFlags: smallLog, CompactEvery: 3 * time.Second, lanes: allFaults},
 		{Name: "tight-everything-five", Members: 5, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 300 * time.Millisecond, lanes: allFaults},
@@ -91,7 +95,7 @@ func (s Scenario) Run(binary, directory string, seed uint64) (*record.Record, er
 	logger.Println("the record begins, with", c.nodes(), "at", urls(c.nodes(), ""))
 	r, err := clients.Run(clients.Options{
 		Stores: urls(c.stores, etcdPort), CacheEtcd: urls(c.caches, etcdPort), CacheHTTP: urls(c.caches, httpPort),
-		Seed: seed, WritesPerSecond: s.WritesPerSecond, CompactEvery: s.CompactEvery,
+		Seed: seed, WritesPerSecond: s.WritesPerSecond, CompactEvery: s.CompactEvery, BallastMiB: s.BallastMiB, Earlier: s.From != "",
 	}, func() {
 		ctx, cancel := context.WithTimeout(ctx, s.Length)
 		defer cancel()

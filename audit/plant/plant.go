@@ -50,6 +50,23 @@ func inWatch(http bool, suits func(this, next Message) bool, change func(w *Watc
 	}
 }
 
+// afterSeveralEvents changes an HTTP watch at the last of a revision's several events, where a later event follows.
+func afterSeveralEvents(change func(w *Watch, at int)) func(*Record) bool {
+	return func(r *Record) bool {
+		for i := range r.Watches {
+			w := &r.Watches[i]
+			for at := 1; w.HTTP && at+1 < len(w.Messages); at++ {
+				before, this, next := w.Messages[at-1], w.Messages[at], w.Messages[at+1]
+				if twoEvents(before, this) && twoEvents(this, next) && before.Events[0].Mod == this.Events[0].Mod && this.Events[0].Mod < next.Events[0].Mod {
+					change(w, at)
+					return true
+				}
+			}
+		}
+		return false
+	}
+}
+
 func twoEvents(this, next Message) bool { return len(this.Events) > 0 && len(next.Events) > 0 }
 func swap(w *Watch, at int)             { w.Messages[at], w.Messages[at+1] = w.Messages[at+1], w.Messages[at] }
 func drop(w *Watch, at int)             { w.Messages = slices.Delete(w.Messages, at, at+1) }
@@ -99,7 +116,23 @@ var Faults = []Fault{
 			return twoEvents(this, next) && this.Events[0].Mod == next.Events[0].Mod
 		},
 		func(w *Watch, at int) { w.Messages, w.Clean = w.Messages[:at+1], true })},
-	{"a watch ends cleanly with no bookmark", check.Bookmarks, inWatch(true, twoEvents, func(w *Watch, at int) { w.Messages, w.Clean = w.Messages[:at+1], true })},
+	{"a watch ends cleanly with no bookmark", check.Bookmarks, inPut(func(r *Record, w *Write) {
+		r.Watches = append(r.Watches, Watch{
+			Exchange: Exchange{HTTP: true}, Filter: Filter{Span: Pods}, After: w.Revision - 1, Clean: true,
+			Messages: []Message{{At: w.Return, Events: []Event{{Type: "MODIFIED", Item: Item{Key: w.Then[0].From, Value: w.Then[0].Value, Mod: w.Revision}}}}},
+		})
+	})},
+	{"the same after several events, on a cache that was further", check.Bookmarks, func(r *Record) bool {
+		return first(r.Writes, func(w *Write) bool {
+			return w.Outcome == Acknowledged && w.Succeeded && len(w.Then) > 2 && w.Then[1].Verb == Put && Hot.Has(w.Then[0].From)
+		}, func(w *Write) {
+			r.Reads = append(r.Reads, Read{Exchange: Exchange{HTTP: true, Call: w.Call, Return: w.Call}, Freshness: Any, Revision: w.Revision + 1})
+			r.Watches = append(r.Watches, Watch{
+				Exchange: Exchange{HTTP: true}, Filter: Filter{Span: Pods}, After: w.Revision - 1, Clean: true,
+				Messages: []Message{{At: w.Return, Events: []Event{{Item: Item{Mod: w.Revision}}}}},
+			})
+		})
+	}},
 	{"a recent position is called too old", check.Resumes, inPut(func(r *Record, w *Write) {
 		r.Resumable, r.Watches = time.Minute, append(r.Watches, Watch{After: w.Revision - 1, TooOld: w.Return})
 	})},
@@ -107,6 +140,19 @@ var Faults = []Fault{
 		refused := Watch{Exchange: Exchange{HTTP: true}, Filter: Filter{Span: Pods}, After: w.Revision, TooOld: w.Return}
 		r.Resumable, r.Watches = time.Minute, append(r.Watches, refused)
 	})},
+	{"a bookmark names a revision of several events", check.Resumes, afterSeveralEvents(func(w *Watch, at int) {
+		w.Stock, w.Messages = false, append(w.Messages[:at+1], Message{Progress: w.Messages[at].Events[0].Mod})
+	})},
+	{"a watch is served from a revision of several events", check.Resumes, afterSeveralEvents(func(w *Watch, at int) {
+		w.After, w.Return, w.Stock, w.Messages = w.Messages[at].Events[0].Mod, 0, false, w.Messages[at+1:]
+	})},
+	{"an informer keeps an object that is gone", check.Snapshot, func(r *Record) bool {
+		return first(r.Reads, func(read *Read) bool { return read.Held && len(read.Items) > 0 && read.Items[0].Key > read.From },
+			func(read *Read) {
+				read.Items = slices.Insert(read.Items, 0, Item{Key: read.From, Value: 1, Mod: r.Base + 1})
+			})
+	}},
+	{"no cache answers before its copy is done", check.Conclusive, func(r *Record) bool { r.SlowFills, r.Fills = true, nil; return true }},
 	{"an acknowledged write is lost", check.Durable, inPut(func(r *Record, w *Write) {
 		lost := *w
 		lost.Then = []Op{{Verb: Put, Span: w.Then[0].Span, Value: 1 << 40}}

@@ -95,7 +95,7 @@ func (v Value) App() string { return []string{"", "a", "b", "7"}[v.mixed()%4] }
 // Node is the object's spec.nodeName.
 func (v Value) Node() string { return "n" + strconv.Itoa(int(v.mixed()>>8%3)) }
 
-// Object is the JSON stored under a key.
+// Object is what is stored under a key. It borrows fields of a real pod, so that typed clients can read it.
 type Object struct {
 	Kind       string `json:"kind"`
 	APIVersion string `json:"apiVersion"`
@@ -109,9 +109,9 @@ type Object struct {
 		Annotations map[string]string `json:"annotations,omitempty"`
 	} `json:"metadata"`
 	Spec struct {
-		Value    Value  `json:"value"`
+		Value    Value  `json:"activeDeadlineSeconds"`
 		NodeName string `json:"nodeName"`
-		Padding  string `json:"padding"`
+		Padding  string `json:"hostname"`
 	} `json:"spec"`
 }
 

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-const format = 2
+const format = 3
 
 // Record is one run, starting from an empty store at revision Base.
 type Record struct {
@@ -18,6 +18,11 @@ type Record struct {
 	Base   int64
 	// Resumable is the age below which no watch may be told "too old". It is zero if history is cut short on purpose.
 	Resumable time.Duration
+	// Earlier is set if some servers were of an earlier build, which knows neither protobuf nor resume points.
+	Earlier bool
+	// SlowFills is set if the store held so much that a starting cache had to answer before its copy was done.
+	SlowFills bool
+	Fills     []Fill
 	Writes    []Write
 	Reads     []Read
 	Watches   []Watch
@@ -116,6 +121,8 @@ type Read struct {
 	Items           []Item
 	More            bool
 	Count           int // Of all matching keys; -1 if the answer did not say.
+	// Held marks the contents of an informer, which may have only the first events of its revision.
+	Held bool
 }
 
 // Event is one change. Type is PUT or DELETE from etcd, and ADDED, MODIFIED or DELETED from HTTP.
@@ -137,11 +144,18 @@ type Watch struct {
 	Exchange
 	Filter
 	Witness  bool // It watches all keys on a member, and so tells the checker the store's history.
+	Stock    bool // It is all that client-go made of any number of connections, between two lists.
 	After    int64
 	Fresh    bool // The server chose After, and promised that it is the store's present.
 	Messages []Message
 	Clean    bool          // The server ended it on purpose.
 	TooOld   time.Duration // When it was told so, if it was.
+}
+
+// Fill is a time during which a cache said that it had not finished its copy.
+type Fill struct {
+	Server   string
+	From, To time.Duration
 }
 
 // Lease is the life of one lease.

@@ -1,0 +1,80 @@
+package check
+
+import (
+	"time"
+
+	. "tidemark/audit/record"
+)
+
+// advanceLimit is how long a cache waits for a later revision before it makes do with one of several events.
+const advanceLimit = time.Second
+
+// visit is one cache at one revision.
+type visit struct {
+	server   string
+	revision int64
+}
+
+// passedInTime finds the revisions that a cache is known to have left behind within advanceLimit, counted from the
+// sending of their write. It had no need to end a watch or answer a list at one of those.
+func passedInTime(r *Record, writes []Write) map[visit]bool {
+	sightings := map[string][]sighting{}
+	for _, read := range r.Reads {
+		if read.HTTP && !read.Held {
+			sightings[read.Server] = append(sightings[read.Server], sighting{read.Return, read.Revision})
+		}
+	}
+	passed := map[visit]bool{}
+	for server, all := range sightings {
+		shown := rising(r.Base, all)
+		for _, w := range writes {
+			if changed(&w) && shown.before(w.Call+advanceLimit) > w.Revision {
+				passed[visit{server, w.Revision}] = true
+			}
+		}
+	}
+	return passed
+}
+
+// splits tells whether an HTTP watch could have only part of a revision, and so must not start from it.
+func (c *checker) splits(w *Watch, revision int64) bool {
+	return w.HTTP && len(c.eventsAt(w, revision)) > 1
+}
+
+// checkListRevision demands that a watch can start from a list, if the cache had a later revision in time.
+func (c *checker) checkListRevision(r *Read) {
+	if !c.record.Earlier && r.Freshness != Exact && c.passed[visit{r.Server, r.Revision}] && c.splits(&Watch{Exchange: r.Exchange, Filter: r.Filter}, r.Revision) {
+		c.fail(Resumes, "%s list %+v of %+v is at revision %d, which has several events for it", r.Freshness, r.Exchange, r.Filter, r.Revision)
+	}
+}
+
+// checkResumePoints demands a bookmark before a clean end, that no watch is given or served from a revision
+// of several events, and that any other recent position is never too old.
+func (c *checker) checkResumePoints(w *Watch) {
+	reached := w.After
+	for _, message := range w.Messages {
+		// A cache that sends a client on repeats the client's own revision. A stock watch spans many connections.
+		repeats := message.Progress == reached && (w.Stock || reached == w.After)
+		if len(message.Events) > 0 {
+			reached = message.Events[len(message.Events)-1].Mod
+		} else if reached = message.Progress; !c.record.Earlier && !repeats && c.splits(w, reached) {
+			c.fail(Resumes, "watch %+v of %+v got a bookmark at revision %d, which has several events for it", w.Exchange, w.Filter, reached)
+		}
+	}
+	if count := len(w.Messages); w.Clean && count > 0 && len(w.Messages[count-1].Events) > 0 {
+		if !c.splits(w, reached) || c.passed[visit{w.Server, reached}] {
+			c.fail(Bookmarks, "watch %+v ended cleanly with no bookmark after revision %d", w.Exchange, reached)
+		}
+	}
+	if resumed := w.Return == 0 && !w.Stock; resumed && c.splits(w, w.After) {
+		if reached != w.After && !c.record.Earlier {
+			c.fail(Resumes, "watch %+v of %+v was served from revision %d, which has several events for it", w.Exchange, w.Filter, w.After)
+		}
+		if reached == w.After {
+			return
+		}
+	}
+	if seen, known := c.seen[reached+1]; w.TooOld > 0 && c.record.Resumable > 0 && (!known || w.TooOld-seen < c.record.Resumable) {
+		c.fail(Resumes, "watch %+v of %+v was too old at %v, for revision %d of %v", w.Exchange, w.Filter, w.TooOld, reached+1, seen)
+	}
+}

@@ -1,0 +1,161 @@
+package clients
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/go-logr/logr"
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/api/equality"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	corev1client "k8s.io/client-go/kubernetes/typed/core/v1"
+	"k8s.io/client-go/rest"
+	"k8s.io/client-go/tools/cache"
+	"k8s.io/klog/v2"
+
+	. "tidemark/audit/record"
+)
+
+// stockClients covers each encoding with each selection, once as an informer and once as its reflector alone.
+const stockClients = 12
+
+func init() { klog.SetLogger(logr.Discard()) }
+
+// stockClient runs client-go as it comes, which resumes from the last revision that it saw. Each step is one
+// life of the client, because client-go waits ever longer after each failure, and would soon do little else.
+func (r *run) stockClient(number int) func(context.Context, *rand.Rand) {
+	encoding := []string{runtime.ContentTypeJSON, runtime.ContentTypeProtobuf}[number%2]
+	filter := []Filter{{Span: Pods}, {Span: Pods, Node: "n1"}, {Span: Under("/registry/pods/ns2/")}}[number/2%3]
+	at := r.newPosition(fmt.Sprintf("stock client %d", number))
+	return func(ctx context.Context, rng *rand.Rand) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		time.AfterFunc(time.Duration(5+rng.IntN(10))*time.Second, func() {
+			if !r.settling.Load() {
+				cancel()
+			}
+		})
+		at.Store(0)
+		source, exchange := r.listWatch(rng, filter, encoding), Exchange{Server: at.name, HTTP: true, Call: r.now()}
+		if number < stockClients/2 {
+			r.sampleInformer(ctx, source, Read{Exchange: exchange, Filter: filter, Count: -1, Held: true}, at)
+			return
+		}
+		log := &reflectorLog{run: r, at: at, watch: Watch{Exchange: exchange, Filter: filter, Stock: true}}
+		cache.NewReflector(source, &corev1.Pod{}, log, 0).RunWithContext(ctx)
+		log.close()
+	}
+}
+
+// noStreamedLists makes client-go list and then watch, as it did by default before Kubernetes 1.35.
+type noStreamedLists bool
+
+func (n noStreamedLists) IsWatchListSemanticsUnSupported() bool { return bool(n) }
+
+func (r *run) listWatch(rng *rand.Rand, filter Filter, encoding string) cache.ListerWatcher {
+	client := corev1client.NewForConfigOrDie(&rest.Config{
+		Host: "http://caches", Transport: r.newBalancer(rng, encoding), ContentConfig: rest.ContentConfig{ContentType: encoding},
+	})
+	namespace, _ := filter.From.Place()
+	if filter.Span == Pods {
+		namespace = metav1.NamespaceAll
+	}
+	_, query := scope(filter)
+	source := cache.NewFilteredListWatchFromClient(client.RESTClient(), "pods", namespace, func(options *metav1.ListOptions) {
+		options.FieldSelector = query.Get("fieldSelector")
+	})
+	return cache.ToListWatcherWithWatchListSemantics(source, noStreamedLists(rng.IntN(2) == 0))
+}
+
+// sampleInformer records an informer's contents whenever they have moved on, up to 40 times a second.
+func (r *run) sampleInformer(ctx context.Context, source cache.ListerWatcher, read Read, at *position) {
+	informer := cache.NewSharedIndexInformer(source, &corev1.Pod{}, 0, nil)
+	go informer.RunWithContext(ctx)
+	checked := map[any]Item{}
+	for store := informer.GetStore(); ctx.Err() == nil; sleep(ctx, 25*time.Millisecond) {
+		version, pods := store.LastStoreSyncResourceVersion(), store.List()
+		if version != store.LastStoreSyncResourceVersion() || revisionOf(version) == at.Load() {
+			continue
+		}
+		read.Return, read.Revision, read.Items = r.now(), revisionOf(version), nil
+		items := map[any]Item{}
+		for _, pod := range pods {
+			if items[pod] = checked[pod]; items[pod].Value == 0 {
+				items[pod] = r.podItem(pod)
+			}
+			read.Items = append(read.Items, items[pod])
+		}
+		checked = items
+		r.keepHeld(read, at)
+	}
+}
+
+// keepHeld records contents that came in no order, and that must not be older than the client's last.
+func (r *run) keepHeld(read Read, at *position) {
+	slices.SortFunc(read.Items, func(a, b Item) int { return cmp.Compare(a.Key, b.Key) })
+	read.Freshness, read.Asked = AtLeast, at.Swap(read.Revision)
+	keep(r, &r.record.Reads, read)
+}
+
+func (r *run) podItem(object any) Item {
+	pod := *object.(*corev1.Pod)
+	key, known := KeyNamed("/registry/pods/" + pod.Namespace + "/" + pod.Name)
+	if !known {
+		r.breach("got a pod that nobody wrote: %s/%s", pod.Namespace, pod.Name)
+		return Item{Value: Garbled}
+	}
+	item := Item{Key: key, Value: ValueOf(&pod), Mod: revisionOf(pod.ResourceVersion)}
+	if pod.TypeMeta, pod.ResourceVersion = (metav1.TypeMeta{}), ""; !equality.Semantic.DeepEqual(&pod, item.Value.Object(key).Pod()) {
+		item.Value = Garbled
+	}
+	return item
+}
+
+// reflectorLog stands where an informer has its queue. It records every list, and all between two lists as one
+// watch, so that a change which is lost between two connections shows even if the key is overwritten at once.
+type reflectorLog struct {
+	*run
+	at    *position
+	watch Watch
+}
+
+func (l *reflectorLog) Add(pod any) error    { return l.event("ADDED", pod) }
+func (l *reflectorLog) Update(pod any) error { return l.event("MODIFIED", pod) }
+func (l *reflectorLog) Delete(pod any) error { return l.event("DELETED", pod) }
+func (l *reflectorLog) Resync() error        { return nil }
+
+func (l *reflectorLog) event(kind string, pod any) error {
+	item := l.podItem(pod)
+	l.watch.Messages = append(l.watch.Messages, Message{At: l.now(), Events: []Event{{Type: kind, Item: item}}})
+	l.at.Store(item.Mod)
+	return nil
+}
+
+func (l *reflectorLog) Bookmark(version string) error {
+	l.watch.Messages = append(l.watch.Messages, Message{At: l.now(), Progress: revisionOf(version)})
+	l.at.Store(revisionOf(version))
+	return nil
+}
+
+func (l *reflectorLog) Replace(pods []any, version string) error {
+	l.close()
+	l.count("stock clients' lists")
+	l.watch.After, l.watch.Return, l.watch.Messages = revisionOf(version), l.now(), nil
+	read := Read{Exchange: l.watch.Exchange, Filter: l.watch.Filter, Revision: l.watch.After, Count: -1}
+	for _, pod := range pods {
+		read.Items = append(read.Items, l.podItem(pod))
+	}
+	l.keepHeld(read, l.at)
+	return nil
+}
+
+func (l *reflectorLog) close() {
+	if l.watch.After > 0 {
+		keep(l.run, &l.record.Watches, l.watch)
+	}
+}
