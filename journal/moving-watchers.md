@@ -81,4 +81,6 @@ straight back to the cache that it left. With twelve caches the loss of one is n
 Evacuation, being cut off and evening out are now decided in one place, `cache/src/handoff/policy.rs`, from plain facts and no clock. The passing on
 of routine reconnects by a starting cache, described above, is gone: a starting cache now serves resumes at once.
 
-A cache cannot tell a restart of all caches from the loss of one. So after the former the whole fleet also goes through the rounds of evening out.
+After a restart of all caches, each saw a surge and began its rounds. On 50 machines 100,000 agents reconnected 239,000 times in the next 55 s. Now a cache whose first
+watcher is a resume starts with a round of three minutes for any surge in its first 15 s. The price is that caches which started unevenly stay so for up to that long.
+This was not measured again on many machines.

@@ -78,6 +78,10 @@ pub const EVACUATION_PERIOD: Duration = Duration::from_secs(3);
 pub const MIN_SEND_ON_PAUSE: Duration = Duration::from_millis(25);
 /// Right after a surge of resumes, every watcher reconnects within this time.
 pub const SHORTEST_REBALANCE_ROUND: Ticks = seconds(20);
+/// Clients that resume this soon after a cache's start are taken to be its own, coming back.
+pub const STARTUP: Ticks = seconds(15);
+/// The first round after such a return. The caches may have started unevenly, but none is missing.
+pub const ROUND_AFTER_STARTUP: Ticks = seconds(180);
 /// Watchers that all left at once would queue at the next cache, or overflow its port.
 pub const DEPARTURE_GAP: Duration = Duration::from_micros(250);
 /// However many watchers there are, all have been told to leave after this long.

@@ -61,9 +61,10 @@ impl HandOff {
         _ = lost.wait_for(|lost| *lost >= Some(arrived)).await;
     }
 
-    /// Call for each resume that is served.
+    /// Call for each resume that is served, before its watch is opened.
     pub fn note_resume(&self) {
-        self.policy.lock().note_resume();
+        let is_empty = || self.mirror.history().cursors() == 0;
+        self.policy.lock().note_resume(is_empty);
     }
 
     /// Call once in each tick.

@@ -10,7 +10,8 @@ use tidemark_mirror::ticks::{TICK, Ticks};
 use tokio::time::Instant;
 
 use crate::timing::{
-    DEPARTURE_GAP, EVACUATION_PERIOD, LONGEST_DRAIN, MIN_SEND_ON_PAUSE, SHORTEST_REBALANCE_ROUND,
+    DEPARTURE_GAP, EVACUATION_PERIOD, LONGEST_DRAIN, MIN_SEND_ON_PAUSE, ROUND_AFTER_STARTUP,
+    SHORTEST_REBALANCE_ROUND, STARTUP,
 };
 
 /// Fewer additional watchers than this are chance, and no burden.
@@ -65,8 +66,14 @@ pub struct Stay {
 /// One round of reconnects after that cache is back spreads the fleet evenly. Nobody knows when
 /// that is, so rounds come quickly at first and then ever more rarely. An outage is thus evened out
 /// within half as long as it lasted.
+///
+/// A surge that fills a cache which has just started shows nothing about the others. It starts only
+/// slow rounds, so that a fleet whose caches all restarted is not moved again while it recovers.
 #[derive(Default)]
 pub struct Policy {
+    age: Ticks,
+    /// Whether the cache had no watcher yet when the first client resumed. `None` before that.
+    began_with_resume: Option<bool>,
     watchers: usize,
     resumes_in_this_tick: usize,
     /// The watchers gained through resumes since the last surge, less those lost.
@@ -112,7 +119,9 @@ impl Policy {
         (DEPARTURE_GAP * self.watchers as u32).min(LONGEST_DRAIN)
     }
 
-    pub fn note_resume(&mut self) {
+    /// `is_empty` says whether the cache has no watcher. It is asked only once.
+    pub fn note_resume(&mut self, is_empty: impl FnOnce() -> bool) {
+        self.began_with_resume.get_or_insert_with(is_empty);
         self.resumes_in_this_tick += 1;
     }
 
@@ -122,8 +131,16 @@ impl Policy {
         self.gained = self.gained.saturating_add_signed(growth.min(resumes));
         self.watchers = watchers;
         self.since_surge = self.since_surge.map(|ticks| ticks + 1);
+        self.age += 1;
         if self.gained >= MIN_SURGE.max(watchers / 5) {
-            (self.gained, self.since_surge) = (0, Some(0));
+            let is_return = self.age <= STARTUP && self.began_with_resume == Some(true);
+            // A round lasts half as long as the surge is old.
+            let head_start = if is_return {
+                2 * ROUND_AFTER_STARTUP
+            } else {
+                0
+            };
+            (self.gained, self.since_surge) = (0, Some(head_start));
         }
     }
 
@@ -151,7 +168,8 @@ mod tests {
     }
 
     fn tick(policy: &mut Policy, resumes: usize, watchers: usize) {
-        (0..resumes).for_each(|_| policy.note_resume());
+        let is_empty = policy.watchers == 0;
+        (0..resumes).for_each(|_| policy.note_resume(|| is_empty));
         policy.tick(watchers);
     }
 
@@ -203,6 +221,17 @@ mod tests {
             tick(&mut policy, 100, 2950 + step % 2 * 100);
         }
         assert_eq!(policy.round(), None);
+    }
+
+    #[test]
+    fn a_fleet_that_returns_to_a_restarted_cache_is_not_moved_soon_but_a_later_surge_is() {
+        let mut policy = Policy::default();
+        (0..seconds(2)).for_each(|_| tick(&mut policy, 0, 0));
+        (1..=30).for_each(|step| tick(&mut policy, 100, step * 100));
+        assert_eq!(policy.round().unwrap().as_secs(), 180);
+        (0..STARTUP).for_each(|_| tick(&mut policy, 0, 3000));
+        tick(&mut policy, 1500, 4500);
+        assert_eq!(policy.round(), Some(Duration::from_secs(20)));
     }
 
     #[test]
