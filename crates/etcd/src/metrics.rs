@@ -19,6 +19,7 @@ pub struct Metrics {
     responses: Responses,
     pub watches: Gauge,
     pub watch_events: Counter,
+    pub shared_batches: Counter,
     pub watches_too_old: Counter,
     pub stalled_readers: Counter,
 }
@@ -86,6 +87,11 @@ impl Metrics {
                 "tidemark_etcd_watch_events",
                 "Events sent to gRPC watches",
                 &metrics.watch_events,
+            ),
+            (
+                "tidemark_etcd_shared_batches",
+                "Watch responses that were encoded for a group of alike watches",
+                &metrics.shared_batches,
             ),
             (
                 "tidemark_etcd_watches_too_old",

@@ -26,6 +26,7 @@ pub fn routes<B: Backend>(
 ) -> Router {
     let front = Arc::new(Front::new(backend, registry, shutdown));
     let frames = Arc::new(refill::SharedFrames::default());
+    let groups = Arc::new(watch::Groups::default());
     #[rustfmt::skip]
     let methods = [
         front.method(Other, "/etcdserverpb.KV/Range", kv::range),
@@ -34,7 +35,7 @@ pub fn routes<B: Backend>(
         front.method(Write, "/etcdserverpb.KV/DeleteRange", kv::delete_range),
         front.method(Write, "/etcdserverpb.KV/Txn", kv::txn),
         front.method(Write, "/etcdserverpb.KV/Compact", kv::compact),
-        front.method(Other, "/etcdserverpb.Watch/Watch", watch::watch),
+        front.method(Other, "/etcdserverpb.Watch/Watch", move |call| watch::watch(call, groups.clone())),
         front.method(Write, "/etcdserverpb.Lease/LeaseGrant", lease::grant),
         front.method(Write, "/etcdserverpb.Lease/LeaseRevoke", lease::revoke),
         front.method(Other, "/etcdserverpb.Lease/LeaseKeepAlive", lease::keep_alive),

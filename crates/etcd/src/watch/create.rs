@@ -8,6 +8,7 @@ use tidemark_proto::etcdserverpb::{WatchCreateRequest, WatchResponse};
 use tonic::Status;
 
 use super::relay::Relay;
+use super::sharing::Shape;
 use super::source::{Local, Source};
 use super::stream::{NO_WATCH, Watch, WatchStream};
 use crate::access;
@@ -17,6 +18,8 @@ use crate::backend::Backend;
 const MAX_WATCHES: usize = 100_000;
 /// What a watch is charged beyond its keys.
 const WATCH_BYTES: usize = 512;
+/// A group keeps its own copy of the keys, so watches with longer ones do not share.
+const MAX_SHARED_KEY_BYTES: usize = 256;
 /// A relay also holds a stream upstream, and perhaps a connection.
 const RELAY_BYTES: usize = 256 << 10;
 /// An empty store is at this revision, so no event has it or a lower one.
@@ -93,6 +96,7 @@ impl<B: Backend> WatchStream<B> {
             0 => head,
             start => FIRST_REVISION.max(Revision(start - 1)),
         };
+        let origin = self.call.front.view().origin();
         let (source, created) = match upstream {
             None if self.call.front.backend.sends_elsewhere(after).await => {
                 return Err(self.send_elsewhere());
@@ -131,6 +135,25 @@ impl<B: Backend> WatchStream<B> {
         } else {
             request.watch_id
         };
+        // Only if the origin is the same before and after is it the one that the cursor follows.
+        let group = match &source {
+            Source::Local(local)
+                if self.call.accepts_zstd
+                    && request.key.len() + request.range_end.len() <= MAX_SHARED_KEY_BYTES
+                    && origin == self.call.front.view().origin() =>
+            {
+                let shape = Shape {
+                    key: request.key[..].into(),
+                    range_end: request.range_end[..].into(),
+                    watch_id: id,
+                    wants_puts: local.wants_puts,
+                    wants_deletes: local.wants_deletes,
+                    wants_previous: local.wants_previous,
+                };
+                Some(self.groups.join(shape, origin))
+            }
+            _ => None,
+        };
         let waker = self.ready.waker(id);
         waker.wake_by_ref();
         let (fragment, periodic_progress) = (request.fragment, request.progress_notify);
@@ -140,6 +163,7 @@ impl<B: Backend> WatchStream<B> {
                 source,
                 identity,
                 waker,
+                group,
                 fragment,
                 periodic_progress,
                 quiet: true,

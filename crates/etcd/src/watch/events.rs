@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use prost::Message;
 use prost::encoding::int32;
 use tidemark_history::{Record, Revision};
@@ -27,6 +28,10 @@ const FRAGMENT_BYTES: usize = 2 << 20;
 /// means heavy writing or a backlog, and then the network is the bottleneck. Compressing needs the
 /// whole message in memory, so a huge one is left alone.
 const COMPRESSED_BYTES: Range<usize> = 32 << 10..1 << 20;
+
+/// A shared response of this size shows that writes come quickly. It is compressed, because that is
+/// done once for all its readers.
+pub const BUSY_BYTES: usize = 8 << 10;
 
 /// `WatchResponse.events`, and the fields of `Event`.
 const EVENTS: u32 = 11;
@@ -122,7 +127,7 @@ pub async fn send<N>(
         length += response.encoded_len();
         changes = later;
         if may_compress && COMPRESSED_BYTES.contains(&length) {
-            let frame = compress(&response, now, length);
+            let frame = block::compress(&encode(&response, now, length));
             grpc::put_compressed(&mut writer.buffer, &frame);
             drop(frame);
             writer.flush_if_full().await?;
@@ -140,11 +145,33 @@ pub async fn send<N>(
     Ok(())
 }
 
-fn compress<N>(response: &WatchResponse, changes: &[Change<N>], length: usize) -> Vec<u8> {
+/// The length of `response` with `changes` in it, if that is short enough to be held whole.
+pub fn whole_length<N>(response: &WatchResponse, changes: &[Change<N>]) -> Option<usize> {
+    changes
+        .iter()
+        .try_fold(response.encoded_len(), |length, change| {
+            Some(length + field_len(change.encoded_len())).filter(|&sum| sum < COMPRESSED_BYTES.end)
+        })
+}
+
+/// `response` with `changes` in it, framed for many clients that all accept zstd.
+pub fn frame_for_many<N>(response: &WatchResponse, changes: &[Change<N>], length: usize) -> Bytes {
+    let (message, mut framed) = (encode(response, changes, length), Vec::new());
+    if length >= BUSY_BYTES {
+        grpc::put_compressed(&mut framed, &block::compress(&message));
+    } else {
+        grpc::put_prefix(&mut framed, length).expect("it is short");
+        framed.extend_from_slice(&message);
+    }
+    framed.into()
+}
+
+fn encode<N>(response: &WatchResponse, changes: &[Change<N>], length: usize) -> Vec<u8> {
     let mut message = Vec::with_capacity(length);
     response.encode_raw(&mut message);
     changes
         .iter()
         .for_each(|change| change.encode(&mut message));
-    block::compress(&message)
+    assert_eq!(message.len(), length, "a response was measured wrongly");
+    message
 }

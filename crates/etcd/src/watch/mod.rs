@@ -10,14 +10,17 @@ mod notify;
 mod progress;
 mod ready;
 mod relay;
+mod sharing;
 mod source;
 mod stream;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tidemark_history::Indexes;
 use tidemark_kv::validate::MAX_KEY_BYTES;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{WatchRequest, WatchResponse};
@@ -29,6 +32,7 @@ use crate::call::Call;
 use crate::grpc::{self, Reply, RequestReader};
 use events::CHUNK_BYTES;
 use progress::Progress;
+pub use sharing::Groups;
 use stream::WatchStream;
 
 const MAX_REQUEST_BYTES: usize = 3 * MAX_KEY_BYTES;
@@ -37,7 +41,10 @@ const REQUESTS_PER_ROUND: usize = 256;
 /// This is far shorter than a cache's window, so a quiet watcher always holds a revision that it
 /// can resume from.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
-pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
+pub async fn watch<B: Backend>(
+    mut call: Call<B>,
+    groups: Arc<Groups<<B::Indexes as Indexes>::Note>>,
+) -> Reply {
     let arrived = Instant::now();
     call.front.backend.ready_to_watch().await?;
     let requests = call.requests();
@@ -53,6 +60,7 @@ pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
         next_id: 0,
         ready: Default::default(),
         progress: Progress::default(),
+        groups,
         relay_channel: None,
     };
     tokio::spawn(async move {

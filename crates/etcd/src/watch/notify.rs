@@ -80,7 +80,7 @@ impl<B: Backend> WatchStream<B> {
     /// Sends a watch's events up to `revision`, and no later ones.
     async fn catch_up(&mut self, id: i64, revision: Revision) -> Result<(), Status> {
         loop {
-            self.deliver(id, revision).await?;
+            self.deliver(id, Some(revision)).await?;
             match self.watches.get_mut(&id).map(|watch| &mut watch.source) {
                 Some(source) if source.position() >= revision => return Ok(()),
                 Some(Source::Relay(relay)) if relay.is_waiting() => {

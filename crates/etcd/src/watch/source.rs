@@ -63,6 +63,16 @@ impl<I: Indexes> Source<I> {
         }
     }
 
+    /// Moves past the events up to `through`, which another watch has read for this one.
+    pub fn skip_through(&mut self, through: Revision) -> Result<(), Ending> {
+        let Self::Local(local) = self else {
+            unreachable!("a relay shares with nobody");
+        };
+        let read = local.cursor.read_through(through, |_| Flow::More);
+        read.map(drop)
+            .map_err(|too_old| Ending::TooOld(too_old.floor + 1))
+    }
+
     /// Call after a read, to have the watch woken when it has more. If the read had to wait for
     /// something, that already holds the waker.
     pub fn wake_when_ready(&self, waker: &Waker) {

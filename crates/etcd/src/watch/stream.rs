@@ -8,15 +8,17 @@ use futures::FutureExt;
 use tidemark_history::{HistoryId, Indexes, Revision};
 use tidemark_kv::Error;
 use tidemark_proto::etcdserverpb::WatchResponse;
+use tokio::sync::SetOnce;
 use tokio::task::unconstrained;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 use tonic::Status;
 use tonic::transport::Channel;
 
 use super::ending::Ending;
-use super::events::{self, Change};
+use super::events::{self, BUSY_BYTES, CHUNK_BYTES};
 use super::progress::Progress;
 use super::ready::ReadyQueue;
+use super::sharing::{Batch, Group, Groups, Next};
 use super::source::{SEARCH_STEP, Source};
 use crate::backend::Backend;
 use crate::budget::Claim;
@@ -36,6 +38,7 @@ pub struct WatchStream<B: Backend> {
     pub next_id: i64,
     pub ready: Arc<ReadyQueue>,
     pub progress: Progress,
+    pub groups: Arc<Groups<<B::Indexes as Indexes>::Note>>,
     /// Carries this stream's watches on keys that a cache does not hold.
     pub relay_channel: Option<Channel>,
 }
@@ -46,6 +49,8 @@ pub struct Watch<I: Indexes> {
     pub identity: HistoryId,
     /// Puts the watch in the ready queue.
     pub waker: Waker,
+    /// The watches that send the same bytes, if its client accepts them compressed.
+    pub group: Option<Arc<Group>>,
     pub fragment: bool,
     pub periodic_progress: bool,
     /// No event has been sent since the last periodic tick.
@@ -57,14 +62,20 @@ pub struct Watch<I: Indexes> {
 }
 
 impl<I: Indexes> Watch<I> {
+    /// Its group, if it has others in it and the watch can take part now.
+    fn sharing_group(&self) -> Option<&Arc<Group>> {
+        self.group
+            .as_ref()
+            .filter(|group| group.has_company() && !self.source.is_reaching_back())
+    }
+
     /// Checks the order of events that are about to be sent. Sending them out of order would make
     /// a client that resumes skip or repeat some.
-    fn announce_events(&mut self, changes: &[Change<I::Note>], limit: Revision) {
-        let (first, last) = (changes[0].revision(), changes[changes.len() - 1].revision());
+    fn announce_events(&mut self, first: Revision, last: Revision) {
         let (announced, position) = (self.announced, self.source.position());
         assert!(
-            announced < first && first <= last && last <= position.min(limit),
-            "events {first}..={last} follow {announced}, at position {position} and limit {limit}"
+            announced < first && first <= last && last <= position,
+            "events {first}..={last} follow {announced}, at position {position}"
         );
         (self.announced, self.quiet) = (last, false);
     }
@@ -98,42 +109,107 @@ impl<B: Backend> WatchStream<B> {
         {
             return Ok(());
         }
-        self.deliver(id, NO_LIMIT).await?;
-        if let Some(watch) = self.watches.get(&id) {
-            watch.source.wake_when_ready(&watch.waker);
+        let rest = self.deliver(id, None).await?;
+        match (self.watches.get(&id), rest) {
+            (Some(watch), Some(until)) => {
+                let waker = watch.waker.clone();
+                tokio::spawn(sleep_until(until).map(|()| waker.wake()));
+            }
+            (Some(watch), None) => watch.source.wake_when_ready(&watch.waker),
+            (None, _) => {}
         }
         Ok(())
     }
 
-    /// Sends one batch of a watch's events up to `limit`, or the response that ends the watch.
-    pub async fn deliver(&mut self, id: i64, limit: Revision) -> Result<(), Status> {
-        let Some(watch) = self.watches.get_mut(&id) else {
-            return Ok(());
+    /// Sends one batch of a watch's events, none beyond `limit`, or the response that ends the watch.
+    /// If the watch should rest instead, which it does only without a limit, it returns until when.
+    pub async fn deliver(
+        &mut self,
+        id: i64,
+        limit: Option<Revision>,
+    ) -> Result<Option<Instant>, Status> {
+        let Some(watch) = self.watches.get(&id) else {
+            return Ok(None);
         };
-        let front = &self.call.front;
-        let before = watch.source.position();
-        let changes = match watch.source.read(limit, &watch.waker) {
-            Ok(changes) => changes,
-            Err(Ending::TooOld(oldest)) => return self.cancel_as_too_old(id, oldest).await,
+        let sent = match watch.sharing_group() {
+            None => self.read_and_send(id, limit.unwrap_or(NO_LIMIT)).await,
+            Some(group) => match group.next(watch.source.position(), limit) {
+                Next::Send(batch) => self.send_shared(id, &batch).await,
+                Next::ReadThrough(end) => self.read_and_send(id, end).await,
+                Next::RestUntil(until) => return Ok(Some(until)),
+            },
+        };
+        match sent {
+            Ok(()) => {}
+            Err(Ending::TooOld(oldest)) => self.cancel_as_too_old(id, oldest).await?,
             Err(Ending::Stream(status)) => return Err(status),
-        };
-        if watch.source.position() >= before + SEARCH_STEP {
-            tokio::task::yield_now().await;
         }
         tokio::task::consume_budget().await;
-        if changes.is_empty() {
-            return Ok(());
+        Ok(None)
+    }
+
+    async fn read_and_send(&mut self, id: i64, limit: Revision) -> Result<(), Ending> {
+        let watch = self.watches.get_mut(&id).expect("the caller found it");
+        let before = watch.source.position();
+        let changes = watch.source.read(limit, &watch.waker)?;
+        let through = watch.source.position();
+        if through >= before + SEARCH_STEP {
+            tokio::task::yield_now().await;
         }
-        watch.announce_events(&changes, limit);
-        front.metrics.watch_events.inc_by(changes.len() as u64);
-        let header = front.header(watch.identity, watch.source.position());
+        let (Some(first), Some(last)) = (changes.first(), changes.last()) else {
+            return Ok(());
+        };
+        let (first, last, front) = (first.revision(), last.revision(), &self.call.front);
+        assert!(
+            last <= limit,
+            "an event at {last} was read with the limit {limit}"
+        );
         let response = WatchResponse {
-            header,
+            header: front.header(watch.identity, through),
             watch_id: id,
             ..WatchResponse::default()
         };
+        if let Some(group) = watch.sharing_group()
+            && let Some(length) = events::whole_length(&response, &changes)
+        {
+            let batch = Batch {
+                first,
+                last,
+                through,
+                events: changes.len(),
+                message: SetOnce::new(),
+            };
+            let batch = group.offer(before, batch, || {
+                // A batch that is not full took every event that there was.
+                if (BUSY_BYTES..CHUNK_BYTES).contains(&length) {
+                    group.rest();
+                }
+                front.metrics.shared_batches.inc();
+                events::frame_for_many(&response, &changes, length)
+            });
+            drop(changes);
+            return self.send_shared(id, &batch).await;
+        }
+        watch.announce_events(first, last);
+        front.metrics.watch_events.inc_by(changes.len() as u64);
         let (fragment, may_compress) = (watch.fragment, self.call.accepts_zstd);
-        events::send(&mut self.writer, response, &changes, fragment, may_compress).await
+        let sending = events::send(&mut self.writer, response, &changes, fragment, may_compress);
+        sending.await.map_err(Ending::Stream)
+    }
+
+    async fn send_shared(&mut self, id: i64, batch: &Batch) -> Result<(), Ending> {
+        let watch = self.watches.get_mut(&id).expect("the caller found it");
+        if watch.source.position() < batch.through {
+            watch.source.skip_through(batch.through)?;
+        }
+        watch.announce_events(batch.first, batch.last);
+        self.call
+            .front
+            .metrics
+            .watch_events
+            .inc_by(batch.events as u64);
+        let message = batch.message.wait().await.clone();
+        self.writer.send(message).await.map_err(Ending::Stream)
     }
 
     /// `oldest` is the first revision that a watch could still start from.

@@ -11,6 +11,7 @@ mod probes;
 mod progress;
 mod reads;
 mod restarts;
+mod shared_watches;
 mod watches;
 
 use bytes::Bytes;
