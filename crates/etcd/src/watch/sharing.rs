@@ -16,8 +16,8 @@ use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
 /// Batches are kept for watches that lag, up to this age and this much memory for all groups.
-const MAX_AGE: Duration = Duration::from_secs(5);
-const MAX_BYTES: usize = 64 << 20;
+const MAX_AGE: Duration = Duration::from_secs(10);
+const MAX_BYTES: usize = 256 << 20;
 /// What a batch costs besides its message.
 const BYTES_PER_BATCH: usize = 256;
 /// A large and busy group waits this long between batches. Each batch costs every watch a write to
