@@ -54,8 +54,8 @@ pub enum Reason {
 /// The facts about one watch that the decisions rest on.
 #[derive(Clone, Copy)]
 pub struct Stay {
-    /// When it was asked for.
-    pub arrived: Instant,
+    /// When it got the view that it started from.
+    pub began: Instant,
     /// How much of a round of rebalancing it stays for, from a half to one. `None` if it takes no
     /// bookmarks, since such a client may not expect to resume.
     pub share_of_round: Option<f32>,
@@ -105,8 +105,8 @@ impl Condition {
 impl Policy {
     pub fn reason_to_leave(&self, condition: &Condition, stay: &Stay) -> Option<Reason> {
         let has_had_its_turn = (self.round().zip(stay.share_of_round))
-            .is_some_and(|(round, share)| condition.now - stay.arrived >= round.mul_f32(share));
-        if condition.window_lost >= Some(stay.arrived) {
+            .is_some_and(|(round, share)| condition.now - stay.began >= round.mul_f32(share));
+        if condition.window_lost >= Some(stay.began) {
             Some(Reason::Evacuation)
         } else if condition.is_cut_off {
             Some(Reason::CutOff)
@@ -201,10 +201,10 @@ mod tests {
     fn an_evacuation_moves_only_the_watches_from_before_it() {
         let mut condition = healthy();
         let lost = *condition.window_lost.insert(condition.now);
-        let reason = |arrived| {
+        let reason = |began| {
             let share_of_round = None;
             let stay = Stay {
-                arrived,
+                began,
                 share_of_round,
             };
             Policy::default().reason_to_leave(&condition, &stay)
@@ -242,11 +242,11 @@ mod tests {
         assert_eq!(policy.round(), Some(Duration::from_secs(20)));
 
         let mut condition = healthy();
-        let arrived = condition.now;
+        let began = condition.now;
         condition.now += Duration::from_secs(15);
         let reasons = [Some(0.5), Some(1.0), None].map(|share_of_round| {
             let stay = Stay {
-                arrived,
+                began,
                 share_of_round,
             };
             policy.reason_to_leave(&condition, &stay)

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::TryFutureExt;
+use parking_lot::Mutex;
 use tidemark_history::{KeyRange, Revision};
 use tidemark_kube::{Decoded, Freshness, Read, Status, Verb};
 use tidemark_mirror::selection::unreadable;
@@ -22,7 +23,8 @@ pub struct Call {
     pub api: Arc<HttpApi>,
     pub read: Read,
     pub transfer: Arc<Transfer>,
-    pub arrived: Instant,
+    /// When it last got a view of the present window. Only a later loss of the window concerns it.
+    pub viewed: Mutex<Instant>,
     pub may_gzip: bool,
     pub rights: Rights,
 }
@@ -82,8 +84,11 @@ impl Call {
         self.decodable(self.hold(self.api.mirror.any_view(need)).await?)
     }
 
-    /// The catalog may have been replaced since the request was parsed.
+    /// Every view goes through here. The catalog may have been replaced since the request was parsed.
     pub fn decodable(&self, view: Arc<View>) -> Result<Arc<View>, Status> {
+        if self.api.mirror.has_window() {
+            *self.viewed.lock() = Instant::now();
+        }
         match view.indexes.decodes(self.read.collection()) {
             true => Ok(view),
             false => Err(self.retry_later("the collection's definition has just changed")),

@@ -112,7 +112,7 @@ impl HttpApi {
                     read,
                     rights,
                     transfer: Transfer::new(client, peer.connection.clone()),
-                    arrived: Instant::now(),
+                    viewed: Instant::now().into(),
                     may_gzip: self.may_gzip(peer, request),
                 };
                 dispatch(call, request).await

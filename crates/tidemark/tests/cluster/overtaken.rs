@@ -109,3 +109,25 @@ async fn its_window_can_be_extended_in_a_history_that_replaced_another() {
     let compacted = overtake(&cluster).await;
     assert_eq!(name_of(&insist(cache, compacted).await["object"]), "d");
 }
+
+#[tokio::test]
+async fn a_watch_that_waited_through_it_and_began_in_the_new_window_stays() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let http = cache.http();
+    cluster.isolate(cache, Link::Cut);
+    let (mut watch, _) = tokio::join!(http.stream(PODS), async {
+        until("the request to wait", async || {
+            cache.metric("tidemark_cache_waiting_reads").await > 0.0
+        })
+        .await;
+        overtake(&cluster).await
+    });
+    watch.initial_state().await;
+    // A watch asks whether it should leave each time that a bookmark is due.
+    for _ in 0..2 {
+        assert_eq!(watch.next().await["type"], "BOOKMARK");
+    }
+    store.put_pod("later", "n1").await;
+    assert_eq!(name_of(&watch.next_change().await["object"]), "later");
+}

@@ -26,7 +26,7 @@ pub fn stream(
     let (api, transfer) = (call.api.clone(), call.transfer.clone());
     let plan = plan(call, takes_bookmarks);
     let stay = Stay {
-        arrived: call.arrived,
+        began: *call.viewed.lock(),
         share_of_round: takes_bookmarks.then(|| 0.5 + api.random_share() as f32 / 2.0),
     };
     async_stream::stream! {
