@@ -39,6 +39,14 @@ because a restarted kube-apiserver has no history. 1.37 needed two changes to [t
 with `APIServerIdentity` off unless `UnknownVersionInteroperabilityProxy` is off too, and it never becomes ready without the
 admission registration API.
 
+## 5,000 nodes need a quiet machine
+
+With local rules, over etcd, the nodes' p99 was 2.8, 7.6, 76 and 6.6 s in four runs, and 95 s in one run directly on
+kube-apiserver. None of them counts, because the writes' p99 was over 4 s in each. The guess was that Go's collector stalls
+50,000 informers and the writer together, so the fourth run paused it during the restart. That did not cure it, and was not kept.
+That run's profile shows that the clients' process used 25 s of CPU during the restart and got 2.5 cores. A fifth of that was
+dialing. The writer shares that process, so its latency cannot tell a starved client from a slow etcd.
+
 ## Mistakes in the benchmark
 
 - client-go spaces a process's error reports 1 ms apart. With thousands of informers in one process, that would have coupled
