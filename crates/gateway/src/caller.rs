@@ -47,7 +47,7 @@ impl Credential {
         let certified = match certificate {
             Certificate::Absent => Ok(None),
             Certificate::Untrusted(_) => Err(Refusal::Unauthorized),
-            Certificate::Trusted(der) => User::from_certificate(der).map(Some),
+            Certificate::Trusted(chain) => User::from_certificate(&chain[0]).map(Some),
         };
         match (certified, bearer_token(headers)) {
             (Ok(Some(user)), _) => Ok(Self::Certified(user.into())),

@@ -31,8 +31,8 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
 pub enum Certificate {
     /// It showed none, or the port has no TLS.
     Absent,
-    /// One of our authorities vouches for this certificate, which is in DER.
-    Trusted(Arc<[u8]>),
+    /// One of our authorities vouches for this chain. It starts with the client's own certificate.
+    Trusted(Arc<[CertificateDer<'static>]>),
     /// It showed one that is not trusted, for this reason. Only an open port lets that through.
     Untrusted(Arc<str>),
 }
@@ -100,7 +100,7 @@ pub(crate) async fn accept(
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
     let certificate = judge(chain, is_open.then_some(&serving.verifier));
     let caller = match &certificate {
-        Certificate::Trusted(der) => Caller::from_certificate(der)?,
+        Certificate::Trusted(chain) => Caller::from_certificate(&chain[0])?,
         Certificate::Absent | Certificate::Untrusted(_) => Caller::unauthenticated(),
     };
     let is_trusted = matches!(certificate, Certificate::Trusted(_));
@@ -116,13 +116,13 @@ pub(crate) async fn accept(
 }
 
 /// `unchecked_by` is the verifier that has yet to see the chain, if the handshake did not check it.
-fn judge(chain: &[CertificateDer], unchecked_by: Option<&Verifier>) -> Certificate {
+fn judge(chain: &[CertificateDer<'static>], unchecked_by: Option<&Verifier>) -> Certificate {
     let [leaf, intermediates @ ..] = chain else {
         return Certificate::Absent;
     };
     match unchecked_by.map(|verifier| verifier.check(leaf, intermediates, UnixTime::now())) {
         Some(Err(error)) => Certificate::Untrusted(explain(&error).into()),
-        Some(Ok(())) | None => Certificate::Trusted(leaf[..].into()),
+        Some(Ok(())) | None => Certificate::Trusted(chain.into()),
     }
 }
 

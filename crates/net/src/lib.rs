@@ -42,5 +42,6 @@ pub use security::{Security, SecurityArgs};
 pub use server::{Service, serve, serve_stream};
 pub use socket::Io;
 pub use upgrade::Upgrade;
+pub use verifier::Authorities;
 
 type BoxError = Box<dyn std::error::Error + Send + Sync>;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use rustls::client::danger::HandshakeSignatureValid;
 use rustls::crypto::{self, CryptoProvider, WebPkiSupportedAlgorithms};
+use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -113,6 +114,30 @@ impl Verifier {
         };
         let mut authorities = self.authorities.iter().flat_map(parse);
         require(authorities.any(has_signed), CertificateError::UnknownIssuer)
+    }
+}
+
+/// Authorities by which to judge a client again, after its handshake.
+pub struct Authorities(Option<Verifier>);
+
+impl Authorities {
+    /// The usable certificates in `pem`. If there are none, they vouch for nobody.
+    pub fn from_pem(pem: &[u8]) -> Self {
+        let mut roots = RootCertStore::empty();
+        let usable = CertificateDer::pem_slice_iter(pem)
+            .flatten()
+            .filter(|authority| roots.add(authority.clone()).is_ok())
+            .collect();
+        let provider = Arc::new(crypto::aws_lc_rs::default_provider());
+        Self(Verifier::new(roots.into(), usable, provider).ok())
+    }
+
+    /// Whether a port with these authorities would trust a client that showed `chain` now.
+    pub fn vouch_for(&self, chain: &[CertificateDer]) -> bool {
+        let (Some(verifier), [leaf, intermediates @ ..]) = (&self.0, chain) else {
+            return false;
+        };
+        verifier.check(leaf, intermediates, UnixTime::now()).is_ok()
     }
 }
 

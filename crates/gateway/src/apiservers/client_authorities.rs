@@ -1,18 +1,19 @@
 //! Keeps the cache from believing a client certificate that kube-apiserver would not.
 //!
-//! `--ca` may hold further authorities, such as etcd's. The port trusts them all, and the front
-//! proxy's headers would make kube-apiserver believe whomever the port did.
+//! The front proxy's headers make kube-apiserver believe whomever the cache does. The port's own
+//! check is not enough for that: `--ca` may hold further authorities, such as etcd's, and a
+//! connection can outlast the authority that vouched for it.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
 use serde_json::Value;
-use tidemark_net::Certificate;
+use tidemark_net::{Authorities, Certificate};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use x509_parser::prelude::{FromDer, X509Certificate};
 
 use super::front_proxy::SETTINGS;
 use super::kubeconfig::read;
@@ -33,10 +34,27 @@ pub struct ClientAuthorities {
 enum Trust {
     /// For this reason.
     Unknown(String),
-    /// kube-apiserver trusts every authority that the port does.
-    AsThePort,
-    /// It trusts only these.
-    Only(Vec<CertificateDer<'static>>),
+    Known(Judges),
+}
+
+/// The authorities as of one reading.
+struct Judges {
+    /// A chain must satisfy each: those of `--ca`, and kube-apiserver's if they differ. The list
+    /// that kube-apiserver publishes keeps a removed authority until it expires, so it cannot do alone.
+    bundles: Vec<Authorities>,
+    /// By the client's own certificate, so that a request costs no signature check.
+    verdicts: Mutex<HashMap<CertificateDer<'static>, bool>>,
+}
+
+impl Judges {
+    fn accept(&self, chain: &[CertificateDer<'static>]) -> bool {
+        if let Some(&verdict) = self.verdicts.lock().get(&chain[0]) {
+            return verdict;
+        }
+        let verdict = self.bundles.iter().all(|bundle| bundle.vouch_for(chain));
+        self.verdicts.lock().insert(chain[0].clone(), verdict);
+        verdict
+    }
 }
 
 impl ClientAuthorities {
@@ -47,7 +65,7 @@ impl ClientAuthorities {
 
     /// What kube-apiserver would make of a certificate that the port has checked.
     pub async fn judge(&self, certificate: &Certificate) -> Result<Certificate, Refusal> {
-        let Certificate::Trusted(der) = certificate else {
+        let Certificate::Trusted(chain) = certificate else {
             return Ok(certificate.clone());
         };
         let is_known = |trust: &Trust| !matches!(trust, Trust::Unknown(_));
@@ -58,16 +76,10 @@ impl ClientAuthorities {
             Trust::Unknown(why) => Err(Refusal::RetryLater(format!(
                 "cannot read kube-apiserver's client authorities: {why}"
             ))),
-            Trust::Only(authorities)
-                if !authorities
-                    .iter()
-                    .any(|authority| has_signed(authority, der)) =>
-            {
-                Ok(Certificate::Untrusted(
-                    "kube-apiserver does not trust its authority".into(),
-                ))
-            }
-            Trust::AsThePort | Trust::Only(_) => Ok(certificate.clone()),
+            Trust::Known(judges) if judges.accept(chain) => Ok(certificate.clone()),
+            Trust::Known(_) => Ok(Certificate::Untrusted(
+                "kube-apiserver does not trust its authority".into(),
+            )),
         }
     }
 
@@ -99,33 +111,14 @@ impl ClientAuthorities {
     }
 
     async fn read(&self, servers: &ApiServers) -> anyhow::Result<Trust> {
-        let parse = |pem: &[u8]| Vec::from_iter(CertificateDer::pem_slice_iter(pem).flatten());
         let settings: Value = servers.ask(Query::get(SETTINGS, JSON)).await?.json()?;
-        let theirs = parse(
-            settings["data"]["client-ca-file"]
-                .as_str()
-                .unwrap_or_default()
-                .as_bytes(),
-        );
-        let ours = parse(&read(&self.file)?);
-        Ok(
-            match !ours.is_empty() && ours.iter().all(|authority| theirs.contains(authority)) {
-                true => Trust::AsThePort,
-                false => Trust::Only(theirs),
-            },
-        )
+        let theirs = settings["data"]["client-ca-file"].as_str();
+        let ours = read(&self.file)?;
+        let mut bundles = vec![&ours[..], theirs.unwrap_or_default().as_bytes()];
+        bundles.dedup();
+        Ok(Trust::Known(Judges {
+            bundles: bundles.into_iter().map(Authorities::from_pem).collect(),
+            verdicts: Mutex::default(),
+        }))
     }
-}
-
-fn has_signed(authority: &[u8], certificate: &[u8]) -> bool {
-    let (Ok((_, authority)), Ok((_, certificate))) = (
-        X509Certificate::from_der(authority),
-        X509Certificate::from_der(certificate),
-    ) else {
-        return false;
-    };
-    certificate.issuer() == authority.subject()
-        && certificate
-            .verify_signature(Some(authority.public_key()))
-            .is_ok()
 }

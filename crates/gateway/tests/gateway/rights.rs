@@ -122,3 +122,38 @@ async fn an_authority_that_only_the_port_trusts_vouches_for_nobody() {
     assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
     assert_eq!(source(&get(&gateway, &stranger, PODS, &[]).await), "401");
 }
+
+/// kube-apiserver checks a certificate at every request. The authorities that it publishes only
+/// grow, so the removal shows in `--ca` alone.
+#[tokio::test]
+async fn a_removed_authority_stops_vouching_for_connections_that_are_still_open() {
+    let (world, retired) = (World::new(1), World::new(1));
+    let (ann, old) = (world.certified("ann"), retired.certified("old"));
+    let bundle = [&world, &retired].map(|world| world.script.lock().authorities.clone());
+    let file = world.directory.path().join("bundle.crt");
+    std::fs::write(&file, bundle.concat()).unwrap();
+    world.script.lock().authorities = bundle.concat();
+    let gateway = world.start_trusting(&file);
+    assert_eq!(source(&get(&gateway, &old, PODS, &[]).await), "memory");
+
+    std::fs::write(&file, &bundle[0]).unwrap();
+    let refused = async {
+        while source(&get(&gateway, &old, "/other", &[]).await) != "401" {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let outcome = tokio::time::timeout(Duration::from_secs(30), refused).await;
+    outcome.expect("it is still passed on as its user");
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+}
+
+#[tokio::test]
+async fn an_authority_that_was_just_added_to_the_port_vouches_for_nobody() {
+    let (world, etcd) = (World::new(1), World::new(1));
+    let gateway = world.ready_gateway().await;
+    let (ann, stranger) = (world.certified("ann"), etcd.certified("ann"));
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    let bundle = [&world, &etcd].map(|world| world.script.lock().authorities.clone());
+    std::fs::write(world.directory.path().join("ca.crt"), bundle.concat()).unwrap();
+    assert_eq!(source(&get(&gateway, &stranger, PODS, &[]).await), "401");
+}

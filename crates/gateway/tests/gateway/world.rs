@@ -1,5 +1,6 @@
 //! Sets up a gateway with its certificates, its cache and its kube-apiservers.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -70,11 +71,15 @@ users: [{name: u, user: {client-certificate: tidemark.crt, client-key: tidemark.
     }
 
     pub fn start(&self) -> Arc<Gateway> {
-        let authorities = self.directory.path().join("ca.crt");
+        self.start_trusting(&self.directory.path().join("ca.crt"))
+    }
+
+    /// `authorities` is the file of `--ca`.
+    pub fn start_trusting(&self, authorities: &Path) -> Arc<Gateway> {
         Gateway::start(
             &self.options,
             &Security::default(),
-            &authorities,
+            authorities,
             self.memory.clone(),
         )
         .unwrap()
@@ -90,7 +95,7 @@ users: [{name: u, user: {client-certificate: tidemark.crt, client-key: tidemark.
         let files = self.authority.issue(&Subject::client(name, &[])).unwrap();
         let der = CertificateDer::from_pem_file(files.cert.unwrap()).unwrap();
         Peer {
-            certificate: Certificate::Trusted(der.to_vec().into()),
+            certificate: Certificate::Trusted([der].into()),
             ..uncertified()
         }
     }
