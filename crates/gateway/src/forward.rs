@@ -52,8 +52,8 @@ pub struct Errand<'a> {
     pub peer: &'a Peer,
     pub caller: &'a Credential,
     pub request: &'a Parts,
-    /// Whether it is a watch whose token kube-apiserver has accepted a moment ago.
-    pub is_known_watch: bool,
+    /// Whether kube-apiserver has accepted the caller's token a moment ago.
+    pub is_known: bool,
 }
 
 struct Failed {
@@ -126,7 +126,7 @@ impl Errand<'_> {
     fn shared_lane(&self) -> Option<Lane> {
         match self.caller {
             Credential::Certified(_) => Some(Lane::FrontProxy),
-            Credential::Bearer(_) if self.is_known_watch => Some(Lane::Bare),
+            Credential::Bearer(_) if self.is_known => Some(Lane::Bare),
             Credential::Bearer(_) | Credential::Anonymous => None,
         }
     }
@@ -139,7 +139,11 @@ impl Errand<'_> {
             };
             let unshared = match shared.is_none() || self.is_upgrade() {
                 true => {
-                    let turn = server.unshared_turns.acquire().await?;
+                    // Only strangers take turns, so that they can hold up nobody else.
+                    let turn = match shared {
+                        None => Some(server.stranger_turns.acquire().await?),
+                        Some(_) => None,
+                    };
                     Some((server.unshared_connection(shared.as_deref()).await?, turn))
                 }
                 false => None,

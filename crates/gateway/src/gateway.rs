@@ -218,14 +218,15 @@ impl Gateway {
             Outcome::Answered(response) => return Ok(response),
             Outcome::PassOn { why, until } => (why, until),
         };
-        // A fleet's watches are worth a review, which lets them share connections.
-        let is_known_watch =
-            verb == Verb::Watch && matches!(self.rights.authenticate(&caller).await, Ok(Some(_)));
+        // A review lets a token share connections. That is worth it for a fleet's watches, and
+        // whenever the request would otherwise wait behind strangers.
+        let is_known = (verb == Verb::Watch || self.servers.is_crowded())
+            && matches!(self.rights.authenticate(&caller).await, Ok(Some(_)));
         let errand = Errand {
             peer,
             caller: &caller,
             request,
-            is_known_watch,
+            is_known,
         };
         let (response, stream) = Box::pin(errand.forward(&self.servers, body)).await?;
         self.metrics.count_request(Way::PassedOn.as_str(), why);

@@ -96,6 +96,12 @@ impl ApiServers {
         ready.into_iter().chain(unready)
     }
 
+    /// Whether a caller whom we have not authenticated might have to wait behind others like it.
+    pub fn is_crowded(&self) -> bool {
+        let is_full = |server: &Server| server.stranger_turns.available_permits() == 0;
+        self.servers.iter().any(is_full)
+    }
+
     /// Makes a request as the cache itself, at the first server that answers. It may be repeated.
     pub async fn ask(&self, query: Query<'_>) -> anyhow::Result<Answer> {
         let mut failure = None;

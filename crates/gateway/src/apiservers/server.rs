@@ -58,9 +58,9 @@ pub struct Server {
     pools: [Pool; 3],
     /// HTTP/1.1 connections with no certificate, each with the time since which it is unused.
     idle: Arc<Mutex<Vec<IdleConnection>>>,
-    /// For requests over HTTP/1.1 that have no response yet. Callers need no credentials to make
+    /// For the unanswered requests of callers whom we have not authenticated. Anyone can make
     /// those, and each takes a file descriptor.
-    pub unshared_turns: Semaphore,
+    pub stranger_turns: Semaphore,
 }
 
 type IdleConnection = (http1::SendRequest<Body>, Instant);
@@ -156,7 +156,7 @@ impl Server {
             credentials,
             pools: Default::default(),
             idle: Arc::default(),
-            unshared_turns: Semaphore::new(MAX_UNANSWERED),
+            stranger_turns: Semaphore::new(MAX_UNANSWERED),
         })
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::time::Duration;
 
 use axum::body::Body;
 use futures::StreamExt;
@@ -154,4 +155,29 @@ async fn an_upgraded_connection_carries_bytes_both_ways() {
     );
     client.write_u64(42).await.unwrap();
     assert_eq!(client.read_u64().await.unwrap(), 42);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn strangers_who_never_finish_their_requests_do_not_hold_up_a_good_token() {
+    /// As many as one kube-apiserver is sent at once.
+    const STRANGERS: usize = 1024;
+    tidemark_net::raise_open_file_limit().unwrap();
+    let world = World::new(1);
+    let gateway = world.ready_gateway().await;
+    for _ in 0..STRANGERS {
+        let endless = futures::stream::pending::<Result<Vec<u8>, Infallible>>();
+        let request = Request::post("/stalled").body(Body::from_stream(endless));
+        let gateway = gateway.clone();
+        tokio::spawn(async move { gateway.respond(&uncertified(), request.unwrap()).await });
+    }
+    eventually("they have all arrived", || {
+        world.seen("/stalled").len() == STRANGERS
+    })
+    .await;
+    let robot = uncertified();
+    let answer = get(&gateway, &robot, "/other", &FORGED[..1]);
+    let answer = tokio::time::timeout(Duration::from_secs(20), answer).await;
+    let answer = answer.expect("it waits behind the strangers");
+    assert_eq!(source(&answer), world.servers[0].url);
+    assert_eq!(world.seen("/other")[0].certificate, None);
 }
