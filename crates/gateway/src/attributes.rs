@@ -100,29 +100,29 @@ impl Attributes {
         if query.contains(';') || !query.split('%').skip(1).all(is_escape) {
             return None;
         }
-        let mut seen = Vec::new();
+        let is_true = |value: &str| value != "0" && !value.eq_ignore_ascii_case("false");
+        let (mut seen, mut takes_later, mut takes_state) = (Vec::new(), false, true);
         for (option, value) in form_urlencoded::parse(query.as_bytes()) {
             match &*option {
                 _ if seen.contains(&option) => return None,
                 "watch" | "fieldSelector" | "labelSelector" if self.verb == Verb::Get => {
                     return None;
                 }
-                "watch" if value != "0" && !value.eq_ignore_ascii_case("false") => {
-                    self.verb = Verb::Watch;
-                }
+                "watch" if is_true(&value) => self.verb = Verb::Watch,
                 "fieldSelector" => self.field_selector = value.into_owned(),
                 "labelSelector" => self.label_selector = value.into_owned(),
                 "resourceVersion" if self.verb != Verb::Get => {
                     self.past_revision = value.parse().ok().filter(|revision| *revision > 0);
                 }
-                "pretty" => return None,
+                "resourceVersionMatch" => takes_later = value == "NotOlderThan",
+                "sendInitialEvents" => takes_state = is_true(&value),
+                // kube-apiserver ignores a shard selector unless a feature gate is on.
+                "pretty" | "shardSelector" => return None,
                 _ => {}
             }
             seen.push(option);
         }
-        if query.contains("resourceVersionMatch=NotOlderThan")
-            && !query.contains("sendInitialEvents=false")
-        {
+        if takes_later && takes_state {
             self.past_revision = None;
         }
         let is_plain = |byte: u8| byte.is_ascii_graphic() && !b"\\%".contains(&byte);
@@ -219,6 +219,36 @@ pub mod tests {
     }
 
     #[test]
+    fn a_read_of_the_past_is_recognised_however_it_is_spelled() {
+        for (options, expected) in [
+            ("resourceVersionMatch=NotOlderThan", None),
+            (
+                "resourceVersionMatch=NotOlderThan&watch=1&sendInitialEvents=true",
+                None,
+            ),
+            (
+                "resourceVersionMatch=NotOlderThan&watch=1&sendInitialEvents=false",
+                Some(5),
+            ),
+            (
+                "resourceVersionMatch=NotOlderThan&watch=1&sendInitialEvents=False",
+                Some(5),
+            ),
+            (
+                "resourceVersionMatch=NotOlderThan&watch=1&sendInitialEvents=0",
+                Some(5),
+            ),
+            (
+                "labelSelector=resourceVersionMatch=NotOlderThan&watch=1",
+                Some(5),
+            ),
+        ] {
+            let read = of(&format!("/api/v1/pods?resourceVersion=5&{options}")).unwrap();
+            assert_eq!(read.past_revision, expected, "{options}");
+        }
+    }
+
+    #[test]
     fn whatever_two_servers_might_read_differently_is_not_recognised() {
         for uri in [
             "/apis",
@@ -230,6 +260,7 @@ pub mod tests {
             "/api/v1/namespaces/a%2Fb/secrets",
             "/api/v1/namespaces/a/secrets/b?watch=1",
             "/api/v1/secrets?watch=0&watch=1",
+            "/api/v1/secrets?shardSelector=any",
             "/api/v1/secrets?fieldSelector=metadata.name=a;",
             "/api/v1/secrets?fieldSelector=metadata.name=a%zz",
             "/api/v1/secrets?fieldSelector=metadata.name=+a",

@@ -102,14 +102,28 @@ fn plan(definition: &Value) -> Plan {
     let is_established = elements(&status["conditions"])
         .any(|condition| condition["type"] == "Established" && condition["status"] == "True");
     let has_status_default = !schema["properties"]["status"]["default"].is_null();
+    let served = || elements(&spec["versions"]).filter(|version| version["served"] == true);
+    let drops_status = served().any(|version| !version["subresources"]["status"].is_null());
+    // A write gets the defaults of its own version, and a read those of the stored one.
+    let can_miss_a_default = |version: &Value| {
+        let written = match spec["conversion"]["strategy"] == "Webhook" {
+            true => &Value::Null,
+            false => &version["schema"]["openAPIV3Schema"],
+        };
+        version["storage"] != true && adds_defaults(schema, written)
+    };
     let obstacle = if !is_established {
         Some(Reason::NotServed)
     } else if stored["served"] != true {
         Some(Reason::Converted)
-    } else if has_status_default && !stored["subresources"]["status"].is_null() {
+    } else if has_status_default && drops_status {
         // Other defaults are filled in before an object is stored, but a new one loses its status.
         Some(Reason::ChangedOnRead(
             "gives a new object its default status",
+        ))
+    } else if served().any(can_miss_a_default) {
+        Some(Reason::ChangedOnRead(
+            "gives its defaults to an object that was written in another version",
         ))
     } else if names["listKind"] != format!("{}List", kind.kind) {
         Some(Reason::ChangedOnRead("gives its lists a name of their own"))
@@ -133,6 +147,17 @@ fn plan(definition: &Value) -> Plan {
     }
 }
 
+/// Whether `schema` has a default in some place where `other` has none.
+fn adds_defaults(schema: &Value, other: &Value) -> bool {
+    let mut properties = schema["properties"].as_object().into_iter().flatten();
+    let adds_under =
+        |key: &str| schema[key].is_object() && adds_defaults(&schema[key], &other[key]);
+    (!schema["default"].is_null() && other["default"].is_null())
+        || properties.any(|(name, inner)| adds_defaults(inner, &other["properties"][name]))
+        || adds_under("items")
+        || adds_under("additionalProperties")
+}
+
 #[cfg(test)]
 mod tests {
     use serde_json::json;
@@ -140,6 +165,12 @@ mod tests {
     use super::*;
 
     fn widgets(stored: Value) -> Plan {
+        let mut older = stored.clone();
+        older["served"] = true.into();
+        widgets_with(stored, older, "None")
+    }
+
+    fn widgets_with(stored: Value, older: Value, conversion: &str) -> Plan {
         let mut version = json!({"name": "v2", "storage": true, "served": true});
         version
             .as_object_mut()
@@ -148,7 +179,7 @@ mod tests {
         plan(&json!({
             "spec": {
                 "group": "shop.example", "names": {"plural": "widgets"}, "scope": "Cluster",
-                "versions": [{"name": "v1", "served": true}, version],
+                "versions": [older, version], "conversion": {"strategy": conversion},
             },
             "status": {
                 "acceptedNames": {"kind": "Widget", "listKind": "WidgetList"},
@@ -177,5 +208,32 @@ mod tests {
             with_subresource.obstacle,
             Some(Reason::ChangedOnRead(_))
         ));
+    }
+
+    #[test]
+    fn a_default_that_a_write_in_another_version_can_miss_rules_a_kind_out() {
+        let served = |size: Value| {
+            let item = json!({"properties": {"size": size}});
+            let schema = json!({"properties": {"parts": {"items": item}}});
+            json!({"served": true, "schema": {"openAPIV3Schema": schema}})
+        };
+        let (plain, defaulted) = (served(json!({})), served(json!({"default": 1})));
+        let described = served(json!({"default": 1, "description": "How large it is."}));
+        let retired = json!({"served": false});
+        for (stored, older, conversion, is_ruled_out) in [
+            (&defaulted, &plain, "None", true),
+            (&defaulted, &defaulted, "Webhook", true),
+            (&defaulted, &described, "None", false),
+            (&defaulted, &retired, "Webhook", false),
+            (&plain, &defaulted, "None", false),
+            (&plain, &plain, "Webhook", false),
+        ] {
+            let obstacle = widgets_with(stored.clone(), older.clone(), conversion).obstacle;
+            assert_eq!(
+                obstacle.is_some(),
+                is_ruled_out,
+                "{stored} {older} {conversion}"
+            );
+        }
     }
 }
