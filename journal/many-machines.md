@@ -72,6 +72,76 @@ had seen it. Fixed in `d080c6d`.
 of 2.5 to 3.0 s in six restarts, and no agent took over 4.7 s. That sitting also had newer processors, on which the storm
 of 8,000 agents was a fifth quicker for the baseline too, so not all of the gain is the room.
 
+## Large: resume and relist on 50 machines
+
+The workload is `large`, started with `scripts/fleet-node`: three stores, a coordinator and six hosts of two caches (8 cores each),
+twenty two-core hosts of agents and twenty one-core controllers. Three such sets of machines, A to C, ran side by side, and the first row
+is from an earlier set of the same shape. Sets differ in speed, so a difference below about a third between two rows means nothing.
+Every row is one run on a new seed. All were valid, and no promise was broken. `c5c512f` is the released build, and
+`d40538e` stands for a build from a few minutes after it.
+
+| Servers | Encoding | Set | Resume: agents' p99, s | Agents that relisted | Last controller, s | Relist: agents' p99, s | Last controller, s | Write p99 in the two, ms | Steady delivery p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Goal | | | 2 | 0.1% | 5 | 3 | 20 | 50 | 15 |
+| `c5c512f` | JSON | earlier | 34.5 | 97% | all relisted | 16.3 | 52 | 417, 416 | 82 |
+| `c5c512f` | JSON | B | 33.8 | 80% | 70; most relisted | 33.5 | 71 | 380, 217 | 53 |
+| `c5c512f` | JSON | C | 36.9 | 100% | all relisted | 25.6 | 54 | 729, 477 | 80 |
+| `d40538e`, with its pacing reverted | protobuf | C | 5.5 | 0 | one relisted | 7.6 | 59 | 313, 225 | 82 |
+| `d40538e` | protobuf | A | 4.9 | 0 | 4.2 | 5.6 | 63 | 65, 77 | 151 |
+| `45f99af` | JSON | C | 3.8 | 0 | nine relisted | 6.6 | 58 | 117, 124 | 126 |
+| `45f99af` | protobuf | B | 3.5 | 0 | two relisted | 6.3 | 48 | 68, 73 | 61 |
+| `300d51a` | JSON | B | 3.3 | 0 | three relisted | 7.2 | 69 | 82, 70 | 49 |
+| `233da60` | JSON | B | **1.6** | 0.27% | 25 | 5.9 | 63 | 76, 91 | 112 |
+| `233da60` | protobuf | C | **1.4** | 0 | **3.7** | 6.3 | 59 | 82, 143 | 58 |
+
+A controller that relisted after a resume was usually still reading when the second kill came, so it has no time of its own. Two more runs
+have no verdict, because our script stopped the servers while the checker was still reading the store. By their progress lines, the released
+build took about 31 s and 15 s, and `e179db4` about 5 s and 7 s.
+
+**The released build waits for its copy.** The three stores sent 650 to 800 MB/s each, at 75 to 85% of their cores, for 11 to 18 s. By then
+most resumes were too old.
+
+**A resume was as slow as the oldest bookmark.** Once a starting cache served resumes before its copy, their p99 was still 3 to 5 s. Agents'
+last revisions reached 170,000 events back, and the cache walked there at 30,000 a second with a quarter of its host idle. Fetching each agent's
+own past (`d001682`) brought it under the goal. Controllers were told "too old" while the window was sized for an empty cache (`a6fe688`).
+
+**Pacing the copy is what protects writes:** 65 to 77 ms with it, 225 to 313 without. It makes the copy take 19 to 28 s instead of 17 to 22, and a relisting
+controller waits for that.
+
+**The relist goals are out of reach on these machines as they are used.** On caches that were already running and full, the agents' p99 was
+2.9 to 6.9 s and the last controller 33 to 48 s, with either build (85 s once with the released one). The caches' hosts were at 80 to 90% then, and a controller got
+40 MB/s of gzip while its own core was half idle. Those controllers are also still catching up in the steady phase, so its delivery figure is not that of a calm cluster.
+
+**The test network drops bursts.** A machine's tunnel queues 2,000 packets. When a host's caches die, it drops 10,000 to 28,000 packets in a second.
+Two things in the simulator made that worse, and were changed after the first row:
+
+- Every agent tried four caches every 150 ms throughout the outage. A worker now lets 400 tries a second out while all refuse.
+- An agent that had reached a dying cache's accept queue got one reset, and if that was lost it waited 15 s for its keepalive: 696 agents
+  in one run. A connection is now probed each second until the server has sent something.
+
+## Million, rehearsed
+
+| Run | Servers | Resume: agents' p99, s | Relisted | Relist, s | Write p99, ms | Steady delivery p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| A tenth, on 50 machines; whole controllers | `c5c512f` | 5.3 | 0 | 6.4 | 25 to 29 | 19 |
+| A tenth | `d40538e` | 1.3 | 0 | 2.9 | 15 to 17 | 11 |
+| All the data and writes; 100,000 agents on 12 caches | `300d51a` | 6.8 | 4% | 3.8 | 520 to 540 | 7,100 |
+| The same | `233da60` | 1.7 | 0.85% | 7.2 | 540 to 740 | 7,800 |
+| All the writes, 2 million pods; 500,000 agents on 52 caches | `300d51a` | collapsed | | | | |
+
+No promise was broken in any, and all but the last were valid. At a tenth, the last shard controller took 0.5 s to resume and 5.6 s to relist.
+
+**With all the data,** loading takes 70 s, a store 14 to 18 GB and a cache 16 GB. A copy takes about 100 s with twelve caches, and a shard needs the
+whole copy, so most controllers were never fresh within the timeline. Caches fell seconds behind once they were full. Two of them left their host 1.5 GB free,
+which may be why.
+
+**Four two-core writers were too few.** Their own timers ran up to 2 s late and only 73% of the writes were committed, which I first blamed on the stores.
+Ten kept 50,000 a second, at 60% of their cores. That run's read-back of 27 GB also took one machine 160 s, so the writers now share it, and checking takes 42 s.
+
+**52 feeds were too many.** All 500,000 agents were fresh after 10 s. But each member encoded every feed separately on its three serving threads, and a feed carried
+33,000 of the 50,000 revisions a second. After 17 s every cache sent its watchers away. After the first kill the feeds crowded out the writes too, and only 21 to 37% were
+committed from then on. The run went on through a rolling restart, a partition and the leader's power loss, and the checker accounted for 26 million unanswered attempts.
+
 ## A million agents and 100 GB
 
 From the costs measured at 2 GB and 10 GB, with writes growing in step to 150,000 a second. They are from before
