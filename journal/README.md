@@ -18,10 +18,18 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [large-reads](large-reads.md) | Sending gigabytes over gRPC in little memory |
 | [accepting-a-storm](accepting-a-storm.md) | Accepting a whole fleet's connections at once |
 | [tls-cost](tls-cost.md) | What TLS costs a storm |
+| [clients-without-certificates](clients-without-certificates.md) | Health checks, and certificates that the TLS library refuses |
 | [waiting](waiting.md) | Bounding the requests that wait |
 | **Cache** | |
 | [barrier](barrier.md) | How a read is proven fresh, and in how many round trips |
 | [refill](refill.md) | Getting a restarted cache its data, with no revision pinned; from the members, a cache or a checkpoint |
+| [starting-without-state](starting-without-state.md) | Serving resumes and a node's pods before the copy has arrived, and pacing that copy |
+| [continuity](continuity.md) | Knowing that a reconnected etcd still has the cache's history |
+| [old-revisions](old-revisions.md) | Idle collections, and pages from before the window |
+| [protobuf](protobuf.md) | Storing, serving and converting Kubernetes' protobuf |
+| [large-answers](large-answers.md) | Shards, rendering ahead, and compressing a live stream once |
+| [equal-kinds](equal-kinds.md) | Showing that a kind from memory equals kube-apiserver's |
+| [passing-on](passing-on.md) | kube-apiserver's rights, and passing requests on to it |
 | [feed](feed.md) | Keeping up with many writes, and leaving a silent member |
 | [admission](admission.md) | Who goes first: agents, controllers and greedy clients |
 | [moving-watchers](moving-watchers.md) | Draining, rebalancing, and a cache that compaction overtook |
@@ -30,7 +38,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [fan-out](fan-out.md) | Waking a watcher for each event, or in batches |
 | [object-decoding](object-decoding.md) | Reading each object's JSON once, and splicing in its revision |
 | [hot-paths](hot-paths.md) | Where a restarted cache's time and memory go: page faults, key lookups, JSON on bitmaps |
-| [split-revisions](split-revisions.md) | Why no server can repair an HTTP connection that breaks inside a revision |
+| [split-revisions](split-revisions.md) | Why a watch from a revision of several events is too old |
 | **Store** | |
 | [raft-library](raft-library.md) | Which Raft library, and how much of it |
 | [log-and-snapshots](log-and-snapshots.md) | The log's own format, and telling a torn tail from damage |
@@ -38,6 +46,11 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [store-restart](store-restart.md) | Restoring a snapshot that includes history |
 | [compaction](compaction.md) | Freeing history, and what a full store refuses |
 | [write-path](write-path.md) | Where a write's milliseconds go |
+| [large-store](large-store.md) | 25 GB at 50,000 writes a second |
+| [shared-feeds](shared-feeds.md) | Encoding a feed once for all caches |
+| [mass-delete](mass-delete.md) | Deleting 400,000 keys in one revision |
+| [restarts-and-writes](restarts-and-writes.md) | Failing no write that was never sent |
+| [moving-in-and-out](moving-in-and-out.md) | Founding a store from etcd, and going back |
 | [leases](leases.md) | Why renewals go through the log |
 | [new-history](new-history.md) | The first revision after a restore |
 | **Checking and measuring** | |
@@ -46,6 +59,9 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [simulation](simulation.md) | The seeded simulation, and the bugs planted to test it |
 | [independent-check](independent-check.md) | The audit's runs, and what it missed |
 | [reviews](reviews.md) | The bugs that reading found after all the fault tests had passed |
+| [review-of-the-mirror](review-of-the-mirror.md), [of rights](review-of-rights.md), [of the store](review-of-the-store.md), [of the front ends](review-of-the-front-ends.md) | The same for 0.2.0 |
+| [stock-clients](stock-clients.md) | Measuring real informers, and what tests with real servers found |
+| [figures-of-0.1.0](figures-of-0.1.0.md) | The measurements of the first release |
 | [peer](peer.md) | How kube-apiserver and etcd were tuned for the comparison |
 | [missed-goals](missed-goals.md) | The speed goals not met, and what to try next |
-| [many-machines](many-machines.md) | What 47 and 1,000 machines showed, and the limits at a million agents |
+| [many-machines](many-machines.md) | What many machines showed, and the limits at a million agents |

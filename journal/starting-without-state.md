@@ -64,3 +64,51 @@ None differs by more than one run does from the next. The machine is out of proc
 core-seconds, the members 5.5 and the simulator 2.3. The largest items are unpacking (1.9), zstd in the members (2.5) and checking JSON (1.8).
 With only three caches, each fetches a third of the data as subsets and then all of it again, so controllers that relist start later
 than they did. With more caches that share falls.
+
+## What 50 machines showed
+
+Large: 10 GB, 15,000 writes a second, 100,000 agents on twelve caches. One run for each row, in protobuf; [many-machines](many-machines.md)
+has them all, and JSON.
+
+| Step | Resume, agents' p99, s | Relist, agents' p99, s | Write p99, ms |
+| --- | --- | --- | --- |
+| Backfill and subsets; the copy stops only while clients queue, and one stream never does | 5.5 | 7.6 | 225 to 313 |
+| The copy is paced by how long probes take (`d40538e`) | 4.9 | 5.6 | 65 to 77 |
+| The mirror has threads of its own, and the copy may stop altogether (`7c826f3`) | 3.5 | 6.3 | 68 to 73 |
+| **Each agent resumes from its own past** (`233da60`) | 1.4 | 6.3 | 82 to 143 |
+
+**We had expected the backfill to be small.** It was 170,000 events with their previous versions, 3 GB between twelve caches, because the oldest
+agent decides its length. We expected 6 s of events from the outage and the bookmark interval, saw 11, and did not find out why.
+
+| To shorten it | Why not |
+| --- | --- |
+| A bookmark every second | Four times the idle traffic, for a backfill that still grows with the write rate and the number of caches |
+| Send previous versions only for deletions | Half the bytes at best |
+| **Fetch each agent's own events** | Kept. The members send one copy of the past between all caches |
+
+The store's index by owner now keeps each owner's events for as long as the window has them. A watch reads its own past from a tiny history
+of its own, and then moves to the shared window, so the code that counts a revision's events is the same for both. Controllers still
+use the backfill, and they are only as far back as the outage.
+
+One more wrong guess: a filling cache's window had the least size, 1 GiB, since its limit follows the live data and there was none
+yet. A paced copy took long enough for that to push out the events of controllers that were catching up, and up to nine of twenty had to
+relist. `Split` now says how large the state will be.
+
+## In front of etcd
+
+A quarter of Tidewater on etcd 3.6.18, one run each on a machine that was far overloaded, so only the memory is to be trusted.
+
+| | Resume, agents' p99, s | Relist, s | Largest member, GB |
+| --- | --- | --- | --- |
+| Released | 5.0 | 4.0 | 3.2 |
+| Now | 0.75 | 6.0 | 1.7 |
+
+etcd before 3.7 loads the values of a keys-only page, and each cache surveyed the range in pages of 100,000. A page is now a 32nd of the range.
+
+## Not built
+
+- **A cache that holds only its own clients' objects, on a filtered feed.** Every cache still applies every write and ends up with
+  a whole copy. That is what limits a million agents: see [many-machines](many-machines.md).
+- **Caches that exchange shares of the copy.** They do not know one another. The copy is no longer on the agents' path, but controllers wait for it.
+- **State that outlives the process.** It is the one design here that would help controllers, and was not measured.
+- **A refill in place of catching up with a bulk load.** A cache still refills only once the store has compacted what it needs.
