@@ -36,6 +36,8 @@ pub struct Collection {
     pub secret: bool,
     /// Whether its kind is none of Kubernetes' own.
     pub(crate) is_custom: bool,
+    /// Whether a value that cannot be parsed counts as foreign, and so may match any selector.
+    pub(crate) is_behind_gateway: bool,
     /// Whether an object with no labels is served with those of its pod template.
     pub(crate) inherits_labels: bool,
     pub(crate) api_version: String,

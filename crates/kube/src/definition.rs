@@ -69,6 +69,10 @@ pub struct Definition {
     pub shared: bool,
     /// The columns of kubectl's table.
     pub columns: Vec<Column>,
+    /// Whether kube-apiserver serves it too, and so may find labels in a value that is malformed
+    /// to us. No file can say this.
+    #[serde(skip)]
+    pub is_behind_gateway: bool,
 }
 
 impl Definition {
@@ -212,7 +216,7 @@ impl Definition {
         let namespaced = self.namespaced.unwrap_or(true);
         let identity = serde_json::json!([
             [&prefix, &api_version, &self.kind],
-            namespaced,
+            [namespaced, self.is_behind_gateway],
             equivalent_api_versions,
             Vec::from_iter(fields.iter().map(|it| (
                 &it.name,
@@ -236,6 +240,7 @@ impl Definition {
             namespaced,
             shared: self.shared,
             is_custom: message.is_none() && Self::built_in(&self.group, &self.plural).is_none(),
+            is_behind_gateway: self.is_behind_gateway,
             inherits_labels: (api_version.as_str(), self.kind.as_str()) == ("batch/v1", "Job"),
             api_version,
             equivalent_api_versions,

@@ -38,7 +38,11 @@ pub fn catalog(root: &str, custom: &[Kind]) -> Result<Catalog, CatalogError> {
             kind.namespaced,
         )
     });
-    Catalog::of(root, built_in.chain(custom))
+    let all = built_in.chain(custom).map(|definition| Definition {
+        is_behind_gateway: true,
+        ..definition
+    });
+    Catalog::of(root, all)
 }
 
 pub struct GatewayMemory {

@@ -7,7 +7,7 @@ use tidemark_net::Caller;
 pub enum Rights {
     /// The caller may read every object of the collection.
     Collection,
-    /// The caller is a node, and its selector takes only objects of its own. It is not told the
+    /// The caller may read what it selects, as a node may its own objects. It is not told the
     /// names of any others.
     Selection,
     /// The caller is a node that asks for one object, and whose that is shows only once it is read.

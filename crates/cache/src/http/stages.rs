@@ -52,7 +52,8 @@ impl HttpApi {
         let Request::Read(read) = self.classify(request)? else {
             return Err(Status::unknown_path());
         };
-        let (client, rights) = (Client::named(user), Ok(Rights::Collection));
+        // The right may be to one namespace or one name, and no more.
+        let (client, rights) = (Client::named(user), Ok(Rights::Selection));
         self.serve(peer, client, rights, read, request).await
     }
 

@@ -51,4 +51,7 @@ pub enum ForeignEncoding {
     /// Any encoding, encrypted at rest.
     #[error("encrypted data, and only JSON and protobuf are read")]
     Encrypted,
+    /// Behind a gateway, any value that does not parse. kube-apiserver reads more than we do.
+    #[error("data that is damaged, or nested more than {MAX_NESTING} deep")]
+    Unparsed,
 }

@@ -26,7 +26,13 @@ pub fn decode(collection: &Collection, value: &[u8]) -> Decoded {
     } else if value.starts_with(b"\xd9\xd9\xf7") {
         ForeignEncoding::Cbor
     } else {
-        return decode_object(collection, value).map_or_else(Decoded::Malformed, Decoded::Object);
+        match decode_object(collection, value) {
+            Ok(object) => return Decoded::Object(object),
+            // An object of another type keeps its labels, so it is known whom it concerns.
+            Err(defect @ Defect::OtherType(_)) => return Decoded::Malformed(defect),
+            Err(_) if collection.is_behind_gateway => ForeignEncoding::Unparsed,
+            Err(defect) => return Decoded::Malformed(defect),
+        }
     };
     Decoded::Foreign(foreign)
 }

@@ -1,0 +1,92 @@
+package suite
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tidemark/compat/internal/harness"
+)
+
+// startWithGadgets defines a custom kind with these versions, and puts a cache in front of it.
+func startWithGadgets(t *testing.T, versions string) (*zoo, *harness.Server) {
+	z := newZoo(t, harness.Oldest.StartControlPlane(t, harness.OnTidemark.Start(t, 1), 1))
+	kubectl := kubectlFor(t, harness.Kubeconfig(t, z.URL(), z.Admin))
+	kubectl(`{"apiVersion":"apiextensions.k8s.io/v1","kind":"CustomResourceDefinition","metadata":{"name":"gadgets.example.com"},
+		"spec":{"group":"example.com","scope":"Namespaced","names":{"plural":"gadgets","kind":"Gadget"},"versions":[`+versions+`]}}`, "create -f -")
+	kubectl("", "wait --for condition=Established crd --all --timeout 80s")
+	return z, z.StartCaches(1)[0]
+}
+
+func gadgets(version, namespace string) string {
+	return fmt.Sprintf("/apis/example.com/%s/namespaces/%s/gadgets", version, namespace)
+}
+
+func (z *zoo) createGadget(version, name, spec string) {
+	gadget := fmt.Sprintf(`{"apiVersion":"example.com/%s","kind":"Gadget","metadata":{"name":%q,"labels":{"a":"b"}},"spec":%s}`, version, name, spec)
+	code, body := fetch(z.t, z.client, "POST", z.URL()+gadgets(version, "default"), gadget, "Content-Type", "application/json")
+	require.Equal(z.t, http.StatusCreated, code, body)
+}
+
+func (z *zoo) open(url string) *http.Response {
+	ctx, cancel := context.WithTimeout(z.t.Context(), harness.Patience)
+	z.t.Cleanup(cancel)
+	request, err := http.NewRequestWithContext(ctx, "GET", url, nil)
+	require.NoError(z.t, err)
+	response, err := z.client.Do(request)
+	require.NoError(z.t, err)
+	z.t.Cleanup(func() { response.Body.Close() })
+	return response
+}
+
+// kube-apiserver takes objects that are nested ten times as deep as the cache reads.
+func TestGatewayNeitherHidesNorNamesAnObjectThatItCannotRead(t *testing.T) {
+	t.Parallel()
+	z, cache := startWithGadgets(t, `{"name":"v1","served":true,"storage":true,
+		"schema":{"openAPIV3Schema":{"type":"object","x-kubernetes-preserve-unknown-fields":true}}}`)
+	awaitFromMemory(t, z.client, cache, []string{"example.com/v1/gadgets"})
+	selected := cache.HTTP + gadgets("v1", "default") + "?labelSelector=a%3Db"
+	elsewhere := cache.HTTP + gadgets("v1", "kube-public")
+	watch, otherWatch := z.open(selected+"&watch=1"), z.open(elsewhere+"?watch=1")
+
+	z.createGadget("v1", "confidential", strings.Repeat("[", 1500)+strings.Repeat("]", 1500))
+	_, list := fetch(t, z.client, "GET", selected, "")
+	assert.True(t, strings.Contains(list, `"name":"confidential"`), "the list leaves it out: %.300s", list)
+	assert.Empty(t, z.open(elsewhere).Header.Values("Warning"))
+
+	// After an error an informer lists again. After a clean end it would resume past the object.
+	var event struct{ Type string }
+	assert.NoError(t, json.NewDecoder(watch.Body).Decode(&event), "the watch passes over it")
+	assert.Contains(t, []string{"ADDED", "ERROR"}, event.Type)
+	var other json.RawMessage
+	_ = json.NewDecoder(otherWatch.Body).Decode(&other)
+	assert.NotContains(t, string(other), "confidential")
+}
+
+// A write gets the defaults of its own version, and a read those of the stored one.
+func TestGatewayServesTheDefaultThatAWriteInAnotherVersionMissed(t *testing.T) {
+	t.Parallel()
+	version := func(name string, isStored bool, size string) string {
+		return fmt.Sprintf(`{"name":%q,"served":true,"storage":%t,"schema":{"openAPIV3Schema":{"type":"object",
+			"properties":{"spec":{"type":"object","properties":{"size":{"type":"integer"%s}}}}}}}`, name, isStored, size)
+	}
+	z, cache := startWithGadgets(t, version("v1", false, "")+","+version("v2", true, `,"default":7`))
+	// The cache holds this until the kind has its way, and kube-apiserver refuses it until it has loaded the kind.
+	harness.Eventually(t, func() error {
+		if code, body := fetch(t, z.client, "GET", cache.HTTP+gadgets("v2", "default"), ""); code != http.StatusOK {
+			return fmt.Errorf("%d: %s", code, body)
+		}
+		return nil
+	})
+	z.createGadget("v1", "old", "{}")
+	for _, server := range []string{cache.HTTP, z.URL()} {
+		_, gadget := fetch(t, z.client, "GET", server+gadgets("v2", "default")+"/old", "")
+		assert.Contains(t, gadget, `"size":7`, server)
+	}
+}
