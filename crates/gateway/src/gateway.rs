@@ -270,11 +270,17 @@ impl Gateway {
             return Ok(Outcome::pass_on("not allowed"));
         }
         let mut response = self.memory.read(peer, &user.name, request).await;
-        // The kind may have been withdrawn while the read waited.
-        if until.is_cancelled() {
-            return self.pass_kind_on(request, None);
+        // While the read waited, the kind may have been withdrawn, or the cache may have caught up
+        // with a new definition of it.
+        match self.routes.find_now(read) {
+            Some(Route::Memory { .. }) if !until.is_cancelled() => {}
+            Some(Route::PassOn { until }) => return self.pass_kind_on(request, until),
+            _ => return Err(Refusal::RetryLater("the kind has just changed".into())),
         }
         if !is_final(response.status()) {
+            if response.status().is_server_error() {
+                self.rule_out_own_token(request)?;
+            }
             return Ok(Outcome::pass_on("not supported"));
         }
         self.metrics
@@ -301,9 +307,15 @@ impl Gateway {
         request: &Parts,
         until: Option<CancellationToken>,
     ) -> Result<Outcome, Refusal> {
+        self.rule_out_own_token(request)?;
+        Ok(Outcome::PassOn { why: "kind", until })
+    }
+
+    /// kube-apiserver would call our continue token invalid. Only an expired one makes clients start over.
+    fn rule_out_own_token(&self, request: &Parts) -> Result<(), Refusal> {
         match continue_token(request) {
             Some(token) if self.memory.is_own_token(&token) => Err(Refusal::ContinueExpired),
-            _ => Ok(Outcome::PassOn { why: "kind", until }),
+            _ => Ok(()),
         }
     }
 }

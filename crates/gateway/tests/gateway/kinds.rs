@@ -125,3 +125,27 @@ async fn an_option_that_the_cache_refuses_is_passed_on() {
     let response = get(&gateway, &ann, "/api/v1/pods?unknownOption=1", &[]).await;
     assert_eq!(source(&response), world.servers[0].url);
 }
+
+#[tokio::test]
+async fn a_read_that_waited_is_not_answered_if_its_kind_has_come_into_doubt() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    let upgrade = async {
+        eventually("the read waits", || world.memory.0.lock().has_slow_read).await;
+        // This keeps the new comparison from ending.
+        world.memory.0.lock().is_filling = true;
+        world.script.lock().release = "v1.2.0".into();
+        eventually("it is compared", || verdict(&gateway).0 == Way::Held).await;
+        world.memory.0.lock().has_slow_read = false;
+    };
+    let (answer, ()) = tokio::join!(get(&gateway, &ann, "/api/v1/pods?slow=1", &[]), upgrade);
+    assert_eq!(source(&answer), "429");
+}
+
+#[tokio::test]
+async fn our_continue_token_expires_if_its_page_cannot_be_read() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    let answer = get(&gateway, &ann, "/api/v1/pods?continue=ours", &[]).await;
+    assert_eq!(source(&answer), "410");
+}

@@ -10,12 +10,16 @@ use serde_json::{Value, json};
 use tidemark_gateway::{Kind, Memory, Position, State};
 use tidemark_net::Peer;
 
+use crate::world::eventually;
+
 pub const REVISION: i64 = 100;
 
 #[derive(Clone, Default)]
 pub struct Contents {
     pub is_filling: bool,
     pub pods: Vec<Value>,
+    /// A read with the option `slow=1` sets this, and waits until it is cleared.
+    pub has_slow_read: bool,
     /// The keys that count as newly written.
     pub written: Vec<String>,
 }
@@ -43,6 +47,10 @@ pub fn page(items: &[Value], revision: i64, request: &Parts) -> Value {
 #[async_trait::async_trait]
 impl Memory for FakeMemory {
     async fn read(&self, _: &Peer, _: &str, request: &Parts) -> Response<Body> {
+        if request.uri.query() == Some("slow=1") {
+            self.0.lock().has_slow_read = true;
+            eventually("the read may go on", || !self.0.lock().has_slow_read).await;
+        }
         let pods = self.0.lock().pods.clone();
         let name = request.uri.path().rsplit('/').next().unwrap();
         let response = Response::builder().header("served-by", "memory");
@@ -51,6 +59,7 @@ impl Memory for FakeMemory {
             pods.iter().find(|pod| pod["metadata"]["name"] == name),
         ) {
             (Some("unknownOption=1"), _) => response.status(400).body(Body::empty()),
+            (Some("continue=ours"), _) => response.status(500).body(Body::empty()),
             (Some("watch=1"), _) => {
                 let silence = futures::stream::pending::<Result<Vec<u8>, Infallible>>();
                 response.body(Body::from_stream(silence))
