@@ -55,7 +55,7 @@ func Check(r *Record) Verdict {
 	c.rebuildHistory()
 	c.frontier = frontierOf(r)
 	effective := c.checkWrites()
-	c.passed = passedInTime(r, effective)
+	c.passed = c.passedInTime(effective)
 	for i := range r.Reads {
 		c.checkRead(&r.Reads[i])
 	}

@@ -127,7 +127,8 @@ func (c *checker) replay(w *Watch) error {
 			}
 			owed = owed[1:]
 		}
-		if len(message.Events) == 0 {
+		// A cache that sends a client on only repeats the client's revision. What is owed stays owed.
+		if repeats := w.Stock && message.Progress == reached; len(message.Events) == 0 && !repeats {
 			c.Progress++
 			if advance(message.Progress); len(owed) > 0 {
 				return fmt.Errorf("at %v progress %d overtook %+v", message.At, message.Progress, owed[0])

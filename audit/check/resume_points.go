@@ -15,21 +15,24 @@ type visit struct {
 	revision int64
 }
 
-// passedInTime finds the revisions that a cache is known to have left behind within advanceLimit, counted from the
-// sending of their write. It had no need to end a watch or answer a list at one of those.
-func passedInTime(r *Record, writes []Write) map[visit]bool {
-	sightings := map[string][]sighting{}
-	for _, read := range r.Reads {
-		if read.HTTP && !read.Held {
-			sightings[read.Server] = append(sightings[read.Server], sighting{read.Return, read.Revision})
+// passedInTime finds the revisions that a cache is known to have gone past within advanceLimit, counted from the
+// sending of their write. It had no need to end a watch or answer a list at one of those. Only a watch is proof,
+// since a cache that has lost its window and filled again has later revisions, but no way to them.
+func (c *checker) passedInTime(writes []Write) map[visit]bool {
+	sent := map[int64]time.Duration{}
+	for _, w := range writes {
+		if changed(&w) {
+			sent[w.Revision] = w.Call
 		}
 	}
 	passed := map[visit]bool{}
-	for server, all := range sightings {
-		shown := rising(r.Base, all)
-		for _, w := range writes {
-			if changed(&w) && shown.before(w.Call+advanceLimit) > w.Revision {
-				passed[visit{server, w.Revision}] = true
+	for _, w := range c.record.Watches {
+		for i := 1; w.HTTP && !w.Stock && i < len(w.Messages); i++ {
+			from, to := max(w.Messages[i-1].Revision(), c.base), min(w.Messages[i].Revision(), c.head)
+			for revision := from; revision < to; revision++ {
+				if call, known := sent[revision]; known && w.Messages[i].At < call+advanceLimit {
+					passed[visit{w.Server, revision}] = true
+				}
 			}
 		}
 	}
@@ -55,9 +58,7 @@ func (c *checker) checkResumePoints(w *Watch) {
 	for _, message := range w.Messages {
 		// A cache that sends a client on repeats the client's own revision. A stock watch spans many connections.
 		repeats := message.Progress == reached && (w.Stock || reached == w.After)
-		if len(message.Events) > 0 {
-			reached = message.Events[len(message.Events)-1].Mod
-		} else if reached = message.Progress; !c.record.Earlier && !repeats && c.splits(w, reached) {
+		if reached = message.Revision(); len(message.Events) == 0 && !c.record.Earlier && !repeats && c.splits(w, reached) {
 			c.fail(Resumes, "watch %+v of %+v got a bookmark at revision %d, which has several events for it", w.Exchange, w.Filter, reached)
 		}
 	}

@@ -39,7 +39,7 @@ func inWatch(http bool, suits func(this, next Message) bool, change func(w *Watc
 	return func(r *Record) bool {
 		for i := range r.Watches {
 			w := &r.Watches[i]
-			for at := 0; w.HTTP == http && !w.Witness && at+1 < len(w.Messages); at++ {
+			for at := 0; w.HTTP == http && !w.Witness && !w.Stock && at+1 < len(w.Messages); at++ {
 				if suits(w.Messages[at], w.Messages[at+1]) {
 					change(w, at)
 					return true
@@ -126,8 +126,8 @@ var Faults = []Fault{
 		return first(r.Writes, func(w *Write) bool {
 			return w.Outcome == Acknowledged && w.Succeeded && len(w.Then) > 2 && w.Then[1].Verb == Put && Hot.Has(w.Then[0].From)
 		}, func(w *Write) {
-			r.Reads = append(r.Reads, Read{Exchange: Exchange{HTTP: true, Call: w.Call, Return: w.Call}, Freshness: Any, Revision: w.Revision + 1})
-			r.Watches = append(r.Watches, Watch{
+			further := Watch{Exchange: Exchange{HTTP: true}, Messages: []Message{{Progress: w.Revision}, {At: w.Call, Progress: w.Revision + 1}}}
+			r.Watches = append(r.Watches, further, Watch{
 				Exchange: Exchange{HTTP: true}, Filter: Filter{Span: Pods}, After: w.Revision - 1, Clean: true,
 				Messages: []Message{{At: w.Return, Events: []Event{{Item: Item{Mod: w.Revision}}}}},
 			})
@@ -146,6 +146,10 @@ var Faults = []Fault{
 	{"a watch is served from a revision of several events", check.Resumes, afterSeveralEvents(func(w *Watch, at int) {
 		w.After, w.Return, w.Stock, w.Messages = w.Messages[at].Events[0].Mod, 0, false, w.Messages[at+1:]
 	})},
+	{"a stock client resumes past half a revision", check.Stream, func(r *Record) bool {
+		r.Watches = slices.DeleteFunc(r.Watches, func(w Watch) bool { return !w.Witness && !w.Stock })
+		return afterSeveralEvents(func(w *Watch, at int) { w.Messages[at] = Message{Progress: w.Messages[at].Revision()} })(r)
+	}},
 	{"an informer keeps an object that is gone", check.Snapshot, func(r *Record) bool {
 		return first(r.Reads, func(read *Read) bool { return read.Held && len(read.Items) > 0 && read.Items[0].Key > read.From },
 			func(read *Read) {

@@ -139,6 +139,14 @@ type Message struct {
 	Progress int64
 }
 
+// Revision is how far the message takes its watch.
+func (m Message) Revision() int64 {
+	if len(m.Events) > 0 {
+		return m.Events[len(m.Events)-1].Mod
+	}
+	return m.Progress
+}
+
 // Watch is one stream of the changes after revision After. A streamed initial state is recorded as a Read.
 type Watch struct {
 	Exchange

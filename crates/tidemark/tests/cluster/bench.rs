@@ -158,7 +158,8 @@ async fn clients_that_resume_need_no_relist_after_every_cache_was_killed() {
         .expect("relist.agents.synced", |synced| synced >= AGENTS);
 }
 
-/// A client whose last revision held several of its events may be told "too old".
+/// A client whose last revision held several of its events may be told "too old". That is rare for an
+/// agent, since few transactions touch two pods of one node.
 #[tokio::test]
 async fn clients_that_resume_among_transactions_miss_nothing() {
     let results = run(&[
@@ -170,7 +171,8 @@ async fn clients_that_resume_among_transactions_miss_nothing() {
     .await;
     results
         .promises_kept()
-        .expect("restart.agents.interruptions", |count| count >= AGENTS);
+        .expect("restart.agents.interruptions", |count| count >= AGENTS)
+        .expect("restart.agents.relisted_percent", |percent| percent <= 10.0);
 }
 
 #[tokio::test]
