@@ -38,17 +38,7 @@ func TestAFrozenCacheNoticesThatEtcdWasRestored(t *testing.T) {
 			requireFresh(t, cache, store)
 
 			cache.Signal(syscall.SIGSTOP)
-			etcd.Stop(syscall.SIGKILL)
-			restored := filepath.Join(t.TempDir(), "restored")
-			restore := []string{harness.Tool("etcdutl"), "snapshot", "restore", backup, "--data-dir", restored, "--name", etcd.Name}
-			for _, flag := range etcd.Argv {
-				if strings.HasPrefix(flag, "--initial-") {
-					restore = append(restore, flag)
-				}
-			}
-			harness.MustRun(t, "", restore...)
-			etcd.Argv = append(etcd.Argv, "--data-dir="+restored)
-			etcd.Launch().Await()
+			restoreEtcd(t, etcd, backup)
 			store.put("default/new", "node-1", "one")
 			elsewhere(store, 5)
 			cache.Signal(syscall.SIGCONT)

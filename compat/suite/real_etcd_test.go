@@ -157,6 +157,22 @@ func TestOlderEventsFromEtcdMayChangeAKeyTwiceInOneRevision(t *testing.T) {
 	assert.Equal(t, want, got)
 }
 
+// restoreEtcd kills a one-member etcd, and starts it again from a backup.
+func restoreEtcd(t *testing.T, etcd *harness.Server, backup string, flags ...string) {
+	etcd.Stop(syscall.SIGKILL)
+	restored := filepath.Join(t.TempDir(), "restored")
+	restore := []string{harness.Tool("etcdutl"), "snapshot", "restore", backup, "--data-dir", restored, "--name", etcd.Name}
+	restore = append(restore, flags...)
+	for _, flag := range etcd.Argv {
+		if strings.HasPrefix(flag, "--initial-") {
+			restore = append(restore, flag)
+		}
+	}
+	harness.MustRun(t, "", restore...)
+	etcd.Argv = append(etcd.Argv, "--data-dir="+restored)
+	etcd.Launch().Await()
+}
+
 // The restore uses the flags that docs/compatibility.md asks for.
 func TestCacheRebuildsAfterEtcdIsRestored(t *testing.T) {
 	t.Parallel()
@@ -169,18 +185,7 @@ func TestCacheRebuildsAfterEtcdIsRestored(t *testing.T) {
 	watch := curl(t, cache.HTTP+"/api/v1/pods?watch=true")
 	watch.AwaitOutput(`"lost"`)
 
-	etcd.Stop(syscall.SIGKILL)
-	restored := filepath.Join(t.TempDir(), "restored")
-	restore := []string{harness.Tool("etcdutl"), "snapshot", "restore", backup, "--data-dir", restored, "--name", etcd.Name,
-		"--initial-cluster-token", "restored", "--bump-revision", "1000000000", "--mark-compacted"}
-	for _, flag := range etcd.Argv {
-		if strings.HasPrefix(flag, "--initial-") {
-			restore = append(restore, flag)
-		}
-	}
-	harness.MustRun(t, "", restore...)
-	etcd.Argv = append(etcd.Argv, "--data-dir="+restored)
-	etcd.Launch().Await()
+	restoreEtcd(t, etcd, backup, "--initial-cluster-token", "restored", "--bump-revision", "1000000000", "--mark-compacted")
 
 	store.put("default/new", "node-1", "one")
 	requireFresh(t, cache, store)

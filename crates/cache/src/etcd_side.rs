@@ -119,8 +119,8 @@ impl Backend for EtcdSide {
         self.cache.mirror.names_history()
     }
 
-    fn replacements(&self) -> u64 {
-        self.cache.mirror.replacements()
+    fn era(&self) -> u64 {
+        self.cache.mirror.era()
     }
 
     fn keys(&self) -> KeyRange {

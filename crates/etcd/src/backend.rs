@@ -67,10 +67,10 @@ pub trait Backend: Send + Sync + 'static {
         false
     }
 
-    /// How often the history has been replaced. After that, a watch that resumes from beyond the
-    /// head may have begun in an old history, and would wait for the wrong events.
-    fn replacements(&self) -> u64 {
-        0
+    /// Counts the histories that this process has held, from 1. In a later era, a watch that resumes
+    /// from beyond the head may have begun in an old history, and would wait for the wrong events.
+    fn era(&self) -> u64 {
+        1
     }
 
     /// The keys that the history holds. A request for any other is passed upstream.

@@ -36,7 +36,7 @@ const HEALTH_WATCHES: usize = 65_536;
 
 /// Names a history exactly: its id, and how often this process has seen it replaced. The id alone
 /// is not enough, because etcd keeps its id when it is restored.
-pub type Lineage = (u64, u64);
+pub type HistoryKey = (u64, u64);
 
 /// What every call shares.
 pub struct Front<B> {
@@ -56,7 +56,7 @@ pub struct Front<B> {
     pub unsent_calls: Budget,
     /// The last compaction that was asked for through this server. A cache has no other way to
     /// learn of one, and must refuse older revisions to the client that asked for it.
-    last_compaction: Mutex<(Lineage, Revision)>,
+    last_compaction: Mutex<(HistoryKey, Revision)>,
     /// The keys that the backend's history holds.
     held: KeyRange,
 }
@@ -110,18 +110,18 @@ impl<B: Backend> Front<B> {
 
     /// The oldest revision that may still be asked for, whatever the window holds.
     pub fn compacted(&self, view: &View<B::Indexes>) -> Revision {
-        let present = (view.identity.0, self.backend.replacements());
+        let present = (view.identity.0, self.backend.era());
         match *self.last_compaction.lock() {
-            (lineage, revision) if lineage == present => revision.max(view.compacted),
+            (history_key, revision) if history_key == present => revision.max(view.compacted),
             _ => view.compacted,
         }
     }
 
     /// Remembers a compaction that succeeded. Answers can overtake each other, so the highest counts.
-    pub fn note_compaction(&self, lineage: Lineage, revision: Revision) {
+    pub fn note_compaction(&self, history_key: HistoryKey, revision: Revision) {
         let mut last = self.last_compaction.lock();
-        if last.0 != lineage || last.1 < revision {
-            *last = (lineage, revision);
+        if last.0 != history_key || last.1 < revision {
+            *last = (history_key, revision);
         }
     }
 

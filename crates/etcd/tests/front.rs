@@ -35,7 +35,7 @@ struct Scripted {
     history: Reader,
     /// What a barrier waits for.
     store_revision: AtomicI64,
-    replacements: AtomicU64,
+    era: AtomicU64,
     evacuated: CancellationToken,
     reached_back: CancellationToken,
     /// Ends a reach-back at its next poll, without a wake.
@@ -77,8 +77,8 @@ impl Backend for Scripted {
     async fn evacuated_since(&self, _: Instant) {
         self.evacuated.cancelled().await;
     }
-    fn replacements(&self) -> u64 {
-        self.replacements.load(SeqCst)
+    fn era(&self) -> u64 {
+        self.era.load(SeqCst)
     }
     fn authority(&self) -> Authority {
         Authority::Upstream(Arc::new(NeverAsked))
@@ -130,7 +130,7 @@ impl Server {
         let backend = Arc::new(Scripted {
             history: history.reader(),
             store_revision: AtomicI64::default(),
-            replacements: AtomicU64::default(),
+            era: 1.into(),
             evacuated: CancellationToken::new(),
             reached_back: CancellationToken::new(),
             reached_back_silently: AtomicBool::default(),
@@ -571,7 +571,7 @@ async fn a_stream_that_waits_at_the_barrier_through_a_refill_is_sent_elsewhere()
 #[tokio::test(start_paused = true)]
 async fn after_a_replacement_only_a_watch_from_beyond_the_store_is_too_old() {
     let mut server = Server::at(10);
-    server.backend.replacements.store(1, SeqCst);
+    server.backend.era.store(2, SeqCst);
     server.backend.store_revision.store(11, SeqCst);
     let (requests, mut responses) = server.watch(&[]).await;
     for start in [12, 13, 1000] {

@@ -1,6 +1,6 @@
 //! An immutable picture of a history: its head, its window, and every state between them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -107,6 +107,20 @@ impl<I: Indexes> View<I> {
     ) -> impl Iterator<Item = &Event<I::Note>> {
         let positions = self.end_of(after)..self.end_of(through);
         self.search(topic, positions).map(|(_, event)| event)
+    }
+
+    /// The same for several topics. An event on two of them comes once.
+    pub fn events_on_any(
+        &self,
+        topics: &[Topic],
+        after: Revision,
+        through: Revision,
+    ) -> impl Iterator<Item = &Event<I::Note>> {
+        let positions = self.end_of(after)..self.end_of(through);
+        let found = topics
+            .iter()
+            .flat_map(|&topic| self.search(topic, positions.clone()));
+        BTreeMap::from_iter(found).into_values()
     }
 
     /// The position in the window that follows the events up to `revision`.

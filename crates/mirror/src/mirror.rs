@@ -237,9 +237,10 @@ impl Mirror {
         self.probed.borrow().revision
     }
 
-    /// How many histories the mirror followed before this one. Clients may still have their revisions.
-    pub fn replacements(&self) -> u64 {
-        self.history.view().indexes.era.saturating_sub(1)
+    /// Counts the histories that the mirror has published, from 1. Clients may still have revisions
+    /// of the earlier ones.
+    pub fn era(&self) -> u64 {
+        self.history.view().indexes.era.max(1)
     }
 
     /// Whether the store behind this mirror takes a new identity for every new history.

@@ -39,7 +39,7 @@ impl Mirror {
     /// if they cannot be had by themselves, which leaves [`Mirror::reach_back`].
     pub async fn own_past(&self, read: &Read, after: Revision) -> Option<OwnPast> {
         // In a later era, the client's revision may be from the history that was replaced.
-        if self.history.view().is_whole || self.replacements() > 0 {
+        if self.history.view().is_whole || self.era() > 1 {
             return None;
         }
         let mut subset = Subset::of(read).0;

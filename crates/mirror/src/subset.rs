@@ -111,10 +111,8 @@ impl Fetched {
     /// that, because any change to a version that it selects is on one of the topics.
     pub fn into_view(self, view: &View, topics: &[Topic]) -> Arc<View> {
         let mut objects = self.objects;
-        for event in view.events(objects.revision, view.revision()) {
-            if topics.iter().any(|&topic| event.may_concern(topic)) {
-                objects.set(&event.record.key, event.current().cloned());
-            }
+        for event in view.events_on_any(topics, objects.revision, view.revision()) {
+            objects.set(&event.record.key, event.current().cloned());
         }
         objects.revision = view.revision();
         let mut view = view.clone();

@@ -30,7 +30,7 @@ pub async fn probe<B: Backend>(mut call: Call<B>) -> Reply {
                 header: call.front.header(view.identity, view.revision()),
                 quiet_after: quiet_after(&view, &keys, Revision(request.known)).0,
                 names_history: call.front.backend.names_history(),
-                replacements: call.front.backend.replacements(),
+                era: call.front.backend.era(),
             }
         }
     };

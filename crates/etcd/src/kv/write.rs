@@ -154,14 +154,14 @@ pub async fn compact<B: Backend>(mut call: Call<B>) -> Reply {
     access::require(call.peer.caller.may_write())?;
     // This is read before the call. If the history were replaced during it, the compaction would
     // otherwise be recorded against the new one.
-    let replacements = call.front.backend.replacements();
+    let era = call.front.backend.era();
     let answer = call
         .ask(call.method.path, request, async |store, request| {
             store.compact(request).await
         })
         .await?;
-    let lineage = (answer.header.unwrap_or_default().cluster_id, replacements);
+    let history_key = (answer.header.unwrap_or_default().cluster_id, era);
     call.front
-        .note_compaction(lineage, Revision(request.revision));
+        .note_compaction(history_key, Revision(request.revision));
     call.reply(answer).await
 }

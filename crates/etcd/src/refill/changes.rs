@@ -41,7 +41,7 @@ pub async fn changes<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -
         .max(call.front.compacted(&view) - 1)
         .min(through);
     let header = call.front.header(view.identity, view.revision());
-    let lineage = (view.identity.0, call.front.backend.replacements());
+    let history_key = (view.identity.0, call.front.backend.era());
     let (mut writer, response) = call.begin_response(bulk::CHUNK_BYTES);
     let frames = frames.join();
     threads::pool().spawn(async move {
@@ -54,7 +54,7 @@ pub async fn changes<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -
                 let entries = next_block(&mut events);
                 let contents = contents(&keys, after, through, nth);
                 let frame = frames
-                    .compress(lineage, contents, &entries, &mut scratch)
+                    .compress(history_key, contents, &entries, &mut scratch)
                     .await;
                 send_block(&mut writer, header, after, entries.len(), frame).await?;
                 if events.len() == 0 {

@@ -15,7 +15,7 @@ use tidemark_kv::packed;
 use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::front::Lineage;
+use crate::front::HistoryKey;
 
 /// At the usual sevenfold compression, enough for 3.5 GB of objects.
 const MAX_FRAME_BYTES: usize = 512 << 20;
@@ -64,7 +64,7 @@ impl Contents {
     }
 }
 
-type Name = (Lineage, Contents);
+type Name = (HistoryKey, Contents);
 
 /// The frames of the scans now running. They are freed shortly after the last one ends.
 #[derive(Default)]
@@ -114,12 +114,12 @@ impl Frames {
     /// The frame of `entries`, which are what `contents` says.
     pub async fn compress(
         &self,
-        lineage: Lineage,
+        history_key: HistoryKey,
         contents: Contents,
         entries: &[Entry<'_>],
         scratch: &mut Vec<u8>,
     ) -> Frame {
-        let name = (lineage, contents);
+        let name = (history_key, contents);
         let cell = self
             .0
             .lock()

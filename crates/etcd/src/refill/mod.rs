@@ -20,7 +20,7 @@ use tonic::Status;
 
 use crate::backend::Backend;
 use crate::call::Call;
-use crate::front::{Front, Lineage};
+use crate::front::{Front, HistoryKey};
 use crate::grpc::{self, Reply, ResponseWriter};
 use crate::{access, bulk};
 pub use changes::changes;
@@ -85,11 +85,18 @@ pub async fn scan<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -> R
         call.front.header(view.identity, view.revision()),
     );
     let (mut writer, response) = call.begin_response(bulk::CHUNK_BYTES);
-    let lineage = (view.identity.0, call.front.backend.replacements());
+    let history_key = (view.identity.0, call.front.backend.era());
     let frames = frames.join();
     threads::pool().spawn(async move {
         let positions = snapshot.positions(&keys);
-        let sending = send_blocks(&mut writer, header, snapshot, positions, &frames, lineage);
+        let sending = send_blocks(
+            &mut writer,
+            header,
+            snapshot,
+            positions,
+            &frames,
+            history_key,
+        );
         let outcome = bulk::within_lifetime(sending).await;
         writer.finish(outcome).await;
         drop(slot);
@@ -121,7 +128,7 @@ async fn send_blocks<N>(
     snapshot: Snapshot<N>,
     positions: Range<usize>,
     frames: &Frames,
-    lineage: Lineage,
+    history_key: HistoryKey,
 ) -> Result<(), Status> {
     let mut records = snapshot.records().slice(positions);
     let (mut entries, mut scratch) = (Vec::new(), Vec::new());
@@ -137,7 +144,7 @@ async fn send_blocks<N>(
         }
         let contents = Contents::of_records(&entries);
         let frame = frames
-            .compress(lineage, contents, &entries, &mut scratch)
+            .compress(history_key, contents, &entries, &mut scratch)
             .await;
         send_block(writer, header, snapshot.revision, entries.len(), frame).await?;
         if records.len() == 0 {

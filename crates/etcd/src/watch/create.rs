@@ -40,7 +40,7 @@ impl<B: Backend> WatchStream<B> {
     }
 
     fn seems_replaced(&self, after: Revision, head: Revision) -> bool {
-        after > head && self.call.front.backend.replacements() > 0
+        after > head && self.call.front.backend.era() > 1
     }
 
     pub(super) async fn create(&mut self, mut request: WatchCreateRequest) -> Result<(), Status> {

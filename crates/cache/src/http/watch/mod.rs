@@ -151,7 +151,7 @@ async fn resume(call: Call, revision: Revision, bookmarks: bool) -> Result<Respo
         return changes_after(call, &view, point, Start::Resumable, bookmarks);
     }
     // Other caches may have followed a replaced history further than this one did.
-    if view.revision() < revision && call.api.mirror.replacements() > 0 {
+    if view.revision() < revision && call.api.mirror.era() > 1 {
         view = call.fresh_view(Need::Changes).await?;
         if view.revision() < revision {
             return Err(Status::expired(format!(

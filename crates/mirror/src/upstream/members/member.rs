@@ -31,8 +31,8 @@ pub struct Answer {
     pub names_history: bool,
     /// Whether the member is a cache, and no member of the store.
     pub is_cache: bool,
-    /// How many histories such a cache held before this one.
-    pub replacements: u64,
+    /// Counts the histories that such a cache has held, from 1.
+    pub member_era: u64,
     /// Whether the history is known, or has to be assumed, to be another under the same identity.
     pub is_replaced: bool,
 }
@@ -42,7 +42,7 @@ pub struct Connection {
     pub channel: Channel,
     /// Counts the mirror's connections, in the order in which they were made.
     pub serial: u64,
-    /// The era, and the member's count of replacements, when a probe on it was last trusted.
+    /// The mirror's era and the member's, when a probe on it was last trusted.
     pub trusted_at: Mutex<Option<(u64, u64)>>,
     /// The member does not know Tidemark's own probe, as etcd does not.
     lacks_probe: AtomicBool,
@@ -147,7 +147,8 @@ impl Member {
                 names_history: answer.names_history
                     || !(is_cache || control.lacks_probe.load(Relaxed)),
                 is_cache,
-                replacements: answer.replacements,
+                // A server that does not count them gives zero.
+                member_era: answer.era.max(1),
                 is_replaced: false,
             };
             Ok((answer, control))

@@ -86,7 +86,7 @@ impl Members {
                         .filter(|other| other.position != member.position);
                     let mut others = others.filter_map(|other| other.control.lock().clone());
                     ensure!(
-                        !others.any(|other| self.is_trusted(&other, probe.era, 0)),
+                        !others.any(|other| self.is_trusted(&other, probe.era, 1)),
                         "its history cannot be checked before another member has answered"
                     );
                     true
@@ -96,7 +96,7 @@ impl Members {
         // The barrier begins a new era for an answer from any other history.
         let is_same = probe.era > 0 && answer.identity == probe.identity && !answer.is_replaced;
         let era = probe.era + u64::from(!is_same);
-        *connection.trusted_at.lock() = Some((era, answer.replacements));
+        *connection.trusted_at.lock() = Some((era, answer.member_era));
         member.has_diverged.fetch_and(!is_same, Relaxed);
         Ok(answer)
     }
@@ -116,9 +116,9 @@ impl Members {
                 .iter()
                 .any(|member| member.has_diverged.load(Relaxed))
         };
-        let is_checked = *connection.trusted_at.lock() == Some((probe.era, answer.replacements));
+        let is_checked = *connection.trusted_at.lock() == Some((probe.era, answer.member_era));
         if is_checked
-            || (self.is_trusted(connection, probe.era, answer.replacements) && !has_diverged())
+            || (self.is_trusted(connection, probe.era, answer.member_era) && !has_diverged())
         {
             return Ok(Verdict::Same);
         }
@@ -133,12 +133,11 @@ impl Members {
     }
 
     /// A cache upstream can take on another history without closing its connections, and counts those.
-    fn is_trusted(&self, connection: &Connection, era: u64, replacements: u64) -> bool {
+    fn is_trusted(&self, connection: &Connection, era: u64, member_era: u64) -> bool {
         let vouched = *self.vouched.borrow();
         let is_vouched = vouched.era == era
             && (vouched.after + 1..=vouched.through).contains(&connection.serial);
-        *connection.trusted_at.lock() == Some((era, replacements))
-            || (is_vouched && replacements == 0)
+        *connection.trusted_at.lock() == Some((era, member_era)) || (is_vouched && member_era == 1)
     }
 }
 
