@@ -99,50 +99,31 @@ pub async fn acquire<B: Backend>(
         let written = run(&*store, None, put(key.clone(), value, lease))
             .await?
             .revision;
-        match wait_until_first(&front, &line, &key, written, &abandoned).await? {
-            Some(created) => Ok(Place {
-                key,
-                lease,
-                created,
-            }),
-            None => {
-                // If the caller has asked again since, here or elsewhere, the key is the later call's.
-                let unchanged = compare(
-                    key.clone(),
-                    CompareTarget::Mod,
-                    TargetUnion::ModRevision(written.0),
-                );
-                for _ in 0..ATTEMPTS_TO_LEAVE {
-                    if run(&*store, Some(unchanged.clone()), delete(key.clone()))
-                        .await
-                        .is_ok()
-                    {
-                        break;
-                    }
-                    sleep(RETRY_PAUSE).await;
-                }
-                Err(Status::cancelled("tidemark: the caller stopped waiting"))
-            }
-        }
+        let history = front.backend.history();
+        history.wait_until(|view| view.revision() >= written).await;
+        let waiting = wait_until_first(&front, &line, &key, written);
+        let Some(created) = abandoned.run_until_cancelled(waiting).await else {
+            leave(&front, &*store, &line, key, written).await;
+            return Err(Status::cancelled("tidemark: the caller stopped waiting"));
+        };
+        Ok(Place {
+            key,
+            lease,
+            created: created?,
+        })
     });
     waiting.await.unwrap_or(Err(Error::Stopped.into()))
 }
 
-/// Returns the revision that created `key`, or `None` if the call was `abandoned` and the key should go.
+/// Returns the revision that created `key`, which this member has seen `written`.
 async fn wait_until_first<B: Backend>(
     front: &Front<B>,
     line: &KeyRange,
     key: &[u8],
     written: Revision,
-    abandoned: &CancellationToken,
-) -> Result<Option<Revision>, Status> {
-    // `is_proven` says that a barrier has passed since this member last saw a key ahead.
-    let (mut was_behind, mut is_proven) = (false, false);
-    front
-        .backend
-        .history()
-        .wait_until(|view| view.revision() >= written)
-        .await;
+) -> Result<Revision, Status> {
+    // Whether a barrier has passed since this member last saw a key ahead.
+    let mut is_proven = false;
     loop {
         let view = front.view();
         let own = view
@@ -152,43 +133,78 @@ async fn wait_until_first<B: Backend>(
         let created = own
             .ok_or_else(|| Status::unknown("mutex: session is expired"))?
             .create_revision;
-        let just_ahead = move |record: &Record<_>| {
-            (record.create_revision < created).then_some(record.create_revision.0)
-        };
-        let Some(ahead) = highest(&view, line, just_ahead).await else {
+        let Some(ahead) = just_ahead(&view, line, created).await else {
             if is_proven {
-                return Ok(Some(created));
+                return Ok(created);
             }
             drop(view);
             // A member that lags could find a key first although its lease has ended since. An
             // election in the store does not end the wait, or the key would be left with no owner.
             is_proven = front.backend.barrier().await.is_ok();
-            if !is_proven
-                && abandoned
-                    .run_until_cancelled(sleep(RETRY_PAUSE))
-                    .await
-                    .is_none()
-            {
-                // A caller that held the lock before this call must not lose it.
-                return if was_behind || created == written {
-                    Ok(None)
-                } else {
-                    Err(Error::Timeout.into())
-                };
+            if !is_proven {
+                sleep(RETRY_PAUSE).await;
             }
             continue;
         };
-        (was_behind, is_proven) = (true, false);
+        is_proven = false;
         let mut of_ahead = Changes::after(front, &view, KeyRange::key(&ahead.key));
         let mut of_own = Changes::after(front, &view, KeyRange::key(key));
         drop((view, ahead));
         tokio::select! {
             biased;
-            () = abandoned.cancelled() => return Ok(None),
             _ = of_ahead.next() => {}
             _ = of_own.next() => {}
         }
     }
+}
+
+/// Deletes `key` for an abandoned call, whose own write was at `written`.
+///
+/// Other calls may use the same lease. If one has written the key since, the key is that call's.
+/// If one created it earlier, that one may be told at any moment that it holds the lock, so the key
+/// is deleted only while another is still ahead of it.
+async fn leave<B: Backend>(
+    front: &Front<B>,
+    store: &dyn Store,
+    line: &KeyRange,
+    key: Bytes,
+    written: Revision,
+) {
+    for _ in 0..ATTEMPTS_TO_LEAVE {
+        let view = front.view();
+        let own = view.head.get(&key);
+        let Some(own) = own.filter(|own| own.mod_revision == written) else {
+            return;
+        };
+        let unchanged = TargetUnion::ModRevision(written.0);
+        let mut conditions = vec![compare(key.clone(), CompareTarget::Mod, unchanged)];
+        if own.create_revision < written {
+            let Some(ahead) = just_ahead(&view, line, own.create_revision).await else {
+                return;
+            };
+            let is_there = TargetUnion::CreateRevision(ahead.create_revision.0);
+            let ahead = Bytes::copy_from_slice(&ahead.key);
+            conditions.push(compare(ahead, CompareTarget::Create, is_there));
+        }
+        drop(view);
+        let outcome = run(store, conditions, delete(key.clone())).await;
+        if outcome.is_ok_and(|outcome| outcome.succeeded) {
+            return;
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// The last key in `line` that was created before `created`.
+async fn just_ahead<I: Indexes>(
+    view: &View<I>,
+    line: &KeyRange,
+    created: Revision,
+) -> Option<Arc<Record<I::Note>>> {
+    highest(view, line, move |record| {
+        (record.create_revision < created).then_some(record.create_revision.0)
+    })
+    .await
 }
 
 /// The key that is first in `line`.
@@ -262,14 +278,14 @@ impl<I: Indexes> Changes<I> {
     }
 }
 
-/// Carries out `operation`, if `condition` holds.
+/// Carries out `operation`, if all `conditions` hold.
 pub async fn run(
     store: &dyn Store,
-    condition: Option<Compare>,
+    conditions: impl IntoIterator<Item = Compare>,
     operation: Request,
 ) -> Result<TxnOutcome, Status> {
     let request = TxnRequest {
-        compare: Vec::from_iter(condition),
+        compare: Vec::from_iter(conditions),
         success: vec![RequestOp {
             request: Some(operation),
         }],

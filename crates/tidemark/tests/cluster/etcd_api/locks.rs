@@ -1,6 +1,7 @@
 //! The Lock and Election services, on a member and through caches.
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -16,7 +17,7 @@ use tidemark_proto::v3lockpb::{LockRequest, UnlockRequest};
 use tonic::{Code, Status};
 
 use super::{bytes, chain};
-use crate::harness::{Cluster, Etcd, patiently, until};
+use crate::harness::{Cluster, Etcd, Node, patiently, until};
 
 async fn lock(etcd: Etcd, name: &str, lease: i64) -> Result<Bytes, Status> {
     let request = LockRequest {
@@ -163,4 +164,61 @@ async fn a_line_is_no_way_to_reach_a_secret() {
             .await;
         assert_eq!(unlocked.unwrap_err().code(), Code::PermissionDenied);
     }
+}
+
+/// Runs `calls` while the leader can commit nothing.
+async fn while_commits_wait(cluster: &Cluster, leader: &Node, calls: impl Future<Output = ()>) {
+    let followers = cluster.stores_except(leader);
+    followers.iter().for_each(|follower| follower.pause());
+    calls.await;
+    followers.iter().for_each(|follower| follower.resume());
+}
+
+/// Long enough for a call, or its cancellation, to reach the member.
+async fn let_it_arrive() {
+    tokio::time::sleep(Duration::from_millis(150)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_caller_that_gives_up_during_a_slow_write_does_not_get_the_lock() {
+    let cluster = Cluster::start(3, 0).await;
+    let leader = cluster.leader().await;
+    let etcd = leader.etcd();
+    let (impatient, next) = (etcd.grant(600).await, etcd.grant(600).await);
+    while_commits_wait(&cluster, leader, async {
+        let call = tokio::spawn(lock(etcd.clone(), "mutex", impatient));
+        let_it_arrive().await;
+        call.abort();
+        let_it_arrive().await;
+    })
+    .await;
+    etcd.put_eventually("settled", "").await;
+    lock(etcd, "mutex", next).await.unwrap();
+}
+
+/// This happens when the write of a call that timed out is committed after that of its retry.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_that_gives_up_does_not_release_the_lock_of_another_call_on_its_lease() {
+    let cluster = Cluster::start(3, 0).await;
+    let leader = cluster.leader().await;
+    let etcd = leader.etcd();
+    let (first, second) = (etcd.grant(600).await, etcd.grant(600).await);
+    let key = lock(etcd.clone(), "mutex", first).await.unwrap();
+    let staying = tokio::spawn(lock(etcd.clone(), "mutex", second));
+    until_line_has(&etcd, "mutex/", 2).await;
+    let before = etcd.revision().await;
+    let leaving = tokio::spawn(lock(etcd.clone(), "mutex", second));
+    until("its write", async || etcd.revision().await > before).await;
+    while_commits_wait(&cluster, leader, async {
+        let mut client = LockClient::new(etcd.channel.clone());
+        tokio::spawn(async move { client.unlock(UnlockRequest { key }).await });
+        let_it_arrive().await;
+        leaving.abort();
+        let_it_arrive().await;
+    })
+    .await;
+    let held = staying.await.unwrap().unwrap();
+    etcd.put_eventually("settled", "").await;
+    let line = etcd.list("mutex/").await.0;
+    assert_eq!(Vec::from_iter(line.into_iter().map(|it| it.key)), [held]);
 }
