@@ -1,6 +1,6 @@
 //! Select, with which a starting cache fetches the few objects that its clients wait for.
 
-use tidemark_history::{Event, Indexes, KeyRange, Revision, Topic, View};
+use tidemark_history::{Indexes, KeyRange, Revision, Topic, View};
 use tidemark_kv::block::Entry;
 use tidemark_net::threads;
 use tidemark_proto::tidemark::v1::{Block, SelectRequest, Subset};
@@ -18,8 +18,10 @@ const MAX_SUBSETS: usize = 256;
 /// A larger subset is declined, and its readers wait for the cache's whole copy.
 const MAX_KEYS: usize = 4096;
 const MAX_BYTES: usize = 8 << 20;
-/// A whole fleet may watch one range of keys, so the past of a busy one is better fetched once for all.
+/// A whole fleet may watch one range of keys, and each watcher would get its own copy of the past.
+/// So a past that is longer or larger than this is left to the backfill, which fetches it once for all.
 const MAX_RANGE_EVENTS: usize = 8;
+const MAX_RANGE_EVENT_BYTES: usize = 256 << 10;
 
 pub async fn select<B: Backend>(mut call: Call<B>) -> Reply {
     let request: SelectRequest = call.request().await?;
@@ -117,13 +119,12 @@ fn events_in_range<I: Indexes>(
     let in_range = on_topic.filter(|event| keys.contains(&event.record.key));
     let events = Vec::from_iter(in_range.take(MAX_RANGE_EVENTS + 1));
     let is_known = view.floor <= after && through <= view.revision();
-    (is_known && events.len() <= MAX_RANGE_EVENTS).then(|| Found {
+    let versions = || events.iter().flat_map(|event| event.versions());
+    let is_small = events.len() <= MAX_RANGE_EVENTS
+        && versions().map(|version| version.bytes()).sum::<usize>() <= MAX_RANGE_EVENT_BYTES;
+    (is_known && is_small).then(|| Found {
         identity: view.identity,
         revision: view.revision(),
-        records: events
-            .into_iter()
-            .flat_map(Event::versions)
-            .cloned()
-            .collect(),
+        records: versions().cloned().collect(),
     })
 }

@@ -9,6 +9,21 @@ use crate::harness::*;
 
 const MIB: usize = 1 << 20;
 
+async fn start_cache_that_cannot_fill(cluster: &mut Cluster) {
+    start_cache_behind(cluster, &[], |request| {
+        match request.uri().path().ends_with("/Scan") {
+            true => refuse(Status::unavailable("")),
+            false => Continue(request),
+        }
+    })
+    .await;
+    let http = cluster.caches[0].http();
+    until("the cache to listen", async || {
+        http.try_get("/livez").await.is_ok()
+    })
+    .await;
+}
+
 /// Each fetch is also a copy in memory, for as long as its client takes to read it.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_collection_that_every_agent_lists_is_fetched_once_and_stays_exact() {
@@ -16,18 +31,8 @@ async fn a_collection_that_every_agent_lists_is_fetched_once_and_stays_exact() {
     let store = cluster.stores[0].etcd();
     let key = |nth: usize| format!("/registry/services/specs/default/s{nth:02}");
     store.put(&key(0), "{}").await;
-    start_cache_behind(&mut cluster, &[], |request| {
-        match request.uri().path().ends_with("/Scan") {
-            true => refuse(Status::unavailable("")),
-            false => Continue(request),
-        }
-    })
-    .await;
+    start_cache_that_cannot_fill(&mut cluster).await;
     let (cache, http) = (&cluster.caches[0], cluster.caches[0].http());
-    until("the cache to listen", async || {
-        http.try_get("/livez").await.is_ok()
-    })
-    .await;
     for nth in 1..20 {
         let written = store.put(&key(nth), "{}").await;
         let previous = revision_of(&http.json("/api/v1/services").await);
@@ -40,6 +45,29 @@ async fn a_collection_that_every_agent_lists_is_fetched_once_and_stays_exact() {
         );
     }
     assert_eq!(cache.metric("tidemark_cache_subsets_total").await, 1.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_to_a_large_object_that_every_agent_watches_is_fetched_once() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    let key = "/registry/configmaps/default/bundle";
+    let bundle = format!(r#"{{"data":{{"certificates":"{}"}}}}"#, "x".repeat(MIB / 2));
+    store.put(key, &bundle).await;
+    let mut bookmarks = Vec::new();
+    for _ in 0..20 {
+        bookmarks.push(store.put_pod("other", "n1").await);
+    }
+    let changed = store.put(key, &bundle).await;
+    start_cache_that_cannot_fill(&mut cluster).await;
+    let cache = &cluster.caches[0];
+    let path = "/api/v1/namespaces/default/configmaps?fieldSelector=metadata.name=bundle";
+    for bookmark in bookmarks.iter().rev() {
+        let path = format!("{path}&watch=true&resourceVersion={bookmark}");
+        let event = cache.http().watch(&path).await.next().await;
+        assert_eq!(revision_of(&event["object"]), changed);
+    }
+    assert_eq!(cache.metric("tidemark_cache_subsets_total").await, 0.0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
