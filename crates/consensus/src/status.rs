@@ -62,7 +62,7 @@ pub struct Status {
     /// All members, in order of id.
     pub members: Vec<Member>,
     /// The lowest [`Config::version`](crate::Config::version) among all members, learners included.
-    /// One that has not been heard since this member started counts as zero. Propose a new kind of
+    /// One whose version no member in reach knows counts as zero. Propose a new kind of
     /// command only once this shows that every member can read it.
     pub lowest_version: u32,
 }

@@ -28,6 +28,9 @@ pub struct Peer {
     /// The latest report on our stream from it, which names its current incarnation.
     pub report: Option<Report>,
     heard_at: u64,
+    /// What the others know of its version. That is all there is to go by, if it has been down
+    /// since before this member started.
+    version_by_hearsay: u32,
     /// Whether its report shows that it keeps the same history.
     pub is_compatible: bool,
     pub shutdown_notice: Option<ShutdownNotice>,
@@ -45,6 +48,11 @@ pub struct ShutdownNotice {
 impl Peer {
     fn incarnation(&self) -> Option<u64> {
         self.report.as_ref().map(|report| report.incarnation)
+    }
+
+    fn version(&self) -> u32 {
+        let own_word = self.report.as_ref().map(|report| report.version);
+        own_word.unwrap_or(self.version_by_hearsay)
     }
 
     /// The stream to its current incarnation.
@@ -105,6 +113,7 @@ impl<R: Send + 'static> Engine<R> {
                 claimant: None,
                 report: None,
                 heard_at: self.now,
+                version_by_hearsay: 0,
                 is_compatible: true,
                 shutdown_notice: None,
             },
@@ -210,20 +219,33 @@ impl<R: Send + 'static> Engine<R> {
             predecessor_promises: None,
             saved_membership_index: self.changes.saved_membership_index,
             version: self.shared.config.version,
+            lowest_version: self.lowest_version(),
             digests: self.comparison.digests.iter().copied().collect(),
         }
     }
 
-    pub(super) fn publish_lowest_version(&self) {
-        let version_of = |id| Some(self.peers.get(&id)?.report.as_ref()?.version);
+    fn lowest_version(&self) -> u32 {
         let others = self
             .membership
             .members
             .iter()
             .filter(|member| member.id != self.id);
-        let lowest = others
-            .map(|member| version_of(member.id).unwrap_or(0))
-            .fold(self.shared.config.version, u32::min);
+        others
+            .map(|member| self.peers.get(&member.id).map_or(0, Peer::version))
+            .fold(self.shared.config.version, u32::min)
+    }
+
+    /// Takes a peer's word that every one of `members` has reached `version`.
+    fn note_versions(&mut self, members: &[MemberRecord], version: u32) {
+        for member in members {
+            if let Some(peer) = self.peers.get_mut(&member.id) {
+                peer.version_by_hearsay = peer.version_by_hearsay.max(version);
+            }
+        }
+    }
+
+    pub(super) fn publish_lowest_version(&self) {
+        let lowest = self.lowest_version();
         self.shared.status.send_if_modified(|status| {
             std::mem::replace(&mut status.lowest_version, lowest) != lowest
         });
@@ -290,7 +312,8 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     fn handle_report(&mut self, report: Report) {
-        let (from, needs_term) = (report.id, report.needs_term);
+        let (from, needs_term, lowest_version) =
+            (report.id, report.needs_term, report.lowest_version);
         let membership = report.membership.clone().unwrap_or_default();
         let last = report.last.unwrap_or_default();
         let is_left_behind =
@@ -321,9 +344,12 @@ impl<R: Send + 'static> Engine<R> {
             );
         }
         peer.report = Some(report);
+        if is_compatible {
+            self.note_versions(&membership.members, lowest_version);
+        }
+        self.publish_lowest_version();
         if has_restarted {
             self.forget_progress(from);
-            self.publish_lowest_version();
             self.reports_due = true;
         }
 

@@ -11,3 +11,4 @@ mod random_faults;
 mod random_members;
 mod recovery;
 mod replication;
+mod versions;

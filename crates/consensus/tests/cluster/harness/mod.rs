@@ -39,6 +39,7 @@ pub struct Cluster {
 
 pub struct Member {
     pub disk: MemoryDisk,
+    pub version: u32,
     /// Its command line's name and list.
     name: String,
     listed: BTreeMap<String, String>,
@@ -113,6 +114,7 @@ impl Cluster {
             .collect();
         self.members.push(Member {
             disk,
+            version: 0,
             name: name(self.members.len()),
             listed,
             process: None,
@@ -150,6 +152,7 @@ impl Cluster {
         );
         Config {
             snapshot_log_bytes: SNAPSHOT_LOG_BYTES,
+            version: self.members[member].version,
             ..config
         }
     }
