@@ -66,8 +66,9 @@ impl Config {
         self.election_timeout * 3
     }
 
-    /// Where this member reaches another.
-    pub(crate) fn url_of<'a>(&'a self, name: &str, agreed_url: &'a str) -> &'a str {
+    /// Where this member reaches another. Its command line outranks the URL in the membership,
+    /// which stays as it was when a member moves.
+    pub fn url_of<'a>(&'a self, name: &str, agreed_url: &'a str) -> &'a str {
         self.members.get(name).map_or(agreed_url, String::as_str)
     }
 

@@ -252,6 +252,9 @@ async fn open<R: Send + 'static>(
             "the data directory belongs to member {owner}, not to {name}"
         )));
     }
+    // A load can take a minute, and the writes that are passed on meanwhile must name their history.
+    let history = identity.membership.as_ref().map_or(0, |its| its.history);
+    shared.status.send_modify(|status| status.history = history);
     let loading = async move {
         if is_new {
             storage::write_identity(&*disk, &identity).await?;

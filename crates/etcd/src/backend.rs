@@ -154,6 +154,10 @@ pub trait Store: Send + Sync + 'static {
     /// not retry a write, so refusing one would fail it though a majority could have taken it.
     fn substitutes(&self) -> Option<Arc<dyn Upstream>>;
 
+    /// The identity of the history that this member keeps, even while it is loading. Zero until it
+    /// is known.
+    fn history_id(&self) -> u64;
+
     /// Runs a transaction that may write. A Put or DeleteRange arrives as a transaction of one.
     async fn txn(&self, request: pb::TxnRequest) -> Result<TxnOutcome, Status>;
     async fn compact(

@@ -104,10 +104,18 @@ impl<B: Backend> Call<B> {
     /// Who decides this call now.
     pub fn authority(&self) -> Result<Authority, Status> {
         match self.front.substitutes(self.method.kind) {
+            None if self.is_for_another_history() => Err(not_serving("it keeps another history")),
             None => Ok(self.front.authority.clone()),
             Some(_) if self.route.from_member => Err(not_serving("it is starting or stopping")),
             Some(members) => Ok(Authority::Upstream(members)),
         }
+    }
+
+    /// The address that a member has for its peer may lead to another cluster, such as the one that
+    /// a restore replaces. A write that was acknowledged there would be lost.
+    fn is_for_another_history(&self) -> bool {
+        let named = self.route.history;
+        matches!(&self.front.authority, Authority::Local(store) if named != 0 && named != store.history_id())
     }
 
     /// Has the store decide `request`: through `locally` on a member, or else upstream.

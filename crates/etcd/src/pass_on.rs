@@ -17,7 +17,7 @@ use tonic::{Status, Streaming};
 use tonic_prost::ProstCodec;
 use tower::ServiceExt;
 
-use crate::backend::{Backend, Upstream};
+use crate::backend::{Authority, Backend, Upstream};
 use crate::budget::Claim;
 use crate::call::Call;
 use crate::grpc::{self, Reply, ResponseWriter};
@@ -238,6 +238,10 @@ impl<B: Backend> Call<B> {
         Route {
             hops: self.route.hops + 1,
             from_member: !self.front.is_cache(),
+            history: match &self.front.authority {
+                Authority::Local(store) => store.history_id(),
+                Authority::Upstream(_) => self.route.history,
+            },
             ..self.route
         }
     }

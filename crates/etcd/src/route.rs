@@ -1,10 +1,13 @@
 //! The metadata that follows a request from server to server.
 
+use std::str::FromStr;
+
 use http::{HeaderMap, HeaderValue};
 use tonic::Status;
 
 const HOPS: &str = "tidemark-hops";
 const FROM_MEMBER: &str = "tidemark-from-member";
+const HISTORY: &str = "tidemark-member-history";
 const SPARES_SECRETS: &str = "tidemark-spares-secrets";
 const HAS_LEADER: &str = "hasleader";
 /// No sensible chain of caches is this long, so a request that gets here is going round in circles.
@@ -17,6 +20,9 @@ pub struct Route {
     pub needs_leader: bool,
     /// A member that is not serving passed this on, so no other member may pass it on again.
     pub from_member: bool,
+    /// The history that such a member keeps, or zero if it does not know yet. Only a member of
+    /// that history may take the write.
+    pub history: u64,
     /// The first caller may not touch secrets, whatever the server that passed this on may do.
     pub spares_secrets: bool,
     /// How many servers have passed it on.
@@ -25,10 +31,7 @@ pub struct Route {
 
 impl Route {
     pub fn of(headers: &HeaderMap) -> Result<Self, Status> {
-        let hops = headers
-            .get(HOPS)
-            .and_then(|hops| hops.to_str().ok()?.parse().ok())
-            .unwrap_or(0);
+        let hops: u32 = number(headers, HOPS);
         if hops > MAX_HOPS {
             return Err(Status::failed_precondition(
                 "tidemark: the caches' upstreams form a cycle",
@@ -38,6 +41,7 @@ impl Route {
         Ok(Self {
             needs_leader: is_set(HAS_LEADER),
             from_member: is_set(FROM_MEMBER),
+            history: number(headers, HISTORY),
             spares_secrets: is_set(SPARES_SECRETS),
             hops,
         })
@@ -46,6 +50,9 @@ impl Route {
     /// Adds this route to a request for the next server.
     pub fn write_to(self, headers: &mut HeaderMap) {
         headers.insert(HOPS, self.hops.into());
+        if self.history != 0 {
+            headers.insert(HISTORY, self.history.into());
+        }
         for (name, is_set) in [
             (HAS_LEADER, self.needs_leader),
             (FROM_MEMBER, self.from_member),
@@ -56,4 +63,10 @@ impl Route {
             }
         }
     }
+}
+
+/// Zero if the header is missing or malformed.
+fn number<N: FromStr + Default>(headers: &HeaderMap, name: &str) -> N {
+    let parse = |value: &HeaderValue| value.to_str().ok()?.parse().ok();
+    headers.get(name).and_then(parse).unwrap_or_default()
 }

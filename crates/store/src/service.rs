@@ -134,6 +134,10 @@ impl Store for Requests {
             .search(&self.member.status.borrow().members)
     }
 
+    fn history_id(&self) -> u64 {
+        self.member.status.borrow().history
+    }
+
     async fn txn(&self, request: pb::TxnRequest) -> Result<TxnOutcome, Status> {
         let started = Instant::now();
         let _waiting = self.admission.admit_txn(&request)?;

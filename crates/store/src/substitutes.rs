@@ -17,8 +17,8 @@ const RESEND_PAUSE: Duration = Duration::from_millis(20);
 
 pub(crate) struct Substitutes {
     dialer: Dialer,
-    /// The URLs in `--members`, which stand in until the log has been read.
-    configured: Vec<String>,
+    /// Its list of members stands in until the log has been read, and its URLs always count first.
+    config: consensus::Config,
     /// Made on first use, by URL.
     channels: Mutex<BTreeMap<String, Channel>>,
     /// Where the latest write's search has got to, so that the next skips the members that are down.
@@ -29,7 +29,7 @@ impl Substitutes {
     pub fn new(config: &consensus::Config, dialer: Dialer) -> Arc<Self> {
         Arc::new(Self {
             dialer,
-            configured: config.members.values().cloned().collect(),
+            config: config.clone(),
             channels: Mutex::default(),
             latest_turn: AtomicUsize::new(0),
         })
@@ -38,9 +38,11 @@ impl Substitutes {
     /// Begins one write's search among `members`. This member is one of them, so a write that no
     /// other takes is carried out here once it serves.
     pub fn search(self: &Arc<Self>, members: &[consensus::Member]) -> Option<Arc<dyn Upstream>> {
-        let urls = match members {
-            [] => self.configured.clone(),
-            _ => members.iter().map(|member| member.url.clone()).collect(),
+        let url_of =
+            |member: &consensus::Member| self.config.url_of(&member.name, &member.url).to_owned();
+        let urls: Vec<_> = match members {
+            [] => self.config.members.values().cloned().collect(),
+            _ => members.iter().map(url_of).collect(),
         };
         let mut channels = self.channels.lock();
         let mut reachable = Vec::new();

@@ -1,0 +1,113 @@
+//! A member that is not serving passes writes on. They must never reach another cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_consensus::{Config, MemoryDisk};
+use tidemark_mvcc::Machine;
+use tidemark_net::{Listener, Security, SecurityArgs};
+use tidemark_proto::etcdserverpb::kv_client::KvClient;
+use tidemark_proto::etcdserverpb::{PutRequest, RangeRequest};
+use tidemark_store::{Limits, assemble};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+use tonic::Status;
+use tonic::transport::Channel;
+
+const LIMITS: Limits = Limits {
+    history_age: Duration::from_secs(600),
+    history_bytes: 1 << 30,
+    quota_bytes: 1 << 30,
+};
+
+fn plain_text() -> Security {
+    SecurityArgs::default().load().unwrap()
+}
+
+fn listen() -> (Listener, String) {
+    let listener = plain_text().bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr());
+    (listener, url)
+}
+
+/// The settings of the first of `members`.
+fn config(members: &[(&str, &str)], seed: u64) -> Config {
+    let listed = members.iter().map(|&(name, url)| (name.into(), url.into()));
+    Config::new(members[0].0, listed.collect(), seed)
+}
+
+struct Member {
+    kv: KvClient<Channel>,
+    _running: AbortOnDropHandle<()>,
+}
+
+impl Member {
+    fn start(listener: Listener, config: Config, disk: MemoryDisk) -> Self {
+        let (dialer, never) = (plain_text().dialer(), CancellationToken::new());
+        let kv = KvClient::new(dialer.channel(&config.members[&config.name]).unwrap());
+        let (routes, run) = assemble(config, LIMITS, Arc::new(disk), dialer, never.clone());
+        let running = async {
+            let (ran, served) = tokio::join!(run, tidemark_net::serve(listener, routes, never));
+            ran.unwrap();
+            served.unwrap();
+        };
+        let _running = AbortOnDropHandle::new(tokio::spawn(running));
+        Self { kv, _running }
+    }
+
+    async fn put(&self) -> Result<(), Status> {
+        let request = PutRequest {
+            key: "/written".into(),
+            ..Default::default()
+        };
+        self.kv.clone().put(request).await.map(drop)
+    }
+
+    /// Waits until the member serves.
+    async fn holds_the_write(&self) -> bool {
+        let request = RangeRequest {
+            key: "/written".into(),
+            ..Default::default()
+        };
+        for _ in 0..3000 {
+            if let Ok(answer) = self.kv.clone().range(request.clone()).await {
+                return answer.get_ref().count == 1;
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+        panic!("the member did not start");
+    }
+}
+
+#[tokio::test]
+async fn a_member_that_has_moved_passes_no_write_to_its_old_address() {
+    let ((old_port, old_url), (new_port, new_url)) = (listen(), listen());
+    let disk = MemoryDisk::default();
+    let original = Member::start(old_port, config(&[("a", &old_url)], 1), disk.clone());
+    assert!(!original.holds_the_write().await);
+
+    let copy = Member::start(new_port, config(&[("a", &new_url)], 2), disk.copy());
+    // By now it has read its disk, and as the only voter it waits a moment before it serves.
+    sleep(Duration::from_millis(100)).await;
+    copy.put().await.unwrap();
+    assert!(!original.holds_the_write().await);
+    assert!(copy.holds_the_write().await);
+}
+
+#[tokio::test]
+async fn a_member_that_keeps_another_history_takes_no_write_that_is_passed_on() {
+    let ((port_a, url_a), (port_b, url_b)) = (listen(), listen());
+    let stranger = Member::start(port_b, config(&[("b", &url_b)], 1), MemoryDisk::default());
+    assert!(!stranger.holds_the_write().await);
+
+    let config = config(&[("a", &url_a), ("b", &url_b)], 2);
+    let (disk, backup) = (MemoryDisk::default(), Machine::default().state().chunks());
+    tidemark_consensus::found(&config, &disk, backup)
+        .await
+        .unwrap();
+    let restored = Member::start(port_a, config, disk);
+    let outcome = timeout(Duration::from_secs(1), restored.put()).await;
+    assert!(!matches!(outcome, Ok(Ok(()))), "it was acknowledged");
+    assert!(!stranger.holds_the_write().await);
+}
