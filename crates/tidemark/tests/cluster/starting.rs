@@ -31,11 +31,7 @@ async fn start_unfilled_cache(cluster: &mut Cluster) -> Arc<AtomicBool> {
         }
     })
     .await;
-    let http = cluster.caches[0].http();
-    until("the cache to listen", async || {
-        http.try_get("/livez").await.is_ok()
-    })
-    .await;
+    cluster.caches[0].listening().await;
     is_held
 }
 

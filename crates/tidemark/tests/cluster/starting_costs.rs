@@ -17,11 +17,7 @@ async fn start_cache_that_cannot_fill(cluster: &mut Cluster) {
         }
     })
     .await;
-    let http = cluster.caches[0].http();
-    until("the cache to listen", async || {
-        http.try_get("/livez").await.is_ok()
-    })
-    .await;
+    cluster.caches[0].listening().await;
 }
 
 /// Each fetch is also a copy in memory, for as long as its client takes to read it.

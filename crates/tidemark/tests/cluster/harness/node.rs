@@ -151,6 +151,15 @@ impl Node {
         .await;
     }
 
+    /// Waits until a cache answers over HTTP, which it does before it is ready.
+    pub async fn listening(&self) {
+        let http = self.http();
+        super::until("the cache to listen", async || {
+            http.try_get("/livez").await.is_ok()
+        })
+        .await;
+    }
+
     /// Waits until a cache has applied `revision`, so that compacting there cannot overtake it.
     pub async fn reached(&self, revision: i64) {
         until(&format!("{} to catch up", self.name), async || {
