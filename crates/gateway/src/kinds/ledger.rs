@@ -2,6 +2,9 @@
 //!
 //! A comparison stays good until kube-apiserver's release or the kind's definition changes. With
 //! this record, a cache that restarts need not repeat it, nor need the other caches.
+//!
+//! A kind that has ever differed has a second entry, `RESOURCE_since`, which says from which
+//! revision on it is equal. That one outlives a change of conditions.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,9 +24,20 @@ const WRITE_DELAY: Duration = Duration::from_millis(100);
 const READ_RETRY: Duration = Duration::from_millis(200);
 const WRITE_RETRY: Duration = Duration::from_secs(30);
 
+const UNDECIDED: &str = "undecided";
+
+/// The revision from which a kind's stored objects are the ones that kube-apiserver serves.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Since {
+    /// It is 0 for a kind that was never seen to differ.
+    Revision(i64),
+    /// The kind has differed, and has not been shown equal again.
+    Undecided,
+}
+
 #[derive(Default)]
 pub struct Ledger {
-    /// The conditions of each resource's comparison: as read at the start, plus our changes.
+    /// The config map's data: as read at the start, plus our changes.
     entries: SetOnce<Mutex<BTreeMap<String, String>>>,
     /// The changes not yet written. `None` removes an entry.
     unwritten: Mutex<BTreeMap<String, Option<String>>>,
@@ -40,15 +54,41 @@ impl Ledger {
 
     /// Records a full comparison, or with `None` that the last one no longer counts.
     pub async fn record(&self, resource: &str, conditions: Option<&str>) {
-        let mut entries = self.entries.wait().await.lock();
-        let earlier = match conditions {
-            Some(conditions) => entries.insert(resource.into(), conditions.into()),
-            None => entries.remove(resource),
+        self.set(resource, conditions).await;
+    }
+
+    pub async fn since(&self, resource: &str) -> Since {
+        let entries = self.entries.wait().await.lock();
+        match entries.get(&since_key(resource)) {
+            Some(text) => text.parse().map_or(Since::Undecided, Since::Revision),
+            None => Since::Revision(0),
+        }
+    }
+
+    pub async fn record_since(&self, resource: &str, since: Since) {
+        let text = match since {
+            Since::Revision(revision) => revision.to_string(),
+            Since::Undecided => UNDECIDED.to_owned(),
         };
-        if earlier.as_deref() != conditions {
+        self.set(&since_key(resource), Some(&text)).await;
+    }
+
+    /// Drops all that is recorded of a kind that no longer exists.
+    pub async fn forget(&self, resource: &str) {
+        self.set(resource, None).await;
+        self.set(&since_key(resource), None).await;
+    }
+
+    async fn set(&self, key: &str, value: Option<&str>) {
+        let mut entries = self.entries.wait().await.lock();
+        let earlier = match value {
+            Some(value) => entries.insert(key.into(), value.into()),
+            None => entries.remove(key),
+        };
+        if earlier.as_deref() != value {
             self.unwritten
                 .lock()
-                .insert(resource.into(), conditions.map(str::to_owned));
+                .insert(key.into(), value.map(str::to_owned));
             self.changed.notify_one();
         }
     }
@@ -86,6 +126,11 @@ impl Ledger {
             }
         }
     }
+}
+
+/// No resource has an underscore in its name. A config map's keys hold at most 253 characters.
+fn since_key(resource: &str) -> String {
+    format!("{resource:.247}_since")
 }
 
 async fn write(

@@ -198,7 +198,7 @@ impl Surveyor {
             .extract_if(.., |resource, _| !plans.contains_key(resource));
         for (resource, _) in Vec::from_iter(gone) {
             shared.routes.remove(&resource);
-            shared.ledger.record(&resource, None).await;
+            shared.ledger.forget(&resource).await;
         }
         self.declare_custom_kinds(&mut plans).await;
         for plan in plans.into_values() {

@@ -7,6 +7,7 @@ use anyhow::Context;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::compare::{Comparison, Extent, Failure};
+use super::ledger::Since;
 use super::reason::Reason;
 use super::{Candidate, Shared};
 use crate::apiservers::Server;
@@ -61,6 +62,9 @@ impl Prover {
             && definition
                 .as_ref()
                 .is_some_and(|stamp| stamp.generation > 1);
+        if is_redefined {
+            ledger.record_since(&resource, Since::Undecided).await;
+        }
         let proving = async {
             if is_redefined {
                 sleep(DEFINITION_SETTLING).await;
@@ -86,14 +90,11 @@ impl Prover {
             Extent::Sample => FULL_CHECK_AFTER_OWN_START,
             Extent::Whole => FULL_CHECK_INTERVAL,
         };
-        let (mut past_may_differ, mut pause) = (is_redefined, FIRST_RETRIAL);
+        let mut pause = FIRST_RETRIAL;
         loop {
             let finding = match outcome {
                 Ok(()) => {
-                    if past_may_differ {
-                        let last_change = current_state(&**memory).await.last_change(&kind.prefix);
-                        routes.pass_on_reads_before(&resource, last_change);
-                    }
+                    routes.pass_on_reads_before(&resource, self.equal_since().await);
                     routes.set(kind, Reason::Equal(self.releases.clone()));
                     ledger.record(&resource, Some(&self.conditions())).await;
                     self.patrol(next_full_check).await
@@ -101,12 +102,35 @@ impl Prover {
                 Err(finding) => finding,
             };
             routes.set(kind, finding);
+            ledger.record_since(&resource, Since::Undecided).await;
             ledger.record(&resource, None).await;
             sleep(pause).await;
             pause = LAST_RETRIAL.min(pause * 2);
-            (past_may_differ, next_full_check) = (true, FULL_CHECK_INTERVAL);
+            next_full_check = FULL_CHECK_INTERVAL;
             outcome = self.prove(Extent::Whole).await;
         }
+    }
+
+    /// The revision from which the kind is equal, given that it has just been shown to be.
+    async fn equal_since(&self) -> i64 {
+        let Shared { ledger, memory, .. } = &*self.shared;
+        let kind = &self.candidate.kind;
+        let resource = kind.resource();
+        let recorded = ledger.since(&resource).await;
+        if recorded == Since::Revision(0) {
+            return 0;
+        }
+        let state = current_state(&**memory).await;
+        let revision = match recorded {
+            // One that lies in the future was recorded before a restore.
+            Since::Revision(revision) if revision <= state.position().revision => revision,
+            _ => state.last_change(&kind.prefix),
+        };
+        drop(state);
+        ledger
+            .record_since(&resource, Since::Revision(revision))
+            .await;
+        revision
     }
 
     /// Everything whose change calls for a new comparison.
