@@ -16,6 +16,8 @@ the rights on the newer gRPC calls. A bug counted once a test had failed on it.
 | `sendInitialEvents=0`, or a label that spelled out an option, reached events from before a kind was shown equal | The options are parsed, not searched for | Clients spell it `false` |
 | A later page that the cache could not read went to kube-apiserver with our continue token | It expires | It needs a value to turn unreadable between two pages |
 | A restarted cache forgot before which revision a kind had differed, so a resume from before a storage migration got the objects as they were stored | The config map records that a kind differs, and then from which revision it is equal. Passing on every resume from before a restart would have needed no record, but would hand kube-apiserver the fleet | No test restarted a cache after a migration |
+| A field selector that only a newer release knows was answered, where an older kube-apiserver gives 400 | Each comparison tries every field on one name, and a refused field is passed on. A table of releases would need upkeep, and would miss feature gates | Only objects were compared |
+| Answers from memory lacked the warning about a deprecated built-in kind | They repeat the warnings that came with the comparison's list | The same |
 
 The three about custom objects were shown on kube-apiserver 1.34. The others were shown on the scripted one or in unit tests. That kube-apiserver
 ignores `shardSelector`, and keeps publishing a removed authority, comes from knowing its source and was not run.
@@ -33,8 +35,6 @@ protobuf, or its conversion to and from JSON.
 
 - A difference that no cache ever saw leaves no record. If a kind is migrated before the first cache starts, or differs and is migrated
   while all are down, a resume from before the migration can get the objects as they were stored. So can one at a restarted cache that may not write the config map.
-- What comes from memory lacks kube-apiserver's warnings about deprecated built-in kinds, such as Endpoints.
-- A field selector that only a newer release knows is answered, where an older kube-apiserver gives 400.
 - The authorities are reread only while some kube-apiserver answers.
 - Strangers can still hold up other strangers, anonymous callers among them.
 

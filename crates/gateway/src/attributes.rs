@@ -150,6 +150,12 @@ impl Attributes {
         })
     }
 
+    /// Whether the field selector has a term about `field`.
+    pub fn selects_on(&self, field: &str) -> bool {
+        let mut terms = self.field_selector.split(',');
+        terms.any(|term| term.split(['=', '!']).next() == Some(field))
+    }
+
     pub fn resource(&self) -> String {
         resource_name(&self.group, &self.plural)
     }

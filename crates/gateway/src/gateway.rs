@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use axum::body::Body;
 use futures::FutureExt;
-use http::header::VIA;
+use http::header::{VIA, WARNING};
 use http::request::Parts;
 use http::{Request, Response, StatusCode};
 use prometheus_client::registry::Registry;
@@ -261,8 +261,8 @@ impl Gateway {
         let Some(user) = &visit.user else {
             return Ok(Outcome::pass_on("not authenticated"));
         };
-        let until = match self.routes.find(read).await? {
-            Route::Memory { until } => until,
+        let (until, warnings) = match self.routes.find(read).await? {
+            Route::Memory { until, warnings } => (until, warnings),
             Route::PassOn { until } => return self.pass_kind_on(request, until),
         };
         visit.is_allowed = self.rights.may_read(user, read).await?;
@@ -282,6 +282,9 @@ impl Gateway {
                 self.rule_out_own_token(request)?;
             }
             return Ok(Outcome::pass_on("not supported"));
+        }
+        for warning in warnings {
+            response.headers_mut().append(WARNING, warning);
         }
         self.metrics
             .count_request(Way::Memory.as_str(), read.verb.as_str());

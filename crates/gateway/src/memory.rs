@@ -27,7 +27,7 @@ pub struct Kind {
     pub namespaced: bool,
     /// What its keys start with, below the root of all keys. Ends in `/`.
     pub prefix: String,
-    /// The paths that a custom kind's definition offers to field selectors.
+    /// The fields on which the cache can select, besides the name and the namespace.
     pub selectable: Vec<String>,
 }
 

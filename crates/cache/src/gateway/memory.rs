@@ -45,6 +45,11 @@ pub fn catalog(root: &str, custom: &[Kind]) -> Result<Catalog, CatalogError> {
     Catalog::of(root, all)
 }
 
+fn selectable_fields(definition: &Definition) -> Vec<String> {
+    let fields = definition.indexed.iter().chain(&definition.selectable);
+    fields.chain(definition.aliases.keys()).cloned().collect()
+}
+
 pub struct GatewayMemory {
     cache: Arc<Cache>,
     /// What all of Kubernetes' keys start with. Ends in `/`.
@@ -64,7 +69,9 @@ impl GatewayMemory {
             plural: collection.plural.clone(),
             namespaced: collection.namespaced,
             prefix: collection.prefix[root.len()..].to_owned(),
-            selectable: Vec::new(),
+            selectable: Definition::built_in(&collection.group, &collection.plural)
+                .map(selectable_fields)
+                .unwrap_or_default(),
             equivalent_versions: Definition::built_in(&collection.group, &collection.plural)
                 .map(|definition| definition.equivalent_versions.clone())
                 .unwrap_or_default(),

@@ -10,7 +10,7 @@ use axum::body::Body;
 use bytes::Bytes;
 use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, USER_AGENT, VIA};
 use http::uri::{Authority, PathAndQuery, Scheme};
-use http::{HeaderValue, Method, Request, StatusCode, Uri};
+use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri};
 use http_body_util::BodyExt;
 use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -114,6 +114,7 @@ impl<'a> Query<'a> {
 /// A whole response.
 pub struct Answer {
     pub status: StatusCode,
+    pub headers: HeaderMap,
     pub body: Bytes,
 }
 
@@ -336,10 +337,11 @@ pub(super) async fn exchange(
     request: Request<Body>,
 ) -> anyhow::Result<Answer> {
     let answering = async {
-        let response = sender.clone().send_request(request).await?;
+        let (head, body) = sender.clone().send_request(request).await?.into_parts();
         Ok(Answer {
-            status: response.status(),
-            body: response.into_body().collect().await?.to_bytes(),
+            status: head.status,
+            headers: head.headers,
+            body: body.collect().await?.to_bytes(),
         })
     };
     let answer = timeout(ANSWER_TIMEOUT, answering).await;

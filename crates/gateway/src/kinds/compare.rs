@@ -3,8 +3,9 @@
 //! The cache is asked as a client would ask, so that what is compared is what would be sent.
 
 use anyhow::{Context, anyhow};
-use http::Request;
-use http::header::ACCEPT;
+use futures::future::try_join_all;
+use http::header::{ACCEPT, WARNING};
+use http::{HeaderValue, Request, StatusCode};
 use http_body_util::BodyExt;
 use serde_json::Value;
 use tidemark_net::{Caller, Peer};
@@ -39,6 +40,25 @@ impl From<anyhow::Error> for Failure {
     }
 }
 
+/// How kube-apiserver treats the reads of a kind, apart from the objects that it sends.
+#[derive(Default)]
+pub struct Conduct {
+    /// The fields on which the cache could select, and kube-apiserver will not.
+    pub refused_fields: Vec<String>,
+    /// The `Warning` headers of its answers, which say that the kind is deprecated.
+    pub warnings: Vec<HeaderValue>,
+}
+
+impl Conduct {
+    /// Takes in another release's. What either one refuses must be passed on.
+    pub fn merge(&mut self, other: Self) {
+        self.refused_fields.extend(other.refused_fields);
+        if !other.warnings.is_empty() {
+            self.warnings = other.warnings;
+        }
+    }
+}
+
 pub struct Comparison<'a> {
     pub kind: &'a Kind,
     pub is_custom: bool,
@@ -47,7 +67,38 @@ pub struct Comparison<'a> {
 }
 
 impl Comparison<'_> {
-    pub async fn lists(&self, extent: Extent) -> Result<(), Failure> {
+    pub async fn run(&self, extent: Extent) -> Result<Conduct, Failure> {
+        let (warnings, refused_fields) = tokio::join!(self.lists(extent), self.refused_fields());
+        Ok(Conduct {
+            warnings: warnings?,
+            refused_fields: refused_fields?,
+        })
+    }
+
+    /// Tries each field, since discovery does not tell which ones a release knows.
+    async fn refused_fields(&self) -> Result<Vec<String>, Failure> {
+        if self.is_custom {
+            return Ok(Vec::new());
+        }
+        // With a namespace and a name, kube-apiserver looks up one key and scans nothing.
+        let list = self
+            .kind
+            .list_path(self.kind.namespaced.then_some("default"));
+        let try_field = async |field: &String| {
+            let selector = format!("metadata.name%3Dtidemark,{field}%3Dx");
+            let path = format!("{list}?resourceVersion=0&fieldSelector={selector}");
+            let answer = self.server.ask(Query::get(&path, JSON)).await?;
+            match answer.status {
+                StatusCode::BAD_REQUEST => Ok(Some(field.clone())),
+                _ => sort_out(answer, &[403], Reason::Unlistable).map(|_| None),
+            }
+        };
+        let tries = Vec::from_iter(self.kind.selectable.iter().map(try_field));
+        Ok(try_join_all(tries).await?.into_iter().flatten().collect())
+    }
+
+    /// Returns the warnings that came with kube-apiserver's list.
+    async fn lists(&self, extent: Extent) -> Result<Vec<HeaderValue>, Failure> {
         if self.is_custom {
             return self.lists_in(JSON, extent).await;
         }
@@ -64,14 +115,16 @@ impl Comparison<'_> {
         }
     }
 
-    async fn lists_in(&self, format: &str, extent: Extent) -> Result<(), Failure> {
+    async fn lists_in(&self, format: &str, extent: Extent) -> Result<Vec<HeaderValue>, Failure> {
         let limit = match extent {
             Extent::Sample => 20,
             Extent::Whole => 500,
         };
         let list = format!("{}?limit={limit}", self.kind.list_path(None));
         let before = self.memory.store_revision().await?;
-        let mut theirs = Page::read(self.theirs(&list, format).await?).await?;
+        let first = self.theirs(&list, format).await?;
+        let warnings = first.headers.get_all(WARNING).iter().cloned().collect();
+        let mut theirs = Page::read(first).await?;
         let revision = theirs.revision;
         // A consistent list bears its etcd's current revision. This also holds for an empty kind.
         if !(before..=self.memory.store_revision().await?).contains(&revision) {
@@ -107,7 +160,7 @@ impl Comparison<'_> {
             }
             match theirs.next_path(&list).filter(|_| extent == Extent::Whole) {
                 Some(next) => theirs = Page::read(self.theirs(&next, format).await?).await?,
-                None if ours.len() == 0 => return Ok(()),
+                None if ours.len() == 0 => return Ok(warnings),
                 None => {
                     return Err(Failure::Found(Reason::Differs(
                         "the end of the list".into(),
@@ -146,15 +199,15 @@ impl Comparison<'_> {
             .into_parts();
         let peer = Peer::detached(Caller::new(OURSELVES, []));
         let response = self.memory.read(&peer, OURSELVES, &request).await;
-        let status = response.status();
-        let body = response
-            .into_body()
-            .collect()
-            .await
-            .context("the cache broke off")?;
+        let (head, body) = response.into_parts();
+        let body = body.collect().await.context("the cache broke off")?;
         let body = body.to_bytes();
         sort_out(
-            Answer { status, body },
+            Answer {
+                status: head.status,
+                headers: head.headers,
+                body,
+            },
             &[400, 406, 500],
             Reason::Unreadable,
         )

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::compare::{Comparison, Extent, Failure};
+use super::compare::{Comparison, Conduct, Extent, Failure};
 use super::ledger::Since;
 use super::reason::Reason;
 use super::{Candidate, Shared};
@@ -148,13 +148,16 @@ impl Prover {
         loop {
             let comparing = async {
                 let servers = self.shared.servers.by_version();
+                let mut conduct = Conduct::default();
                 for release in self.releases.split(' ') {
                     let server = servers
                         .get(release)
                         .context("kube-apiserver is not ready")?;
                     let _turn = self.shared.turn(extent).await;
-                    self.against(server).lists(extent).await?;
+                    conduct.merge(self.against(server).run(extent).await?);
                 }
+                let resource = self.candidate.kind.resource();
+                self.shared.routes.note_conduct(&resource, conduct);
                 Ok(())
             };
             match comparing.await {

@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use http::HeaderValue;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::compare::Conduct;
 use super::definitions::DEFINITIONS_PREFIX;
 use super::reason::Reason;
 use crate::Kind;
@@ -63,8 +65,13 @@ pub struct KindReport {
 
 /// Where one read goes. A watch should end when `until` is cancelled, to come back the other way.
 pub enum Route {
-    Memory { until: CancellationToken },
-    PassOn { until: Option<CancellationToken> },
+    Memory {
+        until: CancellationToken,
+        warnings: Vec<HeaderValue>,
+    },
+    PassOn {
+        until: Option<CancellationToken>,
+    },
 }
 
 struct Entry {
@@ -75,6 +82,8 @@ struct Entry {
     definition_revision: Option<i64>,
     /// What was stored before this revision has not been shown equal, and may not be.
     floor: i64,
+    /// As of the last comparison that succeeded.
+    conduct: Conduct,
     has_been_decided: bool,
     served: CancellationToken,
     passed_on: CancellationToken,
@@ -164,12 +173,15 @@ impl Routes {
         }
         // The store shows a new definition before we have read it from kube-apiserver.
         let is_outdated = |known| definition().is_some_and(|now| now.is_none_or(|now| now > known));
+        let mut refused_fields = entry.conduct.refused_fields.iter();
         match entry.reason.way() {
             Way::Held => None,
             Way::Memory if entry.definition_revision.is_some_and(is_outdated) => None,
             Way::Memory if read.past_revision.is_some_and(|past| past < entry.floor) => NEVER_OURS,
+            Way::Memory if refused_fields.any(|field| read.selects_on(field)) => NEVER_OURS,
             Way::Memory => Some(Route::Memory {
                 until: entry.served.clone(),
+                warnings: entry.conduct.warnings.clone(),
             }),
             Way::PassedOn => Some(Route::PassOn {
                 until: Some(entry.passed_on.clone()),
@@ -191,6 +203,7 @@ impl Routes {
                 reason: Reason::Comparing,
                 definition_revision: None,
                 floor: 0,
+                conduct: Conduct::default(),
                 has_been_decided: false,
                 served: CancellationToken::new(),
                 passed_on: CancellationToken::new(),
@@ -224,6 +237,12 @@ impl Routes {
     pub(super) fn pass_on_reads_before(&self, resource: &str, revision: i64) {
         if let Some(entry) = self.entry(resource) {
             entry.send_modify(|entry| entry.floor = revision);
+        }
+    }
+
+    pub(super) fn note_conduct(&self, resource: &str, conduct: Conduct) {
+        if let Some(entry) = self.entry(resource) {
+            entry.send_modify(|entry| entry.conduct = conduct);
         }
     }
 

@@ -30,6 +30,10 @@ pub struct Script {
     pub reviews_fail: bool,
     pub ignores_identity_headers: bool,
     pub ledger: Value,
+    /// A selector on this field gets 400.
+    pub unknown_field: Option<&'static str>,
+    /// The `Warning` of every answer about pods.
+    pub warning: Option<&'static str>,
     pub seen: Vec<Seen>,
 }
 
@@ -93,10 +97,13 @@ async fn answer(script: &Mutex<Script>, request: Request) -> Response<Body> {
         &request,
         serde_json::from_slice(&body).unwrap_or_default(),
     );
-    Response::builder()
-        .status(status)
-        .body(document.to_string().into())
-        .unwrap()
+    let mut response = Response::builder().status(status);
+    if let Some(warning) = script.lock().warning
+        && request.uri.path().contains("/pods")
+    {
+        response = response.header("warning", warning);
+    }
+    response.body(document.to_string().into()).unwrap()
 }
 
 fn switch_to_echo() -> Response<Body> {
@@ -112,7 +119,7 @@ fn switch_to_echo() -> Response<Body> {
 }
 
 fn document(script: &mut Script, request: &Parts, body: Value) -> (u16, Value) {
-    let path = request.uri.path();
+    let (path, query) = (request.uri.path(), request.uri.query().unwrap_or_default());
     match path.rsplit('/').next().unwrap() {
         "version" => (200, json!({"gitVersion": script.release})),
         "readyz" | "api" | "apis" | "customresourcedefinitions" => (200, json!({})),
@@ -129,10 +136,13 @@ fn document(script: &mut Script, request: &Parts, body: Value) -> (u16, Value) {
             (200, json!({"data": data}))
         }
         "tidemark-compared-kinds" => {
-            if let Some(change) = body["data"].get("pods") {
-                script.ledger = change.clone();
+            for (key, change) in body["data"].as_object().into_iter().flatten() {
+                script.ledger[key] = change.clone();
             }
-            (200, json!({"data": {"pods": script.ledger}}))
+            if let Some(entries) = script.ledger.as_object_mut() {
+                entries.retain(|_, value| !value.is_null());
+            }
+            (200, json!({"data": script.ledger}))
         }
         "selfsubjectreviews" if script.ignores_identity_headers => {
             (201, json!({"username": "front-proxy"}))
@@ -150,6 +160,13 @@ fn document(script: &mut Script, request: &Parts, body: Value) -> (u16, Value) {
         }
         "subjectaccessreviews" if script.reviews_fail => (500, json!({})),
         "subjectaccessreviews" => (201, json!({"status": {"allowed": !script.denies}})),
+        "pods"
+            if script
+                .unknown_field
+                .is_some_and(|field| query.contains(field)) =>
+        {
+            (400, json!({}))
+        }
         "pods" => (
             200,
             page(&script.pods, REVISION + script.revision_offset, request),

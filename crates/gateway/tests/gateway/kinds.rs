@@ -149,3 +149,78 @@ async fn our_continue_token_expires_if_its_page_cannot_be_read() {
     let answer = get(&gateway, &ann, "/api/v1/pods?continue=ours", &[]).await;
     assert_eq!(source(&answer), "410");
 }
+
+/// Where an exact list at `revision` goes.
+async fn source_of_past(world: &World, gateway: &Gateway, revision: i64) -> String {
+    let list = format!("{PODS}?resourceVersion={revision}&resourceVersionMatch=Exact");
+    source(&get(gateway, &world.certified("ann"), &list, &[]).await)
+}
+
+#[tokio::test]
+async fn a_restart_remembers_before_which_revision_a_kind_differed() {
+    let world = World::new(1);
+    let is_recorded = || world.script.lock().ledger["pods"].is_string();
+    let first = world.ready_gateway().await;
+    eventually("the comparison is recorded", is_recorded).await;
+    drop(first);
+    let second = world.ready_gateway().await;
+    assert_eq!(
+        source_of_past(&world, &second, REVISION - 1).await,
+        "memory"
+    );
+
+    world.script.lock().pods[3]["spec"] = "a new default".into();
+    world.memory.0.lock().written.push("pods/a/p3".into());
+    eventually("the difference is recorded", || !is_recorded()).await;
+    drop(second);
+    // The migration runs while no cache does. The first start after it compares every object, and
+    // the second only a sample.
+    world.memory.0.lock().pods[3]["spec"] = "a new default".into();
+    for _ in 0..2 {
+        let gateway = world.ready_gateway().await;
+        for (revision, expected) in [(REVISION - 1, &*world.servers[0].url), (REVISION, "memory")] {
+            assert_eq!(source_of_past(&world, &gateway, revision).await, expected);
+        }
+        eventually("the comparison is recorded", is_recorded).await;
+    }
+    assert_eq!(world.seen(FULL_COMPARISON).len(), 2);
+}
+
+#[tokio::test]
+async fn a_revision_recorded_before_a_restore_does_not_keep_resumes_from_memory() {
+    let world = World::new(1);
+    world.script.lock().ledger["pods_since"] = (REVISION + 900).to_string().into();
+    let gateway = world.ready_gateway().await;
+    assert_eq!(source_of_past(&world, &gateway, REVISION).await, "memory");
+}
+
+#[tokio::test]
+async fn a_selector_on_a_field_that_kube_apiserver_does_not_know_gets_its_refusal() {
+    let world = World::new(1);
+    world.script.lock().unknown_field = Some("spec.hostNetwork");
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    for (selector, expected) in [
+        ("spec.nodeName=n", 200),
+        ("spec.hostNetwork=true", 400),
+        ("spec.nodeName=n,spec.hostNetwork!=true&watch=1", 400),
+    ] {
+        let list = format!("{PODS}?fieldSelector={selector}");
+        let answer = get(&gateway, &ann, &list, &[]).await;
+        assert_eq!(answer.status(), expected, "{selector}");
+        assert_eq!(source(&answer) == "memory", expected == 200, "{selector}");
+    }
+}
+
+#[tokio::test]
+async fn answers_from_memory_carry_the_warning_about_a_deprecated_kind() {
+    const WARNING: &str = r#"299 - "v1 Pod is deprecated""#;
+    let world = World::new(1);
+    world.script.lock().warning = Some(WARNING);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    for read in [PODS, "/api/v1/pods?watch=1", "/api/v1/namespaces/a/pods/p1"] {
+        let answer = get(&gateway, &ann, read, &[]).await;
+        assert_eq!(source(&answer), "memory");
+        let warnings = Vec::from_iter(answer.headers().get_all("warning"));
+        assert_eq!(warnings, [WARNING], "{read}");
+    }
+}

@@ -77,6 +77,7 @@ impl Memory for FakeMemory {
             plural: "pods".into(),
             namespaced: true,
             prefix: "pods/".into(),
+            selectable: vec!["spec.nodeName".into(), "spec.hostNetwork".into()],
             ..Kind::default()
         }]
     }
