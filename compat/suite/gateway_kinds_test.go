@@ -35,6 +35,19 @@ func TestGatewayServesEveryKindAsKubeAPIServerDoes(t *testing.T) {
 		}
 		assert.Less(t, len(empty), len(kinds)/8, "too many kinds have no object to compare: %s", empty)
 
+		// Releases differ in the kinds that they call deprecated and in the fields that they can select on.
+		for _, target := range []string{
+			"/api/v1/endpoints",
+			"/api/v1/namespaces/zoo/endpoints/absent",
+			"/api/v1/pods?fieldSelector=spec.host%3Dx",
+			"/apis/resource.k8s.io/v1/resourceslices?fieldSelector=spec.pool.name%3Dx",
+		} {
+			theirs, ours := z.open(z.URL()+target), z.open(z.cache+target)
+			t.Log(target, theirs.StatusCode, theirs.Header.Values("Warning"))
+			assert.Equal(t, theirs.StatusCode, ours.StatusCode, target)
+			assert.Equal(t, theirs.Header.Values("Warning"), ours.Header.Values("Warning"), target)
+		}
+
 		// With a new schema, an untouched object loses one field and gains another at the same revision.
 		direct := kubectlFor(t, harness.Kubeconfig(t, plane.URL(), plane.Admin))
 		for version := range 2 {
