@@ -1,7 +1,7 @@
 //! One HTTP request on a connection of its own.
 
 use bytes::{Bytes, BytesMut};
-use http::{Request, Response};
+use http::{Request, Response, StatusCode};
 use http_body_util::{BodyExt, Empty};
 use hyper::body::Incoming;
 use hyper::client::conn::{http1, http2};
@@ -10,7 +10,9 @@ use rand::RngExt;
 use serde_json::Value;
 
 use super::{Actor, SLOW_WINDOW_BYTES, Setback};
+use crate::faults::Fault;
 use crate::network::{Window, url};
+use crate::process::now;
 use crate::servers::HTTP_PORT;
 
 /// A response's body, read line by line.
@@ -40,6 +42,8 @@ impl Actor {
         is_slow: bool,
     ) -> Result<Response<Lines>, Setback> {
         let server = url(self.log.server, HTTP_PORT);
+        let may_meet_a_jump = self.scenario.faults.contains(&Fault::ClockJump)
+            && now() <= self.scenario.fault_time.end;
         let window = if is_slow { SLOW_WINDOW_BYTES } else { 1 << 20 };
         let watched = is_slow.then(|| Window::new(window));
         self.log.connect_through(watched.clone());
@@ -67,6 +71,10 @@ impl Actor {
             tokio::spawn(connection);
             sender.send_request(request).await?
         };
+        // A server's clock can jump past its limit on a request's head while part of that is on its way.
+        if response.status() == StatusCode::REQUEST_TIMEOUT && may_meet_a_jump {
+            return Err(Setback::Retry);
+        }
         Ok(response.map(|body| Lines {
             body,
             unread: BytesMut::new(),
