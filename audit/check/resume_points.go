@@ -63,7 +63,9 @@ func (c *checker) checkResumePoints(w *Watch) {
 		}
 	}
 	if count := len(w.Messages); w.Clean && count > 0 && len(w.Messages[count-1].Events) > 0 {
-		if !c.splits(w, reached) || c.passed[visit{w.Server, reached}] {
+		// A slow reader can still stand at a revision when its cache loses the window that held the next.
+		couldGoOn := c.record.Resumable > 0 || w.Messages[count-1].At < c.seen[reached]+advanceLimit
+		if !c.splits(w, reached) || couldGoOn && c.passed[visit{w.Server, reached}] {
 			c.fail(Bookmarks, "watch %+v ended cleanly with no bookmark after revision %d", w.Exchange, reached)
 		}
 	}
