@@ -20,6 +20,10 @@ use crate::timing::{ADVANCE_GRACE, ADVANCE_TIMEOUT};
 /// No store has an event at this revision.
 pub const FIRST_REVISION: Revision = Revision(1);
 
+/// A starting cache has a subset only at its latest revision, which may be split again. It tries
+/// this often before it makes the read wait for the whole state.
+const SUBSET_ATTEMPTS: usize = 32;
+
 /// The error of a watch from a split revision.
 pub fn refusal(revision: Revision) -> Status {
     Status::expired(format!(
@@ -103,15 +107,30 @@ impl Call {
         let mirror = &self.api.mirror;
         // A mirror that has just started does not know the events of its first revision yet.
         _ = timeout(ADVANCE_TIMEOUT, mirror.reach_back(first.revision() - 1)).await;
-        let point = self.resume_point_from(first.revision()).await?;
-        let mut view = self.any_view(Need::ObjectsOf(&self.read)).await.ok()?;
-        let mut state = view.head.clone();
-        if !self.is_resume_point(&view, view.revision()) {
-            view = self.any_view(Need::Everything).await.ok()?;
-            state = view.snapshot_at(point).ok()?;
+        let mut lowest = first.revision();
+        // The last two attempts wait for the whole state, which may take the first of them so long
+        // that its resume point has left the window.
+        for attempt in 0..SUBSET_ATTEMPTS + 2 {
+            let point = self.resume_point_from(lowest).await?;
+            let need = match attempt < SUBSET_ATTEMPTS {
+                true => Need::ObjectsOf(&self.read),
+                false => Need::Everything,
+            };
+            let view = self.any_view(need).await.ok()?;
+            // Only within one history is a later state at least as fresh as the first.
+            if view.indexes.era != first.indexes.era || view.revision() < point {
+                return None;
+            }
+            let state = match self.is_resume_point(&view, view.revision()) {
+                true => Some(view.head.clone()),
+                false if view.is_whole => view.snapshot_at(point).ok(),
+                false => None,
+            };
+            match state {
+                Some(state) => return Some((view, state)),
+                None => lowest = view.revision(),
+            }
         }
-        // Only within one history is a later state at least as fresh as the first.
-        let is_same_history = view.indexes.era == first.indexes.era;
-        (is_same_history && state.revision >= first.revision()).then_some((view, state))
+        None
     }
 }

@@ -250,3 +250,33 @@ async fn an_etcd_watch_resumes_with_previous_values_before_the_state_has_arrived
     store.put("/registry/key", "filled").await;
     expect("while filling", "filled").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_gets_a_list_that_it_can_resume_from_among_transactions_without_the_state() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    store.put_pod("a", "n1").await;
+    let _is_held = start_unfilled_cache(&mut cluster).await;
+    let http = cluster.caches[0].http();
+    let write = async {
+        loop {
+            let names = &["a", "b"][..1 + usize::from(rand::random_bool(0.3))];
+            let pairs = names
+                .iter()
+                .map(|name| (pod_key(name), pod(name, "n1").to_string()));
+            store.put_all(pairs).await;
+        }
+    };
+    let read = async {
+        for _ in 0..200 {
+            let list = http.get(ON_N1).await.json();
+            let pods = list["items"].as_array().unwrap().iter();
+            let newest = pods.filter(|pod| revision_of(pod) == revision_of(&list));
+            assert!(newest.count() <= 1, "no watch can follow {list}");
+        }
+    };
+    tokio::select! {
+        () = write => unreachable!(),
+        () = read => {}
+    }
+}
