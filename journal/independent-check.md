@@ -11,6 +11,9 @@ right:** [code reviews](reviews.md) found wrong answers and lost writes that the
 store down. Two sentences of the docs were wrong, and checks by hand found [smaller faults](#by-hand). At `e6f41db`, the last
 commit checked in full, every run passed. Two changes to the simulation's slow readers were found a little weaker, and are undone. Every run is below; none was repeated to make it pass.
 
+That paragraph, and the sections from [Runs on ten machines](#runs-on-ten-machines) on, are about 0.1.0.
+[The check of 0.2.0](#the-check-of-020) was made by another model that wrote none of the servers, apart from one fix that it names.
+
 ## Design
 
 The checker needs the store's true history.
@@ -24,6 +27,91 @@ The checker needs the store's true history.
 Porcupine runs on each key apart, since it keeps a bit for every request in every state that it visits.
 That cannot see a wrong order across keys, so revisions are also checked against real time. Neither
 alternative was built.
+
+## The check of 0.2.0
+
+**No run gave a wrong answer or lost a write.** Stricter checks found two bugs that cost a needless relist or a long wait, and both are fixed.
+Three failures were the new checks' own mistakes, and one was the simulation's. Every run is below, with its verdict at the time.
+
+### What the audit gained
+
+| Addition | Why in this way |
+|---|---|
+| Six stock informers, whose contents are sampled | It is what a controller sees. But a hot key is overwritten within a second, which heals a gap |
+| Six stock reflectors, each recorded as one watch across all its connections | A reflector holds all of an informer's resume logic, and here no gap heals |
+| Their connections break at a random byte, and each client is replaced after 5 to 15 s | Killing a cache seldom breaks a stream inside a revision. client-go backs off for up to a minute, and would soon sit idle |
+| A third of the pods are stored as protobuf | Both conversions are then checked in every scenario |
+| Ballast and narrow links, so that a restarted cache copies for seconds | The first try, at 2 MB/s for each connection, filled in 0.7 s, because a copy uses many. A run with ballast is now inconclusive unless gets, nodes' lists and resumes were all answered early |
+| No bookmark, list or served resume may use a revision of several events | These promises had no check. The audit had only been taught to excuse them |
+
+The audit needs a store that nobody else writes to, so kube-apiserver got a smaller check of the same kind in `compat`.
+It passed twice at `233da60`, with about 1,500 changes and 8 rounds of killed caches each. It fails no store member.
+
+Two of the simulation's planted bugs were built into real servers. "Resume inside a revision" failed the short `processes` scenario as
+`snapshot` (45 times, in informers' contents), `stream` (8) and `resumes` (6). "A subset is not brought forward" failed `starting` as
+`snapshot` (373) and `linearizable` (63). All 33 faults of `audit/plant` are caught.
+
+### Runs
+
+On a machine of 32 cores with a load average of 40 to 190.
+
+| Commit | Run | Acknowledged writes | Reads | Events | Result |
+|---|---|---|---|---|---|
+| `300d51a` | short, seed 1 | | | | All 4 fail: the audit did not know that list items stored as protobuf have no `kind`. One also shows **bug 1** |
+| `300d51a` | short, seed 1 | 23,505 | 110,975 | 557,034 | 3 of 4 pass; mistake A |
+| `233da60` | long, seed 21 | 701,621 | 1,321,879 | 16,119,854 | 11 of 13 pass; **bug 1**, mistakes A and B |
+| `2b6ab1b` | long, `tight-caches`, seed 21 | 78,235 | 112,419 | 1,235,964 | Fails by mistakes A and B; passes without them |
+| `2b6ab1b` | Ten machines, 520 s | 311,690 | 929,623 | 7,364,387 | Fails once by mistake A; passes without it |
+| `207f774` | long, seed 22 | 609,103 | 1,166,029 | 13,078,070 | 11 of 13 pass; **bug 2**, mistake C |
+| `207f774` | Upgrades from 0.1.0, seed 85 | 30,646 | 45,151 | 586,418 | 3 of 3 pass |
+
+The ten machines were three members, six caches and a client. There were 30 power losses (15 of all members, 7 of one, 4 of all caches, 4 of one),
+10 partitions (2 one-way), 6 pauses and 3 spells of disks at 50 operations a second. Disks were otherwise held to 1,000, and caches to 200 Mbit/s with 200 MiB to copy.
+Caches gave 1,321 answers before their copy was done. No member reported a torn tail, so that path still rests on the simulation.
+
+| Commit | Seeds of each of the simulation's two tests | Seeds of `random_faults` and `random_members` |
+|---|---|---|
+| `233da60` | 50000..51000 pass | 50000..50600 pass |
+| `207f774` | 51000..54000: **52100 fails** `the_promises_hold`; the rest pass | 51000..52200 pass |
+
+### What failed
+
+**Bug 1: a healthy cache evacuated a watch.** A streamed list that arrived before its cache was overtaken, and was served from the
+new window, was still sent away. At a revision of several events it got no bookmark, and had to list again. The audit's
+loosened bookmark check had excused exactly that. Fixed in `2b6ab1b`.
+
+**Bug 2: a small list waited for the whole copy.** On a starting cache, a list that twice met a revision of several events waited for the
+full state: 7 s in that run. If the window had moved on by then, it was answered at the first of those revisions. The checker
+fixed this itself, in `1d82fb3`, with a test that failed first. Nobody else has read that fix.
+
+**Seed 52100 was the simulation's fault.** A cache's clock jumped by 12 s while a request's head was on its way, so it answered 408, as its limits say.
+The simulated client knew no 408. It now repeats such a request, but only during the faults of a run that has clock jumps. With that change alone, the seed passes at `207f774`.
+
+The checker corrected its own new checks three times, and judged the saved records again. With all three corrections, the two records of `233da60` still show bug 1, 8 times.
+
+| Mistake | Correction |
+|---|---|
+| A. A reflector's record took the bookmark with which a cache sends a client on for progress | That bookmark only repeats the client's revision. It is skipped, and what was owed stays owed. The docs now say so |
+| B. Any later revision on the same cache counted as proof that a bookmark was possible | A cache that has filled again has no way from the old window to the new. Only another watch that went past the revision is proof. The docs promised a bookmark here, and now name the exception |
+| C. That proof was also held against a reader that was 48 s behind when the window went | A reader over a second behind is excused, in scenarios where a cache can lose its window |
+
+### Tests that changed since 0.1.0
+
+| Change | Finding |
+|---|---|
+| `8dafa1c`: the audit accepts the caches' own key, and "too old" from a revision of several events | Right, but it only excused. The matching demands are added, as above |
+| `0477fd2`: no bookmark is demanded after such a revision | **Weaker than it needed to be,** and it hid bug 1. Mended |
+| `9669f45`: a slow reader is excused if its window was full in every step for 10 s | Right. Applied to `e86b459`, where seed 29261 failed, that seed passes with exactly one reader excused. In the seeds above it excused nobody |
+| The tests' gRPC client uses the product's dialer again | As strict as it first was: 5 s for a pong |
+| `bench`: resumes among transactions may relist | **Weaker than it needed to be:** every client could have. Now at most a tenth of the agents may |
+| `5d99fd5`: simulated watchers resume as stock informers do | Stricter: a resume after part of a revision is a gap |
+| `random_members` also puts back disks from a time as the only voter; `leaving` takes a removed member out of `--members` | Stricter. The second follows a documented break: such a member now waits |
+| Tests that name revisions start from 1; two expect the bookmark one revision later; restores under one identity run as if on etcd | The same checks, under the new rules |
+| Protobuf is no longer a foreign value, nor a lone surrogate a bad one | Right: encrypted and CBOR values take its place |
+| A failing fill's memory is measured with a window of 16 MiB | Right, since a filling cache now keeps a window. The cap is the same |
+| Slots for large reads are tested with Range, not RangeStream | Right: RangeStream has a budget and a test of its own |
+| `74a1d05`: a long window in the differential test with etcd | Right, and stated in the docs |
+| `50f0e94`: the caches' own config map is left out of a comparison | Right: it changes between the two reads. Other config maps are still compared |
 
 ## Runs on ten machines
 

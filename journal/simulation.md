@@ -80,7 +80,7 @@ A third version leaves the network and the clients alone, and changes only the v
 control included. A late reader is excused only if its server could not have sent one more byte in any step for 10 s on end, sent no more
 bookmarks than events, and the reader still lacks events. No server could then have passed on that connection, so no run that a better
 server would have passed is excused. With 60% of objects large, 9 of 200 seeds were excused and one more still failed: its reader had changed from one slow
-connection to another. We left that, since allowing for a reconnect would also allow for a server's waste. Seed 29261 itself was not replayed on the old servers.
+connection to another. We left that, since allowing for a reconnect would also allow for a server's waste. With this version, seed 29261 [passes on the old servers too](independent-check.md#tests-that-changed-since-010).
 
 Earlier, it damaged one disk while another member had never got past
 first boot: two empty disks of three, where the store waits by design. And h2 asserts, in debug builds,
