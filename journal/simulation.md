@@ -104,3 +104,19 @@ streamed lists and etcd reads, 10.7 million events, 110,000 HTTP resumes and 9,7
 median run the last client was known to be fresh 1.4 s after the faults ended. The slowest runs show
 the full 10 s, because a quiet watcher may get no bookmark to prove it fresh; the checker then
 confirms from the true history that it is missing nothing.
+
+## Caches that start
+
+A simulated store is so small that a cache has its copy within a few round trips, so few seeds met a cache without a state.
+`the_promises_hold_while_caches_start` restarts all caches in half of its faults, and lets `Scan` through only one second in five.
+Each planted bug was tried on seeds 0 to 59 of both tests, which is 120 runs:
+
+| Planted bug | Runs that caught it |
+| --- | --- |
+| `serve-an-incomplete-state` | 116 |
+| `early-event-forgets-its-past` | 54 |
+| `subset-not-brought-forward` | 44 |
+| `owner-index-loses-a-move` | 37 |
+| `own-past-misses-a-departure` | 10 |
+
+The other fifteen planted bugs were caught too, the rarest by two runs.
