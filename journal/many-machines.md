@@ -76,7 +76,7 @@ of 8,000 agents was a fifth quicker for the baseline too, so not all of the gain
 
 The workload is `large`, started with `scripts/fleet-node`: three stores, a coordinator and six hosts of two caches (8 cores each),
 twenty two-core hosts of agents and twenty one-core controllers. Three such sets of machines, A to C, ran side by side, and the first row
-is from an earlier set of the same shape. Sets differ in speed, so a difference below about a third between two rows means nothing.
+and the last two are from other sets of the same shape. Sets differ in speed, so a difference below about a third between two rows means nothing.
 Every row is one run on a new seed. All were valid, and no promise was broken. `c5c512f` is the released build, and
 `d40538e` stands for a build from a few minutes after it.
 
@@ -93,6 +93,8 @@ Every row is one run on a new seed. All were valid, and no promise was broken. `
 | `300d51a` | JSON | B | 3.3 | 0 | three relisted | 7.2 | 69 | 82, 70 | 49 |
 | `233da60` | JSON | B | **1.6** | 0.27% | 25 | 5.9 | 63 | 76, 91 | 112 |
 | `233da60` | protobuf | C | **1.4** | 0 | **3.7** | 6.3 | 59 | 82, 143 | 58 |
+| `99c2602` | JSON | later | **1.6** | **0** | **3.2** | 5.0 | 64 | 76, 111 | 72 |
+| `99c2602` | protobuf | later | **1.5** | **0** | **2.7** | 5.7 | 53 | 66, 56 | 71 |
 
 A controller that relisted after a resume was usually still reading when the second kill came, so it has no time of its own. Two more runs
 have no verdict, because our script stopped the servers while the checker was still reading the store. By their progress lines, the released
@@ -109,8 +111,8 @@ own past (`d001682`) brought it under the goal. Controllers were told "too old" 
 controller waits for that.
 
 **The relist goals are out of reach on these machines as they are used.** On caches that were already running and full, the agents' p99 was
-2.9 to 6.9 s and the last controller 33 to 48 s, with either build (85 s once with the released one). The caches' hosts were at 80 to 90% then, and a controller got
-40 MB/s of gzip while its own core was half idle. Those controllers are also still catching up in the steady phase, so its delivery figure is not that of a calm cluster.
+2.4 to 6.9 s and the last controller 29 to 48 s, with either build (85 s once with the released one). The caches' hosts were at 80 to 90% then, and a controller got
+40 MB/s of gzip while its own core was half idle. In most runs those controllers were also still catching up in the steady phase, so its delivery figure is not that of a calm cluster.
 
 **The test network drops bursts.** A machine's tunnel queues 2,000 packets. When a host's caches die, it drops 10,000 to 28,000 packets in a second.
 Two things in the simulator made that worse, and were changed after the first row:
@@ -128,8 +130,12 @@ Two things in the simulator made that worse, and were changed after the first ro
 | All the data and writes; 100,000 agents on 12 caches | `300d51a` | 6.8 | 4% | 3.8 | 520 to 540 | 7,100 |
 | The same | `233da60` | 1.7 | 0.85% | 7.2 | 540 to 740 | 7,800 |
 | All the writes, 2 million pods; 500,000 agents on 52 caches | `300d51a` | collapsed | | | | |
+| The same on 64 caches | `72c0d80` | about 5, with no verdict | | | writes collapsed | |
+| The same on 32 caches | `72c0d80` | 3.1 | 0.008% | 1.4% never fresh | 570 to 730 | 5,800 |
+| **All the data, a million agents on 64 caches; 20,000 writes a second** | `72c0d80` | 6.7 | 0.001% | 10.8 | 190 and 1,100 | 310 |
 
-No promise was broken in any, and all but the last were valid. At a tenth, the last shard controller took 0.5 s to resume and 5.6 s to relist.
+No promise was broken in any run that was checked. We stopped the one with collapsed writes before its check ended. Of the others, the 52 caches were not
+valid, nor by its write p99 of 1.1 s was the relist of a million agents. At a tenth, the last shard controller took 0.5 s to resume and 5.6 s to relist.
 
 **With all the data,** loading takes 70 s, a store 14 to 18 GB and a cache 16 GB. A copy takes about 100 s with twelve caches, and a shard needs the
 whole copy, so most controllers were never fresh within the timeline. Caches fell seconds behind once they were full. Two of them left their host 1.5 GB free,
@@ -142,9 +148,20 @@ Ten kept 50,000 a second, at 60% of their cores. That run's read-back of 27 GB a
 33,000 of the 50,000 revisions a second. After 17 s every cache sent its watchers away. After the first kill the feeds crowded out the writes too, and only 21 to 37% were
 committed from then on. The run went on through a rolling restart, a partition and the leader's power loss, and the checker accounted for 26 million unanswered attempts.
 
+**With feeds encoded once (`955181f`), the writes give way instead.** On 64 caches the agents stayed fresh, but only 10,000 to 45,000 writes a second were committed, even with no fault.
+Each member's three serving threads were at 90%, its tunnel took 70 to 99% of a core, and retries of timed-out writes tripled what it received. On 32 caches the writes held.
+We did not try more serving threads.
+
+**A million agents ran on 116 machines,** with 5,000 lease writes a second in place of 35,000, and 20,000 agents on each two-core host. Those hosts were at 70% during the resume, so part of its
+time may be the simulator's. The checker took 47 s over 2 million answers and 29 million bookmarks. In steady state the stores used 4.3 cores each, and 79 to 83% of their machines as measured from outside,
+mostly to send the caches' copies at 1.2 GB/s in all. No copy ended within the 50 s between restarts, so every agent was served by a cache that was still starting, and no controller was ever fresh.
+
+**So we did not run 1,000 machines.** More hosts for agents would have changed nothing at the three stores. What breaks next, in order: the members' serving threads, which feeds and writes share;
+the full copy that every cache takes although its agents need a sixty-fourth of it; and a shard's wait for that whole copy.
+
 ## A million agents and 100 GB
 
-From the costs measured at 2 GB and 10 GB, with writes growing in step to 150,000 a second. They are from before
+This estimate is older than the runs above. It is from the costs measured at 2 GB and 10 GB, with writes growing in step to 150,000 a second. They are from before
 [values were packed](packed-values.md), which about halves the memory.
 
 | Cost | Measured | At that size | Verdict |
