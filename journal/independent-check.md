@@ -31,7 +31,7 @@ alternative was built.
 ## The check of 0.2.0
 
 **No run gave a wrong answer or lost a write.** Stricter checks found two bugs that cost a needless relist or a long wait, and both are fixed.
-Three failures were the new checks' own mistakes, and one was the simulation's. Every run is below, with its verdict at the time.
+Three failures were the new checks' own mistakes, one was the fault driver's, and one the simulation's. Every run is below, with its verdict at the time.
 
 ### What the audit gained
 
@@ -45,11 +45,11 @@ Three failures were the new checks' own mistakes, and one was the simulation's. 
 | No bookmark, list or served resume may use a revision of several events | These promises had no check. The audit had only been taught to excuse them |
 
 The audit needs a store that nobody else writes to, so kube-apiserver got a smaller check of the same kind in `compat`.
-It passed twice at `233da60`, with about 1,500 changes and 8 rounds of killed caches each. It fails no store member.
+It passed twice at `233da60` and once at `4525864`, with 1,400 to 2,300 changes and 8 rounds of killed caches each. It fails no store member.
 
 Two of the simulation's planted bugs were built into real servers. "Resume inside a revision" failed the short `processes` scenario as
 `snapshot` (45 times, in informers' contents), `stream` (8) and `resumes` (6). "A subset is not brought forward" failed `starting` as
-`snapshot` (373) and `linearizable` (63). All 33 faults of `audit/plant` are caught.
+`snapshot` (373) and `linearizable` (63). All 33 faults of `audit/plant` are caught at `4525864`. Before that commit one of them made the checker hang, which a time limit had hidden.
 
 ### Runs
 
@@ -64,6 +64,11 @@ On a machine of 32 cores with a load average of 40 to 190.
 | `2b6ab1b` | Ten machines, 520 s | 311,690 | 929,623 | 7,364,387 | Fails once by mistake A; passes without it |
 | `207f774` | long, seed 22 | 609,103 | 1,166,029 | 13,078,070 | 11 of 13 pass; **bug 2**, mistake C |
 | `207f774` | Upgrades from 0.1.0, seed 85 | 30,646 | 45,151 | 586,418 | 3 of 3 pass |
+| `4525864` | long, seed 23 | 689,336 | 1,372,413 | 14,814,791 | 12 of 13 pass; in `replacements` the driver left the store without a majority |
+| `4525864` | long, `replacements`, seeds 23 to 25, with the driver mended | 219,139 | 492,978 | 5,236,966 | 3 of 3 pass |
+| `4525864` | Ten machines | | | | Not run: no machines could be had |
+
+`4525864` has the final servers. Power loss on real machines was last checked at `2b6ab1b`.
 
 The ten machines were three members, six caches and a client. There were 30 power losses (15 of all members, 7 of one, 4 of all caches, 4 of one),
 10 partitions (2 one-way), 6 pauses and 3 spells of disks at 50 operations a second. Disks were otherwise held to 1,000, and caches to 200 Mbit/s with 200 MiB to copy.
@@ -73,6 +78,7 @@ Caches gave 1,321 answers before their copy was done. No member reported a torn 
 |---|---|---|
 | `233da60` | 50000..51000 pass | 50000..50600 pass |
 | `207f774` | 51000..54000: **52100 fails** `the_promises_hold`; the rest pass | 51000..52200 pass |
+| `4525864` | 54000..56000 pass | 54000..55000 pass |
 
 ### What failed
 
@@ -86,6 +92,10 @@ fixed this itself, in `1d82fb3`, with a test that failed first. Nobody else has 
 
 **Seed 52100 was the simulation's fault.** A cache's clock jumped by 12 s while a request's head was on its way, so it answered 408, as its limits say.
 The simulated client knew no 408. It now repeats such a request, but only during the faults of a run that has clock jumps. With that change alone, the seed passes at `207f774`.
+
+**The driver wiped one of two voters.** With seed 23 it added a member again, saw it ready, and 2 s later wiped another. The first was
+still a learner, behind a link to the leader that had been slowed until 0.15 s before. So the store waited, as the docs say it does, and no answer was wrong.
+The driver now waits until the new member votes, and fails the run if that takes a minute. An operator could make the same mistake, so the docs warn of it.
 
 The checker corrected its own new checks three times, and judged the saved records again. With all three corrections, the two records of `233da60` still show bug 1, 8 times.
 

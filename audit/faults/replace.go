@@ -30,12 +30,12 @@ func (l *lane) removeAndAdd(afresh bool) {
 	}
 	l.Println("replace", old, "with", successor)
 	endpoints := strings.Join(urls(without(l.stores, n), etcdPort), ",")
+	member := func(arguments ...string) (string, error) {
+		output, err := exec.Command(n.argv[0], slices.Concat([]string{"member"}, arguments, []string{"--endpoints", endpoints})...).CombinedOutput()
+		return string(output), err
+	}
 	// A command that failed may have taken effect, so it is repeated until the list shows that it has.
 	until := func(name string, listed bool, change ...string) {
-		member := func(arguments ...string) (string, error) {
-			output, err := exec.Command(n.argv[0], slices.Concat([]string{"member"}, arguments, []string{"--endpoints", endpoints})...).CombinedOutput()
-			return string(output), err
-		}
 		for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
 			output, err := member(change...)
 			l.Printf("%v: %.200q", change, output)
@@ -51,10 +51,17 @@ func (l *lane) removeAndAdd(afresh bool) {
 	until(old, false, "remove", old)
 	until(successor, true, "add", successor, "http://"+n.ip+proxyPort)
 	*name = successor
-	for _, member := range l.stores {
-		list := &member.argv[slices.Index(member.argv, "--members")+1]
+	for _, other := range l.stores {
+		list := &other.argv[slices.Index(other.argv, "--members")+1]
 		*list = strings.Replace(*list, old+"=", successor+"=", 1)
 	}
 	n.start()
 	l.awaitRecovery([]*node{n})
+	// A learner is ready before it has a vote. Until then, the loss of another disk is not that of a minority.
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if list, err := member("list"); err == nil && !strings.Contains(list, "learner") {
+			return
+		}
+	}
+	l.breaches = append(l.breaches, fmt.Sprintf("%s did not become a voter within a minute", successor))
 }
