@@ -95,7 +95,7 @@ The simulated client knew no 408. It now repeats such a request, but only during
 
 **The driver wiped one of two voters.** With seed 23 it added a member again, saw it ready, and 2 s later wiped another. The first was
 still a learner, behind a link to the leader that had been slowed until 0.15 s before. So the store waited, as the docs say it does, and no answer was wrong.
-The driver now waits until the new member votes, and fails the run if that takes a minute. An operator could make the same mistake, so the docs warn of it.
+The driver now waits until the new member votes, and fails the run if that takes a minute. Another model, which did not write that change, read it with the record and found it as strict. An operator could make the same mistake, so the docs warn of it.
 
 The checker corrected its own new checks three times, and judged the saved records again. With all three corrections, the two records of `233da60` still show bug 1, 8 times.
 
