@@ -88,7 +88,7 @@ loosened bookmark check had excused exactly that. Fixed in `2b6ab1b`.
 
 **Bug 2: a small list waited for the whole copy.** On a starting cache, a list that twice met a revision of several events waited for the
 full state: 7 s in that run. If the window had moved on by then, it was answered at the first of those revisions. The checker
-fixed this itself, in `1d82fb3`, with a test that failed first. Nobody else has read that fix.
+fixed this itself, in `1d82fb3`, with a test that failed first. Another model then read it, and found it right.
 
 **Seed 52100 was the simulation's fault.** A cache's clock jumped by 12 s while a request's head was on its way, so it answered 408, as its limits say.
 The simulated client knew no 408. It now repeats such a request, but only during the faults of a run that has clock jumps. With that change alone, the seed passes at `207f774`.
@@ -104,6 +104,9 @@ The checker corrected its own new checks three times, and judged the saved recor
 | A. A reflector's record took the bookmark with which a cache sends a client on for progress | That bookmark only repeats the client's revision. It is skipped, and what was owed stays owed. The docs now say so |
 | B. Any later revision on the same cache counted as proof that a bookmark was possible | A cache that has filled again has no way from the old window to the new. Only another watch that went past the revision is proof. The docs promised a bookmark here, and now name the exception |
 | C. That proof was also held against a reader that was 48 s behind when the window went | A reader over a second behind is excused, in scenarios where a cache can lose its window |
+
+Another model, which wrote none of them, read these three corrections and the change for seed 52100. Each excuses only a retry or a
+relist in the case that it names, and none touches the checks of gaps, order, contents or freshness.
 
 ### Tests that changed since 0.1.0
 
