@@ -48,6 +48,9 @@ var shardSelectors = []string{
 	"true",
 }
 
+// future is a revision that no store has reached, not even one that began at the time in microseconds.
+const future = 1 << 53
+
 // withDeliberateDifferences turns kube-apiserver's answer into ours, in the cases that docs/compatibility.md lists.
 func withDeliberateDifferences(target string, theirs answer) answer {
 	has := func(pattern string) bool { return regexp.MustCompile(pattern).MatchString(target) }
@@ -56,6 +59,9 @@ func withDeliberateDifferences(target string, theirs answer) answer {
 	case has(`resourceVersion=(abc|-1)|limit=-1`), has(`shardSelector=`) && theirs.Code == http.StatusInternalServerError:
 		status := object{"kind": "Status", "apiVersion": "v1", "metadata": object{}, "status": "Failure", "reason": "BadRequest", "code": 400.0}
 		return answer{http.StatusBadRequest, []object{status}}
+	case has(`watch=true`) && !has(`sendInitialEvents=true`) && has(fmt.Sprint(`resourceVersion=`, future, `\b`)) && theirs.Code == http.StatusOK:
+		status := object{"kind": "Status", "apiVersion": "v1", "metadata": object{}, "status": "Failure", "reason": "Expired", "code": 410.0}
+		theirs.Values = append(theirs.Values, object{"type": "ERROR", "object": status})
 	case has(`limit=.*Selector=`) && len(theirs.Values) > 1:
 		if last := len(theirs.Values) - 1; len(theirs.Values[last]["items"].([]any)) == 0 {
 			theirs.Values = theirs.Values[:last]
@@ -73,7 +79,7 @@ func httpCases(first, last int, withShards bool) (cases []httpCase) {
 	add := func(accept string, targets ...string) {
 		for _, target := range targets {
 			target = strings.NewReplacer("FIRST", fmt.Sprint(first), "MIDDLE", fmt.Sprint((first+last)/2), "LAST", fmt.Sprint(last),
-				"FUTURE", fmt.Sprint(last+1e9), "WATCH", "watch=true&timeoutSeconds=5", "STREAM", streamingList+"&timeoutSeconds=5").Replace(target)
+				"FUTURE", fmt.Sprint(future), "WATCH", "watch=true&timeoutSeconds=5", "STREAM", streamingList+"&timeoutSeconds=5").Replace(target)
 			cases = append(cases, httpCase{target, accept})
 		}
 	}

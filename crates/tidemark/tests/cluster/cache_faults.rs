@@ -420,17 +420,21 @@ async fn a_revision_of_several_events_is_closed_by_a_bookmark_and_can_be_read_ag
 
 /// etcd#20221.
 #[tokio::test]
-async fn a_watch_from_the_future_hears_nothing_from_before_it() {
+async fn a_watch_from_ahead_of_a_lagging_cache_hears_nothing_from_before_it() {
     let cluster = Cluster::builder()
         .cache_args(&["--window-age", "200ms"])
         .start()
         .await;
     let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
     let future = store.revision().await + 20;
-    let mut watch = cache.http().watch(&resume("", future)).await;
-    while store.put_pod("a", "n1").await <= future {
-        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
-    }
+    cluster.isolate(cache, Link::Frozen);
+    while store.put_pod("a", "n1").await < future {}
+    let (http, path) = (cache.http(), resume("", future));
+    let (mut watch, ()) = tokio::join!(http.watch(&path), async {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        cluster.heal();
+    });
+    store.put_pod("a", "n1").await;
     loop {
         let event = watch.next().await;
         if event["type"] != "BOOKMARK" {

@@ -150,12 +150,13 @@ async fn resume(call: Call, revision: Revision, bookmarks: bool) -> Result<Respo
         call.api.hand_off.note_resume();
         return changes_after(call, &view, point, Start::Resumable, bookmarks);
     }
-    // Other caches may have followed a replaced history further than this one did.
-    if view.revision() < revision && call.api.mirror.era() > 1 {
+    // Either this cache lags, or the revision is from another history, and waiting for it would
+    // skip every change until then. The barrier tells which. Only a 410 makes all clients list again.
+    if view.revision() < revision {
         view = call.fresh_view(Need::Changes).await?;
         if view.revision() < revision {
             return Err(Status::expired(format!(
-                "too old resource version: {revision} is from a replaced history"
+                "too old resource version: the store has not reached {revision}, so it is from another history"
             )));
         }
     }

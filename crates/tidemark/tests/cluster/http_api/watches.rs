@@ -25,7 +25,6 @@ async fn each_kind_of_watch_starts_where_it_asks_to() {
     ] {
         watches.push((http.watch(&path).await, before));
     }
-    let mut from_the_future = http.watch(&watch_path(second + 1, "")).await;
 
     let third = store.put_pod("a", "n2").await;
     let fourth = store.delete(&pod_key("a")).await;
@@ -36,7 +35,21 @@ async fn each_kind_of_watch_starts_where_it_asks_to() {
         expect_change(&mut watch, "MODIFIED", "a", third).await;
         expect_change(&mut watch, "DELETED", "a", fourth).await;
     }
-    expect_change(&mut from_the_future, "DELETED", "a", fourth).await;
+}
+
+/// Such a revision is from another history. To wait for it would skip every change until then.
+#[tokio::test]
+async fn a_watch_from_a_revision_that_the_store_has_not_reached_has_to_list_again() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, http) = (cluster.stores[0].etcd(), cluster.caches[0].http());
+    for options in ["", NO_INITIAL_EVENTS] {
+        let next = store.put_pod("a", "n1").await + 1;
+        let mut watch = http.watch(&watch_path(next, options)).await;
+        store.put_pod("skipped", "n1").await;
+        store.put_pod("later", "n1").await;
+        let message = expect_error(&mut watch, 410).await;
+        assert!(message.contains("has not reached"), "{message}");
+    }
 }
 
 /// kubernetes/kubernetes#122805
