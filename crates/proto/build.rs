@@ -10,6 +10,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             "health.proto",
             "lock.proto",
             "probe.proto",
+            "slices.proto",
             "tidemark.proto",
         ],
         ["proto"],

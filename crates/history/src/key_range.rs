@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 /// The keys from `start` up to, but without, `end`.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct KeyRange {
     /// The lowest key.
     pub start: Bytes,

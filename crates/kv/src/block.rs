@@ -57,6 +57,9 @@ pub enum Malformed {
     /// A packed value names no base, or does not unpack to its length.
     #[error("a block holds a value that cannot be unpacked")]
     Packing,
+    /// A message of the slice stream lacks a part, or has records that nothing accounts for.
+    #[error("a message does not hold what it announces")]
+    Miscounted,
     /// The payload is not a zstd frame that fits the claimed length.
     #[error("a block cannot be decompressed: {0}")]
     Compression(#[from] std::io::Error),

@@ -12,6 +12,7 @@ mod packing;
 pub mod protobuf;
 pub mod query;
 pub mod secrets;
+pub mod slices;
 pub mod validate;
 
 pub use error::Error;

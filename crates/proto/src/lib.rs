@@ -36,7 +36,7 @@ pub mod health {
 
 /// Tidemark's extensions. Plain etcd answers them with `Unimplemented`.
 pub mod tidemark {
-    /// The fast refill, and the revision probe.
+    /// The slice stream, the fast refill and the revision probe.
     #[allow(missing_docs, clippy::all)]
     pub mod v1 {
         tonic::include_proto!("tidemark.v1");

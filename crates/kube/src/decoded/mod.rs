@@ -237,7 +237,7 @@ impl Decoded {
     }
 
     /// The hash by which a shard selector places the object. With no uid, it is that of none.
-    pub(crate) fn uid_hash(&self) -> u64 {
+    pub fn uid_hash(&self) -> u64 {
         self.summary()
             .map_or(shard_hash(b""), |summary| summary.uid_hash)
     }

@@ -1,9 +1,9 @@
 //! Shard selectors: `shardRange(KEY, 'START', 'END')`, joined by `||`.
 
 use std::fmt;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
-use super::{MAX_REQUIREMENTS, MAX_SELECTOR_BYTES};
+use super::{MAX_REQUIREMENTS, MAX_SELECTOR_BYTES, Selector};
 use crate::collection::Collection;
 use crate::decoded::Decoded;
 
@@ -51,9 +51,26 @@ impl Shards {
     pub fn contain(&self, collection: &Collection, key: &[u8], decoded: &Decoded) -> bool {
         let hash = match self.is_by_uid {
             true => decoded.uid_hash(),
-            false => shard_hash(collection.name_of(key).namespace),
+            false => collection.namespace_hash(key),
         };
         self.ranges.iter().any(|range| range.contains(&hash.into()))
+    }
+}
+
+impl Collection {
+    /// The hash by which a shard selector on the namespace places one of this collection's keys.
+    pub fn namespace_hash(&self, key: &[u8]) -> u64 {
+        shard_hash(self.name_of(key).namespace)
+    }
+}
+
+impl Selector {
+    /// Whether its `shardSelector` goes by namespace and not by uid, and the hashes that it takes.
+    pub fn shard(&self) -> Option<(bool, Vec<RangeInclusive<u64>>)> {
+        let shards = self.shards.as_deref()?;
+        let inclusive = |range: &Range<u128>| range.start as u64..=(range.end - 1) as u64;
+        let hashes = shards.ranges.iter().map(inclusive).collect();
+        Some((!shards.is_by_uid, hashes))
     }
 }
 
