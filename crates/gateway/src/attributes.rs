@@ -100,7 +100,6 @@ impl Attributes {
         if query.contains(';') || !query.split('%').skip(1).all(is_escape) {
             return None;
         }
-        let is_true = |value: &str| value != "0" && !value.eq_ignore_ascii_case("false");
         let (mut seen, mut takes_later, mut takes_state) = (Vec::new(), false, true);
         for (option, value) in form_urlencoded::parse(query.as_bytes()) {
             match &*option {
@@ -185,9 +184,25 @@ pub fn wants_table(request: &Parts) -> bool {
 }
 
 pub fn continue_token(request: &Parts) -> Option<String> {
-    let mut options = form_urlencoded::parse(request.uri.query()?.as_bytes());
-    let (_, token) = options.find(|(option, _)| option == "continue")?;
-    Some(token.into_owned())
+    option(request, "continue")
+}
+
+/// The first value of a query option, which is the one that kube-apiserver takes.
+pub fn option(request: &Parts, name: &str) -> Option<String> {
+    // Go drops a pair that holds a semicolon.
+    let pairs = request
+        .uri
+        .query()?
+        .split('&')
+        .filter(|pair| !pair.contains(';'));
+    let mut options = pairs.flat_map(|pair| form_urlencoded::parse(pair.as_bytes()));
+    let (_, value) = options.find(|(option, _)| option == name)?;
+    Some(value.into_owned())
+}
+
+/// As in Kubernetes, every value but `0` and `false` is true, the empty one included.
+pub fn is_true(value: &str) -> bool {
+    value != "0" && !value.eq_ignore_ascii_case("false")
 }
 
 #[cfg(test)]

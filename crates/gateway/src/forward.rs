@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use bytes::Bytes;
-use http::header::{AUTHORIZATION, CONNECTION, HOST, UPGRADE, VIA};
+use http::header::{ACCEPT_ENCODING, AUTHORIZATION, CONNECTION, HOST, UPGRADE, VIA};
 use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderValue, Request, Response, StatusCode, Version};
@@ -20,6 +20,7 @@ use crate::apiservers::{
     ApiServers, Connection, Lane, OUR_MARK, Server, USUAL_PREFIX, remove_headers,
 };
 use crate::caller::Credential;
+use crate::passed_watch::PassedWatch;
 use crate::refusal::Refusal;
 
 const FORWARDED_FOR: &str = "x-forwarded-for";
@@ -54,6 +55,7 @@ pub struct Errand<'a> {
     pub request: &'a Parts,
     /// Whether kube-apiserver has accepted the caller's token a moment ago.
     pub is_known: bool,
+    pub watch: Option<PassedWatch>,
 }
 
 struct Failed {
@@ -206,7 +208,15 @@ impl Errand<'_> {
         }
 
         let path = self.request.uri.path_and_query().cloned();
-        let path = path.unwrap_or(PathAndQuery::from_static("/"));
+        let mut path = path.unwrap_or(PathAndQuery::from_static("/"));
+        if let Some(watch) = self.watch {
+            // We have to see where its events end.
+            headers.remove(ACCEPT_ENCODING);
+            if watch.adds_bookmarks {
+                let (route, query) = (path.path(), path.query().unwrap_or_default());
+                path = format!("{route}?allowWatchBookmarks=true&{query}").parse()?;
+            }
+        }
         let mut head = Request::new(());
         if self.is_upgrade() {
             headers.insert(CONNECTION, HeaderValue::from_static("Upgrade"));
@@ -252,6 +262,8 @@ fn relay(mut response: Response<Incoming>) -> Response<Body> {
     let is_switching = response.status() == StatusCode::SWITCHING_PROTOCOLS;
     let switch = is_switching.then(|| hyper::upgrade::on(&mut response));
     let (head, body) = response.into_parts();
+    // As text, or hyper would copy a cause of NO_ERROR into its reset, which clients take for an end.
+    let body = body.map_err(|cause| std::io::Error::other(cause.to_string()));
     let mut relayed = Response::new(Body::new(body));
     *relayed.status_mut() = head.status;
     *relayed.headers_mut() = head.headers;

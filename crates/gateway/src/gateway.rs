@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use axum::body::Body;
-use futures::FutureExt;
 use http::header::{VIA, WARNING};
 use http::request::Parts;
 use http::{Request, Response, StatusCode};
@@ -23,6 +22,7 @@ use crate::forward::Errand;
 use crate::kinds::{KindReport, Route, Routes, Way};
 use crate::memory::SharedMemory;
 use crate::metrics::{Exporter, Metrics};
+use crate::passed_watch::PassedWatch;
 use crate::refusal::Refusal;
 use crate::rights::Rights;
 use crate::visit::Visit;
@@ -51,6 +51,11 @@ pub struct Report {
     /// Each kind that can be listed.
     pub kinds: Vec<KindReport>,
 }
+
+/// In the extensions of a watch that memory answers. Once it is cancelled the watch must end, at
+/// the first point from which its client can resume. Only the writer of the stream knows those.
+#[derive(Clone)]
+pub struct Withdrawn(pub CancellationToken);
 
 enum Outcome {
     Answered(Response<Body>),
@@ -220,27 +225,29 @@ impl Gateway {
         };
         // A review lets a token share connections. That is worth it for a fleet's watches, and
         // whenever the request would otherwise wait behind strangers.
-        let is_known = (verb == Verb::Watch || self.servers.is_crowded())
+        let watch = PassedWatch::of(request);
+        let is_known = (watch.is_some() || self.servers.is_crowded())
             && matches!(self.rights.authenticate(&caller).await, Ok(Some(_)));
         let errand = Errand {
             peer,
             caller: &caller,
             request,
             is_known,
+            watch,
         };
-        let (response, stream) = Box::pin(errand.forward(&self.servers, body)).await?;
+        let (mut response, stream) = Box::pin(errand.forward(&self.servers, body)).await?;
         self.metrics.count_request(Way::PassedOn.as_str(), why);
-        let connection = peer.connection.clone();
-        let end_of_watch = async move {
-            let moved = until.map(|until| until.child_token()).unwrap_or_default();
-            moved.run_until_cancelled(connection.closing()).await;
-        };
-        let is_watch = verb == Verb::Watch && response.status().is_success();
+        if let Some(watch) = watch {
+            let connection = peer.connection.clone();
+            response = watch.relay(response, async move {
+                let moved = until.map(|until| until.child_token()).unwrap_or_default();
+                moved.run_until_cancelled(connection.closing()).await;
+            });
+        }
         Ok(response.map(|body| {
             Body::new(Followed {
                 body,
                 bytes: (verb != Verb::Get).then(|| self.metrics.read_bytes(Way::PassedOn.as_str())),
-                end_of_watch: is_watch.then(|| end_of_watch.boxed()),
                 _held: stream,
             })
         }))
@@ -269,7 +276,14 @@ impl Gateway {
         if !visit.is_allowed {
             return Ok(Outcome::pass_on("not allowed"));
         }
-        let mut response = self.memory.read(peer, &user.name, request).await;
+        let watch = (read.verb == Verb::Watch).then(|| {
+            let mut watch = request.clone();
+            // A child, so that the watchers of a kind do not contend for one lock at each event.
+            watch.extensions.insert(Withdrawn(until.child_token()));
+            watch
+        });
+        let asked = watch.as_ref().unwrap_or(request);
+        let mut response = self.memory.read(peer, &user.name, asked).await;
         // While the read waited, the kind may have been withdrawn, or the cache may have caught up
         // with a new definition of it.
         match self.routes.find_now(read) {
@@ -292,14 +306,11 @@ impl Gateway {
             .audit
             .as_ref()
             .map(|log| log.begin(visit, &mut response));
-        let is_watch = read.verb == Verb::Watch && response.status().is_success();
         Ok(Outcome::Answered(response.map(|body| {
             Body::new(Followed {
                 body,
                 bytes: (read.verb != Verb::Get)
                     .then(|| self.metrics.read_bytes(Way::Memory.as_str())),
-                // A child, so that the watchers of a kind do not contend for one lock at each event.
-                end_of_watch: is_watch.then(|| until.child_token().cancelled_owned().boxed()),
                 _held: audited,
             })
         })))

@@ -15,13 +15,14 @@ mod kinds;
 mod memory;
 mod metrics;
 mod options;
+mod passed_watch;
 mod protobuf;
 mod refusal;
 mod rights;
 mod visit;
 
 pub use apiservers::ServerReport;
-pub use gateway::{Gateway, Report};
+pub use gateway::{Gateway, Report, Withdrawn};
 pub use kinds::{KindReport, Way};
 pub use memory::{Kind, Memory, Position, State};
 pub use options::{Authorizer, Options};

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::TryFutureExt;
 use parking_lot::Mutex;
+use tidemark_gateway::Withdrawn;
 use tidemark_history::{KeyRange, Revision};
 use tidemark_kube::{Decoded, Freshness, Read, Status, Verb};
 use tidemark_mirror::selection::unreadable;
@@ -27,6 +28,8 @@ pub struct Call {
     pub viewed: Mutex<Instant>,
     pub may_gzip: bool,
     pub rights: Rights,
+    /// Cancelled when a gateway no longer lets memory answer this watch.
+    pub withdrawn: Option<Withdrawn>,
 }
 
 impl Call {

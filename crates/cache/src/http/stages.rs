@@ -115,6 +115,7 @@ impl HttpApi {
                     transfer: Transfer::new(client, peer.connection.clone()),
                     viewed: Instant::now().into(),
                     may_gzip: self.may_gzip(peer, request),
+                    withdrawn: request.extensions.get().cloned(),
                 };
                 dispatch(call, request).await
             }

@@ -122,8 +122,9 @@ async fn send_all(
     is_json: bool,
 ) -> Result<(), Error> {
     let (mut chunks, mut unsent) = (events.into_data_stream(), BytesMut::new());
-    while let Some(Ok(chunk)) = chunks.next().await {
-        unsent.extend_from_slice(&chunk);
+    while let Some(chunk) = chunks.next().await {
+        // A stream that broke off gets no goodbye, which would tell the client to resume.
+        unsent.extend_from_slice(&chunk.map_err(std::io::Error::other)?);
         while let Some(event) = take_event(&mut unsent, is_json) {
             let message = match is_json {
                 true => Message::text(String::from_utf8_lossy(&event).into_owned()),

@@ -3,11 +3,12 @@
 use std::convert::Infallible;
 
 use axum::body::Body;
+use futures::StreamExt;
 use http::Response;
 use http::request::Parts;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tidemark_gateway::{Kind, Memory, Position, State};
+use tidemark_gateway::{Kind, Memory, Position, State, Withdrawn};
 use tidemark_net::Peer;
 
 use crate::world::eventually;
@@ -62,7 +63,8 @@ impl Memory for FakeMemory {
             (Some("continue=ours"), _) => response.status(500).body(Body::empty()),
             (Some("watch=1"), _) => {
                 let silence = futures::stream::pending::<Result<Vec<u8>, Infallible>>();
-                response.body(Body::from_stream(silence))
+                let Withdrawn(end) = request.extensions.get().cloned().unwrap();
+                response.body(Body::from_stream(silence.take_until(end.cancelled_owned())))
             }
             (_, Some(pod)) => response.body(pod.to_string().into()),
             (_, None) => response.body(page(&pods, REVISION, request).to_string().into()),

@@ -3,13 +3,14 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, Stream};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::follower::{Failure, Follower};
-use super::lifecycle::{Action, Input, Lifecycle, Plan};
+use super::lifecycle::{Action, Input, Lifecycle, Plan, Position};
 use super::output::Unsent;
 use crate::handoff::{Reason, Stay};
 use crate::http::Call;
@@ -24,6 +25,7 @@ pub fn stream(
 ) -> impl Stream<Item = Piece> + Send {
     let call = &follower.output.call;
     let (api, transfer) = (call.api.clone(), call.transfer.clone());
+    let withdrawn = call.withdrawn.clone().map(|withdrawn| withdrawn.0);
     let plan = plan(call, takes_bookmarks);
     let stay = Stay {
         began: *call.viewed.lock(),
@@ -55,6 +57,10 @@ pub fn stream(
                 };
             }
             let Some(step) = step else { return };
+            let is_withdrawn = withdrawn.as_ref().is_some_and(|it| it.is_cancelled());
+            if is_withdrawn && follower.position() != Position::InsideRevision {
+                return;
+            }
             if let Some(revision) = step.advance_past {
                 api.advancer.request_past(revision);
             }
@@ -85,8 +91,10 @@ pub fn stream(
                     if timer.deadline() != until || timer.is_elapsed() {
                         timer.as_mut().reset(until);
                     }
+                    let withdrawal = OptionFuture::from(withdrawn.as_ref().map(|it| it.cancelled()));
                     tokio::select! {
                         biased;
+                        Some(()) = withdrawal => Input::Woken,
                         () = &mut closing => {
                             let delay = api.jitter(Duration::ZERO..api.hand_off.drain_time());
                             Input::Closing(api.hand_off.reason_to_leave(&stay), delay)

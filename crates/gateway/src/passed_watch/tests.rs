@@ -1,0 +1,87 @@
+use std::future::{pending, ready};
+
+use http::Request;
+
+use super::*;
+
+const JSON: &str = "application/json";
+const PROTOBUF: &str = "application/vnd.kubernetes.protobuf;stream=watch";
+
+fn watch(uri: &str) -> Option<PassedWatch> {
+    PassedWatch::of(&Request::get(uri).body(()).unwrap().into_parts().0)
+}
+
+fn event(content_type: &str, name: &str) -> Vec<u8> {
+    if content_type == JSON {
+        return format!("{{\"type\":\"{name}\",\"object\":{{}}}}\n").into_bytes();
+    }
+    let message = [&[0x0a, name.len() as u8], name.as_bytes(), &[0x12, 0]].concat();
+    [&(message.len() as u32).to_be_bytes()[..], &message].concat()
+}
+
+fn response(content_type: &str, chunks: Vec<io::Result<Vec<u8>>>) -> Response<Body> {
+    let body = Body::from_stream(futures::stream::iter(chunks));
+    let response = Response::builder().header(CONTENT_TYPE, content_type);
+    response.body(body).unwrap()
+}
+
+/// What the client gets, and whether it ends cleanly.
+async fn read(response: Response<Body>) -> (Vec<u8>, bool) {
+    let (mut chunks, mut got) = (response.into_body().into_data_stream(), Vec::new());
+    loop {
+        match chunks.next().await {
+            Some(Ok(chunk)) => got.extend(chunk),
+            end => return (got, end.is_none()),
+        }
+    }
+}
+
+#[test]
+fn a_watch_is_recognised_however_it_is_asked_for() {
+    for (uri, begins_with_state) in [
+        ("/api/v1/pods?watch=True", Some(true)),
+        ("/api/v1/pods/?watch&resourceVersion=00", Some(true)),
+        ("/apis/a/v1/watch/namespaces/n/things/x", Some(true)),
+        ("/api/v1/pods?watch=1&resourceVersion=7", Some(false)),
+        ("/api/v1/pods?watch=1&sendInitialEvents=0", Some(false)),
+        (
+            "/api/v1/pods?watch=1&resourceVersion=7&sendInitialEvents=1",
+            Some(true),
+        ),
+        ("/api/v1/pods?watch=false&watch=true", None),
+        ("/api/v1/namespaces/n/pods/p?watch=1", None),
+        ("/api/v1/namespaces/n/pods/p/proxy/x?watch=1", None),
+    ] {
+        let found = watch(uri).map(|watch| watch.begins_with_state);
+        assert_eq!(found, begins_with_state, "{uri}");
+    }
+}
+
+#[tokio::test]
+async fn wherever_a_stream_is_cut_it_ends_cleanly_only_after_the_state() {
+    for content_type in [JSON, PROTOBUF] {
+        let events = ["ADDED", "ADDED", "BOOKMARK", "ADDED"].map(|name| event(content_type, name));
+        let (stream, state_length) = (events.concat(), events[..3].concat().len());
+        for (cut, is_broken) in (0..=stream.len()).flat_map(|cut| [(cut, true), (cut, false)]) {
+            let mut chunks = Vec::from_iter(stream[..cut].chunks(5).map(|it| Ok(it.to_vec())));
+            chunks.extend(is_broken.then(|| Err(io::ErrorKind::BrokenPipe.into())));
+            let watch = watch("/api/v1/pods?watch=1").unwrap();
+            let (got, is_clean) =
+                read(watch.relay(response(content_type, chunks), pending())).await;
+            let arrived = (1..=4).filter(|count| events[..*count].concat().len() <= cut);
+            let added = arrived.filter(|count| *count != 3).count();
+            assert_eq!(got, events[0].repeat(added), "cut at {cut}");
+            let is_safe = cut >= state_length || (added == 0 && !is_broken);
+            assert_eq!(is_clean, is_safe, "cut at {cut}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_watch_that_should_move_first_finishes_its_state() {
+    let events = ["ADDED", "ADDED", "BOOKMARK", "ADDED"].map(|name| event(JSON, name));
+    let watch = watch("/api/v1/pods?watch=1&allowWatchBookmarks=1").unwrap();
+    let chunks = events.iter().cloned().map(Ok).collect();
+    let relayed = watch.relay(response(JSON, chunks), ready(()));
+    assert_eq!(read(relayed).await, (events[..3].concat(), true));
+}
