@@ -150,6 +150,12 @@ impl Status {
         })
     }
 
+    /// 503: only kube-apiserver can answer this at present. A gateway passes the request on.
+    pub fn not_shown() -> Self {
+        let message = "kube-apiserver has not shown the cache these objects";
+        Self::new(503, "ServiceUnavailable", message)
+    }
+
     /// 429: the client should ask again later. It resumes, and does not list again.
     pub fn too_many_requests(message: impl Into<String>, retry_after_seconds: u32) -> Self {
         let details = Details {

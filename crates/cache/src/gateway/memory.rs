@@ -91,7 +91,7 @@ impl Memory for GatewayMemory {
         http.deliver(
             peer,
             request,
-            http.serve_authorized(peer, user, request).await,
+            http.serve_authorized(peer, user, None, request).await,
         )
     }
 

@@ -11,8 +11,8 @@ use tidemark_mirror::selection::unreadable;
 use tidemark_mirror::{Need, OwnPast, Record, Snapshot, View};
 use tokio::time::{Instant, timeout};
 
-use super::HttpApi;
 use super::rights::Rights;
+use super::{HttpApi, ShownKind};
 use crate::Unproven;
 use crate::http::transfers::Transfer;
 use crate::timing::{BACKFILL_TIMEOUT, CLOSING_GRACE, FUTURE_REVISION_TIMEOUT, RETRY_AFTER};
@@ -23,6 +23,8 @@ const STILL_FETCHING: &str = "the cache is still fetching older events";
 pub struct Call {
     pub api: Arc<HttpApi>,
     pub read: Read,
+    /// In front of kube-apiserver, what is read in place of the mirror.
+    pub shown: Option<Arc<dyn ShownKind>>,
     pub transfer: Arc<Transfer>,
     /// When it last got a view of the present window. Only a later loss of the window concerns it.
     pub viewed: Mutex<Instant>,
@@ -74,6 +76,9 @@ impl Call {
     }
 
     pub async fn fresh_view(&self, need: Need<'_>) -> Result<Arc<View>, Status> {
+        if let Some(kind) = &self.shown {
+            return Box::pin(self.shown_view(&**kind, true, need)).await;
+        }
         let proof = self.api.mirror.fresh_view(need).inspect_err(|why| {
             // The client's next attempt should get the chance of another cache.
             if *why == Unproven::Stale {
@@ -84,6 +89,9 @@ impl Call {
     }
 
     pub async fn any_view(&self, need: Need<'_>) -> Result<Arc<View>, Status> {
+        if let Some(kind) = &self.shown {
+            return Box::pin(self.shown_view(&**kind, false, need)).await;
+        }
         self.decodable(self.hold(self.api.mirror.any_view(need)).await?)
     }
 
@@ -112,8 +120,6 @@ impl Call {
         // The barrier tells a cache that lags from a revision that does not exist yet.
         let current = self.fresh_view(Need::Changes).await?.revision();
         let reached = self
-            .api
-            .mirror
             .history()
             .wait_until(|view| view.revision() >= revision);
         timeout(FUTURE_REVISION_TIMEOUT, reached)
@@ -132,7 +138,7 @@ impl Call {
             return Ok(view);
         }
         drop(view);
-        let extended = timeout(BACKFILL_TIMEOUT, self.api.mirror.reach_back(revision));
+        let extended = timeout(BACKFILL_TIMEOUT, self.reach_back(revision));
         self.decodable(
             self.hold(async { extended.await.or(Err(STILL_FETCHING)) })
                 .await?,
@@ -142,7 +148,7 @@ impl Call {
     /// Fails if the collection is empty only because its keys lie under an earlier default prefix.
     pub async fn rule_out_misplaced(&self) -> Result<(), Status> {
         let collection = self.read.collection();
-        if !collection.may_be_misplaced() {
+        if !collection.may_be_misplaced() || self.shown.is_some() {
             return Ok(());
         }
         let has_keys = |view: &View, range: &KeyRange| !view.head.positions(range).is_empty();
@@ -156,6 +162,9 @@ impl Call {
 
     /// The read's own events after `revision`, if a starting mirror can fetch those by themselves.
     pub async fn own_past(&self, revision: Revision) -> Result<Option<OwnPast>, Status> {
+        if self.shown.is_some() {
+            return Ok(None);
+        }
         let fetched = timeout(
             BACKFILL_TIMEOUT,
             self.api.mirror.own_past(&self.read, revision),

@@ -41,6 +41,10 @@ impl Call {
 
     /// The rest of the list at a revision that has left the window, if the store still has it.
     async fn old_state(&self, revision: Revision) -> Result<Option<(Arc<View>, Snapshot)>, Status> {
+        // The store has only its own bytes.
+        if self.shown.is_some() {
+            return Ok(None);
+        }
         let fetched = timeout(
             BACKFILL_TIMEOUT,
             self.api.mirror.old_state(&self.read.keys, revision),

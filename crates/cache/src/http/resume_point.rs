@@ -36,9 +36,7 @@ impl Call {
     pub fn is_resume_point(&self, view: &View, revision: Revision) -> bool {
         let read = &self.read;
         if revision <= view.floor {
-            let mirror = &self.api.mirror;
-            return revision <= FIRST_REVISION
-                || mirror.was_quiet_from(read.collection(), revision);
+            return revision <= FIRST_REVISION || self.was_quiet_from(revision);
         }
         if view.events(revision - 1, revision).len() <= 1 {
             return true;
@@ -58,7 +56,7 @@ impl Call {
     /// start from instead, if it would be sent nothing between the two.
     pub fn same_point_in_window(&self, view: &View, revision: Revision) -> Option<Revision> {
         let (read, head) = (&self.read, view.revision());
-        let is_quiet = self.api.mirror.was_quiet_from(read.collection(), revision);
+        let is_quiet = self.was_quiet_from(revision);
         // As late as possible, because the floor may move on before the watch first reads.
         is_quiet.then(|| {
             let mut events = view.events_on(watch_topic(view, read, view.floor), view.floor, head);
@@ -69,9 +67,8 @@ impl Call {
     /// Waits for a resume point at or after `lowest`, and brings one about if none comes. Gives up
     /// after [`ADVANCE_TIMEOUT`].
     pub async fn resume_point_from(&self, lowest: Revision) -> Option<Revision> {
-        let mirror = &self.api.mirror;
         let (mut found, mut next) = (None, lowest);
-        let search = mirror.history().wait_until(|view| {
+        let search = self.history().wait_until(|view| {
             let mut candidates = (next.max(view.floor).0..=view.revision().0).map(Revision);
             found = candidates.find(|&revision| self.is_resume_point(view, revision));
             next = next.max(view.revision() + 1);
@@ -104,9 +101,8 @@ impl Call {
     }
 
     async fn later_resumable_state(&self, first: &View) -> Option<(Arc<View>, Snapshot)> {
-        let mirror = &self.api.mirror;
         // A mirror that has just started does not know the events of its first revision yet.
-        _ = timeout(ADVANCE_TIMEOUT, mirror.reach_back(first.revision() - 1)).await;
+        _ = timeout(ADVANCE_TIMEOUT, self.reach_back(first.revision() - 1)).await;
         let mut lowest = first.revision();
         // The last two attempts wait for the whole state, which may take the first of them so long
         // that its resume point has left the window.

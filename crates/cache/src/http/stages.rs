@@ -7,14 +7,14 @@ use futures::FutureExt;
 use http::header::{ACCEPT, CONNECTION, RETRY_AFTER, USER_AGENT};
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Response, StatusCode, Version};
-use tidemark_kube::{Encoding, Read, Request, Status, Verb, WatchStart};
+use tidemark_kube::{Catalog, Encoding, Read, Request, Status, Verb, WatchStart};
 use tidemark_net::Peer;
 use tokio::time::Instant;
 
 use super::rights::{Rights, authorize};
 use super::transfers::{Client, Transfer};
 use super::websocket::Handshake;
-use super::{Call, HttpApi, encoding, list, response, watch};
+use super::{Call, HttpApi, ShownKind, encoding, list, response, watch};
 use crate::Gzip;
 
 /// Marks the response of a watch.
@@ -26,7 +26,7 @@ struct Watching {
 impl HttpApi {
     /// Answers one request, with the rights that the peer's certificate gives it.
     pub async fn respond(self: &Arc<Self>, peer: &Peer, request: &Parts) -> Response<Body> {
-        let outcome = match self.classify(request) {
+        let outcome = match self.classify(&self.mirror.catalog(), request) {
             Ok(Request::Document(document)) => {
                 Ok(response(Encoding::Json.content_type(), document))
             }
@@ -34,7 +34,7 @@ impl HttpApi {
                 // The TLS handshake has authenticated the peer already.
                 let client = Client::of(peer, header(request, USER_AGENT));
                 let rights = authorize(&peer.caller, &read);
-                self.serve(peer, client, rights, read, request).await
+                self.serve(peer, client, rights, read, None, request).await
             }
             Err(refusal) => Err(refusal),
         };
@@ -47,14 +47,17 @@ impl HttpApi {
         self: &Arc<Self>,
         peer: &Peer,
         user: &str,
+        shown: Option<Arc<dyn ShownKind>>,
         request: &Parts,
     ) -> Result<Response<Body>, Status> {
-        let Request::Read(read) = self.classify(request)? else {
+        let mirrored = self.mirror.catalog();
+        let catalog = shown.as_ref().map_or(&*mirrored, |kind| kind.catalog());
+        let Request::Read(read) = self.classify(catalog, request)? else {
             return Err(Status::unknown_path());
         };
         // The right may be to one namespace or one name, and no more.
         let (client, rights) = (Client::named(user), Ok(Rights::Selection));
-        self.serve(peer, client, rights, read, request).await
+        self.serve(peer, client, rights, read, shown, request).await
     }
 
     /// The last stage: writes out a refusal, and fits the response to the connection.
@@ -83,10 +86,10 @@ impl HttpApi {
         response
     }
 
-    fn classify(&self, request: &Parts) -> Result<Request, Status> {
+    fn classify(&self, catalog: &Catalog, request: &Parts) -> Result<Request, Status> {
         let uri = &request.uri;
         Request::parse(
-            &self.mirror.catalog(),
+            catalog,
             request.method.as_str(),
             uri.path(),
             uri.query().unwrap_or(""),
@@ -102,6 +105,7 @@ impl HttpApi {
         client: Client,
         rights: Result<Rights, Status>,
         read: Read,
+        shown: Option<Arc<dyn ShownKind>>,
         request: &Parts,
     ) -> Result<Response<Body>, Status> {
         let (verb, collection) = (verb_name(read.verb), read.collection().clone());
@@ -111,6 +115,7 @@ impl HttpApi {
                 let call = Call {
                     api: self.clone(),
                     read,
+                    shown,
                     rights,
                     transfer: Transfer::new(client, peer.connection.clone()),
                     viewed: Instant::now().into(),

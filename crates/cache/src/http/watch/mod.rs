@@ -247,5 +247,5 @@ fn start_at(call: &Call, view: &View, revision: Revision) -> Start {
 }
 
 fn cursor(call: &Call, view: &View, after: Revision) -> Cursor<Index> {
-    call.api.mirror.watch(view, &call.read, after)
+    call.cursor(view, after)
 }
