@@ -15,12 +15,13 @@ func TestStockInformersEndRightAfterAllServersRestart(t *testing.T) {
 	for name, args := range map[string]string{
 		"resuming":               "informers -systems tidemark -scenarios resume-socket",
 		"relisting":              "informers -systems tidemark -scenarios relist-prompt -storage application/json",
+		"rolling":                "informers -systems tidemark -scenarios rolling-prompt",
 		"on the peer":            "informers -systems peer -scenarios resume-prompt",
 		"in front of Kubernetes": "nodes -routes tidemark -cache-flags=--authorization-mode=Node,RBAC",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			bench := harness.Background(t, "bench", strings.Fields(harness.Tool("bench")+" "+args+" -nodes 20 -pods 1000 -writes 50")...)
+			bench := harness.Background(t, "bench", strings.Fields(harness.Tool("bench")+" "+args+" -workers 2 -nodes 20 -pods 1000 -writes 50")...)
 			// On SIGTERM it stops its own servers, which the harness's SIGKILL would leave behind.
 			t.Cleanup(bench.Terminate)
 			harness.Within(t, rolloutPatience, bench.Exited)

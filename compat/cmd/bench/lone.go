@@ -6,6 +6,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	goruntime "runtime"
@@ -17,22 +18,34 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apiserver/pkg/util/flushwriter"
+	"k8s.io/client-go/kubernetes"
 	"k8s.io/client-go/rest"
+
+	"tidemark/compat/internal/fleet"
+	"tidemark/compat/internal/harness"
+	"tidemark/compat/internal/kubelet"
 )
 
 // lone times one controller on running servers, in turn with two floors that no server can get below: the same
 // controller reading a prepared answer from its own memory, and from a server that only writes that answer out.
-func (s *storm) lone(controller func(context.Context, *rest.Config) client, connect func() *rest.Config) {
+func (s *storm) lone(connect func() *rest.Config) {
 	const rounds = 5
+	keys, _ := s.Keys()
 	sync := func(config *rest.Config, stopWrites func() time.Duration) float64 {
 		ctx, stop := context.WithCancel(s.Context())
 		defer stop()
 		goruntime.GC()
 		began := time.Now()
-		one := clients{"controller": {controller(ctx, config)}}
-		seconds := one.awaitFresh(began)["controller"][0]
+		one := follow(ctx, kubelet.Pods(kubernetes.NewForConfigOrDie(fleet.Observed(config)), ""), &s.pods.Ledger, keys)
+		seconds := math.Inf(1)
+		for math.IsInf(seconds, 1) && time.Since(began) < giveUpAfter {
+			time.Sleep(time.Second)
+			if at, fresh := one.FreshAt(began, time.Now()); fresh {
+				seconds = at.Sub(began).Seconds()
+			}
+		}
 		stopWrites()
-		one.check(s)
+		harness.Eventually(s, one.Check)
 		return seconds
 	}
 	noWrites := func() time.Duration { return 0 }
@@ -71,16 +84,16 @@ func (s *storm) recordPods() *recording {
 	}
 	var stream bytes.Buffer
 	frames := protobuf.StreamSerializer.NewFrameWriter(&stream)
-	send := func(kind string, pod *corev1.Pod) {
+	send := func(kind string, pod runtime.Object) {
 		event := &metav1.WatchEvent{Type: kind, Object: runtime.RawExtension{Raw: encode(protobuf.Serializer, pod)}}
 		_, err := frames.Write(encode(protobuf.StreamSerializer.Serializer, event))
 		require.NoError(s, err)
 	}
 	list := &corev1.PodList{TypeMeta: metav1.TypeMeta{Kind: "PodList", APIVersion: "v1"}}
-	list.ResourceVersion = fmt.Sprint(s.writer.Ledger.Newest())
-	for pod := range s.writer.Stored {
+	list.ResourceVersion = fmt.Sprint(s.pods.Ledger.Newest())
+	for pod := range s.pods.All {
 		send("ADDED", pod)
-		list.Items = append(list.Items, *pod)
+		list.Items = append(list.Items, *pod.(*corev1.Pod))
 	}
 	send("BOOKMARK", &corev1.Pod{
 		TypeMeta:   metav1.TypeMeta{Kind: "Pod", APIVersion: "v1"},

@@ -21,13 +21,17 @@ import (
 )
 
 func main() {
-	commands := map[string]func(args []string, figures *table){"informers": informers, "nodes": nodes}
-	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
-		log.Fatal("usage: compat/bench informers|nodes [flags]   (-h after either lists its flags)")
-	}
 	// client-go spaces a process's error reports 1 ms apart, which would couple informers that are meant to be strangers.
 	// Its first handler logs, and its second waits.
 	utilruntime.ErrorHandlers = utilruntime.ErrorHandlers[:1]
+	if len(os.Args) == 3 && os.Args[1] == "worker" {
+		work(os.Args[2])
+		return
+	}
+	commands := map[string]func(args []string, figures *table){"informers": informers, "nodes": nodes}
+	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
+		log.Fatal("usage: compat/bench informers|nodes [flags]   (-h after either lists its flags), or compat/bench worker HOST:PORT")
+	}
 	var figures table
 	commands[os.Args[1]](os.Args[2:], &figures)
 	figures.print()
@@ -36,31 +40,40 @@ func main() {
 // workload holds the flags that both commands have.
 type workload struct {
 	fleet.Population
-	writesPerSecond float64
-	release         harness.Release
-	verbose         bool
+	writesPerSecond      float64
+	sliceWritesPerSecond float64
+	release              harness.Release
+	verbose              bool
+	workers              int
+	healthCheck          string
 }
 
-func (w *workload) define(flags *flag.FlagSet, nodes, pods int) {
+func (w *workload) define(flags *flag.FlagSet, nodes, pods int, healthCheck string) {
 	flags.Uint64Var(&w.Seed, "seed", rand.Uint64N(1e6), "draws the pods and the writes; new for each run unless given")
 	flags.IntVar(&w.Nodes, "nodes", nodes, "nodes, each with an agent on a connection of its own")
 	flags.IntVar(&w.Pods, "pods", pods, "pods of about 5 KB as JSON; at least one for each node")
 	flags.Float64Var(&w.writesPerSecond, "writes", 300, "writes of pods a second")
 	flags.BoolVar(&w.verbose, "v", false, "print client-go's log, which says why an informer backs off or lists again")
+	flags.IntVar(&w.workers, "workers", 8, "processes that the nodes are spread over")
+	flags.StringVar(&w.healthCheck, "health-check", healthCheck, "the path by which a balancer admits each kube-apiserver; if empty, it admits one that listens")
 	choice(flags, (*string)(&w.release), "kubernetes", "kube-apiserver's release", string(harness.Newest), string(harness.Oldest))
 }
 
 // parse reads the flags, and refuses a workload that cannot run.
 func (w *workload) parse(flags *flag.FlagSet, args []string) {
 	_ = flags.Parse(args)
-	if !w.verbose {
-		klog.SetLogger(logr.Discard())
-	}
+	setVerbose(w.verbose)
 	if flags.NArg() > 0 {
 		log.Fatalf("unexpected argument %q", flags.Arg(0))
 	}
-	if w.Nodes < 1 || w.Pods < w.Nodes || w.writesPerSecond <= 0 {
-		log.Fatal("-nodes and -writes must be positive, and -pods at least -nodes")
+	if w.Nodes < 1 || w.workers < 1 || w.Pods < w.Nodes || w.writesPerSecond <= 0 {
+		log.Fatal("-nodes, -workers and -writes must be positive, and -pods at least -nodes")
+	}
+}
+
+func setVerbose(verbose bool) {
+	if !verbose {
+		klog.SetLogger(logr.Discard())
 	}
 }
 

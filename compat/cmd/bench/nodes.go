@@ -1,10 +1,8 @@
 package main
 
 import (
-	"context"
 	"flag"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -17,20 +15,23 @@ import (
 	storagev1 "k8s.io/api/storage/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
-	utilnet "k8s.io/apimachinery/pkg/util/net"
 	"k8s.io/client-go/kubernetes"
 
 	"tidemark/compat/internal/fleet"
 	"tidemark/compat/internal/harness"
 	"tidemark/compat/internal/kubelet"
-	"tidemark/compat/internal/pki"
 )
 
 // nodes runs kubelets against a control plane with real authorization, through caches and then directly.
 func nodes(args []string, figures *table) {
 	flags := flag.NewFlagSet("nodes", flag.ExitOnError)
 	var load workload
-	load.define(flags, 5000, 40000)
+	load.define(flags, 5000, 40000, "/readyz")
+	services := flags.Int("services", 100, "services, each with an endpoint slice, which every node copies")
+	flags.Float64Var(&load.sliceWritesPerSecond, "slice-writes", 2, "writes of endpoint slices a second")
+	listen := flags.String("listen", "", "HOST:PORT at which to wait for workers on other machines, instead of starting them here")
+	var restarted string
+	choice(flags, &restarted, "restart", "what is restarted on the route through Tidemark", "caches", "all")
 	var store string
 	choice(flags, &store, "store", "where the control plane keeps its objects", string(harness.OnEtcd), string(harness.OnTidemark))
 	routes := subset(flags, "routes", "tidemark,direct", "tidemark", "direct")
@@ -38,24 +39,42 @@ func nodes(args []string, figures *table) {
 	cacheFlags := flags.String("cache-flags", "", "further flags for the caches, separated by spaces")
 	apiServerFlags := flags.String("apiserver-flags", "", "further flags for the kube-apiservers, separated by spaces")
 	load.parse(flags, args)
-	figures.title = fmt.Sprintf("%s, ten watches a node, on %s", &load, store)
+	figures.title = fmt.Sprintf("%s, %d services, 14 watches a node, on %s", &load, *services, store)
 
 	for _, route := range *routes {
 		harness.Script(func(t harness.T) {
 			s := &storm{T: t, workload: &load, record: figures.column(route)}
 			stores := harness.Store(store).Start(t, 3)
-			s.writer = fleet.NewWriter(load.Population, harness.EtcdClient(t, stores, stores.Endpoints()...), serializer(runtime.ContentTypeProtobuf).Serializer)
-			require.NoError(t, s.writer.Load(t.Context()))
+			writer := func(objects fleet.Objects) *fleet.Writer {
+				store := harness.EtcdClient(t, stores, stores.Endpoints()...)
+				writer := fleet.NewWriter(objects, load.Seed, store, serializer(runtime.ContentTypeProtobuf).Serializer)
+				require.NoError(t, writer.Load(t.Context()))
+				return writer
+			}
+			endpointSlices := fleet.EndpointSlices{Seed: load.Seed, Services: *services}
+			s.pods, s.endpointSlices = writer(load.Population), writer(endpointSlices)
 			plane := load.release.StartControlPlane(t, stores, 3, strings.Fields(*apiServerFlags)...)
-			held := populate(t, plane, load.Population)
-			held["pods"] = &collection{ledger: &s.writer.Ledger}
+			held := populate(t, plane, load.Population, *services)
+			held["pods"] = &collection{ledger: &s.pods.Ledger}
+			held["endpointslices"] = &collection{ledger: &s.endpointSlices.Ledger, keys: endpointSlices.Keys()}
 
-			s.tier = &tier{servers: plane.APIServers, needsHealthCheck: true}
+			s.tier = tier{servers: plane.APIServers, trust: plane.Admin, isKubeAPIServer: true}
 			if route == "tidemark" {
-				s.tier = &tier{servers: plane.StartCaches(3, strings.Fields(*cacheFlags)...)}
+				s.tier = tier{servers: plane.StartCaches(3, strings.Fields(*cacheFlags)...), trust: plane.Admin}
+				if restarted == "all" {
+					s.behind = plane.APIServers
+				}
 				s.timePassingOn(plane)
 			}
-			s.start = s.kubelets(plane, held)
+			if *listen != "" {
+				s.listenEverywhere()
+			}
+			shares, proxy := make([][]Member, load.workers), plane.Authority.Client("system:kube-proxy")
+			for node := range load.Nodes {
+				member := Member{Class: nodeClass, Node: node, Identity: kubelet.Certificate(plane.Authority, fleet.NodeName(node)), Proxy: proxy}
+				shares[node%load.workers] = append(shares[node%load.workers], member)
+			}
+			s.hire(*listen, shares, held)
 			s.whileSteady = func() { s.recordUsage(plane) }
 			for _, scenario := range *scenarios {
 				s.restart(scenario)
@@ -64,62 +83,8 @@ func nodes(args []string, figures *table) {
 	}
 }
 
-// collection is the truth about one resource.
-type collection struct {
-	ledger *fleet.Ledger
-	keys   []string
-}
-
-// kubelets returns the function that starts a kubelet's watches and its heartbeat on every node.
-func (s *storm) kubelets(plane *harness.ControlPlane, held map[string]*collection) func(context.Context) clients {
-	_, podsByNode := s.Keys()
-	var certificates []pki.Pair
-	for node := range s.Nodes {
-		certificates = append(certificates, kubelet.Certificate(plane.Authority, fleet.NodeName(node)))
-	}
-	return func(ctx context.Context) clients {
-		all := make([]client, s.Nodes)
-		var starts errgroup.Group
-		starts.SetLimit(16)
-		for node := range s.Nodes {
-			starts.Go(func() error {
-				config := plane.Config(s.servers[0].HTTP, certificates[node])
-				config.Dial = s.dial
-				config.Wrap(dialOnce)
-				api, name := kubelet.NewClient(fleet.Observed(config)), fleet.NodeName(node)
-				// Pod N runs on node N.
-				configMaps, secrets := s.Mounts(node)
-				for _, one := range slices.Concat(kubelet.Standing(api, name), kubelet.Mounted(api, s.Namespace(node), configMaps, secrets)) {
-					keys := held[one.Resource].keys
-					if one.Key != "" {
-						keys = []string{one.Key}
-					} else if one.Resource == "pods" {
-						keys = podsByNode[node]
-					}
-					all[node] = append(all[node], fleet.Follow(ctx, one.Source, one.Example, held[one.Resource].ledger, keys))
-				}
-				go (&kubelet.Lease{Client: api, Node: name}).Keep(ctx)
-				return nil
-			})
-		}
-		_ = starts.Wait()
-		return clients{"nodes": all}
-	}
-}
-
-// dialOnce makes a client's requests wait for one connection. Go would dial for each request that finds
-// none, and keep only the first to arrive, but one process cannot hold ten sockets for each of 5,000 nodes.
-func dialOnce(outermost http.RoundTripper) http.RoundTripper {
-	for inner := outermost; ; inner = inner.(utilnet.RoundTripperWrapper).WrappedRoundTripper() {
-		if transport, innermost := inner.(*http.Transport); innermost {
-			transport.MaxConnsPerHost = 1
-			return outermost
-		}
-	}
-}
-
-// populate creates, through kube-apiserver, all that the nodes watch apart from pods.
-func populate(t harness.T, plane *harness.ControlPlane, population fleet.Population) map[string]*collection {
+// populate creates, through kube-apiserver, all that the nodes watch apart from pods and endpoint slices.
+func populate(t harness.T, plane *harness.ControlPlane, population fleet.Population, services int) map[string]*collection {
 	ctx, api := t.Context(), kubernetes.NewForConfigOrDie(plane.AdminConfig(plane.URL()))
 	core, options := api.CoreV1(), metav1.CreateOptions{}
 	named := func(name string) metav1.ObjectMeta { return metav1.ObjectMeta{Name: name} }
@@ -128,6 +93,9 @@ func populate(t harness.T, plane *harness.ControlPlane, population fleet.Populat
 		{"services", "default/kubernetes"}: func() (fleet.Object, error) {
 			return core.Services("default").Get(ctx, "kubernetes", metav1.GetOptions{})
 		},
+		{"servicecidrs", "kubernetes"}: func() (fleet.Object, error) {
+			return api.NetworkingV1().ServiceCIDRs().Get(ctx, "kubernetes", metav1.GetOptions{})
+		},
 		{"csidrivers", "disk.example.com"}: func() (fleet.Object, error) {
 			return api.StorageV1().CSIDrivers().Create(ctx, &storagev1.CSIDriver{ObjectMeta: named("disk.example.com")}, options)
 		},
@@ -135,7 +103,7 @@ func populate(t harness.T, plane *harness.ControlPlane, population fleet.Populat
 			return api.NodeV1().RuntimeClasses().Create(ctx, &nodev1.RuntimeClass{ObjectMeta: named("sandbox"), Handler: "sandbox"}, options)
 		},
 	}
-	for i := range 20 {
+	for i := range services {
 		service := &corev1.Service{ObjectMeta: named(fmt.Sprint("service-", i)), Spec: corev1.ServiceSpec{Ports: []corev1.ServicePort{{Port: 80}}}}
 		writes[write{"services", "default/" + service.Name}] = func() (fleet.Object, error) { return core.Services("default").Create(ctx, service, options) }
 	}

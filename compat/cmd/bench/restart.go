@@ -1,16 +1,11 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"math"
-	"math/rand/v2"
-	"net"
-	"runtime/debug"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,101 +19,46 @@ const (
 	outage = 2 * time.Second
 	// settling lets every watch grow old enough that client-go resumes it, should it break.
 	settling = 3 * time.Second
-	// giveUpAfter is when a reader that is not fresh counts as never fresh.
-	giveUpAfter = 3 * time.Minute
 )
-
-// tier is the servers that the clients talk to, and the balancer in front of them.
-type tier struct {
-	servers []*harness.Server
-	// needsHealthCheck is set for kube-apiserver, which refuses nodes their rights until it is ready.
-	needsHealthCheck bool
-
-	// With prompt set, dial retries every 50 to 250 ms instead of failing, and waits while unhealthy is set.
-	prompt, unhealthy atomic.Bool
-}
-
-// dial balances in the client's process, so that no relay adds to the times.
-func (t *tier) dial(ctx context.Context, _, _ string) (net.Conn, error) {
-	for ctx.Err() == nil {
-		if !t.unhealthy.Load() {
-			if connection, err := harness.DialAny(t.servers); err == nil || !t.prompt.Load() {
-				return connection, err
-			}
-		}
-		time.Sleep(50*time.Millisecond + rand.N(200*time.Millisecond))
-	}
-	return nil, ctx.Err()
-}
-
-func (t *tier) kill() {
-	for _, server := range t.servers {
-		server.Signal(syscall.SIGKILL)
-	}
-	for _, server := range t.servers {
-		server.AwaitExit()
-	}
-}
-
-// inheritSockets binds the servers' ports in this process, as systemd would, until release is called.
-func (t *tier) inheritSockets(test harness.T) (release func()) {
-	t.kill()
-	for _, server := range t.servers {
-		listener, err := net.Listen("tcp", server.Address())
-		require.NoError(test, err)
-		server.Socket, err = listener.(*net.TCPListener).File()
-		require.NoError(test, err)
-		listener.Close()
-	}
-	harness.StartAll(t.servers)
-	return func() {
-		for _, server := range t.servers {
-			server.Socket.Close()
-			server.Socket = nil
-		}
-	}
-}
 
 // A scenario is named by what the clients do and by what they meet during the outage, as in "resume-socket".
 // Clients that "resume" keep their informers; to "relist", they are replaced by new ones when the servers die.
 // They are "refused" and back off as client-go does, or retry at "prompt" intervals, or wait in an inherited "socket".
-var restartScenarios = []string{"resume-refused", "relist-refused", "resume-prompt", "relist-prompt", "resume-socket", "relist-socket"}
-
-// clients are readers by class. Each client is fresh once all its readers are.
-type clients map[string][]client
-
-type client []*fleet.Reader
+// In a "rolling" restart the servers stop gracefully, one at a time.
+var restartScenarios = []string{"resume-refused", "relist-refused", "resume-prompt", "relist-prompt", "resume-socket", "relist-socket", "rolling-prompt"}
 
 // storm is a fleet on a tier, under writes.
 type storm struct {
 	harness.T
 	*workload
-	*tier
-	writer *fleet.Writer
-	record recorder
-	// start starts the whole fleet, which runs until the context ends.
-	start func(context.Context) clients
-	// whileSteady, if set, runs between the fleet's first sync and the kill.
+	tier
+	crew crew
+	// endpointSlices is nil if nobody reads any.
+	pods, endpointSlices *fleet.Writer
+	record               recorder
+	// whileSteady, if set, runs between the fleet's first sync and the restart.
 	whileSteady func()
 }
 
-// restart kills all servers under a fleet that is in sync, and records how soon the fleet is fresh again.
+// restart restarts all servers under a fleet that is in sync, and records how soon the fleet is fresh again.
 func (s *storm) restart(scenario string) {
 	behaviour, meets, _ := strings.Cut(scenario, "-")
+	s.balancing.Holds = meets == "prompt"
 	if meets == "socket" {
-		if s.needsHealthCheck {
+		if s.isKubeAPIServer {
 			s.record(scenario+": restart", "cannot inherit a socket")
 			return
 		}
-		defer s.inheritSockets(s)()
+		defer s.inheritSockets()()
 	}
-	s.prompt.Store(meets == "prompt")
-	debug.FreeOSMemory()
+	for _, server := range s.servers {
+		s.admit(server, true)
+	}
 	stopWrites := s.churn()
-	ctx, stopFleet := context.WithCancel(s.Context())
 	began := time.Now()
-	all := s.start(ctx)
-	for class, times := range all.awaitFresh(began) {
+	s.crew.tell("Start", None{})
+	defer s.crew.tell("Stop", None{})
+	for class, times := range s.crew.await(Question{Start: began}) {
 		require.False(s, math.IsInf(quantile(times, 1), 1), "the %s never synced with running servers", class)
 	}
 	time.Sleep(settling)
@@ -126,109 +66,56 @@ func (s *storm) restart(scenario string) {
 		s.whileSteady()
 	}
 
-	// The write latency that is reported is that from the kill on.
+	// The write latency that is reported is that from the restart on.
 	stopWrites()
 	stopWrites = s.churn()
-	killed := time.Now()
-	s.unhealthy.Store(meets == "prompt" && s.needsHealthCheck)
-	s.kill()
-	if behaviour == "relist" {
-		stopFleet()
-		ctx, stopFleet = context.WithCancel(s.Context())
-		all = s.start(ctx)
+	stopped := time.Now()
+	question, measure := Question{Start: stopped, OfInterruptions: true}, "longest interruption"
+	if behaviour == "rolling" {
+		for i := range s.servers {
+			s.stop(s.machines(i, i+1), syscall.SIGTERM)
+			s.start(s.machines(i, i+1))
+			time.Sleep(settling)
+		}
+	} else {
+		all := s.machines(0, len(s.servers))
+		s.stop(all, syscall.SIGKILL)
+		if behaviour == "relist" {
+			s.crew.tell("Start", None{})
+		}
+		time.Sleep(time.Until(stopped.Add(outage)))
+		question, measure = Question{Start: time.Now()}, "fresh"
+		s.start(all)
 	}
-	defer stopFleet()
-	time.Sleep(time.Until(killed.Add(outage)))
-	started := time.Now()
-	harness.StartAll(s.servers)
-	s.unhealthy.Store(false)
-	fresh := all.awaitFresh(started)
+	seconds := s.crew.await(question)
 	writeP99 := stopWrites()
 
-	for _, class := range slices.Sorted(maps.Keys(fresh)) {
-		times := fresh[class]
-		s.record(fmt.Sprintf("%s: %s fresh, p50 p99 last, s", scenario, class), "%.2f %.2f %.2f", quantile(times, 0.5), quantile(times, 0.99), quantile(times, 1))
+	for _, class := range slices.Sorted(maps.Keys(seconds)) {
+		times := seconds[class]
+		s.record(fmt.Sprintf("%s: %s %s, p50 p99 last, s", scenario, class, measure), "%.2f %.2f %.2f", quantile(times, 0.5), quantile(times, 0.99), quantile(times, 1))
 	}
-	if behaviour == "resume" {
-		s.record(scenario+": informers that listed again, %", "%.1f", all.percentLoadedSince(killed))
+	if behaviour != "relist" {
+		s.record(scenario+": informers that listed again, %", "%.1f", s.crew.percentLoadedSince(stopped))
 	}
 	s.record(scenario+": write p99, ms", "%.0f", writeP99.Seconds()*1000)
-	all.check(s)
+	s.crew.check()
 }
 
 // churn starts the writes. The function that it returns stops them, and gives their p99 latency.
 func (s *storm) churn() (stop func() time.Duration) {
-	stopWriter := s.writer.Churn(s.Context(), s.writesPerSecond)
+	stops := []func() ([]time.Duration, error){s.pods.Churn(s.Context(), s.writesPerSecond)}
+	if s.endpointSlices != nil {
+		stops = append(stops, s.endpointSlices.Churn(s.Context(), s.sliceWritesPerSecond))
+	}
 	return func() time.Duration {
-		latencies, err := stopWriter()
-		require.NoError(s, err, "a write failed, so the ledger is incomplete")
-		if len(latencies) == 0 {
-			return 0
+		all := []time.Duration{0}
+		for _, stop := range stops {
+			latencies, err := stop()
+			require.NoError(s, err, "a write failed, so the ledger is incomplete")
+			all = append(all, latencies...)
 		}
-		return quantile(latencies, 0.99)
-	}
-}
-
-// awaitFresh returns each class's sorted times to fresh in seconds, which are infinite for those that gave up.
-func (all clients) awaitFresh(start time.Time) map[string][]float64 {
-	freshAfter := map[*fleet.Reader]float64{}
-	for waiting := true; waiting && time.Since(start) < giveUpAfter; {
-		time.Sleep(time.Second)
-		waiting = false
-		for reader := range all.readers {
-			if _, known := freshAfter[reader]; known {
-				continue
-			}
-			if at, fresh := reader.FreshAt(start); fresh {
-				freshAfter[reader] = at.Sub(start).Seconds()
-			} else {
-				waiting = true
-			}
-		}
-	}
-	times := map[string][]float64{}
-	for class, members := range all {
-		for _, readers := range members {
-			slowest := 0.0
-			for _, reader := range readers {
-				after, known := freshAfter[reader]
-				if !known {
-					after = math.Inf(1)
-				}
-				slowest = max(slowest, after)
-			}
-			times[class] = append(times[class], slowest)
-		}
-		slices.Sort(times[class])
-	}
-	return times
-}
-
-func (all clients) readers(yield func(*fleet.Reader) bool) {
-	for _, members := range all {
-		for _, reader := range slices.Concat(members...) {
-			if !yield(reader) {
-				return
-			}
-		}
-	}
-}
-
-func (all clients) percentLoadedSince(start time.Time) float64 {
-	var loaded, total float64
-	for reader := range all.readers {
-		total++
-		if reader.LoadedSince(start) {
-			loaded++
-		}
-	}
-	return 100 * loaded / total
-}
-
-// check fails the run unless every reader comes to hold exactly what was written.
-func (all clients) check(t harness.T) {
-	for reader := range all.readers {
-		harness.Eventually(t, reader.Check)
+		slices.Sort(all)
+		return quantile(all, 0.99)
 	}
 }
 

@@ -45,9 +45,10 @@ func up(ctx context.Context, args []string) error {
 		if err != nil {
 			return err
 		}
-		server.Argv = append(server.Argv, flags.Args()...)
 		// The other half of the memory is for the etcds and the benchmark.
-		description.Caches = append(description.Caches, peer.Tuned(server, 0.5/float64(*caches)))
+		server = peer.Tuned(server, 0.5/float64(*caches))
+		server.Argv = append(server.Argv, flags.Args()...)
+		description.Caches = append(description.Caches, server)
 	}
 
 	client, err := description.HTTPClient()

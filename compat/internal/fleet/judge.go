@@ -10,14 +10,15 @@ import (
 const provenAfter = time.Second
 
 // FreshAt is when the reader first had a watch that was opened after start, and every change that had been
-// acknowledged before it asked for that watch. It returns false if that has not happened yet.
-func (r *Reader) FreshAt(start time.Time) (time.Time, bool) {
+// acknowledged before it asked for that watch. It returns false if that had not happened by now,
+// up to which moment the ledger must be complete.
+func (r *Reader) FreshAt(start, now time.Time) (time.Time, bool) {
 	var watches []watch
 	var deliveries []delivery
 	r.note(func() { watches, deliveries = slices.Clone(r.watches), r.deliveries })
 	for _, w := range watches {
-		if w.ended.IsZero() {
-			w.ended = time.Now()
+		if w.ended.IsZero() || w.ended.After(now) {
+			w.ended = now
 		}
 		if w.opened.Before(start) || w.ended.Sub(w.opened) < provenAfter {
 			continue
@@ -30,12 +31,12 @@ func (r *Reader) FreshAt(start time.Time) (time.Time, bool) {
 }
 
 // reached replays the deliveries to find the first moment, from the watch's opening on,
-// at which no key was in a state older than the watch's floor.
+// at which no key was in a state older than the newest revision when the watch was asked for.
 func (r *Reader) reached(w watch, deliveries []delivery) (time.Time, bool) {
-	behind := map[string]bool{}
+	behind, floor := map[string]bool{}, r.ledger.newestAt(w.asked)
 	hold := func(key string, revision int64) {
-		states := r.ledger.since(key, w.floor)
-		if revision > w.floor || slices.ContainsFunc(states, func(v version) bool { return v.is(revision) }) {
+		states := r.ledger.since(key, floor)
+		if revision > floor || slices.ContainsFunc(states, func(v version) bool { return v.is(revision) }) {
 			delete(behind, key)
 		} else {
 			behind[key] = true
@@ -60,6 +61,23 @@ func (r *Reader) reached(w watch, deliveries []delivery) (time.Time, bool) {
 // is compares with a delivery's revision, where 0 stands for absence.
 func (v version) is(revision int64) bool {
 	return v.deleted && revision == 0 || !v.deleted && v.revision == revision
+}
+
+// LongestInterruption is the longest that the reader took to be fresh again after losing a watch since start.
+// It returns false if it is not fresh by now.
+func (r *Reader) LongestInterruption(start, now time.Time) (longest time.Duration, isOver bool) {
+	var watches []watch
+	r.note(func() { watches = slices.Clone(r.watches) })
+	for _, w := range watches {
+		if w.ended.After(start) {
+			at, fresh := r.FreshAt(w.ended, now)
+			if !fresh {
+				return 0, false
+			}
+			longest = max(longest, at.Sub(w.ended))
+		}
+	}
+	return longest, true
 }
 
 // LoadedSince reports whether the reader has listed, rather than only resumed, since start.

@@ -1,7 +1,11 @@
 package fleet
 
 import (
+	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httptrace"
 	"testing"
 	"time"
 
@@ -16,13 +20,16 @@ func podAt(revision int64) *corev1.Pod {
 	return &corev1.Pod{ObjectMeta: metav1.ObjectMeta{Name: "a", ResourceVersion: fmt.Sprint(revision)}}
 }
 
-// readerThatSaw has a key that was written at 1 and 2, deleted at 3 and written at 4. Delivery N came at second N.
+// readerThatSaw has a key that was written at 1 and 2, deleted at 3 and written at 4. Write N and delivery N came at second N.
 func readerThatSaw(t *testing.T, holds *corev1.Pod, revisions ...int64) *Reader {
 	ledger := &Ledger{}
 	ledger.Put(podAt(1))
 	ledger.Put(podAt(2))
 	ledger.Delete("a", 3)
 	ledger.Put(podAt(4))
+	for i := range ledger.entries {
+		ledger.entries[i].At = time.Unix(int64(i+1), 0)
+	}
 	r := &Reader{ledger: ledger, keys: []string{"a"}, informer: cache.NewSharedIndexInformer(nil, holds, 0, nil)}
 	require.NoError(t, r.informer.GetStore().Add(holds))
 	for i, revision := range revisions {
@@ -55,16 +62,32 @@ func TestFreshnessNeedsAnOpenWatchAndEveryEarlierChange(t *testing.T) {
 		watch watch
 		want  time.Time
 	}{
-		"waits for the floor":   {watch{floor: 2, opened: second(1)}, second(2)},
-		"waits for a deletion":  {watch{floor: 3, opened: second(1)}, second(3)},
-		"waits for the watch":   {watch{floor: 2, opened: second(9)}, second(9)},
-		"never got there":       {watch{floor: 4, opened: second(1)}, time.Time{}},
-		"the watch ended first": {watch{floor: 3, opened: second(1), ended: second(2)}, time.Time{}},
-		"the watch failed":      {watch{floor: 2, opened: second(9), ended: second(9).Add(time.Millisecond)}, time.Time{}},
+		"waits for the floor":   {watch{asked: second(2), opened: second(1)}, second(2)},
+		"waits for a deletion":  {watch{asked: second(3), opened: second(1)}, second(3)},
+		"waits for the watch":   {watch{asked: second(2), opened: second(9)}, second(9)},
+		"never got there":       {watch{asked: second(4), opened: second(1)}, time.Time{}},
+		"the watch ended first": {watch{asked: second(3), opened: second(1), ended: second(2)}, time.Time{}},
+		"the watch failed":      {watch{asked: second(2), opened: second(9), ended: second(9).Add(time.Millisecond)}, time.Time{}},
 	} {
 		r := readerThatSaw(t, podAt(2), 1, 2, 0)
 		r.watches = []watch{c.watch}
-		at, _ := r.FreshAt(second(0))
+		at, _ := r.FreshAt(second(0), second(60))
 		assert.Equal(t, c.want, at, name)
 	}
+}
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
+
+func TestAWriteDuringAHeldDialIsOneThatTheClientMustReach(t *testing.T) {
+	r := &Reader{ledger: &Ledger{}}
+	held := observer{roundTripper(func(request *http.Request) (*http.Response, error) {
+		r.ledger.Put(podAt(7))
+		httptrace.ContextClientTrace(request.Context()).WroteHeaders()
+		return &http.Response{StatusCode: http.StatusOK}, nil
+	})}
+	_, err := held.RoundTrip(httptest.NewRequestWithContext(context.WithValue(t.Context(), readerKey{}, r), "GET", "/?watch=1", nil))
+	require.NoError(t, err)
+	assert.EqualValues(t, 7, r.ledger.newestAt(r.watches[0].asked))
 }

@@ -4,10 +4,12 @@ package fleet
 
 import (
 	"cmp"
-	"hash/maphash"
+	"hash/crc64"
 	"slices"
+	"sort"
 	"strconv"
 	"sync"
+	"time"
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 )
@@ -31,34 +33,74 @@ type Ledger struct {
 	mutex sync.RWMutex
 	// Each key's versions are in revision order, because a key has one write in flight at most.
 	versions map[string][]version
-	newest   int64
+	// entries are in the order of their acknowledgement.
+	entries []Entry
+}
+
+// Entry is one acknowledged write, in the form in which a ledger is copied to another process.
+type Entry struct {
+	Key      string
+	Revision int64
+	Deleted  bool
+	Digest   uint64
+	// At is when it was acknowledged, and Newest the highest revision by then.
+	At     time.Time
+	Newest int64
 }
 
 // Put records an object as it must be served.
 func (l *Ledger) Put(object Object) {
-	l.record(Key(object), version{revision: revisionOf(object), digest: digest(object)})
+	l.record(Entry{Key: Key(object), Revision: revisionOf(object), Digest: digest(object)})
 }
 
 // Delete records a deletion.
 func (l *Ledger) Delete(key string, revision int64) {
-	l.record(key, version{revision: revision, deleted: true})
+	l.record(Entry{Key: key, Revision: revision, Deleted: true})
 }
 
-func (l *Ledger) record(key string, written version) {
+func (l *Ledger) record(entry Entry) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	entry.At, entry.Newest = time.Now(), entry.Revision
+	if len(l.entries) > 0 {
+		entry.Newest = max(entry.Revision, l.entries[len(l.entries)-1].Newest)
+	}
+	l.add(entry)
+}
+
+func (l *Ledger) add(entry Entry) {
 	if l.versions == nil {
 		l.versions = map[string][]version{}
 	}
-	l.versions[key] = append(l.versions[key], written)
-	l.newest = max(l.newest, written.revision)
+	l.versions[entry.Key] = append(l.versions[entry.Key], version{entry.Revision, entry.Deleted, entry.Digest})
+	l.entries = append(l.entries, entry)
+}
+
+// Entries lists all entries but the first skipped.
+func (l *Ledger) Entries(skipped int) []Entry {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.entries[skipped:]
+}
+
+// Extend adds the next entries of the ledger that this one is a copy of.
+func (l *Ledger) Extend(entries []Entry) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, entry := range entries {
+		l.add(entry)
+	}
 }
 
 // Newest is the highest revision that has been acknowledged.
-func (l *Ledger) Newest() int64 {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	return l.newest
+func (l *Ledger) Newest() int64 { return l.newestAt(time.Now()) }
+
+func (l *Ledger) newestAt(moment time.Time) int64 {
+	entries := l.Entries(0)
+	if count := sort.Search(len(entries), func(i int) bool { return entries[i].At.After(moment) }); count > 0 {
+		return entries[count-1].Newest
+	}
+	return 0
 }
 
 // since lists the states that key has had from revision on. It is absent before its first write.
@@ -87,12 +129,12 @@ func revisionOf(object metav1.Object) int64 {
 	return revision
 }
 
-var digestSeed = maphash.MakeSeed()
+var digestTable = crc64.MakeTable(crc64.ECMA)
 
 func digest(object Object) uint64 {
 	encoded, err := object.Marshal()
 	if err != nil {
 		panic(err)
 	}
-	return maphash.Bytes(digestSeed, encoded)
+	return crc64.Checksum(encoded, digestTable)
 }

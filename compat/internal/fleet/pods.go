@@ -63,9 +63,15 @@ func (p Population) Keys() (all []string, byNode [][]string) {
 	return all, byNode
 }
 
-// Pod is the pod as its write number serial leaves it. Every default is spelt out, as it is in what
+// Prefix is where kube-apiserver keeps pods.
+func (Population) Prefix() string { return "/registry/pods/" }
+
+// Count keeps each node's first pod, because the node's rights to read its config maps and secrets rest on it.
+func (p Population) Count() (all, permanent int) { return p.Pods, p.Nodes }
+
+// Object is the pod as its write number serial leaves it. Every default is spelt out, as it is in what
 // kube-apiserver stores, so that kube-apiserver serves it unchanged.
-func (p Population) Pod(pod, serial int) *corev1.Pod {
+func (p Population) Object(pod, serial int) Stored {
 	own, shared := rand.New(rand.NewPCG(p.Seed, uint64(pod))), rand.New(rand.NewPCG(^p.Seed, uint64(pod/podsPerApp)))
 	hex := func(from *rand.Rand) string { return fmt.Sprintf("%016x%016x", from.Uint64(), from.Uint64()) }
 	app, node, started := p.app(pod), p.node(pod), metav1.NewTime(time.Unix(1773480413, 0))

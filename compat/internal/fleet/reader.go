@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"time"
 
@@ -22,8 +23,8 @@ type delivery struct {
 
 // watch is one watch request that the server accepted.
 type watch struct {
-	// floor is the newest revision that had been acknowledged when the request was sent.
-	floor  int64
+	// asked is when the request left, which is after any wait for a connection.
+	asked  time.Time
 	opened time.Time
 	// ended is zero while the watch is open.
 	ended time.Time
@@ -87,8 +88,9 @@ func (o observer) RoundTrip(request *http.Request) (*http.Response, error) {
 	if !fromReader {
 		return o.next.RoundTrip(request)
 	}
-	floor := r.ledger.Newest()
-	response, err := o.next.RoundTrip(request)
+	asked := time.Now()
+	trace := &httptrace.ClientTrace{WroteHeaders: func() { r.note(func() { asked = time.Now() }) }}
+	response, err := o.next.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
 	if err != nil || response.StatusCode != http.StatusOK {
 		return response, err
 	}
@@ -99,7 +101,7 @@ func (o observer) RoundTrip(request *http.Request) (*http.Response, error) {
 		}
 		if query.Has("watch") {
 			index := len(r.watches)
-			r.watches = append(r.watches, watch{floor: floor, opened: time.Now()})
+			r.watches = append(r.watches, watch{asked: asked, opened: time.Now()})
 			ended := sync.OnceFunc(func() { r.note(func() { r.watches[index].ended = time.Now() }) })
 			response.Body = observedBody{response.Body, ended}
 		}

@@ -12,39 +12,57 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
-	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/runtime"
 )
 
-// Writer writes a population's pods straight to the store, so that writes go on while the servers in front are down.
+// Objects describes a collection that a Writer fills and changes. Its objects are numbered in key order.
+type Objects interface {
+	// Prefix is what the store's keys start with.
+	Prefix() string
+	// Count is how many there are. Those numbered below permanent are never deleted.
+	Count() (all, permanent int)
+	Key(number int) string
+	// Object is the object as its write number serial leaves it.
+	Object(number, serial int) Stored
+}
+
+// Stored is an object that can be encoded.
+type Stored interface {
+	Object
+	runtime.Object
+}
+
+// Writer writes objects straight to the store, so that writes go on while the servers in front are down.
 type Writer struct {
-	Population
+	Objects
 	Ledger  Ledger
+	seed    uint64
 	store   clientv3.KV
 	encoder runtime.Encoder
 	slots   []slot
 }
 
-// slot is the state of one pod. Its lock is held for the whole of a write.
+// slot is the state of one object. Its lock is held for the whole of a write.
 type slot struct {
 	sync.Mutex
 	busy   atomic.Bool
 	serial int
-	// revision is that of the pod's last write, or 0 while the pod does not exist.
+	// revision is that of the object's last write, or 0 while the object does not exist.
 	revision int64
 }
 
-// NewWriter stores pods in the form that encoder gives them.
-func NewWriter(population Population, store clientv3.KV, encoder runtime.Encoder) *Writer {
-	return &Writer{Population: population, store: store, encoder: encoder, slots: make([]slot, population.Pods)}
+// NewWriter stores objects in the form that encoder gives them.
+func NewWriter(objects Objects, seed uint64, store clientv3.KV, encoder runtime.Encoder) *Writer {
+	count, _ := objects.Count()
+	return &Writer{Objects: objects, seed: seed, store: store, encoder: encoder, slots: make([]slot, count)}
 }
 
-// Load creates every pod.
+// Load creates every object.
 func (w *Writer) Load(ctx context.Context) error {
 	var writes errgroup.Group
 	writes.SetLimit(128)
-	for pod := range w.Pods {
-		writes.Go(func() error { return w.write(ctx, pod, false) })
+	for number := range w.slots {
+		writes.Go(func() error { return w.write(ctx, number, false) })
 	}
 	return writes.Wait()
 }
@@ -59,27 +77,27 @@ func (w *Writer) Churn(ctx context.Context, perSecond float64) (stop func() ([]t
 		latencies []time.Duration
 	)
 	offering, stopOffering := context.WithCancel(ctx)
-	random := rand.New(rand.NewPCG(w.Seed, uint64(w.Ledger.Newest())))
-	byPopularity := random.Perm(w.Pods)
-	drawPod := func() int {
+	random := rand.New(rand.NewPCG(w.seed, uint64(w.Ledger.Newest())))
+	count, permanent := w.Count()
+	byPopularity := random.Perm(count)
+	draw := func() int {
 		// This inverts the distribution's cumulative weight, which grows with the rank to the power of 1 - 0.9.
-		return byPopularity[int(math.Pow(1+random.Float64()*(math.Pow(float64(w.Pods), 0.1)-1), 10))-1]
+		return byPopularity[int(math.Pow(1+random.Float64()*(math.Pow(float64(count), 0.1)-1), 10))-1]
 	}
 	writes.Go(func() error {
 		for next := time.Now(); offering.Err() == nil; {
 			next = next.Add(time.Duration(random.ExpFloat64() / perSecond * float64(time.Second)))
 			time.Sleep(time.Until(next))
-			// A pod that is being written is passed over. Queueing for it would be counted as the store's latency.
-			due, pod := next, drawPod()
-			for tries := 0; w.slots[pod].busy.Load() && tries < 100; tries++ {
-				pod = drawPod()
+			// An object that is being written is passed over. Queueing for it would be counted as the store's latency.
+			due, number := next, draw()
+			for tries := 0; w.slots[number].busy.Load() && tries < 100; tries++ {
+				number = draw()
 			}
-			w.slots[pod].busy.Store(true)
-			// A node's first pod stays, because the node's rights to read its config maps and secrets rest on it.
-			remove := random.IntN(20) == 0 && pod >= w.Nodes
+			w.slots[number].busy.Store(true)
+			remove := random.IntN(20) == 0 && number >= permanent
 			writes.Go(func() error {
-				err := w.write(ctx, pod, remove)
-				w.slots[pod].busy.Store(false)
+				err := w.write(ctx, number, remove)
+				w.slots[number].busy.Store(false)
 				mutex.Lock()
 				defer mutex.Unlock()
 				latencies = append(latencies, time.Since(due))
@@ -96,12 +114,12 @@ func (w *Writer) Churn(ctx context.Context, perSecond float64) (stop func() ([]t
 	}
 }
 
-// Stored yields the pods that exist, in key order. No write may be in flight.
-func (w *Writer) Stored(yield func(*corev1.Pod) bool) {
-	for pod := range w.slots {
-		if slot := &w.slots[pod]; slot.revision != 0 {
-			object := w.Pod(pod, slot.serial)
-			object.ResourceVersion = strconv.FormatInt(slot.revision, 10)
+// All yields the objects that exist, in key order. No write may be in flight.
+func (w *Writer) All(yield func(Stored) bool) {
+	for number := range w.slots {
+		if slot := &w.slots[number]; slot.revision != 0 {
+			object := w.Object(number, slot.serial)
+			object.SetResourceVersion(strconv.FormatInt(slot.revision, 10))
 			if !yield(object) {
 				return
 			}
@@ -109,11 +127,11 @@ func (w *Writer) Stored(yield func(*corev1.Pod) bool) {
 	}
 }
 
-func (w *Writer) write(ctx context.Context, pod int, remove bool) error {
-	slot, key := &w.slots[pod], w.Key(pod)
+func (w *Writer) write(ctx context.Context, number int, remove bool) error {
+	slot, key := &w.slots[number], w.Key(number)
 	slot.Lock()
 	defer slot.Unlock()
-	const prefix = "/registry/pods/"
+	prefix := w.Prefix()
 	if remove && slot.revision != 0 {
 		response, err := w.store.Delete(ctx, prefix+key)
 		if err != nil {
@@ -124,7 +142,7 @@ func (w *Writer) write(ctx context.Context, pod int, remove bool) error {
 		return nil
 	}
 	slot.serial++
-	object := w.Pod(pod, slot.serial)
+	object := w.Object(number, slot.serial)
 	value, err := runtime.Encode(w.encoder, object)
 	if err != nil {
 		return err
@@ -134,7 +152,7 @@ func (w *Writer) write(ctx context.Context, pod int, remove bool) error {
 		return err
 	}
 	slot.revision = response.Header.Revision
-	object.ResourceVersion = strconv.FormatInt(response.Header.Revision, 10)
+	object.SetResourceVersion(strconv.FormatInt(response.Header.Revision, 10))
 	w.Ledger.Put(object)
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/stretchr/testify/require"
 	"k8s.io/client-go/rest"
@@ -176,7 +177,7 @@ func StartBalancer(t T, servers []*Server) string {
 	t.Cleanup(func() { listener.Close() })
 	relay := func(client net.Conn) {
 		defer client.Close()
-		server, err := DialAny(servers)
+		server, err := DialAny(Addresses(servers))
 		if err != nil {
 			return
 		}
@@ -194,10 +195,19 @@ func StartBalancer(t T, servers []*Server) string {
 	return "https://" + listener.Addr().String()
 }
 
-// DialAny tries the servers in a random order, and fails only if all of them refuse.
-func DialAny(servers []*Server) (connection net.Conn, err error) {
-	for _, i := range rand.Perm(len(servers)) {
-		if connection, err = net.Dial("tcp", servers[i].Address()); err == nil {
+// Addresses lists the HOST:PORT of each server.
+func Addresses(servers []*Server) (addresses []string) {
+	for _, server := range servers {
+		addresses = append(addresses, server.Address())
+	}
+	return addresses
+}
+
+// DialAny tries the addresses in a random order, and fails only if all of them refuse.
+func DialAny(addresses []string) (connection net.Conn, err error) {
+	err = syscall.ECONNREFUSED
+	for _, i := range rand.Perm(len(addresses)) {
+		if connection, err = net.Dial("tcp", addresses[i]); err == nil {
 			break
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -134,8 +135,13 @@ func (s *Server) Launch() *Server {
 func (s *Server) Await() *Server {
 	client, err := s.trust.HTTPClient()
 	require.NoError(s.t, err)
-	require.NoError(s.t, s.process.AwaitOK(Context(s.t), client, s.URL()+"/readyz"))
+	s.AwaitOK(client, "/readyz")
 	return s
+}
+
+// AwaitOK returns once the server answers a path with 200.
+func (s *Server) AwaitOK(client *http.Client, path string) {
+	require.NoError(s.t, s.process.AwaitOK(Context(s.t), client, s.URL()+path))
 }
 
 // StartAll starts the servers together, and returns them once all are ready.

@@ -5,6 +5,8 @@ import (
 	"context"
 
 	corev1 "k8s.io/api/core/v1"
+	discoveryv1 "k8s.io/api/discovery/v1"
+	networkingv1 "k8s.io/api/networking/v1"
 	nodev1 "k8s.io/api/node/v1"
 	storagev1 "k8s.io/api/storage/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -53,6 +55,17 @@ func Standing(client kubernetes.Interface, node string) []Subscription {
 	}
 }
 
+// Proxying lists what a node's kube-proxy watches.
+func Proxying(client kubernetes.Interface, node string) []Subscription {
+	const ownServices = "!service.kubernetes.io/service-proxy-name"
+	return []Subscription{
+		{"services", "", labelled(client.CoreV1().Services(""), ownServices, "spec.clusterIP!=None"), &corev1.Service{}},
+		{"endpointslices", "", labelled(client.DiscoveryV1().EndpointSlices(""), "!service.kubernetes.io/headless", ""), &discoveryv1.EndpointSlice{}},
+		{"servicecidrs", "", source(client.NetworkingV1().ServiceCIDRs(), ""), &networkingv1.ServiceCIDR{}},
+		{"nodes", node, source(client.CoreV1().Nodes(), "metadata.name="+node), &corev1.Node{}},
+	}
+}
+
 // Mounted lists what a kubelet watches while one of its pods uses these config maps and secrets.
 func Mounted(client kubernetes.Interface, namespace string, configMaps, secrets []string) (all []Subscription) {
 	for _, name := range configMaps {
@@ -72,13 +85,17 @@ type typedClient[List runtime.Object] interface {
 }
 
 func source[List runtime.Object](client typedClient[List], fields string) cache.ListerWatcher {
+	return labelled(client, "", fields)
+}
+
+func labelled[List runtime.Object](client typedClient[List], labels, fields string) cache.ListerWatcher {
 	return &cache.ListWatch{
 		ListWithContextFunc: func(ctx context.Context, options metav1.ListOptions) (runtime.Object, error) {
-			options.FieldSelector = fields
+			options.LabelSelector, options.FieldSelector = labels, fields
 			return client.List(ctx, options)
 		},
 		WatchFuncWithContext: func(ctx context.Context, options metav1.ListOptions) (watch.Interface, error) {
-			options.FieldSelector = fields
+			options.LabelSelector, options.FieldSelector = labels, fields
 			return client.Watch(ctx, options)
 		},
 	}

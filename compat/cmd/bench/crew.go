@@ -1,0 +1,125 @@
+package main
+
+import (
+	"cmp"
+	"log"
+	"math"
+	"net"
+	"net/rpc"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"tidemark/compat/internal/fleet"
+	"tidemark/compat/internal/harness"
+)
+
+// giveUpAfter is when a reader that is not fresh counts as never fresh.
+const giveUpAfter = 3 * time.Minute
+
+// collection is the truth about one resource.
+type collection struct {
+	ledger *fleet.Ledger
+	keys   []string
+	// told counts the ledger's entries that the workers have.
+	told int
+}
+
+// crew is the coordinator's side of its workers.
+type crew struct {
+	t       harness.T
+	workers []*rpc.Client
+	held    map[string]*collection
+}
+
+// hire gives each share to a worker. It starts the workers itself, unless it has an address to wait for them at.
+func (s *storm) hire(listen string, shares [][]Member, held map[string]*collection) {
+	listener, err := net.Listen("tcp", cmp.Or(listen, "127.0.0.1:0"))
+	require.NoError(s, err)
+	defer listener.Close()
+	s.crew = crew{t: s, held: held}
+	keys := map[string][]string{}
+	for resource, one := range held {
+		keys[resource] = one.keys
+	}
+	for i, members := range shares {
+		if listen == "" {
+			program, err := os.Executable()
+			require.NoError(s, err)
+			// Real clients have machines of their own, so these must not starve the servers or the writer.
+			worker := harness.Background(s, "worker", "nice", program, "worker", listener.Addr().String())
+			if s.verbose {
+				s.Cleanup(func() { log.Print(worker.Log()) })
+			}
+		} else {
+			log.Printf("waiting for worker %d of %d", i+1, len(shares))
+		}
+		connection, err := listener.Accept()
+		require.NoError(s, err)
+		worker := rpc.NewClient(connection)
+		s.Cleanup(func() { worker.Close() })
+		share := Share{s.Population, s.servers[0].HTTP, read(s, s.trust.CA), members, keys, s.verbose}
+		require.NoError(s, worker.Call("Worker.Take", share, &None{}))
+		s.crew.workers = append(s.crew.workers, worker)
+	}
+}
+
+// ask calls a method of all workers at once, and returns their results.
+func ask[Result any](c *crew, method string, argument any) []Result {
+	results := make([]Result, len(c.workers))
+	var calls errgroup.Group
+	for i, worker := range c.workers {
+		calls.Go(func() error { return worker.Call("Worker."+method, argument, &results[i]) })
+	}
+	require.NoError(c.t, calls.Wait())
+	return results
+}
+
+func (c *crew) tell(method string, argument any) { ask[None](c, method, argument) }
+
+// shareLedgers returns the moment up to which the workers now know every acknowledged write.
+func (c *crew) shareLedgers() time.Time {
+	now, news := time.Now(), map[string][]fleet.Entry{}
+	for resource, one := range c.held {
+		news[resource] = one.ledger.Entries(one.told)
+		one.told += len(news[resource])
+	}
+	c.tell("Learn", news)
+	return now
+}
+
+// await returns each class's sorted answers in seconds, which are infinite for members that gave up.
+func (c *crew) await(question Question) (byClass map[string][]float64) {
+	began := time.Now()
+	for waiting := true; waiting && time.Since(began) < giveUpAfter; {
+		time.Sleep(time.Second)
+		question.Now, byClass, waiting = c.shareLedgers(), map[string][]float64{}, false
+		for _, answers := range ask[map[string][]float64](c, "Seconds", question) {
+			for class, seconds := range answers {
+				byClass[class] = append(byClass[class], seconds...)
+				waiting = waiting || slices.Contains(seconds, math.Inf(1))
+			}
+		}
+	}
+	for _, seconds := range byClass {
+		slices.Sort(seconds)
+	}
+	return byClass
+}
+
+func (c *crew) percentLoadedSince(start time.Time) float64 {
+	var loaded, total int
+	for _, counts := range ask[[2]int](c, "Loads", start) {
+		loaded, total = loaded+counts[0], total+counts[1]
+	}
+	return 100 * float64(loaded) / float64(total)
+}
+
+// check fails the run unless every informer comes to hold exactly what was written.
+func (c *crew) check() {
+	c.shareLedgers()
+	c.tell("Check", None{})
+}
