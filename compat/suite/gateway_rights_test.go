@@ -48,12 +48,12 @@ func TestGatewayGrantsExactlyKubeAPIServersRights(t *testing.T) {
 		for round := range 3 {
 			w.replaceRights(round)
 			changed := time.Now()
-			// The extra second is for kube-apiserver's own authorizers to hear of the change.
-			time.Sleep(reviewsKeptFor + time.Second)
+			// This second is for kube-apiserver's own authorizers to hear of the change.
+			time.Sleep(time.Second)
 			seen.compare(t, withoutToken, plane.URL(), caches)
 			if round > 0 {
-				// kube-apiserver itself trusts a token for ten seconds, and a cache may have asked it as those ended.
-				time.Sleep(time.Until(changed.Add(10*time.Second + reviewsKeptFor + time.Second)))
+				// kube-apiserver itself trusts a token for ten seconds.
+				time.Sleep(time.Until(changed.Add(10*time.Second + time.Second)))
 			}
 			seen.compare(t, withToken, plane.URL(), caches)
 		}

@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,9 +24,6 @@ func eachControlPlane(t *testing.T, test func(*testing.T, *harness.ControlPlane)
 		}
 	})
 }
-
-// reviewsKeptFor is how long a cache may act on kube-apiserver's word that a token is good or a request allowed.
-const reviewsKeptFor = 5 * time.Second
 
 // fromMemoryHeader is on every answer that a cache gives itself.
 const fromMemoryHeader = "Tidemark-Revision"

@@ -227,7 +227,8 @@ impl Gateway {
         // whenever the request would otherwise wait behind strangers.
         let watch = PassedWatch::of(request);
         let is_known = (watch.is_some() || self.servers.is_crowded())
-            && matches!(self.rights.authenticate(&caller).await, Ok(Some(_)));
+            && (visit.user.is_some()
+                || matches!(self.rights.authenticate(&caller).await, Ok(Some(_))));
         let errand = Errand {
             peer,
             caller: &caller,
@@ -272,10 +273,6 @@ impl Gateway {
             Route::Memory { until, warnings } => (until, warnings),
             Route::PassOn { until } => return self.pass_kind_on(request, until),
         };
-        visit.is_allowed = self.rights.may_read(user, read).await?;
-        if !visit.is_allowed {
-            return Ok(Outcome::pass_on("not allowed"));
-        }
         let watch = (read.verb == Verb::Watch).then(|| {
             let mut watch = request.clone();
             // A child, so that the watchers of a kind do not contend for one lock at each event.
@@ -283,7 +280,11 @@ impl Gateway {
             watch
         });
         let asked = watch.as_ref().unwrap_or(request);
-        let mut response = self.memory.read(peer, &user.name, asked).await;
+        let answering = self.memory.read(peer, &user.name, asked);
+        let Some(mut response) = self.rights.guard(user, read, answering).await? else {
+            return Ok(Outcome::pass_on("not allowed"));
+        };
+        visit.is_allowed = true;
         // While the read waited, the kind may have been withdrawn, or the cache may have caught up
         // with a new definition of it.
         match self.routes.find_now(read) {

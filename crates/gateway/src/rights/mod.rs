@@ -1,29 +1,45 @@
 //! Decides whether a read is allowed: from the cache's own state if it can, or else by a review.
 //!
+//! A yes counts only if it is younger than the request: the review was sent, or the state was proven
+//! fresh, after the request arrived. So whatever kube-apiserver refused before then is refused here.
+//!
 //! A no from either is never final. The request then goes to kube-apiserver, which decides itself.
 
 mod node;
 mod rbac;
 mod reviews;
+mod rounds;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
+use http::{Response, StatusCode};
 use parking_lot::RwLock;
 use prometheus_client::metrics::counter::Counter;
+use tokio::time::timeout;
 
 use self::rbac::Bindings;
 use self::reviews::Reviews;
+use crate::Authorizer;
 use crate::apiservers::ApiServers;
 use crate::attributes::Attributes;
 use crate::caller::{Credential, User};
 use crate::kinds::Routes;
-use crate::memory::{SharedMemory, current_state, resource_name};
+use crate::memory::{SharedMemory, resource_name};
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
-use crate::{Authorizer, State};
 
-const LAG_PATIENCE: Duration = Duration::from_secs(3);
+/// How long local rules wait for a cache that fills or lags, before a review takes their place.
+const PROOF_PATIENCE: Duration = Duration::from_secs(3);
+
+/// The authorizers whose rules the cache can apply to one user.
+#[derive(Clone, Copy)]
+struct Rules<'a> {
+    /// For the kubelet of this node.
+    node: Option<&'a str>,
+    rbac: bool,
+}
 
 pub struct Rights {
     pub reviews: Reviews,
@@ -62,62 +78,80 @@ impl Rights {
         }
     }
 
-    pub async fn may_read(&self, user: &User, read: &Attributes) -> Result<bool, Refusal> {
-        if self.node_allows(user, read).await? || self.rbac_allows(user, read).await? {
-            self.decided_here.inc();
-            return Ok(true);
-        }
-        Box::pin(self.reviews.may_read(user, read)).await
-    }
-
-    async fn node_allows(&self, user: &User, read: &Attributes) -> Result<bool, Refusal> {
-        let is_stated = self.authorizers.contains(&Authorizer::Node);
-        let Some(node) = node::node_of(user).filter(|_| is_stated) else {
-            return Ok(false);
+    /// Runs `answering` and gives its response, unless `user` may not make this read.
+    pub async fn guard(
+        &self,
+        user: &User,
+        read: &Attributes,
+        answering: impl Future<Output = Response<Body>>,
+    ) -> Result<Option<Response<Body>>, Refusal> {
+        let rules = self.rules_for(user).await;
+        let allows_now = || self.allows_now(rules, user, read);
+        let is_proven_allowed = || async {
+            let proof = timeout(PROOF_PATIENCE, self.memory.prove_fresh()).await;
+            let is_allowed = matches!(proof, Ok(Ok(()))) && allows_now() == Some(true);
+            self.decided_here.inc_by(is_allowed.into());
+            is_allowed
         };
-        // Otherwise the pods that we hold may not be the ones that kube-apiserver goes by.
-        if !self.routes.is_from_memory("pods").await? {
-            return Ok(false);
-        }
-        Ok(node::allows(&*self.state().await?, node, read))
-    }
-
-    /// A cache that lags waits to catch up. Falling back on reviews would hand a fleet's reads to
-    /// kube-apiserver just when the control plane is overloaded.
-    async fn state(&self) -> Result<Box<dyn State>, Refusal> {
-        let waiting = tokio::time::timeout(LAG_PATIENCE, current_state(&*self.memory));
-        let refusal = |_| {
-            Refusal::RetryLater(
-                "the cache is too far behind the store to know the caller's rights".into(),
-            )
-        };
-        waiting.await.map_err(refusal)
-    }
-
-    async fn rbac_allows(&self, user: &User, read: &Attributes) -> Result<bool, Refusal> {
-        if !self.authorizers.contains(&Authorizer::Rbac) {
-            return Ok(false);
-        }
-        for plural in rbac::PLURALS {
-            if !self
-                .routes
-                .is_from_memory(&resource_name(rbac::GROUP, plural))
-                .await?
-            {
-                return Ok(false);
+        let review = || Box::pin(self.reviews.may_read(user, read));
+        let is_allowed = match allows_now() {
+            // The yes has yet to be proven. The read runs meanwhile, so that both wait for the same
+            // probe. Nothing is read for a caller who does not get this far.
+            Some(true) => {
+                let (is_allowed, response) = tokio::join!(is_proven_allowed(), answering);
+                // That shows nothing. To review it would hand a fleet's retries to kube-apiserver
+                // whenever the cache lags.
+                let is_put_off = response.status() == StatusCode::TOO_MANY_REQUESTS;
+                return Ok((is_allowed || is_put_off || review().await?).then_some(response));
             }
+            Some(false) => review().await?,
+            None => is_proven_allowed().await || review().await?,
+        };
+        Ok(match is_allowed {
+            true => Some(answering.await),
+            false => None,
+        })
+    }
+
+    async fn rules_for<'a>(&self, user: &'a User) -> Rules<'a> {
+        // Otherwise the objects that we hold may not be the ones that kube-apiserver goes by.
+        let holds = async |group, plural| {
+            let resource = resource_name(group, plural);
+            self.routes.is_from_memory(&resource).await == Ok(true)
+        };
+        let is_stated = |authorizer| self.authorizers.contains(&authorizer);
+        let node = node::node_of(user).filter(|_| is_stated(Authorizer::Node));
+        let holds_pods = node.is_some() && holds("", "pods").await;
+        let mut rbac = is_stated(Authorizer::Rbac);
+        for plural in rbac::PLURALS {
+            rbac = rbac && holds(rbac::GROUP, plural).await;
         }
-        drop(self.state().await?);
+        Rules {
+            node: node.filter(|_| holds_pods),
+            rbac,
+        }
+    }
+
+    /// Whether the rules allow the read in the cache's newest state, if it has one.
+    fn allows_now(&self, rules: Rules, user: &User, read: &Attributes) -> Option<bool> {
+        if let Some(node) = rules.node
+            && node::allows(&*self.memory.state()?, node, read)
+        {
+            return Some(true);
+        }
+        if !rules.rbac {
+            return Some(false);
+        }
         // Each state is taken under the lock, so that the index is never ahead of it.
         let bindings = self.bindings.read();
-        if let Some(state) = self.memory.state().filter(|state| bindings.is_at(&**state)) {
-            return Ok(bindings.allows(&*state, user, read));
+        let state = self.memory.state()?;
+        if bindings.is_at(&*state) {
+            return Some(bindings.allows(&*state, user, read));
         }
         drop(bindings);
         let mut bindings = self.bindings.write();
-        Ok(self.memory.state().is_some_and(|state| {
-            bindings.catch_up(&*state);
-            bindings.allows(&*state, user, read)
-        }))
+        let state = self.memory.state()?;
+        bindings.catch_up(&*state);
+        Some(bindings.allows(&*state, user, read))
     }
 }

@@ -40,20 +40,15 @@ async fn only_a_known_and_allowed_caller_is_answered_from_memory() {
 }
 
 #[tokio::test]
-async fn equal_reads_share_a_review_whose_yes_lasts_five_seconds() {
+async fn equal_reads_share_a_review_whose_yes_is_not_kept() {
     let world = World::new(1);
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
     let answers = join_all((0..50).map(|_| get(&gateway, &ann, PODS, &[]))).await;
     assert!(answers.iter().all(|answer| source(answer) == "memory"));
-    assert_eq!(world.seen(REVIEWS).len(), 1);
+    // The first read's, and one for all that came while it was under way.
+    assert_eq!(world.seen(REVIEWS).len(), 2);
 
     world.script.lock().denies = true;
-    let other_selector = format!("{PODS}?labelSelector=a");
-    assert_ne!(
-        source(&get(&gateway, &ann, &other_selector, &[]).await),
-        "memory"
-    );
-    tokio::time::sleep(Duration::from_secs(5)).await;
     assert_ne!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
 }
 

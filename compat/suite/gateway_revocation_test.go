@@ -1,0 +1,144 @@
+package suite
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"k8s.io/client-go/rest"
+
+	"tidemark/compat/internal/cluster"
+	"tidemark/compat/internal/harness"
+	"tidemark/compat/internal/pki"
+)
+
+// TestGatewayRefusesAReadAsSoonAsKubeAPIServerDoes revokes rights that are in constant use. The caches hear from
+// etcd later than kube-apiserver does, so rules that they have not proven fresh would still say yes.
+func TestGatewayRefusesAReadAsSoonAsKubeAPIServerDoes(t *testing.T) {
+	t.Parallel()
+	etcd := harness.StartEtcd(t, 1)[0]
+	plane := harness.Newest.StartControlPlane(t, cluster.Description{Stores: []cluster.Node{etcd.Node}}, 1)
+	plane.Store.Stores[0].Endpoint = "http://" + startSlowRelay(t, etcd.Address(), 100*time.Millisecond)
+	caches := slices.Concat(plane.StartCaches(1), plane.StartCaches(1, "--authorization-mode", "Node,RBAC"))
+	kubectl := kubectlFor(t, harness.Kubeconfig(t, plane.URL(), plane.Admin))
+	kubectl("", "create secret generic key")
+	kubectl("", "create serviceaccount robot")
+	kubectl("", "create rolebinding robot --clusterrole cluster-admin --serviceaccount default:robot")
+	kubectl("", "create rolebinding ann --clusterrole cluster-admin --user ann")
+	kubectl("", "create rolebinding bob --clusterrole cluster-admin --user bob")
+	kubectl("{apiVersion: v1, kind: Pod, metadata: {name: p}, spec: {nodeName: one, serviceAccountName: robot,"+
+		" imagePullSecrets: [{name: key}], containers: [{name: a, image: a}]}}", "create -f -")
+
+	client := func(pair pki.Pair, token string) *http.Client {
+		config := plane.Config(plane.URL(), pair)
+		config.BearerToken = token
+		client, err := rest.HTTPClientFor(config)
+		require.NoError(t, err)
+		return client
+	}
+	const secrets = "/api/v1/namespaces/default/secrets"
+	const named = secrets + "?fieldSelector=metadata.name=key"
+	reads := []string{
+		secrets + "/key", secrets + "/key?resourceVersion=0", named, named + "&resourceVersion=0",
+		named + "&resourceVersion=1&resourceVersionMatch=NotOlderThan", named + "&watch=1", named + "&watch=1&resourceVersion=0",
+	}
+	// Every read at every cache, all begun at once.
+	expectAll := func(t assert.TestingT, client *http.Client, expected int) {
+		var all sync.WaitGroup
+		for _, cache := range caches {
+			for _, read := range reads {
+				all.Go(func() { assert.Equal(t, expected, statusOf(client, cache.HTTP+read), "%s at %v", read, cache.Argv) })
+			}
+		}
+		all.Wait()
+	}
+	bob := client(plane.Authority.Client("bob"), "")
+	for _, cache := range caches {
+		awaitFromMemory(t, bob, cache, []string{"v1/namespaces/default/secrets"})
+	}
+
+	for _, revocation := range []struct {
+		command string
+		holder  *http.Client
+		refusal int
+	}{
+		{"delete rolebinding ann", client(plane.Authority.Client("ann"), ""), http.StatusForbidden},
+		{"delete pod p --force", client(plane.Authority.Client("system:node:one", "system:nodes"), ""), http.StatusForbidden},
+		{"delete serviceaccount robot", client(pki.Pair{}, kubectl("", "create token robot")), http.StatusUnauthorized},
+	} {
+		t.Run(revocation.command, func(t *testing.T) {
+			if revocation.refusal == http.StatusUnauthorized {
+				// kube-apiserver trusts a token for ten seconds from now. The caches first ask well into them.
+				require.Equal(t, http.StatusOK, statusOf(revocation.holder, plane.URL()+reads[0]))
+				time.Sleep(2 * time.Second)
+			}
+			require.EventuallyWithT(t, func(t *assert.CollectT) { expectAll(t, revocation.holder, http.StatusOK) }, harness.Patience, 10*time.Millisecond)
+			kubectl("", revocation.command+" --wait=false")
+			var inUse sync.WaitGroup
+			defer inUse.Wait()
+			require.Eventually(t, func() bool {
+				for _, cache := range caches {
+					inUse.Go(func() { statusOf(revocation.holder, cache.HTTP+reads[1]) })
+				}
+				return statusOf(revocation.holder, plane.URL()+reads[1]) == revocation.refusal
+			}, harness.Patience, 10*time.Millisecond)
+			expectAll(t, revocation.holder, revocation.refusal)
+		})
+	}
+
+	t.Run("a review takes the place of rules that cannot be proven", func(t *testing.T) {
+		etcd.Signal(syscall.SIGSTOP)
+		defer etcd.Signal(syscall.SIGCONT)
+		// The second round begins after the cache has given up on its proofs.
+		for range 2 {
+			assert.Equal(t, http.StatusOK, statusOf(bob, caches[1].HTTP+secrets+"?resourceVersion=0"))
+			assert.Equal(t, http.StatusForbidden, statusOf(client(plane.Authority.Client("ann"), ""), caches[1].HTTP+secrets+"?resourceVersion=0"))
+		}
+	})
+}
+
+// statusOf is the status of a GET, or 0 if there was no answer. It does not wait for the body.
+func statusOf(client *http.Client, url string) int {
+	response, err := client.Get(url)
+	if err != nil {
+		return 0
+	}
+	response.Body.Close()
+	return response.StatusCode
+}
+
+// startSlowRelay returns an address that leads to server, whose bytes take delay to come back.
+func startSlowRelay(t *testing.T, server string, delay time.Duration) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	relay := func(client net.Conn) {
+		defer client.Close()
+		upstream, err := net.Dial("tcp", server)
+		if err != nil {
+			return
+		}
+		go func() {
+			defer upstream.Close()
+			_, _ = io.Copy(upstream, client)
+		}()
+		buffer := make([]byte, 1<<20)
+		for count, err := upstream.Read(buffer); err == nil; count, err = upstream.Read(buffer) {
+			time.Sleep(delay)
+			_, _ = client.Write(buffer[:count])
+		}
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go relay(client)
+		}
+	}()
+	return listener.Addr().String()
+}
