@@ -20,6 +20,9 @@ pub struct Node {
     pub url: String,
     /// A cache's etcd side.
     pub etcd: Option<String>,
+    /// Whether a cache is an edge.
+    #[serde(default)]
+    pub edge: bool,
     /// Absent for a process on another machine, which can only be observed.
     pub pid: Option<i32>,
     #[serde(default)]
@@ -44,10 +47,13 @@ pub struct Endpoints {
 }
 
 impl Cluster {
+    /// Where there are edges, HTTP clients go only to them.
     pub fn endpoints(&self) -> Endpoints {
+        let has_edges = self.caches.iter().any(|cache| cache.edge);
+        let serving = self.caches.iter().filter(|cache| cache.edge == has_edges);
         Endpoints {
             stores: self.stores.iter().map(|store| store.url.clone()).collect(),
-            http: self.caches.iter().map(|cache| cache.url.clone()).collect(),
+            http: serving.map(|cache| cache.url.clone()).collect(),
             etcd: self
                 .caches
                 .iter()

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use http::{HeaderValue, Request, Uri, header};
 use http_body_util::{BodyExt, Empty};
@@ -190,12 +190,11 @@ impl Dialer {
             let response = sender
                 .send_request(self.request(target, path, false))
                 .await?;
-            ensure!(
-                response.status().is_success(),
-                "{}{path} answered {}",
-                target.url,
-                response.status()
-            );
+            if !response.status().is_success() {
+                return Err(
+                    anyhow::Error::msg(response.status()).context(format!("{}{path}", target.url))
+                );
+            }
             Ok(response.into_body().collect().await?.to_bytes())
         };
         tokio::time::timeout(patience, exchange).await?

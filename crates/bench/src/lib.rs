@@ -60,6 +60,9 @@ struct RunOptions {
     /// Print the Unix time, name and seconds of each phase and fault, for whoever makes the faults under --observe.
     #[arg(long, requires = "start_at", help_heading = MANY_MACHINES)]
     timeline: bool,
+    /// Print the file that caches started by others need as their --collections.
+    #[arg(long, help_heading = MANY_MACHINES)]
+    collections: bool,
     /// Multiplies the objects, writes and agents.
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
@@ -82,6 +85,9 @@ struct RunOptions {
     /// Start the servers from another build of tidemark [default: this one].
     #[arg(long, value_name = "PROGRAM", help_heading = OWN_CLUSTER, conflicts_with = "given")]
     servers: Option<PathBuf>,
+    /// Start this many edges beside the full caches, and send the clients to them.
+    #[arg(long, value_name = "N", help_heading = OWN_CLUSTER, conflicts_with = "given")]
+    edges: Option<u32>,
     /// Use TLS with client certificates everywhere.
     #[arg(long, help_heading = OWN_CLUSTER, conflicts_with = "given")]
     tls: bool,
@@ -101,6 +107,9 @@ struct RunOptions {
     /// Its caches.
     #[arg(long, value_name = "URL,..", value_delimiter = ',', help_heading = OTHER_CLUSTER, requires = "store")]
     cache: Vec<String>,
+    /// Its edges. Clients then go to these and not to the caches.
+    #[arg(long, value_name = "URL,..", value_delimiter = ',', help_heading = OTHER_CLUSTER, requires = "store")]
+    edge: Vec<String>,
     /// Make no faults, and learn of restarts from the servers' metrics.
     #[arg(long, help_heading = OTHER_CLUSTER)]
     observe: bool,
@@ -142,6 +151,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> Result<()> {
             .unwrap_or(Ok(())),
         None if options.run.list => list_workloads(),
         None if options.run.timeline => print_timeline(&options.run),
+        None if options.run.collections => print_collections(&options.run),
         None => coordinate(&options.run, shutdown).await,
     }
 }
@@ -150,6 +160,15 @@ fn list_workloads() -> Result<()> {
     for name in workload::built_in() {
         println!("{name:14} {}", workload::load(name, &[], 1.0)?.about);
     }
+    Ok(())
+}
+
+fn print_collections(options: &RunOptions) -> Result<()> {
+    let workload = workload::load(&options.workload, &options.set, options.scale)?;
+    print!(
+        "{}",
+        objects::Catalog::new(&workload, options.seed).declarations()
+    );
     Ok(())
 }
 

@@ -62,7 +62,7 @@ pub async fn run(options: Options) -> Result<()> {
         http: servers(&setup.endpoints.http).await?,
         etcd: servers(&setup.endpoints.etcd).await?,
         floors,
-        connections: Mutex::default(),
+        ways: Mutex::default(),
     });
     let threads = options
         .threads

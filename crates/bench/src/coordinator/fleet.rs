@@ -42,6 +42,8 @@ pub struct Fleet {
     writers: Arc<Writers>,
     /// By class.
     must_be_fresh: Vec<bool>,
+    /// By class. Some follower of such a class is always being born, so no phase waits for that.
+    comes_and_goes: Vec<bool>,
     state: Mutex<State>,
     over: CancellationToken,
 }
@@ -60,6 +62,10 @@ impl Fleet {
             setup,
             writers,
             must_be_fresh,
+            comes_and_goes: classes
+                .iter()
+                .map(|class| class.lifetime_seconds > 0.0)
+                .collect(),
             state: Mutex::default(),
             over: over.clone(),
         });
@@ -172,6 +178,11 @@ impl Fleet {
                 .records
                 .iter()
                 .filter_map(|record| match record.observation {
+                    Observation::Started(_)
+                        if self.comes_and_goes[usize::from(record.reader.class)] =>
+                    {
+                        None
+                    }
                     Observation::Started(_) | Observation::Interrupted(_) => {
                         Some((record.reader, true))
                     }

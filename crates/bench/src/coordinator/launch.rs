@@ -1,5 +1,6 @@
 //! Starts a cluster and workers on this machine, from this executable.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
@@ -14,7 +15,7 @@ use tokio::process::{Child, Command};
 use super::wait_until;
 use crate::RunOptions;
 use crate::objects::Catalog;
-use crate::workload::{Kind, Workload};
+use crate::workload::{Class, Protocol, Workload};
 
 /// Below the ephemeral ports, which on some hosts start at 16,384, or a reader could take the port
 /// of a cache that is restarting.
@@ -56,21 +57,6 @@ impl Ports {
     }
 }
 
-/// Declares the workload's custom kinds to the caches.
-fn collections_file(catalog: &Catalog) -> String {
-    let custom = catalog
-        .collections
-        .iter()
-        .filter(|collection| collection.kind == Kind::Custom);
-    let declare = |each: &crate::objects::Collection| {
-        let (group, kind, plural) = (&each.group, &each.kind_name, &each.plural);
-        format!(
-            "[[collection]]\ngroup = {group:?}\nversion = \"v1\"\nkind = {kind:?}\nplural = {plural:?}\nprefix = \"{group}/{plural}\"\n"
-        )
-    };
-    custom.map(declare).collect()
-}
-
 impl OwnCluster {
     pub fn spawn(options: &RunOptions, workload: &Workload, catalog: &Catalog) -> Result<Self> {
         let scratch = tempfile::Builder::new()
@@ -100,6 +86,9 @@ impl OwnCluster {
             format!("--stores={}", workload.stores),
             format!("--caches={}", workload.caches),
         ]);
+        let edges = options.edges.unwrap_or(workload.edges);
+        // An older build knows no such flag.
+        up.args((edges > 0).then(|| format!("--edges={edges}")));
         up.args(options.tls.then_some("--tls"));
         up.args(
             options
@@ -113,7 +102,16 @@ impl OwnCluster {
                 .iter()
                 .map(|argument| format!("--cache-arg={argument}")),
         );
-        let collections = collections_file(catalog);
+        // All readers show one certificate, which would get only one client's share of the watches.
+        if options.tls
+            && !options
+                .cache_arg
+                .iter()
+                .any(|each| each.starts_with("--max-watches"))
+        {
+            up.arg("--cache-arg=--max-watches=5000000");
+        }
+        let collections = catalog.declarations();
         if !collections.is_empty() {
             let path = directory.join("collections.toml");
             std::fs::write(&path, collections)?;
@@ -156,6 +154,20 @@ impl OwnCluster {
     }
 }
 
+fn files<'a>(classes: impl Iterator<Item = &'a Class>) -> u32 {
+    let (mut own, mut by_program) = (0, HashMap::new());
+    for class in classes {
+        if class.protocol == Protocol::Http2 {
+            let shared = by_program.entry(&class.program).or_default();
+            *shared = class.count.max(*shared);
+        } else {
+            own += class.readers();
+        }
+        own += class.readers() * u32::from(class.stall_seconds > 0.0);
+    }
+    own + by_program.values().sum::<u32>()
+}
+
 /// Starts as many workers as the readers' connections need. Bulk readers get processes of their own.
 pub fn workers(
     workload: &Workload,
@@ -167,13 +179,13 @@ pub fn workers(
     for bulk in [false, true] {
         let files = workload.phases.iter().map(|phase| {
             let classes = phase.readers.values().filter(|class| class.bulk == bulk);
-            classes
-                .map(|class| class.readers() * (1 + u32::from(class.stall_seconds > 0.0)))
-                .sum::<u32>()
+            files(classes)
         });
         let files = files.max().unwrap_or(0);
         let processes = files.div_ceil(FILES_PER_WORKER);
-        let threads = if bulk { cores } else { cores.div_ceil(3) }.min(files);
+        let mut classes = workload.phases[0].readers.values();
+        let reads_much = bulk || classes.any(|class| !class.bulk && class.inflate_once);
+        let threads = if reads_much { cores } else { cores.div_ceil(3) }.min(files);
         for _ in 0..processes {
             let mut worker = subordinate("worker", coordinator, credentials)?;
             worker

@@ -23,7 +23,8 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::cluster::{Cluster, Endpoints, Node, read_json};
 use crate::dial::Dialer;
 use crate::link::{Setup, Stage};
-use crate::objects::Catalog;
+use crate::objects::{Catalog, Filter};
+use crate::reader::selection_path;
 use crate::report::{Consumption, Measurer, Outcome, Process, Sort};
 use crate::workload::Workload;
 use crate::writer::{Books, Store};
@@ -116,15 +117,20 @@ fn describe(options: &RunOptions, file: Option<&PathBuf>) -> Result<Cluster> {
         let node = |(number, url): (u32, &String)| Node {
             name: format!("{role}-{number}"),
             url: url.clone(),
+            edge: role == "edge",
             ..Node::default()
         };
-        (1..).zip(urls).map(node).collect()
+        (1..).zip(urls).map(node).collect::<Vec<_>>()
     };
     let mut cluster = match file {
         Some(file) => read_json(file)?,
         None => Cluster {
             stores: remote("store", &options.store),
-            caches: remote("cache", &options.cache),
+            caches: [
+                remote("cache", &options.cache),
+                remote("edge", &options.edge),
+            ]
+            .concat(),
         },
     };
     ensure!(!cluster.stores.is_empty(), "the cluster has no store");
@@ -296,8 +302,24 @@ impl Run<'_> {
         let took = clock::seconds(clock::local() - began);
         eprintln!("loaded in {took:.1} s");
         stopped.iter().try_for_each(|cache| cache.start())?;
+        try_join_all(caches.iter().map(|cache| self.require_declarations(cache))).await?;
         try_join_all(caches.iter().map(|cache| faults.wait_until_fresh(cache))).await?;
         Ok(took)
+    }
+
+    async fn require_declarations(&self, cache: &Server) -> Result<()> {
+        let collections = self.books().catalog.collections.iter();
+        for collection in collections.filter(|each| each.declaration().is_some()) {
+            let path = selection_path(collection, Filter::Name(collection.keys.start));
+            ensure!(
+                cache.serves(&path).await?,
+                "{} does not serve {}; start it with --collections and the file that `tidemark bench {} --collections` prints",
+                cache.name,
+                collection.plural,
+                self.options.workload
+            );
+        }
+        Ok(())
     }
 
     async fn wait_for_start(&self, fleet: &Fleet, expected: usize) -> Result<()> {

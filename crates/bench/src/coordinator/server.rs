@@ -44,6 +44,7 @@ pub struct Server {
     /// When each new process started, not counting the one that was running at first.
     pub starts: Mutex<Vec<Micros>>,
     dialer: Dialer,
+    is_edge: bool,
     argv: Vec<String>,
     pid: Mutex<Option<i32>>,
     /// The process, if this run started it.
@@ -65,6 +66,7 @@ impl Server {
             consumption: Mutex::default(),
             starts: Mutex::default(),
             dialer,
+            is_edge: node.edge,
             argv: node.argv,
             pid: Mutex::new(node.pid),
             child: Mutex::default(),
@@ -73,10 +75,10 @@ impl Server {
     }
 
     pub fn as_process(&self) -> Process {
-        let sort = if self.role == Role::Store {
-            Sort::Store
-        } else {
-            Sort::Cache
+        let sort = match self.role {
+            Role::Store => Sort::Store,
+            Role::Cache if self.is_edge => Sort::Edge,
+            Role::Cache => Sort::Cache,
         };
         Process {
             name: self.name.clone(),
@@ -176,6 +178,22 @@ impl Server {
         let waited = wait_until(READY_SECONDS, async || answers().await || died()).await;
         ensure!(!died(), "{} died", self.name);
         waited.with_context(|| format!("{} does not answer {path}", self.name))
+    }
+
+    /// Waits until it answers `path`, and says whether it knows of such a thing.
+    pub async fn serves(&self, path: &str) -> Result<bool> {
+        let mut known = true;
+        let answers = async || match self.dialer.get(&self.target, path, PROBE_TIMEOUT).await {
+            Ok(_) => true,
+            Err(error) => {
+                known = error.downcast_ref() != Some(&http::StatusCode::NOT_FOUND);
+                !known
+            }
+        };
+        wait_until(READY_SECONDS, answers)
+            .await
+            .with_context(|| format!("{} does not answer {path}", self.name))?;
+        Ok(known)
     }
 
     /// Samples for ever: a local process from `/proc`, and any other from its own metrics.

@@ -58,6 +58,7 @@ impl Run<'_> {
             } else {
                 0
             },
+            lifetime_seconds: 0.0,
             ..class.clone()
         };
         fleet.enter(&last.map(following).collect::<Vec<_>>(), loaded);

@@ -7,12 +7,13 @@ use std::sync::LazyLock;
 
 use memchr::memmem::Finder;
 
+use super::cluster_kinds::{NODE_ENDING, SECRET_ENDING, SERVICE_ENDING, SLICE_ENDING};
 use super::fingerprint::digest;
 use super::object::{Body, CONDITIONS, Object, Pod};
 use super::{Fingerprint, Placement, decimal, key_of, uid_hash};
 use crate::workload::Kind;
 
-const TIME: &str = "2026-03-14T09:26:53Z";
+pub(super) const TIME: &str = "2026-03-14T09:26:53Z";
 
 macro_rules! finder {
     ($name:ident, $needle:literal) => {
@@ -33,6 +34,10 @@ pub const fn ending(kind: Kind) -> &'static str {
         Kind::Pod => r#""qosClass":"Burstable"}}"#,
         Kind::ConfigMap | Kind::Custom => r#""version":"stable"}}"#,
         Kind::Lease => r#""leaseDurationSeconds":40}}"#,
+        Kind::Service => SERVICE_ENDING,
+        Kind::EndpointSlice => SLICE_ENDING,
+        Kind::Secret => SECRET_ENDING,
+        Kind::Node => NODE_ENDING,
     }
 }
 
@@ -49,23 +54,39 @@ fn write_object(text: &mut String, object: &Object) -> fmt::Result {
         namespace,
         uid,
         labels,
+        applied,
         serial,
         body,
     } = object;
     let (kind, version) = (&collection.kind_name, collection.api_version());
     write!(
         text,
-        r#"{{"kind":"{kind}","apiVersion":"{version}","metadata":{{"name":"{name}","namespace":"{namespace}","uid":"{uid}","creationTimestamp":"{TIME}","labels":{{"#
+        r#"{{"kind":"{kind}","apiVersion":"{version}","metadata":{{"name":"{name}","#
+    )?;
+    if !namespace.is_empty() {
+        write!(text, r#""namespace":"{namespace}","#)?;
+    }
+    write!(
+        text,
+        r#""uid":"{uid}","creationTimestamp":"{TIME}","labels":{{"#
     )?;
     for (name, value) in labels {
         write!(text, r#""{name}":"{value}","#)?;
     }
     text.pop();
-    write!(text, r#"}},"annotations":{{"write":"{serial}"}}"#)?;
+    text.push_str(r#"},"annotations":{"#);
+    if let Some(applied) = applied {
+        write!(text, r#""applied":"{applied}","#)?;
+    }
+    write!(text, r#""write":"{serial}"}}"#)?;
     match body {
         Body::Pod(pod) => write_pod(text, pod)?,
         Body::Lease { holder } => write!(text, r#"}},"spec":{{"holderIdentity":"{holder}","#)?,
         Body::Settings(settings) => write!(text, r#"}},"data":{{"settings":"{settings}","#)?,
+        Body::Other(body) => {
+            text.push_str("},");
+            body.write_json(text)?;
+        }
     }
     text.write_str(ending(collection.kind))
 }

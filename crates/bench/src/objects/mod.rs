@@ -1,5 +1,6 @@
 //! The simulated fleet's objects: which keys exist, what they hold, and how readers select them.
 
+mod cluster_kinds;
 mod fingerprint;
 pub mod json;
 mod object;
@@ -27,6 +28,7 @@ pub const NAMESPACE_PREFIX: &str = "bench-";
 /// As many as their five digits can name.
 pub const NAMESPACES: u32 = 100_000;
 const PODS_PER_NAMESPACE: u32 = 2000;
+const OTHERS_PER_NAMESPACE: u32 = 200;
 const OBJECTS_PER_APP: u32 = 20;
 const CUSTOM_GROUP: &str = "bench.tidemark.dev";
 
@@ -37,6 +39,18 @@ pub struct Placement {
     /// The value of the label `shard`.
     pub shard: u16,
     pub uid_hash: u32,
+}
+
+impl Placement {
+    /// For a service or an endpoint slice: whether it has no cluster IP. One in twenty is so.
+    pub fn is_headless(self) -> bool {
+        self.shard.is_multiple_of(20)
+    }
+
+    /// For a service: whether a label gives it to another proxy than kube-proxy.
+    pub fn has_other_proxy(self) -> bool {
+        self.shard % 100 == 1
+    }
 }
 
 /// The upper half of the hash that Kubernetes' `shardSelector` goes by.
@@ -64,6 +78,10 @@ pub enum Filter {
     ShardEquals(u16),
     ShardBelow(u16),
     ShardDiffers(u16),
+    /// Services that have a cluster IP, or the endpoint slices of such.
+    NotHeadless,
+    /// Services that have a cluster IP and no other proxy.
+    Proxied,
     /// Both ends are included.
     UidHash {
         first: u32,
@@ -80,6 +98,8 @@ impl Filter {
             Self::ShardEquals(shard) => placement.shard == shard,
             Self::ShardBelow(shard) => placement.shard < shard,
             Self::ShardDiffers(shard) => placement.shard != shard,
+            Self::NotHeadless => !placement.is_headless(),
+            Self::Proxied => !placement.is_headless() && !placement.has_other_proxy(),
             Self::UidHash { first, last } => (first..=last).contains(&placement.uid_hash),
         }
     }
@@ -101,6 +121,7 @@ pub struct Collection {
     pub objects: u32,
     pub mean_bytes: u32,
     pub writes_per_second: f64,
+    pub random: bool,
 }
 
 impl Collection {
@@ -114,31 +135,66 @@ impl Collection {
     pub fn key_prefix(&self) -> String {
         match self.kind {
             Kind::Custom => format!("/registry/{}/{}/", self.group, self.plural),
+            Kind::Service => "/registry/services/specs/".into(),
+            Kind::Node => "/registry/minions/".into(),
             _ => format!("/registry/{}/", self.plural),
         }
     }
 
-    /// Only pods have several namespaces. Other kinds are read within their one namespace, which
-    /// keeps out the objects that kube-apiserver makes for itself.
+    /// What a cache's `--collections` must say for it to be served, if anything.
+    pub fn declaration(&self) -> Option<String> {
+        let (group, kind, plural) = (&self.group, &self.kind_name, &self.plural);
+        match self.kind {
+            Kind::Secret => Some(format!("[[collection]]\nplural = {plural:?}\n")),
+            Kind::Custom => Some(format!(
+                "[[collection]]\ngroup = {group:?}\nversion = \"v1\"\nkind = {kind:?}\nplural = {plural:?}\nprefix = \"{group}/{plural}\"\n"
+            )),
+            _ => None,
+        }
+    }
+
+    /// Such kinds are read within their one namespace, which keeps out the objects that
+    /// kube-apiserver makes for itself.
+    pub fn has_one_namespace(&self) -> bool {
+        matches!(self.kind, Kind::ConfigMap | Kind::Lease | Kind::Custom)
+    }
+
+    /// Nodes have no namespace, and count as being in the first.
     pub fn namespace_of(&self, key: KeyId) -> u32 {
         (key - self.keys.start) / self.keys_per_namespace()
     }
 
     fn keys_per_namespace(&self) -> u32 {
-        if self.kind == Kind::Pod {
-            PODS_PER_NAMESPACE
-        } else {
-            self.keys.len() as u32
+        match self.kind {
+            Kind::Pod => PODS_PER_NAMESPACE,
+            Kind::Service | Kind::EndpointSlice | Kind::Secret => OTHERS_PER_NAMESPACE,
+            _ => self.keys.len() as u32,
         }
     }
 
-    pub fn storage_key(&self, key: KeyId) -> String {
+    pub fn object_name(&self, key: KeyId) -> String {
+        match self.kind {
+            Kind::Node => format!("{}-{key:08}", namespace_name(0)),
+            _ => format!("app-{:07}-{key:08}", key / OBJECTS_PER_APP),
+        }
+    }
+
+    /// What the storage keys of a namespace's objects begin with.
+    pub fn namespace_prefix(&self, namespace: u32) -> String {
+        let separator = if self.kind == Kind::Node { '-' } else { '/' };
         format!(
-            "{}{}/{}",
+            "{}{}{separator}",
             self.key_prefix(),
-            namespace_name(self.namespace_of(key)),
-            object_name(key)
+            namespace_name(namespace)
         )
+    }
+
+    pub fn storage_key(&self, key: KeyId) -> String {
+        let prefix = match self.kind {
+            Kind::Node => self.key_prefix(),
+            _ => self.namespace_prefix(self.namespace_of(key)),
+        };
+        prefix + &self.object_name(key)
     }
 
     /// The keys that could match.
@@ -165,10 +221,6 @@ impl Collection {
 
 pub fn namespace_name(namespace: u32) -> String {
     format!("{NAMESPACE_PREFIX}{namespace:05}")
-}
-
-pub fn object_name(key: KeyId) -> String {
-    format!("app-{:07}-{key:08}", key / OBJECTS_PER_APP)
 }
 
 /// Reads the key's number from the end of its name or storage key.
@@ -206,6 +258,14 @@ impl Catalog {
                     Kind::Pod => ("Pod".into(), "", "pods".into()),
                     Kind::ConfigMap => ("ConfigMap".into(), "", "configmaps".into()),
                     Kind::Lease => ("Lease".into(), "coordination.k8s.io", "leases".into()),
+                    Kind::Service => ("Service".into(), "", "services".into()),
+                    Kind::EndpointSlice => (
+                        "EndpointSlice".into(),
+                        "discovery.k8s.io",
+                        "endpointslices".into(),
+                    ),
+                    Kind::Secret => ("Secret".into(), "", "secrets".into()),
+                    Kind::Node => ("Node".into(), "", "nodes".into()),
                     Kind::Custom => (
                         format!("Widget{copy}"),
                         CUSTOM_GROUP,
@@ -230,6 +290,7 @@ impl Catalog {
                     keys,
                     objects,
                     mean_bytes: spec.mean_bytes,
+                    random: spec.random,
                     writes_per_second: spec.writes_per_second / f64::from(spec.copies),
                 });
             }
@@ -239,6 +300,14 @@ impl Catalog {
             nodes: workload.nodes,
             seed,
         }
+    }
+
+    /// A file for the caches' `--collections`. It is empty if they need none.
+    pub fn declarations(&self) -> String {
+        self.collections
+            .iter()
+            .filter_map(Collection::declaration)
+            .collect()
     }
 
     pub fn key_count(&self) -> usize {
@@ -283,6 +352,8 @@ impl Catalog {
             Select::LabelEquals => Filter::ShardEquals(shard),
             Select::LabelBelow => Filter::ShardBelow(1 + shard % 2),
             Select::LabelDiffers => Filter::ShardDiffers(shard % 4),
+            Select::KubeProxy if collection.kind == Kind::Service => Filter::Proxied,
+            Select::KubeProxy | Select::ClusterIp => Filter::NotHeadless,
             Select::UidRange => {
                 let start = |part: u32| (u64::from(part) << 32) / u64::from(class.shards);
                 let part = index % class.shards;

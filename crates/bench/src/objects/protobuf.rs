@@ -81,6 +81,7 @@ pub(super) fn encode(object: &Object) -> Vec<u8> {
     let bare = match &object.body {
         Body::Pod(pod) => bare.with(2, pod_spec(pod)).with(3, pod_status(pod)),
         Body::Lease { holder } => bare.with(2, one(holder).with_number(2, 40)),
+        Body::Other(body) => body.add_protobuf(bare),
         Body::Settings(settings) => {
             bare.with_each(2, [pair("settings", settings), pair("version", "stable")])
         }
@@ -92,15 +93,15 @@ pub(super) fn encode(object: &Object) -> Vec<u8> {
     envelope
 }
 
-fn one(first: impl AsRef<[u8]>) -> Message {
+pub(super) fn one(first: impl AsRef<[u8]>) -> Message {
     Message::new().with(1, first)
 }
 
-fn pair(first: impl AsRef<[u8]>, second: impl AsRef<[u8]>) -> Message {
+pub(super) fn pair(first: impl AsRef<[u8]>, second: impl AsRef<[u8]>) -> Message {
     one(first).with(2, second)
 }
 
-fn time() -> Message {
+pub(super) fn time() -> Message {
     Message::new().with_number(1, UNIX_TIME).with_number(2, 0)
 }
 
@@ -114,6 +115,10 @@ fn metadata(object: &Object) -> Message {
         .with_number(7, 0)
         .with(8, time())
         .with_each(LABELS, labels)
+        .with_each(
+            ANNOTATIONS,
+            object.applied.iter().map(|text| pair("applied", text)),
+        )
         .with(ANNOTATIONS, pair("write", object.serial.to_string()));
     let Body::Pod(pod) = &object.body else {
         return metadata;

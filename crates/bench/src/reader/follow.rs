@@ -1,15 +1,22 @@
 //! A reader that gets a copy of its objects and keeps it current, as an informer does.
 
 use std::convert::Infallible;
+use std::sync::Arc;
+
+use rand::RngExt;
+use rand_distr::Exp1;
+use tokio::sync::watch;
 
 use super::source::{Source, Watch};
 use super::{Item, Outcome, Reader};
 use crate::clock::{self, Micros, SECOND};
 use crate::objects::{Contents, Revision, Selector};
 use crate::observation::{Answer, Demand, EventKind, Interruption, Observation};
-use crate::workload::{AfterBreak, Initial};
+use crate::workload::{AfterBreak, Class, Initial};
 
 const STALL_POLL_SECONDS: f64 = 0.25;
+/// A resumed follower lives at least this long, or leaving early would count as never being fresh.
+const CATCH_UP_SECONDS: f64 = 10.0;
 
 /// client-go takes a watch that ends sooner, with nothing in it, for a failure.
 const SHORTEST_WATCH: Micros = SECOND;
@@ -25,7 +32,20 @@ enum Progress {
 
 impl Reader {
     pub(super) async fn follow(&mut self) -> Infallible {
-        let selector = self.context.catalog.selector(&self.class, self.id.index);
+        let mut selector = self.context.catalog.selector(&self.class, self.id.index);
+        loop {
+            self.live(selector).await;
+            self.log.record_received();
+            self.log.record(Observation::Stopped);
+            selector = self
+                .context
+                .catalog
+                .random_selector(&self.class, &mut self.random);
+        }
+    }
+
+    /// Follows one selection until its lifetime is over.
+    async fn live(&mut self, selector: Selector) {
         let selector = self.source.adapt(&self.context.catalog, selector);
         self.log.record(Observation::Started(selector));
         // The revision of the last list, event or bookmark. Like a stock informer, the follower
@@ -34,7 +54,9 @@ impl Reader {
         let mut last_cause = None;
         loop {
             let mut progress = Progress::NoWatch;
-            let Err(cause) = self.attempt(selector, &mut position, &mut progress).await;
+            let Err(cause) = self.attempt(selector, &mut position, &mut progress).await else {
+                return;
+            };
             let class = self.current_class();
             let ended = matches!(cause, Interruption::Closed | Interruption::Broken);
             let too_short = matches!(progress, Progress::Silent(asked) if clock::local() - asked < SHORTEST_WATCH);
@@ -67,7 +89,7 @@ impl Reader {
         selector: Selector,
         position: &mut Option<Revision>,
         progress: &mut Progress,
-    ) -> Outcome<Infallible> {
+    ) -> Outcome<()> {
         let mut items = Vec::new();
         let (after, stream) = match *position {
             Some(revision) => (revision, None),
@@ -83,14 +105,33 @@ impl Reader {
                 Progress::Silent(asked),
             ),
         };
-        let mut outcome = Ok(());
-        loop {
-            if let Some(last) = items.last() {
-                (*position, *progress) = (Some(last.revision()), Progress::Heard);
+        // An initial state needed far more room than events do.
+        items.shrink_to_fit();
+        let least_seconds = if *progress == Progress::Heard {
+            0.0
+        } else {
+            CATCH_UP_SECONDS
+        };
+        let ends = lifetime(
+            self.updates.clone(),
+            least_seconds,
+            self.random.sample(Exp1),
+        );
+        let watching = async {
+            let mut outcome = Ok(());
+            loop {
+                if let Some(last) = items.last() {
+                    (*position, *progress) = (Some(last.revision()), Progress::Heard);
+                }
+                self.log.record_items(&mut items);
+                outcome?;
+                outcome = watch.read(&mut items).await;
             }
-            self.log.record_items(&mut items);
-            outcome?;
-            outcome = watch.read(&mut items).await;
+        };
+        tokio::select! {
+            biased;
+            interrupted = watching => interrupted,
+            () = ends, if self.class.lifetime_seconds > 0.0 => Ok(()),
         }
     }
 
@@ -163,6 +204,24 @@ impl Reader {
                     .log
                     .record(Observation::Dropped(clock::local() - began));
             }
+        }
+    }
+}
+
+/// Waits for `times_mean` times the class's lifetime, which a phase can change meanwhile.
+async fn lifetime(mut class: watch::Receiver<Arc<Class>>, least_seconds: f64, times_mean: f64) {
+    let mut left = times_mean;
+    clock::sleep_seconds(least_seconds).await;
+    loop {
+        let began = clock::local();
+        let seconds = class.borrow_and_update().lifetime_seconds;
+        tokio::select! {
+            () = clock::sleep_seconds(left * seconds), if seconds > 0.0 => return,
+            Ok(()) = class.changed() => {}
+            else => std::future::pending().await,
+        }
+        if seconds > 0.0 {
+            left -= clock::seconds(clock::local() - began) / seconds;
         }
     }
 }

@@ -19,7 +19,7 @@ use super::parse::failure;
 use super::route::{Attempt, Route};
 use crate::dial::{CONNECTION_WINDOW, Dialer, SMALL_READ_BYTES, STREAM_WINDOW, Target};
 use crate::observation::Interruption;
-use crate::workload::{Action, Class, Encoding};
+use crate::workload::{Action, Class, Encoding, Protocol};
 
 /// Fits a core's cache, so a chunk is hashed without going back to memory.
 const BULK_READ_BYTES: usize = 256 << 10;
@@ -29,9 +29,19 @@ const FEW_READERS: u32 = 1000;
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
 const PROTOBUF: HeaderValue = HeaderValue::from_static("application/vnd.kubernetes.protobuf");
 
-/// An agent's HTTP/2 connection, which all its readers use.
-pub type SharedConnection =
-    Arc<tokio::sync::Mutex<Option<(Target, http2::SendRequest<Empty<Bytes>>)>>>;
+/// A client's choice of server, and its HTTP/2 connection there. All its readers share them.
+pub struct Way {
+    route: Route,
+    http2: Option<(Target, http2::SendRequest<Empty<Bytes>>)>,
+}
+
+pub type SharedWay = Arc<tokio::sync::Mutex<Way>>;
+
+impl Way {
+    pub fn new(route: Route) -> SharedWay {
+        Arc::new(Self { route, http2: None }.into())
+    }
+}
 
 enum Sender {
     Http1(http1::SendRequest<Empty<Bytes>>),
@@ -40,9 +50,8 @@ enum Sender {
 
 pub struct Client {
     dialer: Dialer,
-    route: Route,
+    way: SharedWay,
     class: Arc<Class>,
-    shared: Option<SharedConnection>,
     connection: Option<(Target, Sender)>,
     /// Lets a reader that has stopped reading see a reset.
     socket: Option<Socket>,
@@ -50,18 +59,11 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(
-        dialer: Dialer,
-        route: Route,
-        class: Arc<Class>,
-        shared: Option<SharedConnection>,
-        log: Arc<Log>,
-    ) -> Self {
+    pub fn new(dialer: Dialer, way: SharedWay, class: Arc<Class>, log: Arc<Log>) -> Self {
         Self {
             dialer,
-            route,
+            way,
             class,
-            shared,
             connection: None,
             socket: None,
             log,
@@ -72,6 +74,10 @@ impl Client {
         self.socket
             .as_ref()
             .is_some_and(|socket| socket.peer_addr().is_err())
+    }
+
+    pub fn inflates_once(&self) -> bool {
+        self.class.inflate_once
     }
 
     /// Keeps the connection if it still works. Otherwise makes one attempt at a new one.
@@ -85,31 +91,35 @@ impl Client {
             return Ok(());
         }
         (self.connection, self.socket) = (None, None);
-        let shared = self.shared.clone();
-        let mut shared =
-            futures::future::OptionFuture::from(shared.as_ref().map(|shared| shared.lock())).await;
-        if let Some(Some((target, sender))) = shared.as_deref_mut()
+        let mut way = self.way.clone().lock_owned().await;
+        if let Some((target, sender)) = &mut way.http2
             && sender.ready().await.is_ok()
         {
             self.connection = Some((target.clone(), Sender::Http2(sender.clone())));
             return Ok(());
         }
+        way.http2 = None;
         let mut attempt = Attempt::default();
-        while let Some(target) = self.route.next(&mut attempt) {
-            let Ok(sender) = self.open(&target).await else {
-                self.route.refused(&attempt);
+        while let Some(target) = way.route.next(&mut attempt) {
+            // Boxed, or every reader would carry the room for a handshake.
+            let Ok(sender) = Box::pin(self.open(&target, way.route.client)).await else {
+                way.route.refused(&attempt);
                 continue;
             };
-            self.route.accepted(attempt);
+            way.route.accepted(attempt);
             // A copy, because only the route counts as a client of the server.
             let target = Target::clone(&target);
-            if let (Some(shared), Sender::Http2(sender)) = (&mut shared, &sender) {
-                **shared = Some((target.clone(), sender.clone()));
+            if let Sender::Http2(sender) = &sender {
+                way.http2 = Some((target.clone(), sender.clone()));
             }
             self.connection = Some((target, sender));
             return Ok(());
         }
         Err(Interruption::Unreachable)
+    }
+
+    fn is_http2(&self) -> bool {
+        self.class.protocol == Protocol::Http2
     }
 
     fn read_bytes(&self) -> usize {
@@ -120,18 +130,18 @@ impl Client {
         }
     }
 
-    async fn open(&mut self, target: &Target) -> io::Result<Sender> {
-        let stream = target.connect(Some(self.route.client)).await?;
+    async fn open(&mut self, target: &Target, client: u32) -> io::Result<Sender> {
+        let stream = target.connect(Some(client)).await?;
         if self.class.stall_seconds > 0.0 {
             self.socket = Some(SockRef::from(&stream).try_clone()?);
         }
         let read_bytes = self.read_bytes();
         let stream = TokioIo::new(
             self.dialer
-                .secure(target, stream, self.shared.is_some(), read_bytes)
+                .secure(target, stream, self.is_http2(), read_bytes)
                 .await?,
         );
-        if self.shared.is_some() {
+        if self.is_http2() {
             let mut builder = http2::Builder::new(TokioExecutor::new());
             builder
                 .initial_stream_window_size(STREAM_WINDOW)
@@ -158,8 +168,9 @@ impl Client {
         encoding: Encoding,
     ) -> Outcome<(StatusCode, HeaderMap, Body)> {
         self.connect().await?;
+        let is_http2 = self.is_http2();
         let (target, sender) = self.connection.as_mut().ok_or(Interruption::Unreachable)?;
-        let mut request = self.dialer.request(target, path, self.shared.is_some());
+        let mut request = self.dialer.request(target, path, is_http2);
         if encoding == Encoding::Protobuf {
             request.headers_mut().insert(header::ACCEPT, PROTOBUF);
         }
@@ -183,7 +194,8 @@ impl Client {
             .is_some_and(|encoding| encoding == "gzip");
         let mut body = Body {
             incoming,
-            inflater: gzip.then(|| Inflater::new(self.read_bytes())),
+            inflater: None,
+            inflates_in: gzip.then(|| self.read_bytes()),
             bytes_per_second: self.class.bytes_per_second,
             log: self.log.clone(),
         };
@@ -204,12 +216,19 @@ pub fn number<T: std::str::FromStr>(headers: &HeaderMap, name: &str) -> Option<T
 
 pub struct Body {
     incoming: Incoming,
+    /// For a gzipped body, the size of the pieces to inflate it in.
+    inflates_in: Option<usize>,
     inflater: Option<Inflater>,
     bytes_per_second: u32,
     log: Arc<Log>,
 }
 
 impl Body {
+    /// Leaves inflating to the caller. Says whether there is any to do.
+    pub fn keep_gzipped(&mut self) -> bool {
+        self.inflates_in.take().is_some()
+    }
+
     /// Hands the next chunk to `consume`, decompressed. Returns false at the body's end.
     pub async fn read(&mut self, mut consume: impl FnMut(&[u8]) -> Outcome<()>) -> Outcome<bool> {
         let Some(frame) = self.incoming.frame().await else {
@@ -219,9 +238,12 @@ impl Body {
             return Ok(true);
         };
         self.log.count_received(chunk.len());
-        match &mut self.inflater {
+        match self.inflates_in {
             None => consume(&chunk)?,
-            Some(inflater) => inflater.feed(&chunk, consume)?,
+            Some(bytes) => self
+                .inflater
+                .get_or_insert_with(|| Inflater::new(bytes))
+                .feed(&chunk, consume)?,
         }
         if self.bytes_per_second > 0 {
             crate::clock::sleep_seconds(chunk.len() as f64 / f64::from(self.bytes_per_second))

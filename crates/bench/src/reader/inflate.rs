@@ -7,7 +7,7 @@ use super::Outcome;
 use super::parse::malformed;
 
 /// How far back gzip can refer.
-const HISTORY_BYTES: usize = 32 << 10;
+pub const HISTORY_BYTES: usize = 32 << 10;
 
 pub struct Inflater {
     decoder: Box<Decoder>,

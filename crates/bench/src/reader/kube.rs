@@ -2,17 +2,17 @@
 
 use http::StatusCode;
 
+use super::blocks::BlockReader;
 use super::http::{Body, Client, number};
 use super::parse::{self, ListParser, Page, WatchParser, malformed};
 use super::{Item, Outcome};
-use crate::objects::{
-    Collection, Contents, Filter, Revision, Selector, namespace_name, node_name, object_name,
-};
+use crate::objects::{Collection, Contents, Filter, Revision, Selector, namespace_name, node_name};
 use crate::observation::{Demand, Interruption};
 use crate::workload::{Encoding, Kind};
 
 /// Where Tidemark states the revision of the snapshot that a get was answered from.
 const REVISION_HEADER: &str = "tidemark-revision";
+const HAS_CLUSTER_IP: &str = "fieldSelector=spec.clusterIP%21%3DNone&";
 
 fn collection_path(collection: &Collection, filter: Filter) -> String {
     let root = if collection.group.is_empty() {
@@ -21,9 +21,10 @@ fn collection_path(collection: &Collection, filter: Filter) -> String {
         "apis"
     };
     let namespace = match filter {
+        _ if collection.kind == Kind::Node => None,
         Filter::Namespace(namespace) => Some(namespace),
         Filter::Name(key) => Some(collection.namespace_of(key)),
-        _ => (collection.kind != Kind::Pod).then_some(0),
+        _ => collection.has_one_namespace().then_some(0),
     };
     let scope = namespace
         .map(|number| format!("namespaces/{}/", namespace_name(number)))
@@ -40,10 +41,18 @@ pub fn selection_path(collection: &Collection, filter: Filter) -> String {
     let query = match filter {
         Filter::All | Filter::Namespace(_) => String::new(),
         Filter::Node(node) => format!("fieldSelector=spec.nodeName%3D{}&", node_name(node)),
-        Filter::Name(key) => format!("fieldSelector=metadata.name%3D{}&", object_name(key)),
+        Filter::Name(key) => format!(
+            "fieldSelector=metadata.name%3D{}&",
+            collection.object_name(key)
+        ),
         Filter::ShardEquals(shard) => format!("labelSelector=shard%3D{shard}&"),
         Filter::ShardBelow(shard) => format!("labelSelector=shard%3C{shard}&"),
         Filter::ShardDiffers(shard) => format!("labelSelector=shard%21%3D{shard}&"),
+        Filter::NotHeadless if collection.kind == Kind::Service => HAS_CLUSTER_IP.into(),
+        Filter::NotHeadless => "labelSelector=%21service.kubernetes.io%2Fheadless&".into(),
+        Filter::Proxied => {
+            format!("{HAS_CLUSTER_IP}labelSelector=%21service.kubernetes.io%2Fservice-proxy-name&")
+        }
         Filter::UidHash { first, last } => {
             let (start, end) = (u128::from(first) << 32, (u128::from(last) + 1) << 32);
             format!(
@@ -111,7 +120,7 @@ pub async fn get(
         filter, encoding, ..
     }: Selector,
 ) -> Outcome<(Option<Revision>, Contents)> {
-    let name = object_name(collection.keys_for(filter).start);
+    let name = collection.object_name(collection.keys_for(filter).start);
     let (status, headers, mut body) = client
         .get(
             &format!("{}/{name}", collection_path(collection, filter)),
@@ -129,6 +138,8 @@ pub async fn get(
 pub struct Watch {
     body: Body,
     parser: WatchParser,
+    /// Inflates the body, where the body does not do so itself.
+    blocks: Option<Box<BlockReader>>,
 }
 
 impl Watch {
@@ -149,18 +160,26 @@ impl Watch {
             "{}watch=true&allowWatchBookmarks=true&{start}",
             selection_path(collection, filter)
         );
+        let mut body = found(client, &path, encoding).await?;
+        let seed = u64::from(collection.keys.start) << 1 | encoding as u64;
+        let blocks = client.inflates_once() && body.keep_gzipped();
         Ok(Self {
-            body: found(client, &path, encoding).await?,
+            body,
+            blocks: blocks.then(|| Box::new(BlockReader::new(seed))),
             parser: WatchParser::new(collection, encoding),
         })
     }
 
     pub async fn read(&mut self, items: &mut Vec<Item>) -> Outcome<()> {
-        match self
-            .body
-            .read(|chunk| self.parser.feed(chunk, items))
-            .await?
-        {
+        let consume = |chunk: &[u8]| match &mut self.blocks {
+            Some(blocks) => blocks.feed(chunk, &mut self.parser, items),
+            None => self.parser.feed(chunk, items),
+        };
+        let goes_on = self.body.read(consume).await?;
+        if let (false, Some(blocks)) = (goes_on, &mut self.blocks) {
+            blocks.finish(&mut self.parser, items)?;
+        }
+        match goes_on {
             true => Ok(()),
             false if self.parser.is_between_frames() => Err(Interruption::Closed),
             false => Err(Interruption::Broken),

@@ -1,5 +1,6 @@
 //! Simulated clients. They judge nothing: they say what they were sent, and the checker decides.
 
+mod blocks;
 pub mod etcd;
 mod follow;
 mod http;
@@ -39,7 +40,7 @@ type Outcome<T> = Result<T, Interruption>;
 const ADDRESSES_PER_CLASS: u32 = 1 << 20;
 
 /// One frame of a watch.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Item {
     Event(Event),
     Bookmark {
@@ -65,7 +66,8 @@ pub struct Context {
     pub http: Arc<Balancer>,
     pub etcd: Arc<Balancer>,
     pub floors: Floors,
-    pub connections: Mutex<HashMap<u32, http::SharedConnection>>,
+    /// Of the clients that speak HTTP/2, by program and number.
+    pub ways: Mutex<HashMap<(String, u32), http::SharedWay>>,
 }
 
 pub struct Reader {
@@ -107,13 +109,15 @@ impl Reader {
         }
         let dialer = context.dialer.clone();
         let source = if kube {
-            let shared = (class.protocol == Protocol::Http2)
-                .then(|| context.connections.lock().entry(agent).or_default().clone());
+            let mut way = http::Way::new(route);
+            if class.protocol == Protocol::Http2 {
+                let client = (class.program.clone(), agent);
+                way = context.ways.lock().entry(client).or_insert(way).clone();
+            }
             Source::Kube(Box::new(http::Client::new(
                 dialer,
-                route,
+                way,
                 class.clone(),
-                shared,
                 log.clone(),
             )))
         } else {

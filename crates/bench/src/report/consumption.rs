@@ -12,6 +12,7 @@ pub const MEGABYTE: f64 = 1e6;
 pub enum Sort {
     Store,
     Cache,
+    Edge,
     Simulator,
 }
 

@@ -26,6 +26,25 @@ struct PhaseTally {
     classes: Vec<Tally>,
     timer_lateness: Spans,
     floor_wait: Spans,
+    /// By node, the time to fresh of its slowest watch. `Micros::MAX` is never.
+    nodes: HashMap<u32, Micros>,
+}
+
+impl PhaseTally {
+    fn node_took(&mut self, node: u32, took: Micros) {
+        let slowest = self.nodes.entry(node).or_default();
+        *slowest = took.max(*slowest);
+    }
+
+    fn whole_nodes(&self) -> Figures {
+        let (mut fresh, mut figures) = (Spans::default(), Figures::default());
+        for &took in self.nodes.values() {
+            fresh.record_or_endless((took < Micros::MAX).then_some(took));
+        }
+        figures.set_unless_zero("synced", (fresh.count() - fresh.endless) as f64);
+        fresh.describe("fresh", Unit::Seconds, &mut figures);
+        figures
+    }
 }
 
 #[derive(Clone)]
@@ -75,6 +94,9 @@ impl<'a> Measurer<'a> {
         for (ours, theirs) in self.tallies.iter_mut().zip(other.tallies) {
             ours.timer_lateness.merge(&theirs.timer_lateness);
             ours.floor_wait.merge(&theirs.floor_wait);
+            for (node, took) in theirs.nodes {
+                ours.node_took(node, took);
+            }
             for (ours, theirs) in ours.classes.iter_mut().zip(&theirs.classes) {
                 ours.merge(theirs);
             }
@@ -231,6 +253,14 @@ impl<'a> Measurer<'a> {
             .copied()
             .find(|start| (noticed..ended.unwrap_or(deadline)).contains(start));
         let class = usize::from(reader.class);
+        let readers = self.workload.phases[0]
+            .readers
+            .values()
+            .nth(class)
+            .expect("classes do not change");
+        // A watch that comes with a new pod is no part of its node's coming back.
+        let is_new = spell.first && restart.is_none() && readers.lifetime_seconds > 0.0;
+        let node = (!readers.program.is_empty() && !is_new).then(|| reader.index / readers.watches);
         for origin in restart
             .into_iter()
             .chain(spell.first.then_some(spell.began))
@@ -239,6 +269,9 @@ impl<'a> Measurer<'a> {
                 phase.classes[class]
                     .fresh
                     .record_or_endless(ended.map(|ended| ended - origin));
+                if let Some(node) = node {
+                    phase.node_took(node, ended.map_or(Micros::MAX, |ended| ended - origin));
+                }
             }
         }
         if let (false, Some(phase)) = (spell.first, self.phase_at(spell.began)) {
@@ -274,6 +307,7 @@ impl<'a> Measurer<'a> {
                 for ((name, class), tally) in phase.readers.iter().zip(&tally.classes) {
                     groups.push((name.clone(), tally.figures(class, seconds)));
                 }
+                groups.push(("whole-nodes".into(), tally.whole_nodes()));
                 let usage: Vec<_> = processes
                     .iter()
                     .map(|process| (process, process.consumption.during(&span)))
@@ -283,7 +317,11 @@ impl<'a> Measurer<'a> {
                         .iter()
                         .map(|(process, figures)| (process.name.clone(), figures.clone())),
                 );
-                for (name, sort) in [("stores", Sort::Store), ("caches", Sort::Cache)] {
+                for (name, sort) in [
+                    ("stores", Sort::Store),
+                    ("caches", Sort::Cache),
+                    ("edges", Sort::Edge),
+                ] {
                     let members = usage.iter().filter(|(process, _)| process.sort == sort);
                     groups.push((
                         name.into(),

@@ -42,6 +42,11 @@ const BUILT_IN: &[(&str, &str)] = workloads![
     "million",
     "million-faults",
     "observe-wide",
+    "nodes",
+    "nodes-timed",
+    "nodes-outage",
+    "nodes-rollout",
+    "nodes-varied",
 ];
 
 const DEFAULTS: &str = include_str!("../../workloads/defaults.toml");
@@ -145,7 +150,8 @@ fn take_table(table: &mut Table, key: &str) -> Result<Table> {
         .with_context(|| format!("{key} must be a table"))
 }
 
-/// Gives each phase every class in full: `clients`, then `readers.NAME`, then the phase's changes.
+/// Gives each phase every class in full: `clients`, then `readers.NAME`, then the phase's changes
+/// to all classes and to that one.
 fn spell_out_readers(root: &mut Table) -> Result<()> {
     let mut clients = take_table(root, "clients")?;
     clients
@@ -162,7 +168,12 @@ fn spell_out_readers(root: &mut Table) -> Result<()> {
         if let Some(name) = changes.keys().find(|name| !classes.contains_key(*name)) {
             bail!("a phase changes readers.{name}, which is not declared");
         }
+        let for_all = take_table(phase, "clients")?;
         let mut readers = classes.clone();
+        let each = classes
+            .keys()
+            .map(|name| (name.clone(), for_all.clone().into()));
+        merge(&mut readers, each.collect());
         merge(&mut readers, changes);
         phase.insert("readers".into(), readers.into());
     }
@@ -172,7 +183,22 @@ fn spell_out_readers(root: &mut Table) -> Result<()> {
 fn resize(workload: &mut Workload, scale: f64) {
     let scaled = |count: u32| (f64::from(count) * scale).ceil() as u32;
     workload.nodes = scaled(workload.nodes);
-    for collection in workload.collections.values_mut() {
+    for (name, collection) in &mut workload.collections {
+        // What every node copies costs nodes times size, so scaling both would scale it twice.
+        let copies_it = |class: &Class| {
+            let whole = matches!(
+                class.select,
+                Select::All | Select::ClusterIp | Select::KubeProxy
+            );
+            class.collection == *name && class.scaled && whole
+        };
+        let mut classes = workload
+            .phases
+            .iter()
+            .flat_map(|phase| phase.readers.values());
+        if collection.kind != Kind::Pod && collection.copies == 1 && classes.any(copies_it) {
+            continue;
+        }
         collection.objects = scaled(collection.objects);
         collection.writes_per_second *= scale;
     }
@@ -204,14 +230,26 @@ fn validate(workload: &Workload) -> Result<()> {
             "collections.{name}: only a custom kind can have copies"
         );
     }
+    for (name, factor) in workload.phases.iter().flat_map(|phase| &phase.bursts) {
+        ensure!(
+            workload.collections.contains_key(name),
+            "bursts.{name} names no collection"
+        );
+        ensure!(*factor >= 0.0, "bursts.{name} is below zero");
+    }
     for (name, class) in workload.phases.iter().flat_map(|phase| &phase.readers) {
         validate_class(workload, class).with_context(|| format!("readers.{name}"))?;
         let first = &workload.phases[0].readers[name];
+        ensure!(
+            class.lifetime_seconds == 0.0 || first.lifetime_seconds > 0.0,
+            "readers.{name}: a phase can change lifetime_seconds only if the class has one"
+        );
         let Class {
             count,
             rate,
             retry,
             after_break,
+            lifetime_seconds,
             ..
         } = *first;
         ensure!(
@@ -220,9 +258,10 @@ fn validate(workload: &Workload) -> Result<()> {
                 rate,
                 retry,
                 after_break,
+                lifetime_seconds,
                 ..class.clone()
             } == *first,
-            "readers.{name}: a phase can change only count, rate, retry and after_break"
+            "readers.{name}: a phase can change only count, rate, retry, after_break and lifetime_seconds"
         );
     }
     Ok(())
@@ -241,6 +280,15 @@ fn validate_class(workload: &Workload, class: &Class) -> Result<()> {
     ensure!(
         class.select != Select::Node || collection.kind == Kind::Pod,
         "only pods have a node"
+    );
+    ensure!(
+        class.select != Select::ClusterIp || collection.kind == Kind::Service,
+        "only services have a cluster IP"
+    );
+    ensure!(
+        class.select != Select::KubeProxy
+            || matches!(collection.kind, Kind::Service | Kind::EndpointSlice),
+        "kube-proxy selects only among services and endpoint slices"
     );
     ensure!(
         class.select != Select::UidRange || class.shards > 0,
@@ -298,6 +346,22 @@ mod tests {
             (800, 20)
         );
         assert_eq!(workload.collections["pods"].objects, 40_000);
+    }
+
+    #[test]
+    fn scale_spares_the_collections_that_every_node_copies() {
+        let [full, tenth] = [1.0, 0.1].map(|scale| load("nodes", &[], scale).unwrap());
+        for (name, share) in [
+            ("services", 1),
+            ("slices", 1),
+            ("secrets", 10),
+            ("pods", 10),
+        ] {
+            assert_eq!(
+                full.collections[name].objects,
+                share * tenth.collections[name].objects
+            );
+        }
     }
 
     #[test]

@@ -17,6 +17,8 @@ pub struct Workload {
     pub headline: Vec<String>,
     pub stores: u32,
     pub caches: u32,
+    /// If there are any, clients go to them and not to the full caches.
+    pub edges: u32,
     pub nodes: u32,
     /// How objects are stored, and read by every class that does not say otherwise.
     pub encoding: Encoding,
@@ -40,6 +42,9 @@ pub struct CollectionSpec {
     pub objects: u32,
     pub mean_bytes: u32,
     pub writes_per_second: f64,
+    /// Fills the objects out with random text, which compresses poorly.
+    #[serde(default)]
+    pub random: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +53,10 @@ pub enum Kind {
     Pod,
     ConfigMap,
     Lease,
+    Service,
+    EndpointSlice,
+    Secret,
+    Node,
     /// A kind that the caches must be told about.
     Custom,
 }
@@ -97,6 +106,9 @@ pub struct Phase {
     /// Multiplies every collection's write rate.
     #[serde(default = "one")]
     pub write_factor: f64,
+    /// Multiplies the write rates of single collections too.
+    #[serde(default)]
+    pub bursts: BTreeMap<String, f64>,
     /// If not zero, this many writers each write as fast as they are answered.
     #[serde(default)]
     pub closed_loop_writers: u32,
@@ -142,6 +154,8 @@ pub struct Class {
     pub scaled: bool,
     /// Runs on the bulk workers, apart from readers whose timing it would spoil.
     pub bulk: bool,
+    /// The program of a node that these readers are part of. Over HTTP/2, each has one connection.
+    pub program: String,
     pub collection: String,
     pub select: Select,
     /// Into how many ranges `Select::UidRange` cuts the collection.
@@ -151,6 +165,11 @@ pub struct Class {
     pub encoding: Encoding,
     pub protocol: Protocol,
     pub gzip: bool,
+    /// Inflates and parses only once the blocks of a watch that many readers are sent alike.
+    pub inflate_once: bool,
+    /// How long, on average, a follower lasts before one with another selector takes its place.
+    /// Zero means for ever.
+    pub lifetime_seconds: f64,
     /// Keeps to the first cache.
     pub one_cache: bool,
     pub retry: Retry,
@@ -201,6 +220,10 @@ pub enum Select {
     LabelDiffers,
     /// One of `shards` equal ranges of Kubernetes' `shardSelector`.
     UidRange,
+    /// The services that have a cluster IP, as a kubelet reads them.
+    ClusterIp,
+    /// The services or the endpoint slices that kube-proxy reads.
+    KubeProxy,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use tidemark_proto::etcdserverpb::DeleteRangeRequest;
 use super::store::{PATIENCE, REQUEST_TIMEOUT};
 use super::{Books, Timeouts, Writer};
 
-use crate::objects::{Collection, NAMESPACE_PREFIX, namespace_name};
+use crate::objects::{Collection, NAMESPACE_PREFIX};
 use crate::workload::Kind;
 
 /// The most operations that etcd allows in a transaction.
@@ -87,7 +87,7 @@ impl Books {
             if left == 0 {
                 return Ok(());
             }
-            let prefix = format!("{all}{}/", namespace_name(namespace));
+            let prefix = collection.namespace_prefix(namespace);
             let request = &DeleteRangeRequest {
                 range_end: prefix_end(&prefix).into(),
                 key: prefix.into(),

@@ -8,6 +8,7 @@ pub mod remote;
 mod settle;
 mod store;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
@@ -34,7 +35,7 @@ use twox_hash::XxHash3_64;
 use crate::check::{Effect, Version, Write};
 use crate::clock::{self, Micros};
 use crate::link::{Share, Stage};
-use crate::objects::{Catalog, Object, Revision, fingerprint};
+use crate::objects::{Catalog, Collection, Object, Revision, fingerprint};
 use crate::workload::{Encoding, Phase, WriteMix};
 pub use books::{Books, Records, Sample};
 use plan::{Operation, Planner};
@@ -60,10 +61,11 @@ const OFFERED: Timeouts = Timeouts {
 };
 
 /// How fast all the writers together write.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Pace {
-    /// This many times the workload's rate, however slowly the store answers.
-    Open(f64),
+    /// This many times the workload's rate, however slowly the store answers. The collections
+    /// named have a further factor.
+    Open(f64, BTreeMap<String, f64>),
     /// This many writes at a time, each as soon as the last is answered.
     Closed(u32),
 }
@@ -71,7 +73,7 @@ pub enum Pace {
 impl From<&Phase> for Pace {
     fn from(phase: &Phase) -> Self {
         match phase.closed_loop_writers {
-            0 => Self::Open(phase.write_factor),
+            0 => Self::Open(phase.write_factor, phase.bursts.clone()),
             writers => Self::Closed(writers),
         }
     }
@@ -181,10 +183,17 @@ impl Writer {
     }
 
     pub fn set_pace(self: &Arc<Self>, pace: Pace) {
-        let collections = self.catalog.collections.iter();
-        let usual: f64 = collections.map(|each| each.writes_per_second).sum();
+        let rate = |collection: &Collection| match &pace {
+            Pace::Open(_, bursts) if let Some(burst) = bursts.get(&collection.name) => {
+                burst * collection.writes_per_second
+            }
+            _ => collection.writes_per_second,
+        };
+        let rates: Vec<_> = self.catalog.collections.iter().map(rate).collect();
+        self.planner.lock().set_rates(&rates);
+        let usual: f64 = rates.iter().sum();
         let (per_second, closed_loop) = match pace {
-            Pace::Open(factor) => (usual * factor, 0),
+            Pace::Open(factor, _) => (usual * factor, 0),
             Pace::Closed(writers) => (0.0, if usual > 0.0 { writers } else { 0 }),
         };
         let over = CancellationToken::new();

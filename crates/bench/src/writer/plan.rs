@@ -80,19 +80,19 @@ impl Planner {
                 .iter()
                 .map(keys)
                 .collect::<Result<_>>()?,
-            busyness: WeightedIndex::new(
-                catalog
-                    .collections
-                    .iter()
-                    .map(|each| each.writes_per_second),
-            )
-            .ok(),
+            busyness: None,
             choices: weighted.map(|(choice, _)| choice),
             weights: WeightedIndex::new(weighted.map(|(_, weight)| weight))
                 .context("the weights in [writes]")?,
             nodes,
             placements: vec![None; catalog.key_count()],
         })
+    }
+
+    /// Takes each collection's share of the writes from now on.
+    pub fn set_rates(&mut self, rates: &[f64]) {
+        // Writes that are already due keep the last shares.
+        self.busyness = WeightedIndex::new(rates).ok().or(self.busyness.take());
     }
 
     /// Creates `key` somewhere.

@@ -307,6 +307,49 @@ async fn many_watches_collections_and_selectors_survive_a_restart() {
 }
 
 #[tokio::test]
+async fn whole_nodes_come_back_from_both_restarts_in_either_encoding() {
+    // What one encoding stores and the other reads shows that the two are the same objects.
+    for (stored, read) in [("protobuf", "json"), ("json", "protobuf")] {
+        run(&[
+            "nodes",
+            "--tls",
+            "--cache-arg=--gzip=always",
+            "--set=phase.steady.seconds=2",
+            "--set=phase.settle.seconds=1",
+            "--set=readers.new-pods.lifetime_seconds=1",
+            "--set=readers.services.initial=list",
+            "--set=phase.steady.bursts.slices=5",
+            &format!("--set=encoding={stored}"),
+            &format!("--set=clients.encoding={read}"),
+        ])
+        .await
+        .promises_kept()
+        .expect("steady.new-pods.synced", |synced| synced > 0.0)
+        .expect("resume.whole-nodes.synced", |synced| synced == AGENTS)
+        .expect("relist.whole-nodes.synced", |synced| synced == AGENTS);
+    }
+}
+
+#[tokio::test]
+async fn a_run_stops_and_says_so_if_the_caches_lack_one_of_its_kinds() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (
+        format!("--store={}", cluster.stores[0].url),
+        format!("--cache={}", cluster.caches[0].url),
+    );
+    let json = cluster.path().join("results.json");
+    let output = command(&json, &["nodes", "--observe", &store, &cache])
+        .output()
+        .await
+        .unwrap();
+    let printed = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && printed.contains("does not serve secrets"),
+        "{printed}"
+    );
+}
+
+#[tokio::test]
 async fn an_observer_sees_a_restart_through_remote_workers_and_does_without_a_missing_one() {
     let cluster = Cluster::start(1, 1).await;
     let json = cluster.path().join("results.json");

@@ -117,3 +117,57 @@ fn a_follower_that_never_syncs_under_load_counts_as_infinite() {
         (Some(f64::INFINITY), Some(2.0))
     );
 }
+
+#[test]
+fn a_node_is_fresh_when_its_slowest_watch_is_wherever_that_was_measured() {
+    let workload = crate::workload::load("nodes", &[], 1.0).unwrap();
+    let class = |name| {
+        workload.phases[0]
+            .readers
+            .keys()
+            .position(|each| each == name)
+            .unwrap() as u16
+    };
+    let played = Played {
+        start: 0,
+        start_unix: 0.0,
+        end: 100 * SECOND,
+        faults: Figures::default(),
+    };
+    let mut measurers =
+        [(); 2].map(|()| Measurer::new(&workload, vec![played.clone()], Vec::new()));
+    let watches = [
+        (0, "agents", 0, 1),
+        (1, "slices", 0, 3),
+        (0, "agents", 1, 2),
+        (0, "secrets", 8, 5),
+        (1, "controllers", 0, 9),
+    ];
+    for (worker, name, index, seconds) in watches {
+        let reader = ReaderId {
+            class: class(name),
+            index,
+        };
+        for (at, observation) in [
+            (0, Observation::Started(SELECTOR)),
+            (seconds * SECOND, synced()),
+        ] {
+            measurers[worker].observe(
+                0,
+                &Record {
+                    reader,
+                    at,
+                    observation,
+                },
+                None,
+                Micros::MAX,
+            );
+        }
+    }
+    let [mut one, other] = measurers;
+    one.merge(other);
+    assert_eq!(
+        one.tallies[0].nodes,
+        HashMap::from([(0, 3 * SECOND), (1, 5 * SECOND)])
+    );
+}
