@@ -1,11 +1,12 @@
 //! What the front end needs from the process behind it.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use tidemark_history::{HistoryId, Indexes, KeyRange, Reader, Record, Revision};
+use tidemark_kube::{Catalog, Decoded};
 use tidemark_kv::TxnOutcome;
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::tidemark::v1::Subset;
@@ -86,6 +87,19 @@ pub trait Backend: Send + Sync + 'static {
     /// Whether the store takes a new identity for every new history, as ours does and etcd does not.
     fn names_history(&self) -> bool {
         true
+    }
+
+    /// The collections by which slices are cut in a view with these indexes.
+    fn catalog(_indexes: &Self::Indexes) -> Arc<Catalog> {
+        static BUILT_IN: LazyLock<Arc<Catalog>> = LazyLock::new(|| {
+            Arc::new(Catalog::new("/registry/", "").expect("the built-in kinds are valid"))
+        });
+        BUILT_IN.clone()
+    }
+
+    /// What was decoded of a value under that catalog, if the history keeps it.
+    fn decoded(_note: &<Self::Indexes as Indexes>::Note) -> Option<&Decoded> {
+        None
     }
 
     /// For each subset, at the latest revision: its owner's objects, and the values of their kind that

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tokio::time::Instant;
 use tonic::Status;
 
 /// The piece in which a large response leaves.
@@ -14,8 +15,19 @@ const SNAPSHOT_LIFETIME: Duration = Duration::from_secs(300);
 pub async fn within_lifetime<T>(
     sending: impl Future<Output = Result<T, Status>>,
 ) -> Result<T, Status> {
-    let late = |_| Status::aborted("tidemark: the response was not read within five minutes");
     tokio::time::timeout(SNAPSHOT_LIFETIME, sending)
         .await
-        .map_err(late)?
+        .map_err(|_| late())?
+}
+
+/// The same for a sender that asks before each piece of the snapshot that it has `taken`.
+pub fn check_lifetime(taken: Instant) -> Result<(), Status> {
+    match taken.elapsed() < SNAPSHOT_LIFETIME {
+        true => Ok(()),
+        false => Err(late()),
+    }
+}
+
+fn late() -> Status {
+    Status::aborted("tidemark: the response was not read within five minutes")
 }

@@ -31,6 +31,10 @@ const LARGE_READS: usize = 64;
 /// Scans have slots of their own, so that a filling cache never waits behind other reads. Each
 /// holds about 2 MiB.
 const SCANS: usize = 512;
+/// Each holds up to 16 MiB of joins that wait, and about 4 MiB of messages.
+const SLICE_STREAMS: usize = 4096;
+/// The memory for the slices that are joined: about seven million.
+const SLICE_BUDGET_BYTES: usize = 4 << 30;
 /// Each holds about 4 KiB.
 const HEALTH_WATCHES: usize = 65_536;
 
@@ -51,6 +55,8 @@ pub struct Front<B> {
     pub watch_budget: Budget,
     pub large_reads: Budget,
     pub scans: Budget,
+    pub slice_streams: Budget,
+    pub slice_budget: Budget,
     pub health_watches: Budget,
     pub range_streams: Budget,
     pub unsent_calls: Budget,
@@ -77,6 +83,8 @@ impl<B: Backend> Front<B> {
             watch_budget: Budget::new(WATCH_BUDGET_BYTES),
             large_reads: Budget::new(LARGE_READS),
             scans: Budget::new(SCANS),
+            slice_streams: Budget::new(SLICE_STREAMS),
+            slice_budget: Budget::new(SLICE_BUDGET_BYTES),
             health_watches: Budget::new(HEALTH_WATCHES),
             range_streams: Budget::new(RANGE_STREAM_BUDGET_BYTES),
             unsent_calls: Budget::new(UNSENT_BUDGET_BYTES),

@@ -4,6 +4,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use tidemark_kv::slices::Refusal;
 
 use crate::tally::{Responses, Tally};
 
@@ -22,6 +23,10 @@ pub struct Metrics {
     pub shared_batches: Counter,
     pub watches_too_old: Counter,
     pub stalled_readers: Counter,
+    pub slice_streams: Gauge,
+    pub slices: Gauge,
+    pub slice_events: Counter,
+    slice_joins: Family<[(&'static str, &'static str); 1], Counter>,
 }
 
 /// What a method does, which decides who may call it and where it is served.
@@ -99,6 +104,11 @@ impl Metrics {
                 &metrics.watches_too_old,
             ),
             (
+                "tidemark_etcd_slice_events",
+                "Events sent on slice streams",
+                &metrics.slice_events,
+            ),
+            (
                 "tidemark_etcd_stalled_readers",
                 "Connections dropped for not reading a gRPC response",
                 &metrics.stalled_readers,
@@ -106,10 +116,29 @@ impl Metrics {
         ] {
             registry.register(name, help, counter.clone());
         }
+        for (name, help, gauge) in [
+            (
+                "tidemark_etcd_watches",
+                "Open gRPC watches",
+                &metrics.watches,
+            ),
+            (
+                "tidemark_etcd_slice_streams",
+                "Open slice streams",
+                &metrics.slice_streams,
+            ),
+            (
+                "tidemark_etcd_slices",
+                "Slices that are joined on them",
+                &metrics.slices,
+            ),
+        ] {
+            registry.register(name, help, gauge.clone());
+        }
         registry.register(
-            "tidemark_etcd_watches",
-            "Open gRPC watches",
-            metrics.watches.clone(),
+            "tidemark_etcd_slice_joins",
+            "Joins of slices that were answered",
+            metrics.slice_joins.clone(),
         );
         registry.register(
             "tidemark_etcd_responses",
@@ -117,6 +146,20 @@ impl Metrics {
             metrics.responses.clone(),
         );
         metrics
+    }
+
+    pub fn count_join(&self, outcome: Result<(), Refusal>) {
+        let outcome = match outcome {
+            Ok(()) => "joined",
+            Err(Refusal::TooLarge) => "too_large",
+            Err(Refusal::TooOld(_)) => "too_old",
+            Err(Refusal::NotYet) => "not_yet",
+            Err(Refusal::NotHere) => "not_here",
+            Err(Refusal::Forbidden) => "forbidden",
+        };
+        self.slice_joins
+            .get_or_create(&[("outcome", outcome)])
+            .inc();
     }
 
     /// The counters of the method at `path`, labelled with its last segment.

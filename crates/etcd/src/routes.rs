@@ -15,7 +15,7 @@ use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::Reply;
 use crate::metrics::Kind::{self, Health, Other, Write};
-use crate::{admin, election, health, kv, lease, lock, refill, watch};
+use crate::{admin, election, health, kv, lease, lock, refill, slices, watch};
 
 /// The etcd v3 API and the refill protocol, for `tidemark_net::serve`. Open streams end at
 /// `shutdown`, with an error that makes clients resume elsewhere.
@@ -27,6 +27,7 @@ pub fn routes<B: Backend>(
     let front = Arc::new(Front::new(backend, registry, shutdown));
     let frames = Arc::new(refill::SharedFrames::default());
     let groups = Arc::new(watch::Groups::default());
+    let slices = slices::Slices::start(front.clone(), frames.clone());
     #[rustfmt::skip]
     let methods = [
         front.method(Other, "/etcdserverpb.KV/Range", kv::range),
@@ -52,6 +53,7 @@ pub fn routes<B: Backend>(
         front.method(Other, "/etcdserverpb.Maintenance/Snapshot", admin::snapshot),
         front.method(Other, "/etcdserverpb.Maintenance/MoveLeader", admin::move_leader),
         front.method(Other, "/tidemark.v1.Barrier/Probe", kv::probe),
+        front.method(Other, "/tidemark.v1.Slices/Follow", move |call| slices::follow(call, slices.clone())),
         front.method(Other, "/tidemark.v1.Refill/Split", refill::split),
         front.method(Other, "/tidemark.v1.Refill/Scan", {
             let frames = frames.clone();

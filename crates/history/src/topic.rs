@@ -24,7 +24,12 @@ impl Topic {
                 .filter(|name| KeyRange::prefix(name).covers(range))
                 .last()
         });
-        Self(xxh3_64(name.unwrap_or_default()))
+        Self::of_name(name.unwrap_or_default())
+    }
+
+    /// The topic of exactly this key or directory.
+    pub fn of_name(name: &[u8]) -> Self {
+        Self(xxh3_64(name))
     }
 
     /// A topic within this one, named by `part`.
@@ -33,10 +38,14 @@ impl Topic {
         Self(xxh3_64_with_seed(part, self.0))
     }
 
-    pub(crate) fn of_key(key: &[u8]) -> impl Iterator<Item = Self> {
-        directories(key)
-            .chain([key])
-            .map(|name| Self(xxh3_64(name)))
+    /// The topics of the directories that `key` lies in.
+    pub fn of_directories(key: &[u8]) -> impl Iterator<Item = Self> {
+        directories(key).map(Self::of_name)
+    }
+
+    /// Those, and the topic of the key itself.
+    pub fn of_key(key: &[u8]) -> impl Iterator<Item = Self> {
+        Self::of_directories(key).chain([Self::of_name(key)])
     }
 }
 

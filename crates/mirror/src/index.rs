@@ -101,7 +101,7 @@ impl IndexPart {
 #[derive(Clone)]
 pub struct Index {
     /// Every record of the view was decoded under this.
-    pub(crate) catalog: Arc<Catalog>,
+    pub catalog: Arc<Catalog>,
     /// The era of the view's history. Unlike the identity, it tells a restored etcd from the old one.
     pub era: u64,
     /// Each sorted by topic, then key.

@@ -82,7 +82,7 @@ impl SharedFrames {
 }
 
 /// A block's payload as it is sent.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Frame {
     pub payload: Bytes,
     pub raw_length: usize,

@@ -24,8 +24,7 @@ use crate::front::{Front, HistoryKey};
 use crate::grpc::{self, Reply, ResponseWriter};
 use crate::{access, bulk};
 pub use changes::changes;
-pub use frames::SharedFrames;
-use frames::{Contents, Frame, Frames};
+pub use frames::{Contents, Frame, Frames, SharedFrames, ends_block};
 pub use select::select;
 
 const MAX_PARTS: u32 = 4096;

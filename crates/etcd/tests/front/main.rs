@@ -1,6 +1,8 @@
 //! The front end over a scripted backend and a paused clock, for what takes minutes or needs an
 //! exact order of events.
 
+mod slices;
+
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst};
@@ -155,7 +157,10 @@ impl Server {
     }
 
     fn connect(&self, name: &str) -> Connection {
-        let peer = Peer::detached(Caller::new(name, [Role::Admin]));
+        self.connect_as(Peer::detached(Caller::new(name, [Role::Admin])))
+    }
+
+    fn connect_as(&self, peer: Peer) -> Connection {
         BoxCloneService::new(self.routes.clone().into_service().map_request(
             move |mut request: http::Request<_>| {
                 request.extensions_mut().insert(peer.clone());

@@ -1,0 +1,120 @@
+//! Finds the streams that an event is for, at a cost that does not grow with the other streams.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+
+use tidemark_history::{Event, Topic};
+use tidemark_kube::Collection;
+use tidemark_kv::slices::{Part, Slice};
+
+use super::index::{Place, Places, UNREADABLE, group_of};
+
+/// Every event on a topic is tested against each of its slices, so one stream may have only so many
+/// there. Only shards and ranges that are no whole directory share a topic.
+const MAX_SLICES_ON_A_TOPIC: usize = 256;
+
+/// Names a stream within its source.
+pub type StreamId = u64;
+
+/// One joined slice.
+#[derive(Clone)]
+pub struct Subscriber {
+    pub stream: StreamId,
+    pub slice: Arc<Slice>,
+    /// The collection of its filter.
+    pub collection: Option<Arc<Collection>>,
+    pub has_state: bool,
+}
+
+#[derive(Default)]
+pub struct Audience {
+    by_topic: HashMap<Topic, Vec<Subscriber>>,
+    /// For each collection, by its id, how many filtered slices of it each stream has.
+    filtering: HashMap<u64, HashMap<StreamId, usize>>,
+}
+
+impl Subscriber {
+    fn topic(&self) -> Topic {
+        let part = self.slice.filter.as_ref().map(|filter| &filter.part);
+        match (part, &self.collection) {
+            (Some(Part::Owner(name)), Some(collection)) => group_of(collection, name),
+            _ => Topic::of_range(&self.slice.keys),
+        }
+    }
+
+    /// Whether a version of `key` in this place is in the slice, whose range holds the key.
+    fn passes(&self, key: &[u8], place: Option<Place>) -> bool {
+        match (&self.slice.filter, &self.collection) {
+            (Some(filter), Some(collection)) => {
+                place.is_some_and(|place| place.is_in(&filter.part, collection, key))
+            }
+            _ => true,
+        }
+    }
+}
+
+impl Audience {
+    /// Adds a subscriber, unless its stream has too many like it.
+    pub fn add(&mut self, subscriber: &Subscriber) -> bool {
+        let on_topic =
+            (self.by_topic.entry(subscriber.topic())).or_insert_with(|| Vec::with_capacity(1));
+        let mut own = on_topic.iter().filter(|it| it.stream == subscriber.stream);
+        if own.nth(MAX_SLICES_ON_A_TOPIC - 1).is_some() {
+            return false;
+        }
+        on_topic.push(subscriber.clone());
+        if let Some(collection) = &subscriber.collection {
+            let streams = self.filtering.entry(collection.id.0).or_default();
+            *streams.entry(subscriber.stream).or_default() += 1;
+        }
+        true
+    }
+
+    pub fn remove(&mut self, subscriber: &Subscriber) {
+        if let Entry::Occupied(mut on_topic) = self.by_topic.entry(subscriber.topic()) {
+            (on_topic.get_mut()).retain(|other| !Arc::ptr_eq(&other.slice, &subscriber.slice));
+            if on_topic.get().is_empty() {
+                on_topic.remove();
+            }
+        }
+        if let Some(collection) = &subscriber.collection
+            && let Some(streams) = self.filtering.get_mut(&collection.id.0)
+            && let Entry::Occupied(mut count) = streams.entry(subscriber.stream)
+        {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+    }
+
+    /// Reports a stream for each slice that `event` concerns, and whether that slice may lack the
+    /// version that it replaced. `placed` is given for the keys of an indexed collection.
+    pub fn of<N>(
+        &self,
+        event: &Event<N>,
+        placed: Option<(&Collection, Places)>,
+        mut found: impl FnMut(StreamId, bool),
+    ) {
+        if self.by_topic.is_empty() {
+            return;
+        }
+        let key = &event.record.key;
+        let [now, before] = placed.map_or([None; 2], |(_, places)| places);
+        let groups = [now, before].into_iter().flatten().map(|place| place.group);
+        let topics = Topic::of_key(key).chain(groups.clone());
+        for subscriber in topics.filter_map(|it| self.by_topic.get(&it)).flatten() {
+            let was_in = subscriber.passes(key, before);
+            if (was_in || subscriber.passes(key, now)) && subscriber.slice.keys.contains(key) {
+                found(subscriber.stream, !(was_in && subscriber.has_state));
+            }
+        }
+        if let Some((collection, _)) = placed
+            && groups.into_iter().any(|group| group == UNREADABLE)
+            && let Some(streams) = self.filtering.get(&collection.id.0)
+        {
+            streams.keys().for_each(|&stream| found(stream, true));
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! A slice's state and past at one revision, and the pieces in which they leave.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidemark_history::{Event, Indexes, KeyRange, Record, Revision, Snapshot, Topic, Tree, View};
+use tidemark_kube::Collection;
+use tidemark_kv::block::Entry;
+use tidemark_kv::slices::{Change, Piece, Refusal, Slice, SliceId};
+
+use super::index::Placed;
+
+/// A join as its source has just accepted it.
+pub struct Cut<I: Indexes> {
+    pub id: SliceId,
+    pub slice: Arc<Slice>,
+    pub wants_state: bool,
+    /// The past begins after this. It is the position itself if none was asked for.
+    pub after: Revision,
+    pub max_bytes: usize,
+    pub found: Found<I>,
+}
+
+/// Where a slice's state and past are. A past comes with the revision after which it is complete.
+pub enum Found<I: Indexes> {
+    Range {
+        view: Arc<View<I>>,
+        /// No events up to here are served.
+        floor: Revision,
+        /// See [`super::quiet::Forgotten::last_in`].
+        forgotten: Revision,
+    },
+    /// The owner's records, and the unreadable ones.
+    Owner([Option<Snapshot<I::Note>>; 2], Past<I::Note>, Revision),
+    Shard(Placed<I::Note>, Arc<Collection>, Past<I::Note>, Revision),
+}
+
+type Past<N> = Vec<Event<N>>;
+
+/// What is to be sent of a slice.
+pub struct Contents<N> {
+    pub id: SliceId,
+    pub quiet_from: Revision,
+    /// Whether `records` lie side by side in the history, so that other streams may cut alike.
+    pub is_range: bool,
+    records: Tree<Arc<Record<N>>>,
+    past: Past<N>,
+    unsent: Extent,
+}
+
+/// Some consecutive records of a slice's state, and events of its past.
+pub struct Extent {
+    records: Range<usize>,
+    past: Range<usize>,
+}
+
+impl<I: Indexes> Cut<I> {
+    /// Roughly what it will send, as far as that is known without work.
+    pub fn known_bytes(&self) -> usize {
+        match &self.found {
+            Found::Owner(states, ..) if self.wants_state => {
+                states.iter().flatten().map(Snapshot::bytes).sum()
+            }
+            _ => 0,
+        }
+    }
+
+    /// Finds its records and events, and checks that they are all there and not too many.
+    pub fn gather(self) -> Result<Contents<I::Note>, Refusal> {
+        let (keys, is_range) = (&self.slice.keys, self.slice.filter.is_none());
+        let mut room = Room(self.max_bytes);
+        let everything = |records: Tree<_>| (0..records.len(), records);
+        let ((positions, records), past, quiet_from) = match self.found {
+            Found::Range {
+                view,
+                floor,
+                forgotten,
+            } => {
+                let (past, quiet_from) = past_in(&view, keys, self.after, floor, forgotten, room)?;
+                let positions = view.head.positions(keys);
+                ((positions, view.head.records().clone()), past, quiet_from)
+            }
+            Found::Owner(_, past, quiet_from) | Found::Shard(_, _, past, quiet_from)
+                if !self.wants_state || quiet_from > self.after =>
+            {
+                (everything(Tree::default()), past, quiet_from)
+            }
+            Found::Owner([Some(own), None], past, quiet_from) => (
+                (own.positions(keys), own.records().clone()),
+                past,
+                quiet_from,
+            ),
+            Found::Owner(states, past, quiet_from) => {
+                let both = states.iter().flatten().flat_map(|state| state.range(keys));
+                let mut records = room.collect(both.cloned())?;
+                records.sort_by(|first, second| first.key.cmp(&second.key));
+                (everything(Tree::from_iter(records)), past, quiet_from)
+            }
+            Found::Shard(placed, collection, past, quiet_from) => {
+                let part = &self.slice.filter.as_ref().expect("it is a shard").part;
+                let position = |key: &[u8]| placed.partition_point(|(it, _)| *it.key < *key);
+                let end = keys.end.as_deref().map_or(placed.len(), position);
+                let in_shard = (placed.slice(position(&keys.start)..end))
+                    .filter(|(record, place)| place.is_in(part, &collection, &record.key));
+                let records = room.collect(in_shard.map(|(it, _)| it.clone()))?;
+                (everything(Tree::from_iter(records)), past, quiet_from)
+            }
+        };
+        if quiet_from > self.after {
+            return Err(Refusal::TooOld(quiet_from));
+        }
+        let positions = if self.wants_state { positions } else { 0..0 };
+        let versions = past.iter().flat_map(Event::versions);
+        (records.slice(positions.clone()).chain(versions)).try_for_each(|it| room.take(it))?;
+        Ok(Contents {
+            id: self.id,
+            quiet_from,
+            is_range,
+            unsent: Extent {
+                records: positions,
+                past: 0..past.len(),
+            },
+            records,
+            past,
+        })
+    }
+}
+
+/// The bytes that a slice may yet hold.
+#[derive(Clone, Copy)]
+struct Room(usize);
+
+impl Room {
+    fn take<N>(&mut self, record: &Record<N>) -> Result<(), Refusal> {
+        self.0 = (self.0.checked_sub(record.bytes())).ok_or(Refusal::TooLarge)?;
+        Ok(())
+    }
+
+    /// Stops as soon as there are too many.
+    fn collect<N>(
+        mut self,
+        records: impl Iterator<Item = Arc<Record<N>>>,
+    ) -> Result<Vec<Arc<Record<N>>>, Refusal> {
+        records.map(|it| self.take(&it).map(|()| it)).collect()
+    }
+}
+
+/// The events in `keys` after `after`, and a revision after which there are no others.
+fn past_in<I: Indexes>(
+    view: &View<I>,
+    keys: &KeyRange,
+    after: Revision,
+    floor: Revision,
+    forgotten: Revision,
+    mut room: Room,
+) -> Result<(Past<I::Note>, Revision), Refusal> {
+    let live = keys.single_key().and_then(|key| view.head.get(key));
+    if let Some(record) = live.filter(|record| record.mod_revision <= after) {
+        return Ok((Past::new(), record.mod_revision));
+    }
+    if keys.single_key().is_none() && forgotten > after {
+        return Err(Refusal::TooOld(forgotten));
+    }
+    let events = view.events_on(Topic::of_range(keys), after.max(floor), view.revision());
+    let past = events.filter(|event| keys.contains(&event.record.key));
+    let past = past.map(|event| room.take(&event.record).map(|()| event.clone()));
+    let past = past.collect::<Result<Past<_>, _>>()?;
+    // A key's version from before its past says when it last changed.
+    let before = past.first().map_or(live, |first| first.previous.as_ref());
+    let quiet_from = match before.filter(|_| keys.single_key().is_some()) {
+        Some(before) => before.mod_revision,
+        None if after <= floor => forgotten,
+        None => after,
+    };
+    Ok((past, quiet_from))
+}
+
+impl<N> Contents<N> {
+    pub fn is_sent(&self) -> bool {
+        self.unsent.records.is_empty() && self.unsent.past.is_empty()
+    }
+
+    /// Takes records, and then events, until `is_enough` says so of the last version taken.
+    pub fn take(&mut self, mut is_enough: impl FnMut(&Entry<'_>) -> bool) -> Extent {
+        let mut ends_with = |record: &Arc<Record<N>>| is_enough(&Entry::from(&**record));
+        let Extent { records, past } = &mut self.unsent;
+        let last_record = self.records.slice(records.clone()).position(&mut ends_with);
+        let events = match last_record {
+            Some(_) => 0,
+            None => (self.past[past.clone()].iter())
+                .position(|event| event.versions().filter(|it| ends_with(it)).count() > 0)
+                .map_or(past.len(), |last| last + 1),
+        };
+        let split = |unsent: &mut Range<usize>, count: usize| {
+            unsent.start += count;
+            unsent.start - count..unsent.start
+        };
+        Extent {
+            records: split(records, last_record.map_or(records.len(), |last| last + 1)),
+            past: split(past, events),
+        }
+    }
+
+    /// The piece that holds `taken`, which must be the latest that was taken.
+    pub fn piece(&self, taken: Option<Extent>) -> Piece<Entry<'_>> {
+        let Extent { records, past } = taken.unwrap_or(Extent {
+            records: 0..0,
+            past: 0..0,
+        });
+        Piece {
+            id: self.id,
+            state: (self.records.slice(records).map(|it| Entry::from(&**it))).collect(),
+            past: self.past[past].iter().map(|it| change(it, true)).collect(),
+            is_last: self.is_sent(),
+        }
+    }
+}
+
+/// An event as it is sent.
+pub fn change<N>(event: &Event<N>, with_previous: bool) -> Change<Entry<'_>> {
+    let previous = event.previous.as_deref().filter(|_| with_previous);
+    Change {
+        record: Entry::from(&*event.record),
+        previous: previous.map(Entry::from),
+    }
+}

@@ -1,0 +1,294 @@
+//! An index of one collection by owner and by uid, with the events of the window.
+//!
+//! It trails the history, and no write waits for it. A new one follows events at once, and reads
+//! the older records and events in steps, each from the latest view, so that it holds on to no old
+//! one.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_history::{Event, Indexes, KeyRange, Record, Revision, Snapshot, Topic, Tree, View};
+use tidemark_kube::{Collection, Decoded, decode};
+use tidemark_kv::slices::{Part, Slice};
+
+use super::quiet::LastChanges;
+
+/// About 5 ms of decoding, for which every stream waits.
+const VERSIONS_PER_STEP: usize = 1024;
+/// Revisions are searched for a collection's events in runs of this many.
+const REVISIONS_PER_SEARCH: i64 = 256;
+
+/// Gives what a history has already decoded of a value, if it decodes any.
+pub type Noted<N> = fn(&N) -> Option<&Decoded>;
+
+/// Which filtered slices a version is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    /// Its owner's topic, or [`UNREADABLE`] or [`UNOWNED`]. Two owners share one only by a 64-bit
+    /// collision, which is harmless because a holder tests what it is sent.
+    pub group: Topic,
+    uid_hash: u64,
+}
+
+/// The group of the values that cannot be decoded, which every filter passes.
+pub const UNREADABLE: Topic = Topic(1);
+/// Objects without an owner are kept in no group, since no slice asks for them.
+const UNOWNED: Topic = Topic(2);
+
+/// The places of an event's new version and of the one that it replaced.
+pub type Places = [Option<Place>; 2];
+
+/// A collection's records in key order, each with its place.
+pub type Placed<N> = Tree<(Arc<Record<N>>, Place)>;
+
+pub struct Index<N> {
+    pub collection: Arc<Collection>,
+    pub definition: String,
+    pub keys: KeyRange,
+    noted: Noted<N>,
+    placed: Placed<N>,
+    /// The keys from this one on have not been read yet, unless an event brought them.
+    unread: Option<Bytes>,
+    groups: HashMap<Topic, Group<N>>,
+    /// Every event of the collection after `floor`, oldest first.
+    log: VecDeque<(Event<N>, Places)>,
+    floor: Revision,
+    /// The serial number of the log's first event. The others count up from there.
+    first_serial: i64,
+    /// Of the groups that were dropped for being empty.
+    dropped: LastChanges,
+    /// Nothing is known of the events up to here.
+    known_from: Revision,
+}
+
+struct Group<N> {
+    /// Its revision means nothing.
+    state: Snapshot<N>,
+    /// The log's events that put a record into this group, changed it there or took it out.
+    serials: VecDeque<i64>,
+    /// None of its events that have left the log came after this.
+    forgotten: Revision,
+}
+
+impl Place {
+    /// Whether a version of `key` in this place passes `part`.
+    pub fn is_in(self, part: &Part, collection: &Collection, key: &[u8]) -> bool {
+        self.group == UNREADABLE
+            || match part {
+                Part::Owner(name) => self.group == group_of(collection, name),
+                Part::Shard(shard) if shard.by_namespace => {
+                    shard.contains(collection.namespace_hash(key))
+                }
+                Part::Shard(shard) => shard.contains(self.uid_hash),
+            }
+    }
+}
+
+pub fn group_of(collection: &Collection, owner: &[u8]) -> Topic {
+    Topic(collection.id.0).and(owner)
+}
+
+/// The groups that an event concerns, each once.
+fn groups_of([now, before]: Places) -> impl Iterator<Item = Topic> {
+    let [now, before] = [now, before].map(|place| place.map(|place| place.group));
+    let groups = now.into_iter().chain(before.filter(|_| before != now));
+    groups.filter(|&group| group != UNOWNED)
+}
+
+impl<N> Index<N> {
+    /// An index that is to be given every event after `revision`.
+    pub fn new(collection: Arc<Collection>, noted: Noted<N>, revision: Revision) -> Self {
+        Self {
+            definition: collection.owner_definition(),
+            keys: KeyRange::prefix(collection.prefix.as_bytes()),
+            collection,
+            noted,
+            placed: Tree::default(),
+            unread: Some(Bytes::new()),
+            groups: HashMap::new(),
+            log: VecDeque::new(),
+            floor: revision,
+            first_serial: 0,
+            dropped: LastChanges::default(),
+            known_from: revision,
+        }
+    }
+
+    fn place_of(&self, record: &Record<N>) -> Place {
+        let place = |decoded: &Decoded| Place {
+            group: match decoded.owner(&self.collection, &record.key) {
+                None => UNREADABLE,
+                Some([]) => UNOWNED,
+                Some(owner) => group_of(&self.collection, owner),
+            },
+            uid_hash: decoded.uid_hash(),
+        };
+        match (self.noted)(&record.note) {
+            Some(decoded) => place(decoded),
+            None => place(&decode(&self.collection, &record.value.read())),
+        }
+    }
+
+    fn group(&mut self, name: Topic) -> &mut Group<N> {
+        self.groups.entry(name).or_insert_with(|| Group {
+            state: Snapshot::from_sorted(Revision(0), []),
+            serials: VecDeque::new(),
+            forgotten: self.dropped.of(name),
+        })
+    }
+
+    /// Gives `key` this version or none, and returns the place of the one that it had.
+    fn set(&mut self, key: &[u8], version: Option<(Arc<Record<N>>, Place)>) -> Option<Place> {
+        let (position, next) = self.placed.search_cold(
+            |(record, _)| record.key.last().copied().unwrap_or(0),
+            |(record, _)| *record.key < *key,
+        );
+        let before = next.and_then(|(record, place)| (*record.key == *key).then_some(*place));
+        for name in groups_of([version.as_ref().map(|(_, place)| *place), before]) {
+            let stays = version.as_ref().filter(|(_, place)| place.group == name);
+            let stays = stays.map(|(record, _)| record.clone());
+            self.group(name).state.set(key, stays);
+        }
+        match (version, before) {
+            (Some(version), Some(_)) => drop(self.placed.replace(position, version)),
+            (Some(version), None) => self.placed.insert(position, version),
+            (None, Some(_)) => drop(self.placed.remove(position)),
+            (None, None) => {}
+        }
+        before
+    }
+
+    /// Applies the collection's next event.
+    pub fn apply(&mut self, event: &Event<N>) -> Places {
+        let now = event.current().map(|record| self.place_of(record));
+        let before = self
+            .set(&event.record.key, event.current().cloned().zip(now))
+            .or_else(|| Some(self.place_of(event.previous.as_ref()?)));
+        let serial = self.first_serial + self.log.len() as i64;
+        for name in groups_of([now, before]) {
+            self.group(name).serials.push_back(serial);
+        }
+        self.log.push_back((event.clone(), [now, before]));
+        [now, before]
+    }
+
+    /// Drops the events up to `floor`, and notes whom they concerned.
+    pub fn forget_through(&mut self, floor: Revision) {
+        while let Some((event, places)) = self.log.pop_front_if(|(it, _)| it.revision <= floor) {
+            self.first_serial += 1;
+            for name in groups_of(places) {
+                let group = self.group(name);
+                group.serials.pop_front();
+                group.forgotten = event.revision;
+                if group.serials.is_empty() && group.state.records().is_empty() {
+                    self.groups.remove(&name);
+                    self.dropped.note(name, event.revision);
+                }
+            }
+        }
+        self.floor = self.floor.max(floor);
+    }
+
+    /// Whether it has every record, and every event after `floor`.
+    pub fn is_built(&self, floor: Revision) -> bool {
+        self.unread.is_none() && self.floor <= floor
+    }
+
+    /// Reads some more of `view`, which must be at the revision of the last event applied.
+    pub fn build_further<I: Indexes<Note = N>>(&mut self, view: &View<I>, floor: Revision) {
+        if let Some(from) = self.unread.take() {
+            let rest = KeyRange {
+                start: from.max(self.keys.start.clone()),
+                end: self.keys.end.clone(),
+            };
+            let mut records = view.head.range(&rest);
+            for record in records.by_ref().take(VERSIONS_PER_STEP) {
+                self.set(&record.key, Some((record.clone(), self.place_of(record))));
+            }
+            self.unread = (records.next()).map(|next| Bytes::copy_from_slice(&next.key));
+        }
+        let (topic, length) = (Topic::of_range(&self.keys), self.log.len());
+        for _ in 0..VERSIONS_PER_STEP {
+            if self.floor <= floor || self.log.len() >= length + VERSIONS_PER_STEP / 2 {
+                break;
+            }
+            let after = floor.max(self.floor - REVISIONS_PER_SEARCH);
+            let events = Vec::from_iter(view.events_on(topic, after, self.floor));
+            for event in events.into_iter().rev() {
+                if self.keys.contains(&event.record.key) {
+                    self.prepend(event);
+                }
+            }
+            self.floor = after;
+            self.known_from = self.known_from.min(after);
+        }
+    }
+
+    fn prepend(&mut self, event: &Event<N>) {
+        let places = [event.current(), event.previous.as_ref()]
+            .map(|version| version.map(|record| self.place_of(record)));
+        self.first_serial -= 1;
+        let serial = self.first_serial;
+        for name in groups_of(places) {
+            self.group(name).serials.push_front(serial);
+        }
+        self.log.push_front((event.clone(), places));
+    }
+
+    /// Whether it can give a slice's state, and all that the window has of its past after `after`.
+    pub fn can_cut(&self, after: Option<Revision>, floor: Revision) -> bool {
+        self.unread.is_none() && after.is_none_or(|after| self.floor <= after.max(floor))
+    }
+
+    /// Every record, from which a shard's are picked.
+    pub fn placed(&self) -> Placed<N> {
+        self.placed.clone()
+    }
+
+    /// An owner's records and the unreadable ones.
+    pub fn states_of(&self, owner: &[u8]) -> [Option<Snapshot<N>>; 2] {
+        [group_of(&self.collection, owner), UNREADABLE]
+            .map(|name| Some(self.groups.get(&name)?.state.clone()))
+            .map(|state| state.filter(|state| !state.records().is_empty()))
+    }
+
+    /// The events of `slice` after `after`, and a revision after which it has no others, as low as
+    /// is known. That is above `after` if some of them may have been forgotten.
+    pub fn past_of(
+        &self,
+        slice: &Slice,
+        part: &Part,
+        after: Revision,
+    ) -> (Vec<Event<N>>, Revision) {
+        let concerns = |(event, places): &&(Event<N>, Places)| {
+            let key = &event.record.key;
+            let is_in = |place: &Place| place.is_in(part, &self.collection, key);
+            places.iter().flatten().any(is_in) && slice.keys.contains(key)
+        };
+        let start = (self.log).partition_point(|(event, _)| event.revision <= after);
+        let Part::Owner(owner) = part else {
+            let past = self.log.range(start..).filter(concerns);
+            let earlier = start.checked_sub(1).map(|last| self.log[last].0.revision);
+            let past = past.map(|(event, _)| event.clone()).collect();
+            return (past, earlier.unwrap_or(self.floor));
+        };
+        let logged = |serial: i64| &self.log[(serial - self.first_serial) as usize];
+        let (mut serials, mut quiet_from) = (Vec::new(), self.known_from);
+        for name in [group_of(&self.collection, owner), UNREADABLE] {
+            let Some(group) = self.groups.get(&name) else {
+                quiet_from = quiet_from.max(self.dropped.of(name));
+                continue;
+            };
+            let own = &group.serials;
+            let start = own.partition_point(|&serial| serial < self.first_serial + start as i64);
+            let earlier = (start.checked_sub(1)).map(|last| logged(own[last]).0.revision);
+            quiet_from = quiet_from.max(earlier.unwrap_or(group.forgotten));
+            serials.extend(own.range(start..));
+        }
+        serials.sort_unstable();
+        serials.dedup();
+        let past = serials.into_iter().map(logged).filter(concerns);
+        (past.map(|(event, _)| event.clone()).collect(), quiet_from)
+    }
+}

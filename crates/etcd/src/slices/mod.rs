@@ -1,0 +1,125 @@
+//! Serves the slice stream, whose promises are in [`tidemark_kv::slices`].
+//!
+//! One task follows the history for all streams: it indexes each event, looks up who follows it,
+//! and leaves it in their mailboxes. Each stream has a task that cuts its joins and writes its
+//! messages. All of them run on the threads for heavy work.
+
+mod audience;
+mod cut;
+mod index;
+mod mailbox;
+mod quiet;
+mod source;
+mod stream;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use tidemark_history::{Revision, View};
+use tidemark_net::threads;
+use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, Notify};
+use tokio::time::timeout;
+
+use crate::backend::Backend;
+use crate::call::Call;
+use crate::front::Front;
+use crate::grpc::Reply;
+use crate::refill::SharedFrames;
+use source::Source;
+
+/// Events gather for this long between two rounds, unless a stream asks for progress.
+const ROUND_PAUSE: Duration = Duration::from_millis(1);
+/// The same while there is no stream. It is shorter than the wait before values are packed, so that
+/// few have to be unpacked for the index.
+const IDLE_PAUSE: Duration = Duration::from_millis(100);
+
+/// What the slice streams of one server share.
+pub struct Slices<B: Backend> {
+    front: Arc<Front<B>>,
+    frames: Arc<SharedFrames>,
+    source: Mutex<Option<Source<B::Indexes>>>,
+    /// Cuts a pause between two rounds short.
+    hurry: Notify,
+    /// A member indexes from the start, since all caches may restart at once. A cache waits until
+    /// it is asked for an owner or a shard, which most never are.
+    wants_indexes: AtomicBool,
+    next_stream: AtomicU64,
+}
+
+impl<B: Backend> Slices<B> {
+    /// Starts the task that follows the history, which ends when the server stops.
+    pub fn start(front: Arc<Front<B>>, frames: Arc<SharedFrames>) -> Arc<Self> {
+        let slices = Arc::new(Self {
+            wants_indexes: AtomicBool::new(!front.is_cache()),
+            source: Mutex::default(),
+            hurry: Notify::new(),
+            next_stream: AtomicU64::new(0),
+            frames,
+            front,
+        });
+        threads::pool().spawn(slices.clone().keep_up());
+        slices
+    }
+
+    async fn keep_up(self: Arc<Self>) {
+        let shutdown = &self.front.shutdown;
+        if self.front.is_cache() {
+            shutdown.run_until_cancelled(self.hurry.notified()).await;
+        }
+        while !shutdown.is_cancelled() {
+            let mut source = self.catch_up().await;
+            let is_building = source.build_further();
+            let is_idle = source.streams() == 0;
+            let (origin, revision) = (source.view().origin(), source.view().revision());
+            drop(source);
+            if is_building {
+                tokio::task::yield_now().await;
+                continue;
+            }
+            let pause = if is_idle { IDLE_PAUSE } else { ROUND_PAUSE };
+            _ = timeout(pause, self.hurry.notified()).await;
+            if is_idle {
+                continue;
+            }
+            // A trim or a new index brings no new revision, and can wait for a while.
+            let has_moved = |view: &View<_>| view.revision() > revision || view.origin() != origin;
+            _ = timeout(
+                IDLE_PAUSE,
+                self.front.backend.history().wait_until(has_moved),
+            )
+            .await;
+        }
+    }
+
+    /// The source, brought to the latest view. It must not be cancelled.
+    async fn catch_up(&self) -> MappedMutexGuard<'_, Source<B::Indexes>> {
+        let mut held = self.source.lock().await;
+        let view = self.front.view();
+        let floor = self.floor_of(&view);
+        held.take_if(|source| !source.leads_to(&view));
+        let new = || Source::new(view.clone(), floor);
+        let mut source = MutexGuard::map(held, |held| held.get_or_insert_with(new));
+        source.advance(view, floor).await;
+        if self.wants_indexes.load(Ordering::Relaxed) {
+            Self::index(&mut source);
+        }
+        source
+    }
+
+    fn index(source: &mut Source<B::Indexes>) {
+        source.index(&B::catalog(&source.view().indexes), B::decoded);
+    }
+
+    /// A compaction keeps the events of its own revision, as it does for a watch.
+    fn floor_of(&self, view: &View<B::Indexes>) -> Revision {
+        let compacted = self.front.compacted(view) - 1;
+        view.floor.max(compacted).min(view.revision())
+    }
+}
+
+pub async fn follow<B: Backend>(call: Call<B>, slices: Arc<Slices<B>>) -> Reply {
+    let slot = call.front.slice_streams.take(&call.peer, 1).await?;
+    call.front.backend.ready().await?;
+    Ok(stream::start(call, slices, slot))
+}

@@ -1,0 +1,61 @@
+//! Remembers when things last changed among the events that have left the window, so that a slice
+//! which none of them concerned can resume from a revision of any age.
+
+use tidemark_history::{Event, KeyRange, Revision, Topic};
+
+/// Half a megabyte, once anything has been noted.
+const SLOTS: usize = 1 << 16;
+
+/// For each topic, a revision at or above its last change. Topics share slots, which can only make
+/// one seem to have changed later than it did.
+#[derive(Clone, Default)]
+pub struct LastChanges(Vec<Revision>);
+
+impl LastChanges {
+    pub fn note(&mut self, topic: Topic, revision: Revision) {
+        self.0.resize(SLOTS, Revision(0));
+        let slot = &mut self.0[topic.0 as usize % SLOTS];
+        *slot = revision.max(*slot);
+    }
+
+    pub fn of(&self, topic: Topic) -> Revision {
+        let slot = self.0.get(topic.0 as usize % SLOTS);
+        slot.copied().unwrap_or_default()
+    }
+}
+
+/// What is known of the keys' forgotten events. A key that exists tells of its own last change.
+pub struct Forgotten {
+    /// Nothing is known of the events up to here.
+    known_from: Revision,
+    directories: LastChanges,
+    deleted_keys: LastChanges,
+}
+
+impl Forgotten {
+    pub fn new(known_from: Revision) -> Self {
+        Self {
+            known_from,
+            directories: LastChanges::default(),
+            deleted_keys: LastChanges::default(),
+        }
+    }
+
+    pub fn note<N>(&mut self, event: &Event<N>) {
+        let key = &event.record.key;
+        Topic::of_directories(key).for_each(|topic| self.directories.note(topic, event.revision));
+        if event.record.is_tombstone() {
+            (self.deleted_keys).note(Topic::of_name(key), event.revision);
+        }
+    }
+
+    /// A revision at or above the last forgotten event in `keys`. For a single key, only its
+    /// deletion counts.
+    pub fn last_in(&self, keys: &KeyRange) -> Revision {
+        let changes = match keys.single_key() {
+            Some(_) => &self.deleted_keys,
+            None => &self.directories,
+        };
+        changes.of(Topic::of_range(keys)).max(self.known_from)
+    }
+}

@@ -1,0 +1,263 @@
+//! What all slice streams of a process share: one position in the history, the indexes there, and
+//! who follows what. It touches no socket and no clock.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, OnceLock};
+
+use tidemark_history::{Event, Indexes, KeyRange, Revision, View};
+use tidemark_kube::{Catalog, Collection};
+use tidemark_kv::block::TARGET_BYTES;
+use tidemark_kv::slices::{Filter, Join, Part, Refusal, State};
+use tokio::task::coop::consume_budget;
+
+use super::audience::{Audience, StreamId, Subscriber};
+use super::cut::{Cut, Found};
+use super::index::{Index, Noted};
+use super::mailbox::{Delivery, Ended, Mailbox};
+use super::quiet::Forgotten;
+
+/// Events are handed to the streams in runs of at most this many, or about a block's bytes.
+const EVENTS_PER_RUN: usize = 1024;
+/// A smaller delivery is cheaper to compress again than to send as a message of its own.
+const MIN_SHARED_BYTES: usize = 16 << 10;
+
+pub struct Source<I: Indexes> {
+    /// Every stream's mailbox, and every index, is complete up to its revision.
+    view: Arc<View<I>>,
+    /// No past is served from before this. The window may reach further back.
+    floor: Revision,
+    forgotten: Forgotten,
+    /// `None` until somebody wants them.
+    indexes: Option<Vec<Index<I::Note>>>,
+    audience: Audience,
+    streams: BTreeMap<StreamId, Stream<I::Note>>,
+}
+
+struct Stream<N> {
+    mailbox: Arc<Mailbox<N>>,
+    /// The positions of its events in the present run, and whether each brings its previous version.
+    picks: Vec<(usize, bool)>,
+}
+
+impl<I: Indexes> Source<I> {
+    pub fn new(view: Arc<View<I>>, floor: Revision) -> Self {
+        Self {
+            view,
+            floor,
+            forgotten: Forgotten::new(floor),
+            indexes: None,
+            audience: Audience::default(),
+            streams: BTreeMap::new(),
+        }
+    }
+
+    pub fn view(&self) -> &Arc<View<I>> {
+        &self.view
+    }
+
+    pub fn streams(&self) -> usize {
+        self.streams.len()
+    }
+
+    /// Begins to index the collections whose objects name their owners, unless it has.
+    pub fn index(&mut self, catalog: &Catalog, noted: Noted<I::Note>) {
+        self.indexes.get_or_insert_with(|| {
+            let owned = (catalog.collections().iter()).filter(|it| it.has_owner_in_value());
+            let index = |it: &Arc<Collection>| Index::new(it.clone(), noted, self.view.revision());
+            owned.map(index).collect()
+        });
+    }
+
+    /// Takes a short step in building the indexes. Returns whether there was one to take.
+    pub fn build_further(&mut self) -> bool {
+        let mut indexes = self.indexes.iter_mut().flatten();
+        let unfinished = indexes.find(|index| !index.is_built(self.floor));
+        unfinished
+            .map(|index| index.build_further(&self.view, self.floor))
+            .is_some()
+    }
+
+    /// Whether [`Source::advance`] can get to `view`.
+    pub fn leads_to(&self, view: &View<I>) -> bool {
+        view.origin() == self.view.origin() && view.floor <= self.view.revision()
+    }
+
+    /// Hands every event up to `view` to the indexes and the streams. It must not be cancelled.
+    pub async fn advance(&mut self, view: Arc<View<I>>, floor: Revision) {
+        let mut events = view
+            .events(self.view.revision(), view.revision())
+            .peekable();
+        loop {
+            let (mut run, mut bytes) = (Vec::new(), 0);
+            while let Some(event) =
+                events.next_if(|_| run.len() < EVENTS_PER_RUN && bytes < TARGET_BYTES)
+            {
+                bytes += event.versions().map(|it| it.bytes()).sum::<usize>();
+                self.route(event, run.len());
+                run.push(event);
+            }
+            let next = events.peek().map(|next| next.revision);
+            self.deliver(&run, next.map_or(view.revision(), |next| next - 1));
+            if next.is_none() {
+                break;
+            }
+            // The streams that this has woken may be waiting for this very thread.
+            tokio::task::yield_now().await;
+        }
+        // The old view still has the events that are leaving, except those that have only just come.
+        let position = self.view.revision();
+        let leaving = self.view.events(self.floor, floor);
+        for event in leaving.chain(view.events(position, floor)) {
+            self.forgotten.note(event);
+            consume_budget().await;
+        }
+        for index in self.indexes.iter_mut().flatten() {
+            index.forget_through(floor);
+        }
+        for stream in self.streams.values() {
+            stream.mailbox.note_floor(view.floor);
+        }
+        (self.view, self.floor) = (view.clone(), floor);
+    }
+
+    fn route(&mut self, event: &Event<I::Note>, position: usize) {
+        let mut indexes = self.indexes.iter_mut().flatten();
+        let placed = (indexes.find(|index| index.keys.contains(&event.record.key))).map(|index| {
+            let places = index.apply(event);
+            (&*index.collection, places)
+        });
+        self.audience.of(event, placed, |stream, may_lack| {
+            // A stream that has closed leaves its slices a few at a time.
+            let Some(Stream { picks, .. }) = self.streams.get_mut(&stream) else {
+                return;
+            };
+            match picks.last_mut() {
+                Some((last, with_previous)) if *last == position => *with_previous |= may_lack,
+                _ => picks.push((position, may_lack)),
+            }
+        });
+    }
+
+    fn deliver(&mut self, run: &[&Event<I::Note>], through: Revision) {
+        let mut alike = HashMap::<&[(usize, bool)], (usize, Option<Arc<Delivery<_>>>)>::new();
+        for stream in self.streams.values().filter(|it| !it.picks.is_empty()) {
+            alike.entry(&stream.picks).or_default().0 += 1;
+        }
+        for Stream { mailbox, picks } in self.streams.values() {
+            let delivery = alike.get_mut(&picks[..]).map(|(streams, delivery)| {
+                let events = picks.iter().map(|&(at, with)| (run[at].clone(), with));
+                let new = || Arc::new(delivery_of(events.collect(), through, *streams));
+                delivery.get_or_insert_with(new).clone()
+            });
+            mailbox.deliver(delivery, through);
+        }
+        self.streams.values_mut().for_each(|it| it.picks.clear());
+    }
+
+    /// Adds a stream at the present position.
+    pub fn open(&mut self, stream: StreamId) -> Arc<Mailbox<I::Note>> {
+        let mailbox = Arc::new(Mailbox::new(self.view.revision()));
+        let (shared, picks) = (mailbox.clone(), Vec::new());
+        self.streams.insert(stream, Stream { mailbox, picks });
+        shared
+    }
+
+    /// Whether `stream` was opened on this source, and not on one that it has replaced.
+    pub fn has(&self, stream: StreamId) -> bool {
+        self.streams.contains_key(&stream)
+    }
+
+    /// Delivers nothing more to `stream`. Its slices must still be left.
+    pub fn close(&mut self, stream: StreamId) {
+        self.streams.remove(&stream);
+    }
+
+    /// Cuts a slice at the present position, and delivers its later events to `stream`. Whatever
+    /// takes long is left to the cut, since all streams wait for this.
+    pub fn join(&mut self, stream: StreamId, join: Join) -> Result<(Subscriber, Cut<I>), Refusal> {
+        let (slice, at) = (Arc::new(join.slice), self.view.revision());
+        let after = join.after.unwrap_or(at).min(at);
+        let (collection, found) = match &slice.filter {
+            Some(filter) => {
+                let index = self.index_for(&slice.keys, filter, join.after)?;
+                let (past, mut quiet_from) = index.past_of(&slice, &filter.part, after);
+                if quiet_from > after {
+                    quiet_from = quiet_from.min(self.forgotten.last_in(&index.keys));
+                }
+                let collection = index.collection.clone();
+                let found = match &filter.part {
+                    Part::Owner(name) => Found::Owner(index.states_of(name), past, quiet_from),
+                    Part::Shard(_) => {
+                        Found::Shard(index.placed(), collection.clone(), past, quiet_from)
+                    }
+                };
+                (Some(collection), found)
+            }
+            None => {
+                let found = Found::Range {
+                    view: self.view.clone(),
+                    floor: self.floor,
+                    forgotten: self.forgotten.last_in(&slice.keys).min(self.floor),
+                };
+                (None, found)
+            }
+        };
+        let subscriber = Subscriber {
+            stream,
+            slice: slice.clone(),
+            collection,
+            has_state: join.state != State::Unneeded,
+        };
+        if !self.audience.add(&subscriber) {
+            return Err(Refusal::TooLarge);
+        }
+        let cut = Cut {
+            id: join.id,
+            slice,
+            wants_state: join.state == State::Wanted,
+            after,
+            max_bytes: join.max_bytes,
+            found,
+        };
+        Ok((subscriber, cut))
+    }
+
+    fn index_for(
+        &self,
+        keys: &KeyRange,
+        filter: &Filter,
+        after: Option<Revision>,
+    ) -> Result<&Index<I::Note>, Refusal> {
+        let is_for = |it: &&Index<_>| *it.definition == *filter.definition && it.keys.covers(keys);
+        let is_unowned = matches!(&filter.part, Part::Owner(name) if name.is_empty());
+        match self.indexes.iter().flatten().find(is_for) {
+            Some(index) if !is_unowned && index.can_cut(after, self.floor) => Ok(index),
+            Some(_) if !is_unowned => Err(Refusal::NotYet),
+            _ => Err(Refusal::NotHere),
+        }
+    }
+
+    pub fn leave(&mut self, subscriber: &Subscriber) {
+        self.audience.remove(subscriber);
+    }
+}
+
+impl<I: Indexes> Drop for Source<I> {
+    fn drop(&mut self) {
+        for stream in self.streams.values() {
+            stream.mailbox.end(Ended::Restarted);
+        }
+    }
+}
+
+fn delivery_of<N>(events: Vec<(Event<N>, bool)>, through: Revision, streams: usize) -> Delivery<N> {
+    let sent =
+        (events.iter()).flat_map(|(event, with)| event.versions().take(1 + usize::from(*with)));
+    let bytes = sent.map(|version| version.bytes()).sum();
+    Delivery {
+        frame: (streams > 1 && bytes >= MIN_SHARED_BYTES).then(OnceLock::new),
+        events,
+        through,
+        bytes,
+    }
+}

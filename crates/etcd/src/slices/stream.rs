@@ -1,0 +1,486 @@
+//! One slice stream: its holder's requests, and the turns in which it is answered.
+//!
+//! A turn sends the events that wait, then about a block of new slices, then a block of those that
+//! come in pieces. Joins are cut only when their turn has come, so however many are asked for, an
+//! event waits behind one turn's worth.
+
+use std::collections::{HashMap, VecDeque};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use axum::body::Body;
+use futures::FutureExt;
+use tidemark_history::{HistoryId, Indexes, Revision};
+use tidemark_kv::Error;
+use tidemark_kv::block::{Entry, TARGET_BYTES};
+use tidemark_kv::slices::{Join, Part, Refusal, Request, Slice, SliceId, UpdateWriter};
+use tidemark_kv::validate::MAX_REQUEST_BYTES;
+use tidemark_net::{Peer, threads};
+use tidemark_proto::tidemark::v1::{SliceRequest, SliceUpdate};
+use tokio::time::{Instant, sleep_until};
+use tonic::Status;
+
+use super::Slices;
+use super::audience::{StreamId, Subscriber};
+use super::cut::{self, Contents, Cut};
+use super::mailbox::{Delivery, Ended, Mailbox};
+use crate::backend::Backend;
+use crate::budget::Claim;
+use crate::call::Call;
+use crate::grpc::{RequestReader, ResponseWriter};
+use crate::refill::{self, Frame, Frames};
+use crate::{access, bulk};
+
+/// A stream with nothing to say says so this often, so that its holder can tell a dead source.
+const HEARTBEAT: Duration = Duration::from_secs(1);
+/// Each stream waits this long between two writes of events for every stream that there is, so a
+/// server makes at most 10,000 such writes a second until [`MAX_PAUSE`] is reached.
+const PAUSE_PER_STREAM: Duration = Duration::from_micros(100);
+const MAX_PAUSE: Duration = Duration::from_millis(10);
+/// The most joins, or leaves, for which a stream keeps all others waiting: about half a millisecond.
+const JOINS_PER_TURN: usize = 512;
+/// Further requests are left unread while this much of joins waits.
+const MAX_WAITING_BYTES: usize = 16 << 20;
+/// Further joins wait while this many slices are being sent in pieces.
+const MAX_UNFINISHED: usize = 1024;
+/// What a joined slice takes here beyond its names.
+const SLICE_OVERHEAD_BYTES: usize = 512;
+/// A stream takes memory for its slices from the server's budget in parts of this size.
+const CLAIM_BYTES: usize = 64 << 10;
+
+type Note<B> = <<B as Backend>::Indexes as Indexes>::Note;
+
+struct Stream<B: Backend> {
+    slices: Arc<Slices<B>>,
+    peer: Peer,
+    id: StreamId,
+    identity: HistoryId,
+    era: u64,
+    mailbox: Arc<Mailbox<Note<B>>>,
+    writer: ResponseWriter,
+    /// The position as the holder knows it, once it has read all that was written.
+    sent: Revision,
+    /// The highest revision that the holder has asked to hear of.
+    reach: Revision,
+    /// The joins that have not been cut, each with the revision that it waits for. One that has
+    /// been left meanwhile is still in the order.
+    waiting: HashMap<SliceId, (Join, Revision)>,
+    order: VecDeque<SliceId>,
+    waiting_bytes: usize,
+    joined: HashMap<SliceId, Subscriber>,
+    joined_bytes: usize,
+    claims: Vec<Claim>,
+    /// Those that the source has yet to be told of.
+    left: Vec<Subscriber>,
+    /// The slices that have pieces to come, in turn, each with when it was cut.
+    unfinished: VecDeque<(Contents<Note<B>>, Instant)>,
+    /// Held while there are any, so that other streams can use their frames.
+    frames: Option<Arc<Frames>>,
+    scratch: Vec<u8>,
+}
+
+/// Begins the response, and a task that writes it.
+pub fn start<B: Backend>(
+    mut call: Call<B>,
+    slices: Arc<Slices<B>>,
+    slot: Claim,
+) -> http::Response<Body> {
+    let (requests, interruption) = (call.requests(), call.interruption());
+    let (writer, response) = call.begin_response(bulk::CHUNK_BYTES);
+    let (peer, arrived) = (call.peer, Instant::now());
+    threads::pool().spawn(async move {
+        let front = slices.front.clone();
+        let mut stream = Stream::open(slices, peer, writer).await;
+        front.metrics.slice_streams.inc();
+        // A message that is cut short is of no use, so the stream ends only between two turns.
+        let ending = async {
+            tokio::select! {
+                biased;
+                status = interruption => status,
+                () = front.backend.evacuated_since(arrived) => Error::Stopped.into(),
+            }
+        };
+        let Err(status) = stream.run(requests, ending).await;
+        front.metrics.slice_streams.dec();
+        stream.close(status).await;
+        drop(slot);
+    });
+    response
+}
+
+impl<B: Backend> Stream<B> {
+    async fn open(slices: Arc<Slices<B>>, peer: Peer, writer: ResponseWriter) -> Self {
+        let id = slices.next_stream.fetch_add(1, Ordering::Relaxed);
+        let era = slices.front.backend.era();
+        let mut source = slices.catch_up().await;
+        let (mailbox, identity) = (source.open(id), source.view().identity);
+        drop(source);
+        slices.hurry.notify_one();
+        Self {
+            sent: Revision(-1),
+            reach: mailbox.through(),
+            slices,
+            peer,
+            id,
+            identity,
+            era,
+            mailbox,
+            writer,
+            waiting: HashMap::new(),
+            order: VecDeque::new(),
+            waiting_bytes: 0,
+            joined: HashMap::new(),
+            joined_bytes: 0,
+            claims: Vec::new(),
+            left: Vec::new(),
+            unfinished: VecDeque::new(),
+            frames: None,
+            scratch: Vec::new(),
+        }
+    }
+
+    async fn run(
+        &mut self,
+        mut requests: RequestReader,
+        ending: impl Future<Output = Status>,
+    ) -> Result<Infallible, Status> {
+        let mut ending = std::pin::pin!(ending);
+        let mut wrote_at = Instant::now();
+        loop {
+            let streams = self.slices.front.metrics.slice_streams.get() as u32;
+            let is_awaited = self.sent < self.reach;
+            let pause = Some(MAX_PAUSE.min(PAUSE_PER_STREAM * streams))
+                .filter(|pause| !is_awaited && pause.as_millis() > 0);
+            let news = async {
+                self.mailbox.news.notified().await;
+                if let Some(pause) = pause {
+                    sleep_until(wrote_at + pause).await;
+                }
+            };
+            let has_room = self.waiting_bytes < MAX_WAITING_BYTES;
+            let is_silent = tokio::select! {
+                biased;
+                status = &mut ending => return Err(status),
+                gone = self.writer.abandoned() => return Err(gone),
+                request = requests.next(MAX_REQUEST_BYTES), if has_room => {
+                    self.accept(request?)?;
+                    false
+                }
+                () = tokio::task::yield_now(), if self.has_work() => false,
+                () = news => false,
+                () = sleep_until(wrote_at + HEARTBEAT) => true,
+            };
+            // Requests that have arrived together are answered together.
+            for _ in 0..JOINS_PER_TURN {
+                if self.waiting_bytes >= MAX_WAITING_BYTES {
+                    break;
+                }
+                match requests.next(MAX_REQUEST_BYTES).now_or_never() {
+                    Some(request) => self.accept(request?)?,
+                    None => break,
+                }
+            }
+            if self.take_turn(is_silent).await? {
+                self.writer.flush().await?;
+                wrote_at = Instant::now();
+            }
+        }
+    }
+
+    fn has_work(&self) -> bool {
+        let through = self.mailbox.through();
+        self.sent < self.reach.min(through)
+            || self.can_cut(through)
+            || !self.left.is_empty()
+            || !self.unfinished.is_empty()
+    }
+
+    /// Whether the next join's turn has come at this position.
+    fn can_cut(&self, position: Revision) -> bool {
+        let is_due = |id| (self.waiting.get(id)).is_none_or(|(_, reach)| *reach <= position);
+        self.unfinished.len() < MAX_UNFINISHED && self.order.front().is_some_and(is_due)
+    }
+
+    fn accept(&mut self, request: Option<SliceRequest>) -> Result<(), Status> {
+        let closed = || Status::cancelled("tidemark: the holder has closed the stream");
+        let request = Request::try_from(request.ok_or_else(closed)?)?;
+        self.reach = self.reach.max(request.reach);
+        if self.mailbox.reach(request.reach) {
+            self.slices.hurry.notify_one();
+        }
+        for join in request.joins {
+            let id = join.id;
+            self.waiting_bytes += bytes_of(&join.slice);
+            self.order.push_back(id);
+            let was_waiting = self.waiting.insert(id, (join, request.reach)).is_some();
+            if was_waiting || self.joined.contains_key(&id) {
+                let twice = format!("tidemark: the slice id {id} is in use");
+                return Err(Status::invalid_argument(twice));
+            }
+        }
+        request.leaves.into_iter().for_each(|id| self.leave(id));
+        let joined = &self.joined;
+        (self.unfinished).retain(|(contents, _)| joined.contains_key(&contents.id));
+        if self.order.len() > 2 * self.waiting.len() {
+            self.order.retain(|id| self.waiting.contains_key(id));
+        }
+        Ok(())
+    }
+
+    fn leave(&mut self, id: SliceId) {
+        if let Some((join, _)) = self.waiting.remove(&id) {
+            self.waiting_bytes -= bytes_of(&join.slice);
+        }
+        if let Some(subscriber) = self.joined.remove(&id) {
+            self.joined_bytes -= bytes_of(&subscriber.slice);
+            self.claims
+                .truncate(self.joined_bytes.div_ceil(CLAIM_BYTES));
+            self.slices.front.metrics.slices.dec();
+            self.left.push(subscriber);
+        }
+    }
+
+    /// Returns whether it wrote anything.
+    async fn take_turn(&mut self, is_silent: bool) -> Result<bool, Status> {
+        let mut position = self.mailbox.through();
+        let mut cuts = Vec::new();
+        if self.can_cut(position) || !self.left.is_empty() {
+            (position, cuts) = self.cut().await?;
+        }
+        let must_tell =
+            is_silent || self.sent < position && (self.sent < self.reach || !cuts.is_empty());
+        let mut has_written = self.send_changes(position, must_tell).await?;
+        if !cuts.is_empty() {
+            self.send_answers(cuts).await?;
+            has_written = true;
+        }
+        Ok(self.send_pieces().await? || has_written)
+    }
+
+    /// Tells the source of some leaves and joins. Returns its position, at which those are cut.
+    async fn cut(&mut self) -> Result<(Revision, Vec<Answer<Cut<B::Indexes>>>), Status> {
+        let slices = self.slices.clone();
+        let mut held = slices.source.lock().await;
+        let source = held.as_mut().filter(|source| source.has(self.id));
+        let source = source.ok_or(Ended::Restarted)?;
+        let kept = self.left.len().saturating_sub(JOINS_PER_TURN);
+        self.left.drain(kept..).for_each(|it| source.leave(&it));
+        let position = source.view().revision();
+        let (mut cuts, mut bytes) = (Vec::new(), 0);
+        while cuts.len() < JOINS_PER_TURN && bytes < TARGET_BYTES && self.can_cut(position) {
+            let Some((join, _)) = (self.order.pop_front()).and_then(|id| self.waiting.remove(&id))
+            else {
+                continue;
+            };
+            let (id, charge) = (join.id, bytes_of(&join.slice));
+            self.waiting_bytes -= charge;
+            let cut = self.admit(&join.slice, charge).and_then(|()| {
+                if join.slice.filter.is_some()
+                    && !slices.wants_indexes.swap(true, Ordering::Relaxed)
+                {
+                    Slices::<B>::index(source);
+                }
+                let (subscriber, cut) = source.join(self.id, join)?;
+                self.joined.insert(id, subscriber);
+                self.joined_bytes += charge;
+                slices.front.metrics.slices.inc();
+                bytes += cut.known_bytes();
+                Ok(cut)
+            });
+            cuts.push(cut.map_err(|why| (id, why)));
+        }
+        Ok((position, cuts))
+    }
+
+    fn admit(&mut self, slice: &Slice, charge: usize) -> Result<(), Refusal> {
+        let front = &self.slices.front;
+        access::keys(&self.peer.caller, &slice.keys).or(Err(Refusal::Forbidden))?;
+        // A filter brings the unreadable values of its whole collection.
+        if slice.filter.is_some() && !self.peer.caller.may_read_secrets() {
+            let catalog = B::catalog(&front.view().indexes);
+            let collection = catalog.collection_of(&slice.keys.start);
+            access::require(collection.is_none_or(|it| !it.secret)).or(Err(Refusal::Forbidden))?;
+        }
+        if front.upstream_for(&slice.keys).is_some() {
+            return Err(Refusal::NotHere);
+        }
+        while self.claims.len() * CLAIM_BYTES < self.joined_bytes + charge {
+            let claim = front.slice_budget.try_take(&self.peer, CLAIM_BYTES);
+            self.claims.push(claim.ok_or(Refusal::NotYet)?);
+        }
+        Ok(())
+    }
+
+    /// Sends the events up to `position`. With `must_tell`, it sends a message even if there are none.
+    async fn send_changes(&mut self, position: Revision, must_tell: bool) -> Result<bool, Status> {
+        let mut has_written = false;
+        loop {
+            let (deliveries, through) = self.mailbox.take(position, TARGET_BYTES)?;
+            let tells_more = must_tell && (!has_written || through > self.sent);
+            if deliveries.is_empty() && !tells_more {
+                return Ok(has_written);
+            }
+            self.sent = through;
+            self.send_deliveries(&deliveries).await?;
+            has_written = true;
+        }
+    }
+
+    async fn send_deliveries(&mut self, all: &[Arc<Delivery<Note<B>>>]) -> Result<(), Status> {
+        // The source counts on the state of a slice from its cut, but its holder may not have it yet.
+        let lacks_a_state = !self.unfinished.is_empty();
+        let mut update = UpdateWriter::default();
+        for (event, may_lack) in all.iter().flat_map(|delivery| &delivery.events) {
+            update.change(cut::change(event, *may_lack || lacks_a_state));
+        }
+        let (message, entries) = update.finish();
+        let events = &self.slices.front.metrics.slice_events;
+        events.inc_by(message.has_previous.len() as u64);
+        let shared = all.first().and_then(|delivery| delivery.frame.as_ref());
+        let mut compress = || match entries.is_empty() {
+            true => Frame::default(),
+            false => Frame::new(&entries, &mut self.scratch),
+        };
+        let frame = match shared.filter(|_| !lacks_a_state) {
+            Some(frame) => frame.get_or_init(compress).clone(),
+            None => compress(),
+        };
+        self.put(message, frame).await
+    }
+
+    async fn send_answers(&mut self, cuts: Vec<Answer<Cut<B::Indexes>>>) -> Result<(), Status> {
+        let mut bytes = 0;
+        let mut first_piece = |cut: Answer<Cut<B::Indexes>>| {
+            let id = cut.as_ref().map_or_else(|(id, _)| *id, |cut| cut.id);
+            let mut contents = cut?.gather().map_err(|why| (id, why))?;
+            // Once the turn's bytes are spent, a slice is only announced.
+            let taken = (bytes < 2 * TARGET_BYTES).then(|| {
+                contents.take(|entry| {
+                    bytes += entry.encoded_len();
+                    bytes >= 2 * TARGET_BYTES
+                })
+            });
+            Ok((contents, taken))
+        };
+        let mut answers: Vec<Answer<_>> = cuts.into_iter().map(&mut first_piece).collect();
+        let mut update = UpdateWriter::default();
+        for answer in &mut answers {
+            let outcome = answer.as_ref().map(|_| ()).map_err(|(_, why)| *why);
+            self.slices.front.metrics.count_join(outcome);
+            match answer {
+                Ok((contents, taken)) => {
+                    update.joined(contents.quiet_from, contents.piece(taken.take()))
+                }
+                Err((id, why)) => {
+                    update.refused(*id, *why);
+                    self.leave(*id);
+                }
+            }
+        }
+        let (message, entries) = update.finish();
+        let frame = Frame::new(&entries, &mut self.scratch);
+        let unfinished = answers.into_iter().flatten().map(|(contents, _)| contents);
+        let unfinished = unfinished.filter(|contents| !contents.is_sent());
+        (self.unfinished).extend(unfinished.map(|contents| (contents, Instant::now())));
+        self.put(message, frame).await
+    }
+
+    /// Sends about a block, of the unfinished slices in turn. Returns whether there were any.
+    async fn send_pieces(&mut self) -> Result<bool, Status> {
+        let mut bytes = 0;
+        while bytes < TARGET_BYTES
+            && let Some((mut contents, cut_at)) = self.unfinished.pop_front()
+        {
+            bulk::check_lifetime(cut_at)?;
+            let mut length = 0;
+            let taken = contents.take(|entry| {
+                length += entry.encoded_len();
+                refill::ends_block(entry, length)
+            });
+            bytes += length;
+            let piece = contents.piece(Some(taken));
+            let may_be_shared = contents.is_range && piece.past.is_empty();
+            let mut update = UpdateWriter::default();
+            update.more(piece);
+            let (message, entries) = update.finish();
+            let frame = match may_be_shared {
+                true => self.shared_frame(&entries).await,
+                false => Frame::new(&entries, &mut self.scratch),
+            };
+            self.put(message, frame).await?;
+            if !contents.is_sent() {
+                self.unfinished.push_back((contents, cut_at));
+            }
+        }
+        if let Some(frames) = self.frames.take_if(|_| self.unfinished.is_empty()) {
+            tokio::spawn(frames.linger());
+        }
+        Ok(bytes > 0)
+    }
+
+    /// The frame of consecutive records, which a scan or another stream may have compressed.
+    async fn shared_frame(&mut self, entries: &[Entry<'_>]) -> Frame {
+        let frames = self.frames.get_or_insert_with(|| self.slices.frames.join());
+        let contents = refill::Contents::of_records(entries);
+        let history = (self.identity.0, self.era);
+        (frames.compress(history, contents, entries, &mut self.scratch)).await
+    }
+
+    async fn put(&mut self, message: SliceUpdate, frame: Frame) -> Result<(), Status> {
+        let message = SliceUpdate {
+            header: self.slices.front.header(self.identity, self.sent),
+            raw_length: frame.raw_length as u32,
+            payload: frame.payload,
+            ..message
+        };
+        self.writer.put(&message).await
+    }
+
+    async fn close(mut self, status: Status) {
+        let metrics = &self.slices.front.metrics;
+        metrics.slices.dec_by(self.joined.len() as i64);
+        self.unfinished.clear();
+        self.mailbox.end(Ended::Restarted);
+        self.left.extend(self.joined.into_values());
+        let leaving = async {
+            if let Some(source) = &mut *self.slices.source.lock().await {
+                source.close(self.id);
+            }
+            for some in self.left.chunks(JOINS_PER_TURN) {
+                if let Some(source) = &mut *self.slices.source.lock().await {
+                    some.iter().for_each(|subscriber| source.leave(subscriber));
+                }
+            }
+        };
+        tokio::join!(self.writer.finish(Err(status)), leaving);
+    }
+}
+
+/// What came of a join.
+type Answer<T> = Result<T, (SliceId, Refusal)>;
+
+/// Roughly the memory that following `slice` takes.
+fn bytes_of(slice: &Slice) -> usize {
+    let filter = slice.filter.as_ref().map_or(0, |filter| {
+        filter.definition.len()
+            + match &filter.part {
+                Part::Owner(name) => name.len(),
+                Part::Shard(shard) => size_of_val(&shard.hashes[..]),
+            }
+    });
+    let end = slice.keys.end.as_ref().map_or(0, |end| end.len());
+    SLICE_OVERHEAD_BYTES + slice.keys.start.len() + end + filter
+}
+
+impl From<Ended> for Status {
+    fn from(why: Ended) -> Self {
+        match why {
+            Ended::Restarted => Self::unavailable("tidemark: the slices must be joined again"),
+            Ended::TooSlow => Self::resource_exhausted(
+                "tidemark: the stream was read too slowly, and fell behind the history",
+            ),
+        }
+    }
+}
