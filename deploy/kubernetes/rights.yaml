@@ -14,6 +14,9 @@ rules:
   - apiGroups: [authorization.k8s.io]
     resources: [subjectaccessreviews]
     verbs: [create]
+  # To tell a restart of kube-apiserver from a new connection.
+  - nonResourceURLs: [/metrics/slis]
+    verbs: [get]
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRoleBinding

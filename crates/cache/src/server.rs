@@ -6,21 +6,22 @@ use anyhow::Context;
 use axum::Router;
 use axum::extract::Request;
 use axum::routing::get;
-use futures::future::try_join;
+use futures::future::{join, try_join};
 use prometheus_client::registry::Registry;
 use serde_json::json;
 use tidemark_gateway::Gateway;
 use tidemark_kube::Catalog;
 use tidemark_mirror::Need;
-use tidemark_net::{Peer, monitoring, serve};
+use tidemark_net::{Peer, Steering, monitoring, serve};
 use tokio_util::sync::CancellationToken;
 
 use crate::metrics::Exporter;
 use crate::timing::READINESS_TIMEOUT;
 use crate::{Cache, Options, Unproven, gateway};
 
-/// Runs one cache until `shutdown`.
-pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Result<()> {
+/// Runs one cache until `told_to_stop`.
+pub async fn run(options: Options, told_to_stop: CancellationToken) -> anyhow::Result<()> {
+    let shutdown = CancellationToken::new();
     let security = options.security.load()?;
     let catalog = read_catalog(&options)?;
     // Before anything slow: a client that is held is served sooner than one that is refused.
@@ -56,10 +57,31 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
         tracing::info!(address = %listener.local_addr(), "serving etcd v3");
         serve(listener, etcd_routes, shutdown.clone()).await
     };
-    let routes = http_routes(cache, gateway.clone(), registry);
+    let steering = listener.steering.clone();
+    let routes = http_routes(
+        cache.clone(),
+        gateway.clone(),
+        registry,
+        steering.clone(),
+        told_to_stop.clone(),
+    );
+    let stopping = async {
+        told_to_stop.cancelled().await;
+        if gateway.is_some() {
+            tokio::time::sleep(options.gateway.shutdown_delay_duration).await;
+        }
+        shutdown.cancel();
+    };
+    let following = async {
+        match &gateway {
+            Some(gateway) => gateway::follow_outages(&cache, gateway, &steering).await,
+            None => std::future::pending().await,
+        }
+    };
     let outcome = tokio::select! {
         biased;
         untrusted = upkeep => Err(untrusted),
+        ((), never) = join(stopping, following) => match never {},
         served = try_join(serve(listener, routes, shutdown.clone()), serve_etcd) => served.map(drop),
     };
     if let Some(gateway) = gateway {
@@ -68,13 +90,19 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     outcome
 }
 
-fn http_routes(cache: Arc<Cache>, gateway: Option<Arc<Gateway>>, mut registry: Registry) -> Router {
+fn http_routes(
+    cache: Arc<Cache>,
+    gateway: Option<Arc<Gateway>>,
+    mut registry: Registry,
+    steering: Steering,
+    told_to_stop: CancellationToken,
+) -> Router {
     if let Some(gateway) = &gateway {
         gateway.register(&mut registry);
     }
     let readiness = {
         let (cache, gateway) = (cache.clone(), gateway.clone());
-        move || check_ready(cache.clone(), gateway.clone())
+        move || check_ready(cache.clone(), gateway.clone(), told_to_stop.is_cancelled())
     };
     let status = {
         let (cache, gateway) = (cache.clone(), gateway.clone());
@@ -88,7 +116,7 @@ fn http_routes(cache: Arc<Cache>, gateway: Option<Arc<Gateway>>, mut registry: R
     };
     let own = monitoring::routes(registry, readiness).route("/tidemark/status", get(status));
     match gateway {
-        Some(gateway) => gateway::routes(gateway, own),
+        Some(gateway) => gateway::routes(gateway, own, steering),
         None => own.fallback(async move |request: Request| {
             let (request, _) = request.into_parts();
             let peer = request.extensions.get::<Peer>();
@@ -113,7 +141,14 @@ fn read_catalog(options: &Options) -> anyhow::Result<Catalog> {
 }
 
 /// Ready means able to prove freshness, so the check is a proof.
-async fn check_ready(cache: Arc<Cache>, gateway: Option<Arc<Gateway>>) -> Result<(), String> {
+async fn check_ready(
+    cache: Arc<Cache>,
+    gateway: Option<Arc<Gateway>>,
+    is_stopping: bool,
+) -> Result<(), String> {
+    if is_stopping {
+        return Err("the cache is stopping".to_owned());
+    }
     if cache.hand_off.is_evacuating() {
         return Err("the cache is sending its watchers to others".to_owned());
     }

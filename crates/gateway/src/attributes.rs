@@ -183,6 +183,40 @@ pub fn wants_table(request: &Parts) -> bool {
     })
 }
 
+/// Whether kube-apiserver would let the request last for any time, and not wait for it when it stops.
+pub fn is_long_running(request: &Parts) -> bool {
+    let subresource = match resource_path(request)[..] {
+        ["namespaces", _, _, _, subresource, ..] => subresource,
+        ["namespaces", ..] => "",
+        [_, _, subresource, ..] => subresource,
+        _ => "",
+    };
+    matches!(
+        subresource,
+        "attach" | "exec" | "log" | "portforward" | "proxy"
+    ) || is_watch(request)
+}
+
+pub fn is_watch(request: &Parts) -> bool {
+    request.method == Method::GET
+        && match resource_path(request)[..] {
+            ["watch", _, ..] => true,
+            ["namespaces", _, "status" | "finalize"] => false,
+            [_] | ["namespaces", _, _] => option(request, "watch").is_some_and(|it| is_true(&it)),
+            _ => false,
+        }
+}
+
+/// The segments of the path that follow its group and version.
+fn resource_path(request: &Parts) -> Vec<&str> {
+    let mut segments = request.uri.path().trim_matches('/').split('/');
+    match segments.next() {
+        Some("api") => segments.skip(1).collect(),
+        Some("apis") => segments.skip(2).collect(),
+        _ => Vec::new(),
+    }
+}
+
 pub fn continue_token(request: &Parts) -> Option<String> {
     option(request, "continue")
 }

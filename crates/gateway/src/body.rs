@@ -16,6 +16,15 @@ pub struct Followed<T> {
     pub _held: T,
 }
 
+/// Keeps `held` until `body` has been sent.
+pub fn holding(body: Body, held: impl Send + Unpin + 'static) -> Body {
+    Body::new(Followed {
+        body,
+        bytes: None,
+        _held: held,
+    })
+}
+
 impl<T: Unpin> http_body::Body for Followed<T> {
     type Data = Bytes;
     type Error = axum::Error;

@@ -1,27 +1,25 @@
 //! Passes a request on to kube-apiserver as its caller, and streams the answer back.
 
-use std::error::Error;
 use std::sync::Arc;
 
 use axum::body::Body;
-use bytes::Bytes;
 use http::header::{ACCEPT_ENCODING, AUTHORIZATION, CONNECTION, HOST, UPGRADE, VIA};
 use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderValue, Request, Response, StatusCode, Version};
-use http_body::Body as _;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use hyper::client::conn::TrySendError;
 use hyper_util::rt::TokioIo;
 use tidemark_net::{Peer, Upgrade};
 
 use crate::apiservers::{
-    ApiServers, Connection, Lane, OUR_MARK, Server, USUAL_PREFIX, remove_headers,
+    ApiServers, Connection, Failed, Lane, MAX_TURNED_AWAY, OUR_MARK, Progress, Server,
+    USUAL_PREFIX, remove_headers,
 };
 use crate::caller::Credential;
 use crate::passed_watch::PassedWatch;
 use crate::refusal::Refusal;
+use crate::replay::Replayable;
 
 const FORWARDED_FOR: &str = "x-forwarded-for";
 /// These describe one connection, and not the message.
@@ -37,10 +35,6 @@ const HOP_BY_HOP: [&str; 10] = [
     "transfer-encoding",
     "upgrade",
 ];
-
-/// A body of a known length up to this is kept, so that a write that kube-apiserver turned away
-/// unread can go to another. Most writes are far smaller.
-const MAX_KEPT_BYTES: u64 = 64 << 10;
 
 /// Beyond one for each server, because a server that is up may have just closed a connection.
 const EXTRA_ATTEMPTS: usize = 3;
@@ -58,62 +52,36 @@ pub struct Errand<'a> {
     pub watch: Option<PassedWatch>,
 }
 
-struct Failed {
-    why: anyhow::Error,
-    progress: Progress,
-}
-
-/// How far a failed request had come.
-enum Progress {
-    /// It never left, and this is its body.
-    Unsent(Body),
-    /// The server said that it would not act on it.
-    TurnedAway,
-    Unknown,
-}
-
 impl Errand<'_> {
-    pub async fn forward(
-        &self,
-        servers: &ApiServers,
-        mut body: Body,
-    ) -> Result<Forwarded, Refusal> {
-        let mut kept = body.is_end_stream().then(Bytes::new);
-        let is_small = body
-            .size_hint()
-            .exact()
-            .is_some_and(|length| length <= MAX_KEPT_BYTES);
-        if kept.is_none() && is_small && self.shared_lane().is_some() {
-            let whole = body
-                .collect()
-                .await
-                .or(Err(Refusal::BrokenBody))?
-                .to_bytes();
-            (body, kept) = (whole.clone().into(), Some(whole));
-        }
+    pub async fn forward(&self, servers: &ApiServers, body: Body) -> Result<Forwarded, Refusal> {
+        servers.ensure_some_left().await?;
+        let body = Replayable::new(body);
         let is_repeatable = self.request.method.is_safe() && !self.is_upgrade();
-        let mut failure = String::new();
         let order = Vec::from_iter(servers.in_turn());
-        for server in order.iter().cycle().take(order.len() + EXTRA_ATTEMPTS) {
+        let (mut failure, mut failures, mut turned_away) = (String::new(), 0, 0);
+        while failures < order.len() + EXTRA_ATTEMPTS
+            && turned_away < MAX_TURNED_AWAY
+            && let Some(body) = body.replay()
+        {
+            let server = order[failures % order.len()];
             let Failed { why, progress } = match self.attempt(server, body).await {
                 Ok(forwarded) => return Ok(forwarded),
                 Err(failed) => failed,
             };
             failure = format!("{why:#}");
-            body = match (progress, &kept) {
-                (Progress::Unsent(body), _) => body,
-                (Progress::TurnedAway, Some(kept)) => kept.clone().into(),
-                (Progress::TurnedAway, None) => break,
-                (Progress::Unknown, Some(kept)) if is_repeatable => kept.clone().into(),
-                (Progress::Unknown, _) => {
+            match progress {
+                Progress::TurnedAway => turned_away += 1,
+                Progress::BrokenBody => return Err(Refusal::BrokenBody),
+                Progress::Unknown if !is_repeatable => {
                     let why = format!("kube-apiserver was lost during the request: {failure}");
                     return Err(Refusal::OutcomeUnknown(why));
                 }
-            };
+                Progress::Unsent | Progress::Unknown => failures += 1,
+            }
         }
-        Err(Refusal::RetryLater(format!(
-            "cannot reach kube-apiserver: {failure}"
-        )))
+        // The client's next attempt should get the chance of another cache.
+        self.peer.connection.close_gracefully();
+        Err(Refusal::Unreachable(failure))
     }
 
     fn is_upgrade(&self) -> bool {
@@ -153,15 +121,8 @@ impl Errand<'_> {
             let head = self.head(server, shared.as_deref(), unshared.is_some())?;
             anyhow::Ok((head, shared, unshared))
         };
-        let (request, shared, unshared) = match preparing.await {
-            Ok((head, shared, unshared)) => (head.map(|()| body), shared, unshared),
-            Err(why) => {
-                return Err(Failed {
-                    why,
-                    progress: Progress::Unsent(body),
-                });
-            }
-        };
+        let (head, shared, unshared) = preparing.await.map_err(Failed::unsent)?;
+        let request = head.map(|()| body);
         if let Some((mut sender, _turn)) = unshared {
             let response = sender.try_send_request(request).await?;
             if shared.is_none() {
@@ -170,15 +131,8 @@ impl Errand<'_> {
             return Ok((relay(response), None));
         }
         let shared = shared.expect("there is one connection or the other");
-        let sent = shared.sender.clone().try_send_request(request).await;
-        // Otherwise the fault lies with the caller's own body.
-        if sent
-            .as_ref()
-            .is_err_and(|failure| !failure.error().is_user())
-        {
-            server.retire(&shared);
-        }
-        Ok((relay(sent?), Some(shared)))
+        let response = server.send_on(&shared, request).await?;
+        Ok((relay(response), Some(shared)))
     }
 
     fn head(
@@ -231,30 +185,6 @@ impl Errand<'_> {
         *head.method_mut() = self.request.method.clone();
         *head.headers_mut() = headers;
         Ok(head)
-    }
-}
-
-impl From<TrySendError<Request<Body>>> for Failed {
-    fn from(mut failure: TrySendError<Request<Body>>) -> Self {
-        // A graceful GOAWAY fails only the streams that came after the last one that it names.
-        let is_refusal = |cause: &h2::Error| match cause.reason() {
-            Some(h2::Reason::NO_ERROR) => cause.is_go_away() && cause.is_remote(),
-            reason => reason == Some(h2::Reason::REFUSED_STREAM),
-        };
-        let cause = failure
-            .error()
-            .source()
-            .and_then(|cause| cause.downcast_ref());
-        let is_turned_away = cause.is_some_and(is_refusal);
-        let progress = match failure.take_message() {
-            Some(request) => Progress::Unsent(request.into_body()),
-            None if is_turned_away => Progress::TurnedAway,
-            None => Progress::Unknown,
-        };
-        Self {
-            why: failure.into_error().into(),
-            progress,
-        }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use axum::body::Body;
@@ -13,8 +14,8 @@ use tidemark_net::{Peer, Security};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use crate::apiservers::{ApiServers, ClientAuthorities, OUR_MARK, ServerReport};
-use crate::attributes::{Attributes, Verb, continue_token, wants_table};
+use crate::apiservers::{ApiServers, ClientAuthorities, OUR_MARK, Reach, ServerReport};
+use crate::attributes::{Attributes, Verb, continue_token, option, wants_table};
 use crate::audit::AuditLog;
 use crate::body::Followed;
 use crate::caller::Credential;
@@ -39,6 +40,7 @@ pub struct Gateway {
     routes: Arc<Routes>,
     rights: Rights,
     audit: Option<AuditLog>,
+    is_store_down: AtomicBool,
     /// Dropping it stops the checks of kube-apiserver and of the kinds.
     _upkeep: JoinSet<()>,
 }
@@ -118,6 +120,7 @@ impl Gateway {
             routes,
             rights,
             audit,
+            is_store_down: AtomicBool::new(false),
             _upkeep: upkeep,
         }))
     }
@@ -148,6 +151,16 @@ impl Gateway {
         self.routes.check_started()
     }
 
+    /// How much use the best kube-apiserver is.
+    pub fn reach(&self) -> Reach {
+        self.servers.reach()
+    }
+
+    /// Says whether neither the cache nor kube-apiserver hears from etcd.
+    pub fn set_store_down(&self, is_down: bool) {
+        self.is_store_down.store(is_down, Relaxed);
+    }
+
     /// Answers any request of the Kubernetes API.
     pub async fn respond(&self, peer: &Peer, request: Request<Body>) -> Response<Body> {
         let (request, body) = request.into_parts();
@@ -160,6 +173,10 @@ impl Gateway {
             user: None,
             is_allowed: false,
         };
+        if self.reach() == Reach::Gone {
+            // The client's next request should get the chance of another cache.
+            peer.connection.close_gracefully();
+        }
         let answer = self.try_respond(&mut visit, body).await;
         answer.unwrap_or_else(|refusal| {
             let mut response = Response::from(refusal);
@@ -209,6 +226,10 @@ impl Gateway {
         {
             return Err(Refusal::Loop);
         }
+        if verb == Verb::Watch {
+            // It would hear nothing of the changes that are made through other kube-apiservers.
+            self.servers.ensure_some_left().await?;
+        }
         let certificate = self.authorities.judge(&peer.certificate).await?;
         let caller = Credential::of(&certificate, &request.headers)?;
         if let Credential::Certified(user) = &caller {
@@ -216,7 +237,17 @@ impl Gateway {
         }
         let outcome = match visit.read {
             Some(_) if wants_table(request) => Outcome::pass_on("table"),
-            Some(read) => self.try_memory(visit, &caller, read).await?,
+            Some(_) if self.is_store_down.load(Relaxed) => without_store(visit)?,
+            Some(read) => match self.try_memory(visit, &caller, read).await? {
+                // etcd was lost while the read waited.
+                Outcome::Answered(refusal)
+                    if refusal.status() == StatusCode::TOO_MANY_REQUESTS
+                        && self.is_store_down.load(Relaxed) =>
+                {
+                    without_store(visit)?
+                }
+                outcome => outcome,
+            },
             None => Outcome::pass_on("not a plain read"),
         };
         let (why, until) = match outcome {
@@ -332,6 +363,16 @@ impl Gateway {
             Some(token) if self.memory.is_own_token(&token) => Err(Refusal::ContinueExpired),
             _ => Ok(()),
         }
+    }
+}
+
+/// While etcd is down, kube-apiserver knows best what it can still serve. Lists that need etcd are
+/// kept from it, since they would all be waiting there when etcd comes back.
+fn without_store(visit: &Visit<'_>) -> Result<Outcome, Refusal> {
+    let given = |name| option(visit.request, name).is_some_and(|value| !value.is_empty());
+    match visit.verb() == Verb::Get || (given("resourceVersion") && !given("continue")) {
+        true => Ok(Outcome::pass_on("etcd is down")),
+        false => Err(Refusal::RetryLater("etcd does not answer".into())),
     }
 }
 

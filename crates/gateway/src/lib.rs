@@ -18,10 +18,13 @@ mod options;
 mod passed_watch;
 mod protobuf;
 mod refusal;
+mod replay;
 mod rights;
 mod visit;
 
-pub use apiservers::ServerReport;
+pub use apiservers::{Reach, ServerReport};
+pub use attributes::is_long_running;
+pub use body::holding;
 pub use gateway::{Gateway, Report, Withdrawn};
 pub use kinds::{KindReport, Way};
 pub use memory::{Kind, Memory, Position, State};

@@ -1,6 +1,7 @@
 //! The flags that put a cache in front of kube-apiserver.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 /// Without `--kubeconfig`, a cache stands on its own.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -38,6 +39,9 @@ pub struct Options {
     /// Where to append an audit event for each request that the cache answers itself; - is standard output
     #[arg(long, value_name = "FILE", requires = "kubeconfig")]
     pub audit_log_path: Option<PathBuf>,
+    /// How long the cache goes on serving after SIGTERM, while /readyz fails so that balancers notice
+    #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = humantime::parse_duration, requires = "kubeconfig")]
+    pub shutdown_delay_duration: Duration,
 }
 
 /// An authorizer of kube-apiserver whose rules the cache can apply itself.

@@ -16,6 +16,8 @@ pub enum Refusal {
     ContinueExpired,
     /// Nothing was done. On a 429, Kubernetes' clients ask again without listing again.
     RetryLater(String),
+    /// No kube-apiserver can be used, for this reason. Another cache may do better.
+    Unreachable(String),
     /// kube-apiserver may have acted on the request, so it must not be repeated blindly.
     OutcomeUnknown(String),
     /// The caller's own body broke off.
@@ -26,7 +28,19 @@ pub enum Refusal {
 
 impl From<Refusal> for Response<Body> {
     fn from(refusal: Refusal) -> Self {
+        let retry_seconds: Option<u16> = match &refusal {
+            // At random, so that a fleet does not come back in step.
+            Refusal::RetryLater(_) => Some(rand::random_range(1..=3)),
+            // A leader has only ten seconds in which to find a cache that can renew its lease.
+            Refusal::Unreachable(_) => Some(1),
+            _ => None,
+        };
         let (code, reason, message) = match &refusal {
+            Refusal::Unreachable(why) => (
+                StatusCode::TOO_MANY_REQUESTS,
+                "TooManyRequests",
+                &*format!("cannot reach kube-apiserver: {why}"),
+            ),
             Refusal::Unauthorized => (StatusCode::UNAUTHORIZED, "Unauthorized", "Unauthorized"),
             Refusal::Forbidden => (
                 StatusCode::FORBIDDEN,
@@ -58,9 +72,7 @@ impl From<Refusal> for Response<Body> {
         let mut response = Response::builder()
             .status(code)
             .header(CONTENT_TYPE, "application/json");
-        if matches!(refusal, Refusal::RetryLater(_)) {
-            // At random, so that a fleet does not come back in step.
-            let seconds: u16 = rand::random_range(1..=3);
+        if let Some(seconds) = retry_seconds {
             status["details"] = json!({ "retryAfterSeconds": seconds });
             response = response.header(RETRY_AFTER, seconds);
         }

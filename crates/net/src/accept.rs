@@ -11,6 +11,7 @@ use std::time::Duration;
 use socket2::{Domain, Socket, Type};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::Steering;
 use crate::capacity::{CAPACITY, Slot};
 use crate::monitoring::COUNTERS;
 use crate::tls::Tls;
@@ -25,6 +26,8 @@ pub struct Listener {
     pub(crate) queues: Vec<std::net::TcpListener>,
     pub(crate) tls: Option<Arc<Tls>>,
     pub(crate) is_open: bool,
+    /// A handle on the connections that this port will have.
+    pub steering: Steering,
 }
 
 pub(crate) struct Accepted {
@@ -49,6 +52,7 @@ impl Listener {
             queues,
             tls,
             is_open: false,
+            steering: Steering::default(),
         })
     }
 

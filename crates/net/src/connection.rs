@@ -27,7 +27,7 @@ impl Peer {
             caller,
             certificate: Certificate::Absent,
             address: SocketAddr::from(([127, 0, 0, 1], 0)),
-            connection: Connection::new(&CancellationToken::new(), &CancellationToken::new()),
+            connection: Connection::new(CancellationToken::new(), &CancellationToken::new()),
         }
     }
 }
@@ -41,11 +41,11 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub(crate) fn new(shutdown: &CancellationToken, cut_off: &CancellationToken) -> Self {
+    pub(crate) fn new(closing: CancellationToken, cut_off: &CancellationToken) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
         Self {
             id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
-            closing: shutdown.child_token(),
+            closing,
             aborted: cut_off.child_token(),
         }
     }

@@ -24,6 +24,7 @@ mod refusal;
 mod security;
 mod server;
 mod socket;
+mod steering;
 pub mod threads;
 mod tls;
 mod upgrade;
@@ -41,6 +42,7 @@ pub use inherited::inherit_sockets;
 pub use security::{Security, SecurityArgs};
 pub use server::{Service, serve, serve_stream};
 pub use socket::Io;
+pub use steering::Steering;
 pub use upgrade::Upgrade;
 pub use verifier::Authorities;
 

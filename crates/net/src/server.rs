@@ -30,7 +30,9 @@ use crate::preface::Sniffed;
 use crate::socket::{Io, Socket};
 use crate::tls::Tls;
 use crate::upgrade::{Lent, Takeover};
-use crate::{BoxError, Caller, CoarseClock, Connection, Listener, Peer, inherited, refusal};
+use crate::{
+    BoxError, Caller, CoarseClock, Connection, Listener, Peer, Steering, inherited, refusal,
+};
 
 /// The time allowed for a handshake, and then for each HTTP/1.1 request's head.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -90,14 +92,15 @@ where
 /// Serves HTTP/1.1, HTTP/2 and gRPC until `shutdown`, with a [`Peer`] in every request.
 ///
 /// A shutdown closes the port and asks every connection to close. The service should end its own
-/// long streams then: what is still open five seconds later is cut off.
+/// long streams then: what is still open five seconds later is cut off, unless
+/// [`Steering::finish_before_shutdown`] asks for more time.
 pub async fn serve(
     listener: Listener,
     service: impl Service,
     shutdown: CancellationToken,
 ) -> anyhow::Result<()> {
     inherited::ensure_all_claimed()?;
-    let stop = shutdown.child_token();
+    let (stop, steering) = (listener.steering.stop.clone(), listener.steering);
     let cut_off = CancellationToken::new();
     // Dropping this future closes the port and the connections too.
     let _guards = (stop.drop_guard_ref(), cut_off.drop_guard_ref());
@@ -107,7 +110,7 @@ pub async fn serve(
         tls: listener.tls.clone(),
         is_open: listener.is_open,
         clock: CoarseClock::default(),
-        stop: stop.clone(),
+        steering: steering.clone(),
         cut_off: cut_off.clone(),
     });
 
@@ -121,9 +124,14 @@ pub async fn serve(
         }));
     }
 
-    stop.cancelled().await;
+    shutdown.cancelled().await;
+    stop.cancel();
     connections.close();
-    if timeout(DRAIN_TIMEOUT, connections.wait()).await.is_err() {
+    let drain = || timeout(DRAIN_TIMEOUT, connections.wait());
+    // The end of a request that was waited for may still lie in its connection's buffers.
+    let is_drained =
+        drain().await.is_ok() || (steering.await_unfinished().await && drain().await.is_ok());
+    if !is_drained {
         tracing::info!(
             connections = connections.len(),
             "cutting off the connections that did not drain"
@@ -150,14 +158,14 @@ struct Port<S> {
     /// See [`Listener::open_to_all`].
     is_open: bool,
     clock: CoarseClock,
-    stop: CancellationToken,
+    steering: Steering,
     cut_off: CancellationToken,
 }
 
 impl<S: Service> Port<S> {
     async fn run(self: Arc<Self>, accepted: Accepted) {
         let address = accepted.address;
-        let connection = Connection::new(&self.stop, &self.cut_off);
+        let connection = Connection::new(self.steering.closing_of_new_connection(), &self.cut_off);
         let outcome = tokio::select! {
             biased;
             () = connection.aborted.cancelled() => Ok(()),

@@ -1,6 +1,7 @@
 //! Puts a cache behind a gateway, in front of kube-apiserver.
 
 mod memory;
+mod outages;
 
 use std::sync::Arc;
 
@@ -9,11 +10,12 @@ use axum::Router;
 use axum::extract::Request;
 use axum::middleware::{Next, from_fn};
 use http::Extensions;
-use tidemark_gateway::Gateway;
-use tidemark_net::{Peer, Security};
+use tidemark_gateway::{Gateway, holding, is_long_running};
+use tidemark_net::{Peer, Security, Steering};
 
 use self::memory::GatewayMemory;
 pub use self::memory::catalog;
+pub use self::outages::follow_outages;
 use crate::{Cache, Options};
 
 /// The gateway that `options` ask for, if any.
@@ -36,7 +38,7 @@ pub fn start(
 
 /// Gives the gateway every path but the cache's own. The port takes callers with no certificate,
 /// so all of those but the health checks are guarded.
-pub fn routes(gateway: Arc<Gateway>, own: Router) -> Router {
+pub fn routes(gateway: Arc<Gateway>, own: Router, steering: Steering) -> Router {
     let guard = gateway.clone();
     let guard = move |request: Request, next: Next| {
         let gateway = guard.clone();
@@ -54,8 +56,17 @@ pub fn routes(gateway: Arc<Gateway>, own: Router) -> Router {
     };
     own.route_layer(from_fn(guard))
         .fallback(async move |request: Request| {
-            let peer = peer(request.extensions()).clone();
-            gateway.respond(&peer, request).await
+            let (request, body) = request.into_parts();
+            let peer = peer(&request.extensions).clone();
+            let unfinished =
+                (!is_long_running(&request)).then(|| steering.finish_before_shutdown());
+            let response = gateway
+                .respond(&peer, Request::from_parts(request, body))
+                .await;
+            match unfinished {
+                Some(unfinished) => response.map(|body| holding(body, unfinished)),
+                None => response,
+            }
         })
 }
 

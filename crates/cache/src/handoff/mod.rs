@@ -7,6 +7,7 @@
 mod policy;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -23,6 +24,7 @@ pub struct HandOff {
     mirror: Arc<Mirror>,
     window_lost: watch::Receiver<Option<Instant>>,
     policy: Mutex<Policy>,
+    keeps_watchers: AtomicBool,
 }
 
 impl HandOff {
@@ -31,6 +33,7 @@ impl HandOff {
             window_lost: mirror.window_lost(),
             mirror,
             policy: Mutex::default(),
+            keeps_watchers: AtomicBool::new(false),
         }
     }
 
@@ -67,6 +70,11 @@ impl HandOff {
         self.policy.lock().note_resume(is_empty);
     }
 
+    /// While the store is known to be down for everybody, no other cache has more for a watcher.
+    pub fn keep_watchers(&self, keeps: bool) {
+        self.keeps_watchers.store(keeps, Relaxed);
+    }
+
     /// Call once in each tick.
     pub fn tick(&self) {
         let watchers = self.mirror.history().cursors();
@@ -80,7 +88,7 @@ impl HandOff {
             window_lost,
             floor: mirror.has_window().then(|| mirror.history().view().floor),
             store_revision: mirror.probed_revision(),
-            is_cut_off: mirror.is_cut_off(),
+            is_cut_off: mirror.is_cut_off() && !self.keeps_watchers.load(Relaxed),
         }
     }
 }

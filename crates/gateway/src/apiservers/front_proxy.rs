@@ -11,9 +11,9 @@ use serde_json::{Value, json};
 use super::server::{JSON, Query, Server, exchange};
 use crate::caller::User;
 
-/// Where kube-apiserver publishes its `--client-ca-file` and `--requestheader-*` flags.
-pub(super) const SETTINGS: &str =
-    "/api/v1/namespaces/kube-system/configmaps/extension-apiserver-authentication";
+/// Where kube-apiserver publishes its `--client-ca-file` and `--requestheader-*` flags. It comes from
+/// its watch cache, so that we can still connect while etcd has no quorum.
+pub(super) const SETTINGS: &str = "/api/v1/namespaces/kube-system/configmaps/extension-apiserver-authentication?resourceVersion=0";
 /// Every header that kubeadm and the documentation use starts with this.
 pub const USUAL_PREFIX: &str = "x-remote-";
 const NOBODY: &str = "tidemark:front-proxy-check";

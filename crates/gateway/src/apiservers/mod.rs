@@ -2,8 +2,11 @@
 
 mod client_authorities;
 mod credentials;
+mod failure;
 mod front_proxy;
+mod health;
 mod kubeconfig;
+mod process;
 mod server;
 
 use std::collections::BTreeMap;
@@ -11,11 +14,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use arc_swap::ArcSwap;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use serde_json::Value;
 use tidemark_net::Security;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -23,14 +25,18 @@ use tokio::time::{sleep, timeout};
 pub use self::client_authorities::ClientAuthorities;
 pub use self::credentials::Lane;
 use self::credentials::{Credentials, Files};
+pub use self::failure::{Failed, MAX_TURNED_AWAY, Progress};
 pub use self::front_proxy::{USUAL_PREFIX, remove_headers};
+pub use self::health::Reach;
 pub use self::server::{Answer, Connection, JSON, OUR_MARK, Query, Server};
 use crate::Options;
+use crate::refusal::Refusal;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Nothing can be served until some server is ready, so that is noticed sooner.
 const CHECK_INTERVAL_WHILE_DOWN: Duration = Duration::from_millis(200);
-const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A server that has just come back is noticed within this time.
+const RETURN_PATIENCE: Duration = Duration::from_millis(500);
 
 /// One kube-apiserver's condition.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -122,12 +128,30 @@ impl ApiServers {
         all.filter(|(version, _)| !version.is_empty()).collect()
     }
 
-    /// A number that grows when a server may have restarted.
-    pub fn reconnections(&self) -> u64 {
-        self.servers
-            .iter()
-            .map(|server| server.reconnections.load(Relaxed))
-            .sum()
+    /// Grows when a kube-apiserver has restarted, before any answer of its new process is seen.
+    pub fn restarts(&self) -> u64 {
+        let of = |server: &Server| server.processes.lock().len().saturating_sub(1) as u64;
+        self.servers.iter().map(of).sum()
+    }
+
+    /// That of the best server.
+    pub fn reach(&self) -> Reach {
+        let each = self.servers.iter().map(|server| *server.reach.lock());
+        each.max().expect("there is at least one server")
+    }
+
+    /// Fails if every server is gone. One that is frozen would hold a request for many seconds.
+    pub async fn ensure_some_left(&self) -> Result<(), Refusal> {
+        if self.reach() != Reach::Gone {
+            return Ok(());
+        }
+        let mut reports = self.reports.subscribe();
+        let returned = reports.wait_for(|_| self.reach() != Reach::Gone);
+        if Box::pin(timeout(RETURN_PATIENCE, returned)).await.is_ok() {
+            return Ok(());
+        }
+        let problem = self.reports.borrow()[0].problem.clone();
+        Err(Refusal::Unreachable(problem.unwrap_or_default()))
     }
 
     /// Keeps checking the servers, and following the files that hold our credentials.
@@ -144,8 +168,14 @@ impl ApiServers {
     }
 
     async fn keep_checking_one(&self, index: usize) {
+        let (server, mut earlier) = (&self.servers[index], Reach::Up);
         loop {
-            let report = check(&self.servers[index]).await;
+            let (report, reach) = health::check(server).await;
+            // One failed check is too little to send a fleet away for.
+            if reach != Reach::Gone || earlier == Reach::Gone {
+                *server.reach.lock() = reach;
+            }
+            earlier = reach;
             if report != self.reports.borrow()[index] {
                 let ServerReport { url, version, .. } = &report;
                 match &report.problem {
@@ -178,38 +208,5 @@ impl ApiServers {
                 "keeping the previous credentials for kube-apiserver"
             );
         }
-    }
-}
-
-async fn check(server: &Server) -> ServerReport {
-    let asking = async {
-        let (version, readiness) = tokio::try_join!(
-            server.ask(Query::get("/version", JSON)),
-            server.ask(Query::get("/readyz", "*/*"))
-        )?;
-        let version: Value = version.json()?;
-        ensure!(readiness.status.is_success(), "its /readyz fails");
-        // A server that emulates an earlier release applies that release's defaults.
-        let parts = ["gitVersion", "emulationMajor", "emulationMinor"];
-        let [release, major, minor] = parts.map(|part| version[part].as_str().unwrap_or_default());
-        ensure!(!release.is_empty(), "its /version names no release");
-        let is_itself = minor.is_empty() || release.starts_with(&format!("v{major}.{minor}"));
-        Ok(match is_itself {
-            true => release.to_owned(),
-            false => format!("{release}-as-{major}.{minor}"),
-        })
-    };
-    let (version, front_proxy) = tokio::join!(
-        timeout(CHECK_TIMEOUT, asking),
-        timeout(CHECK_TIMEOUT, server.connection(Lane::FrontProxy))
-    );
-    let version = version.context("it does not answer").flatten();
-    let front_proxy = front_proxy.context("it does not answer").flatten();
-    server.is_ready.store(version.is_ok(), Relaxed);
-    let problem = version.as_ref().err().or(front_proxy.as_ref().err());
-    ServerReport {
-        url: server.url.clone(),
-        problem: problem.map(|problem| format!("{problem:#}")),
-        version: version.unwrap_or_default(),
     }
 }

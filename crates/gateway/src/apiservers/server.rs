@@ -1,7 +1,7 @@
 //! One kube-apiserver, and our connections to it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
@@ -10,8 +10,9 @@ use axum::body::Body;
 use bytes::Bytes;
 use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, USER_AGENT, VIA};
 use http::uri::{Authority, PathAndQuery, Scheme};
-use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri};
+use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, Uri};
 use http_body_util::BodyExt;
+use hyper::body::Incoming;
 use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
@@ -23,8 +24,11 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 
+use super::Reach;
 use super::credentials::{Credentials, Lane};
+use super::failure::{Failed, MAX_TURNED_AWAY, Progress};
 use super::front_proxy::IdentityHeaders;
+use super::process::Process;
 
 /// In the `Via` header of all that we send, so that a cache can tell if it comes back.
 pub const OUR_MARK: HeaderValue = HeaderValue::from_static("1.1 tidemark");
@@ -50,8 +54,9 @@ pub struct Server {
     pub authority: Authority,
     /// Whether it passed its latest check, and has not failed a connection since.
     pub is_ready: AtomicBool,
-    /// How often our own connections were all gone and a new one was made, as after its restart.
-    pub reconnections: AtomicU64,
+    pub(super) reach: Mutex<Reach>,
+    /// Every process that has answered at this address. There are several if it is a balancer's.
+    pub(super) processes: Mutex<Vec<Process>>,
     security: Security,
     credentials: Arc<ArcSwap<Credentials>>,
     /// By lane.
@@ -68,7 +73,6 @@ type IdleConnection = (http1::SendRequest<Body>, Instant);
 #[derive(Default)]
 struct Pool {
     connections: Mutex<Vec<Arc<Connection>>>,
-    has_connected: AtomicBool,
     /// Held while dialing, so that a burst of requests opens one connection and not one each. It
     /// holds the latest failure, which those who were waiting for that attempt share.
     dialing: tokio::sync::Mutex<Option<(Instant, String)>>,
@@ -79,6 +83,8 @@ pub struct Connection {
     pub sender: http2::SendRequest<Body>,
     /// On the front proxy's lane, the headers that this server was seen to honour.
     pub identity_headers: Option<IdentityHeaders>,
+    /// On our own lane, the process at the other end.
+    pub process: Option<Process>,
     lane: Lane,
     credentials: Arc<Credentials>,
 }
@@ -93,7 +99,7 @@ pub struct Query<'a> {
 }
 
 impl<'a> Query<'a> {
-    pub fn get(path: &'a str, accept: &'a str) -> Self {
+    pub const fn get(path: &'a str, accept: &'a str) -> Self {
         Self {
             method: Method::GET,
             path,
@@ -152,7 +158,8 @@ impl Server {
             url: format!("https://{authority}"),
             authority: authority.parse()?,
             is_ready: AtomicBool::new(false),
-            reconnections: AtomicU64::new(0),
+            reach: Mutex::new(Reach::Up),
+            processes: Mutex::default(),
             security,
             credentials,
             pools: Default::default(),
@@ -169,12 +176,58 @@ impl Server {
 
     /// Makes a request as the cache itself.
     pub async fn ask(&self, query: Query<'_>) -> anyhow::Result<Answer> {
-        let connection = self.connection(Lane::Own).await?;
-        let mut request = self.request(&query)?;
-        if let Some(token) = &connection.credentials.authorization {
+        read_whole(async {
+            let (response, connection) = self.open_stream(query).await?;
+            Ok((response, Some(connection)))
+        })
+        .await
+    }
+
+    /// As [`Server::ask`], with no timeout and the body unread. Hold the connection while reading it.
+    pub async fn open_stream(
+        &self,
+        query: Query<'_>,
+    ) -> anyhow::Result<(Response<Incoming>, Arc<Connection>)> {
+        let mut turned_away = 0;
+        loop {
+            let connection = self.connection(Lane::Own).await?;
+            let request = self.own_request(&query, &connection.credentials)?;
+            match self.send_on(&connection, request).await {
+                Ok(response) => return Ok((response, connection)),
+                Err(failed) if failed.progress == Progress::TurnedAway => {
+                    turned_away += 1;
+                    ensure!(turned_away < MAX_TURNED_AWAY, failed.why);
+                }
+                Err(failed) => return Err(failed.why),
+            }
+        }
+    }
+
+    /// No new request uses a connection on which one has failed.
+    pub async fn send_on(
+        &self,
+        connection: &Arc<Connection>,
+        request: Request<Body>,
+    ) -> Result<Response<Incoming>, Failed> {
+        let sent = connection.sender.clone().try_send_request(request).await;
+        sent.map_err(Failed::from).inspect_err(|failed| {
+            if failed.progress != Progress::BrokenBody {
+                let mut pooled = self.pools[connection.lane as usize].connections.lock();
+                pooled.retain(|other| !Arc::ptr_eq(other, connection));
+            }
+        })
+    }
+
+    fn own_request(
+        &self,
+        query: &Query<'_>,
+        credentials: &Credentials,
+    ) -> anyhow::Result<Request<Body>> {
+        let mut request = self.request(query)?;
+        if let Some(token) = &credentials.authorization {
             request.headers_mut().insert(AUTHORIZATION, token.clone());
         }
-        exchange(&connection.sender, request).await
+        Ok(request)
     }
 
     pub(super) fn request(&self, query: &Query<'_>) -> anyhow::Result<Request<Body>> {
@@ -216,11 +269,13 @@ impl Server {
             *failure = Some((Instant::now(), format!("{why:#}")));
             self.is_ready.store(false, Relaxed);
         })?;
-        let mut connections = pool.connections.lock();
-        if lane == Lane::Own && connections.is_empty() && pool.has_connected.swap(true, Relaxed) {
-            self.reconnections.fetch_add(1, Relaxed);
+        if let Some(process) = &connection.process {
+            let mut known = self.processes.lock();
+            if !known.contains(process) {
+                known.push(process.clone());
+            }
         }
-        connections.push(connection.clone());
+        pool.connections.lock().push(connection.clone());
         Ok(connection)
     }
 
@@ -233,12 +288,6 @@ impl Server {
         });
         let has_room = |one: &&Arc<Connection>| Arc::strong_count(one) <= STREAMS_PER_CONNECTION;
         connections.iter().rev().find(has_room).cloned()
-    }
-
-    /// Lets no new request use a connection on which one has failed.
-    pub fn retire(&self, failed: &Arc<Connection>) {
-        let mut connections = self.pools[failed.lane as usize].connections.lock();
-        connections.retain(|connection| !Arc::ptr_eq(connection, failed));
     }
 
     async fn dial(&self, lane: Lane) -> anyhow::Result<Arc<Connection>> {
@@ -260,8 +309,16 @@ impl Server {
             Lane::FrontProxy => Some(IdentityHeaders::confirm(self, &sender).await?),
             Lane::Own | Lane::Bare => None,
         };
+        let process = match lane {
+            Lane::Own => {
+                let request = self.own_request(&Process::QUERY, &credentials)?;
+                Some(Process::of(&exchange(&sender, request).await?)?)
+            }
+            Lane::FrontProxy | Lane::Bare => None,
+        };
         Ok(Arc::new(Connection {
             sender,
+            process,
             identity_headers,
             lane,
             credentials,
@@ -336,8 +393,15 @@ pub(super) async fn exchange(
     sender: &http2::SendRequest<Body>,
     request: Request<Body>,
 ) -> anyhow::Result<Answer> {
+    read_whole(async { Ok((sender.clone().send_request(request).await?, None)) }).await
+}
+
+async fn read_whole(
+    response: impl Future<Output = anyhow::Result<(Response<Incoming>, Option<Arc<Connection>>)>>,
+) -> anyhow::Result<Answer> {
     let answering = async {
-        let (head, body) = sender.clone().send_request(request).await?.into_parts();
+        let (response, _stream) = response.await?;
+        let (head, body) = response.into_parts();
         Ok(Answer {
             status: head.status,
             headers: head.headers,

@@ -187,8 +187,7 @@ impl Prover {
         let after =
             |interval: Duration| Instant::now() + interval.mul_f64(rand::random_range(0.5..1.5));
         let mut since = current_state(&**memory).await.position();
-        let (mut full_check, mut reconnections) =
-            (after(first_full_check), servers.reconnections());
+        let (mut full_check, mut restarts) = (after(first_full_check), servers.restarts());
         loop {
             sleep_until(after(SPOT_CHECK_INTERVAL)).await;
             let state = current_state(&**memory).await;
@@ -200,8 +199,7 @@ impl Prover {
             drop(state);
 
             let is_restored = since.history != earlier.history || since.revision < earlier.revision;
-            let is_restarted =
-                std::mem::replace(&mut reconnections, servers.reconnections()) != reconnections;
+            let is_restarted = std::mem::replace(&mut restarts, servers.restarts()) != restarts;
             if is_restored || is_restarted {
                 full_check = full_check.min(after(FULL_CHECK_AFTER_RESTART));
             }

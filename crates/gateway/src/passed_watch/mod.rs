@@ -13,13 +13,15 @@ use bytes::{Bytes, BytesMut};
 use futures::StreamExt;
 use http::header::{CONTENT_ENCODING, CONTENT_TYPE, UPGRADE};
 use http::request::Parts;
-use http::{Method, Response, StatusCode};
-use tokio::time::Instant;
+use http::{Response, StatusCode};
+use tokio::time::{Instant, sleep_until};
 
-use crate::attributes::{is_true, option, wants_table};
+use crate::attributes::{is_true, is_watch, option, wants_table};
 
 /// kube-apiserver sends a state without a pause, so one that it ends after such a pause was whole.
 const PAUSE_AFTER_STATE: Duration = Duration::from_millis(500);
+/// client-go lists again after a watch that ends within a second and brought nothing.
+const MIN_LIFETIME: Duration = Duration::from_millis(1200);
 /// Several times the largest object in its longest encoding.
 const MAX_EVENT_BYTES: usize = 64 << 20;
 
@@ -34,24 +36,14 @@ pub struct PassedWatch {
 impl PassedWatch {
     /// `None` for any other request, and for a WebSocket, which is carried byte for byte.
     pub fn of(request: &Parts) -> Option<Self> {
-        if request.method != Method::GET || request.headers.contains_key(UPGRADE) {
+        if !is_watch(request) || request.headers.contains_key(UPGRADE) {
             return None;
         }
         let flag = |name| option(request, name).map(|value| is_true(&value));
-        let segments = Vec::from_iter(request.uri.path().trim_matches('/').split('/'));
-        let (["api", _, rest @ ..] | ["apis", _, _, rest @ ..]) = &segments[..] else {
-            return None;
-        };
-        let is_watch = match rest {
-            ["watch", _, ..] => true,
-            ["namespaces", _, "status" | "finalize"] => false,
-            [_] | ["namespaces", _, _] => flag("watch") == Some(true),
-            _ => false,
-        };
         let revision = option(request, "resourceVersion").unwrap_or_default();
         let names_no_revision = revision.bytes().all(|digit| digit == b'0');
         let begins_with_state = flag("sendInitialEvents").unwrap_or(names_no_revision);
-        is_watch.then(|| Self {
+        Some(Self {
             begins_with_state,
             // The first event of a table names the columns, even if it is a bookmark.
             adds_bookmarks: begins_with_state
@@ -69,7 +61,11 @@ impl PassedWatch {
         let Some(framing) = Framing::of(&response) else {
             return response;
         };
-        let mut events = Events::new(self, framing);
+        let (mut events, began) = (Events::new(self, framing), Instant::now());
+        let should_move = async move {
+            should_move.await;
+            sleep_until(began + MIN_LIFETIME).await;
+        };
         response.map(|body| {
             Body::from_stream(async_stream::stream! {
                 let (mut chunks, mut should_move) = (body.into_data_stream(), pin!(should_move));

@@ -83,5 +83,6 @@ async fn a_watch_that_should_move_first_finishes_its_state() {
     let watch = watch("/api/v1/pods?watch=1&allowWatchBookmarks=1").unwrap();
     let chunks = events.iter().cloned().map(Ok).collect();
     let relayed = watch.relay(response(JSON, chunks), ready(()));
+    tokio::time::sleep(2 * MIN_LIFETIME).await;
     assert_eq!(read(relayed).await, (events[..3].concat(), true));
 }

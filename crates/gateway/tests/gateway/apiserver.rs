@@ -88,6 +88,7 @@ async fn answer(script: &Mutex<Script>, request: Request) -> Response<Body> {
     });
     match request.uri.path() {
         "/echo" => return Response::new(body),
+        "/metrics/slis" => return Response::new("process_start_time_seconds 1\n".into()),
         "/exec" => return switch_to_echo(),
         _ => {}
     }

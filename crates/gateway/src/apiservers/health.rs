@@ -1,0 +1,78 @@
+//! Checks one kube-apiserver.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use http::StatusCode;
+use serde_json::Value;
+use tokio::time::timeout;
+
+use super::{JSON, Lane, Query, Server, ServerReport};
+
+const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How much use a kube-apiserver is to our clients, from the worst to the best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reach {
+    /// It does not answer, or refuses our credentials.
+    Gone,
+    /// It answers, and would be ready if etcd did.
+    WithoutStore,
+    /// It answers, though it may be starting or about to stop.
+    Up,
+}
+
+pub(super) async fn check(server: &Server) -> (ServerReport, Reach) {
+    let asking = async {
+        let (version, readiness) = tokio::try_join!(
+            server.ask(Query::get("/version", JSON)),
+            server.ask(Query::get("/readyz", "*/*"))
+        )?;
+        let version: Value = version.json()?;
+        ensure!(readiness.status.is_success(), "its /readyz fails");
+        // A server that emulates an earlier release applies that release's defaults.
+        let parts = ["gitVersion", "emulationMajor", "emulationMinor"];
+        let [release, major, minor] = parts.map(|part| version[part].as_str().unwrap_or_default());
+        ensure!(!release.is_empty(), "its /version names no release");
+        let is_itself = minor.is_empty() || release.starts_with(&format!("v{major}.{minor}"));
+        Ok(match is_itself {
+            true => release.to_owned(),
+            false => format!("{release}-as-{major}.{minor}"),
+        })
+    };
+    let (version, front_proxy) = tokio::join!(
+        timeout(CHECK_TIMEOUT, asking),
+        timeout(CHECK_TIMEOUT, server.connection(Lane::FrontProxy))
+    );
+    let is_refused = matches!(front_proxy, Ok(Err(_)));
+    let version = version.context("it does not answer").flatten();
+    let front_proxy = front_proxy.context("it does not answer").flatten();
+    server.is_ready.store(version.is_ok(), Relaxed);
+    let problem = version.as_ref().err().or(front_proxy.as_ref().err());
+    let problem = problem.map(|problem| format!("{problem:#}"));
+    let reach = match version {
+        _ if is_refused => Reach::Gone,
+        Ok(_) => Reach::Up,
+        Err(_) => reach_of_unready(server).await,
+    };
+    let (url, version) = (server.url.clone(), version.unwrap_or_default());
+    (
+        ServerReport {
+            url,
+            version,
+            problem,
+        },
+        reach,
+    )
+}
+
+/// Flow control exempts this path, so a server that is only busy still answers.
+async fn reach_of_unready(server: &Server) -> Reach {
+    let but_for_etcd = Query::get("/readyz?exclude=etcd&exclude=etcd-readiness", "*/*");
+    match timeout(CHECK_TIMEOUT, server.ask(but_for_etcd)).await {
+        Ok(Ok(answer)) if answer.status.is_success() => Reach::WithoutStore,
+        Ok(Ok(answer)) if answer.status != StatusCode::UNAUTHORIZED => Reach::Up,
+        _ => Reach::Gone,
+    }
+}
