@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
 use crate::handoff::HandOff;
+use crate::http::FullCaches;
 use crate::{HttpApi, Settings};
 
 /// One cache, without its sockets.
@@ -21,20 +22,49 @@ pub struct Cache {
     http: Arc<HttpApi>,
 }
 
+/// How a cache connects to others.
+pub struct Dialers {
+    /// To the servers that it follows.
+    pub upstream: Dialer,
+    /// To the full caches that it passes reads on to.
+    pub caches: Dialer,
+}
+
+impl From<Dialer> for Dialers {
+    fn from(dialer: Dialer) -> Self {
+        Self {
+            upstream: dialer.clone(),
+            caches: dialer,
+        }
+    }
+}
+
 impl Cache {
     /// Makes an empty cache, and the future that fills it and keeps it fresh. That future ends
     /// only if upstream cannot be trusted. `seed` decides everything random.
     pub fn new(
         settings: Settings,
         catalog: Catalog,
-        dialer: Dialer,
+        dialers: impl Into<Dialers>,
         seed: u64,
     ) -> anyhow::Result<(Arc<Self>, impl Future<Output = anyhow::Error> + Send)> {
         let mut random = SmallRng::seed_from_u64(seed);
-        let (mirror, following) =
-            Mirror::new(settings.mirror.clone(), catalog, dialer, random.random())?;
+        let dialers = dialers.into();
+        let full_caches = FullCaches::new(&settings.full_caches, &dialers.caches)?;
+        let (mirror, following) = Mirror::new(
+            settings.mirror.clone(),
+            catalog,
+            dialers.upstream,
+            random.random(),
+        )?;
         let hand_off = Arc::new(HandOff::new(mirror.clone()));
-        let http = HttpApi::new(settings, mirror.clone(), hand_off.clone(), random);
+        let http = HttpApi::new(
+            settings,
+            mirror.clone(),
+            hand_off.clone(),
+            full_caches,
+            random,
+        );
         let cache = Arc::new(Self {
             mirror,
             hand_off,

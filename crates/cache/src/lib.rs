@@ -15,7 +15,7 @@ mod options;
 mod server;
 mod timing;
 
-pub use cache::Cache;
+pub use cache::{Cache, Dialers};
 pub use options::{Gzip, Options, Settings};
 pub use server::run;
 pub use tidemark_mirror::{Report, Unproven};

@@ -17,6 +17,7 @@ type CounterBy = Family<[(&'static str, &'static str); 1], Counter>;
 pub struct Metrics {
     pub stalled_dropped: Counter,
     pub sent_bytes: Counter,
+    pub passed_on: Counter,
     pub blocks_made: Counter,
     pub blocks_shared: Counter,
     pub requests: CounterBy,
@@ -113,6 +114,11 @@ impl Collector for Exporter {
                 "watchers",
                 "Open watches, on both protocols.",
                 &gauge(now.watchers),
+            ),
+            (
+                "passed_on_reads",
+                "Reads that an edge had a full cache answer.",
+                &total.passed_on,
             ),
             (
                 "waiting_reads",

@@ -68,6 +68,9 @@ pub struct Settings {
     /// What it copies, and from where.
     #[command(flatten)]
     pub mirror: tidemark_mirror::Settings,
+    /// The HTTP addresses of the full caches to which an edge passes on the reads that are too wide for it
+    #[arg(long, value_name = "URL,..", value_delimiter = ',', value_parser = tidemark_net::parse_endpoint)]
+    pub full_caches: Vec<String>,
     /// The most HTTP watches at once. One authenticated client may hold a tenth of them
     #[arg(long, default_value_t = 500_000, value_name = "COUNT", value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..))]
     pub max_watches: usize,

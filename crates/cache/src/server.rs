@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::metrics::Exporter;
 use crate::timing::READINESS_TIMEOUT;
-use crate::{Cache, Options, Unproven, gateway};
+use crate::{Cache, Dialers, Options, Unproven, gateway};
 
 /// Runs one cache until `told_to_stop`.
 pub async fn run(options: Options, told_to_stop: CancellationToken) -> anyhow::Result<()> {
@@ -40,7 +40,11 @@ pub async fn run(options: Options, told_to_stop: CancellationToken) -> anyhow::R
         Some(own) => own.load_for_dialing()?.dialer(),
         None => security.dialer(),
     };
-    let (cache, upkeep) = Cache::new(options.settings.clone(), catalog, dialer, rand::random())?;
+    let dialers = Dialers {
+        upstream: dialer,
+        caches: security.dialer(),
+    };
+    let (cache, upkeep) = Cache::new(options.settings.clone(), catalog, dialers, rand::random())?;
     let gateway = gateway::start(&options, &security, &cache)?;
 
     let mut registry = Registry::default();

@@ -28,7 +28,10 @@ pub struct Store {
 #[derive(Serialize, Deserialize)]
 pub struct Cache {
     pub http: String,
-    pub etcd: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub etcd: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub edge: bool,
     #[serde(flatten)]
     pub process: Process,
 }

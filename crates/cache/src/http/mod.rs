@@ -5,6 +5,7 @@ mod advance;
 mod blocks;
 mod call;
 mod encoding;
+mod full_caches;
 mod list;
 mod objects;
 mod pages;
@@ -37,6 +38,7 @@ use self::admission::Admission;
 use self::advance::Advancer;
 use self::blocks::SharedBlocks;
 use self::call::Call;
+pub use self::full_caches::FullCaches;
 pub use self::source::{ShownKind, Unshown};
 use self::transfers::Transfers;
 use crate::Settings;
@@ -57,6 +59,8 @@ pub struct HttpApi {
     transfers: Transfers,
     blocks: SharedBlocks,
     advancer: Advancer,
+    full_caches: FullCaches,
+    passed_on: full_caches::Load,
     clock: CoarseClock,
     random: Mutex<SmallRng>,
     pub(crate) metrics: Metrics,
@@ -67,6 +71,7 @@ impl HttpApi {
         settings: Settings,
         mirror: Arc<Mirror>,
         hand_off: Arc<HandOff>,
+        full_caches: FullCaches,
         random: SmallRng,
     ) -> Self {
         Self {
@@ -78,6 +83,8 @@ impl HttpApi {
             blocks: SharedBlocks::default(),
             clock: CoarseClock::default(),
             advancer: Advancer::default(),
+            full_caches,
+            passed_on: full_caches::Load::default(),
             random: Mutex::new(random),
             metrics: Metrics::default(),
         }

@@ -11,6 +11,7 @@ use tidemark_kube::{Catalog, Encoding, Read, Request, Status, Verb, WatchStart};
 use tidemark_net::Peer;
 use tokio::time::Instant;
 
+use super::full_caches::{PassedOn, WideRead};
 use super::rights::{Rights, authorize};
 use super::transfers::{Client, Transfer};
 use super::websocket::Handshake;
@@ -26,19 +27,31 @@ struct Watching {
 impl HttpApi {
     /// Answers one request, with the rights that the peer's certificate gives it.
     pub async fn respond(self: &Arc<Self>, peer: &Peer, request: &Parts) -> Response<Body> {
+        let passed_on = PassedOn::of(self, peer, request);
+        if let Some(declined) = passed_on.as_ref().and_then(PassedOn::declined) {
+            return declined;
+        }
         let outcome = match self.classify(&self.mirror.catalog(), request) {
             Ok(Request::Document(document)) => {
                 Ok(response(Encoding::Json.content_type(), document))
             }
             Ok(Request::Read(read)) => {
                 // The TLS handshake has authenticated the peer already.
-                let client = Client::of(peer, header(request, USER_AGENT));
-                let rights = authorize(&peer.caller, &read);
+                let mut client = Client::of(peer, header(request, USER_AGENT));
+                let mut rights = authorize(&peer.caller, &read);
+                if let Some(passed_on) = &passed_on {
+                    client = passed_on.client(peer);
+                    rights = rights.and_then(|rights| passed_on.narrow(rights, &read));
+                }
                 self.serve(peer, client, rights, read, None, request).await
             }
             Err(refusal) => Err(refusal),
         };
-        self.deliver(peer, request, outcome)
+        let response = self.deliver(peer, request, outcome);
+        match passed_on {
+            Some(passed_on) => passed_on.answered_by(response),
+            None => response,
+        }
     }
 
     /// Answers a get, list or watch that somebody else has authenticated as `user`'s, and has
@@ -122,7 +135,14 @@ impl HttpApi {
                     may_gzip: self.may_gzip(peer, request),
                     withdrawn: request.extensions.get().cloned(),
                 };
-                dispatch(call, request).await
+                let wide = WideRead::of(&call, peer, request);
+                match dispatch(call, request).await {
+                    Err(too_wide) if too_wide.code == StatusCode::MISDIRECTED_REQUEST => {
+                        // Boxed, because few reads get here and all would pay for its size.
+                        Box::pin(self.serve_elsewhere(wide, too_wide)).await
+                    }
+                    outcome => outcome,
+                }
             }
             Err(refusal) => Err(refusal),
         };
@@ -136,6 +156,23 @@ impl HttpApi {
         self.metrics
             .count_response(verb, collection.resource(), code);
         outcome
+    }
+
+    async fn serve_elsewhere(
+        self: &Arc<Self>,
+        mut read: WideRead<'_>,
+        too_wide: Status,
+    ) -> Result<Response<Body>, Status> {
+        if !read.is_watch {
+            return self.pass_on(read, too_wide).await;
+        }
+        let websocket = Handshake::of(read.request)?;
+        read.may_gzip &= websocket.is_none();
+        let mut response = self.pass_on(read, too_wide).await?;
+        if response.status().is_success() {
+            response.extensions_mut().insert(Watching { websocket });
+        }
+        Ok(response)
     }
 
     fn may_gzip(&self, peer: &Peer, request: &Parts) -> bool {

@@ -16,6 +16,7 @@ use crate::manifest::{Cache, Credentials, Manifest, Process, Store};
 
 const CACHE_HTTP_OFFSET: u16 = 20;
 const CACHE_ETCD_OFFSET: u16 = 40;
+const EDGE_OFFSET: u16 = 60;
 
 /// Everything about the cluster except its pids.
 pub fn plan(options: &Options, logging: &Logging) -> anyhow::Result<Manifest> {
@@ -88,29 +89,43 @@ pub fn plan(options: &Options, logging: &Logging) -> anyhow::Result<Manifest> {
         });
     }
 
-    for index in 0..options.caches {
-        let http = free_address(options.base_port + CACHE_HTTP_OFFSET + index)?;
-        let etcd = free_address(options.base_port + CACHE_ETCD_OFFSET + index)?;
+    let mut full_caches = Vec::new();
+    for nth in 0..options.caches + options.edges {
+        let address = |offset, index| free_address(options.base_port + offset + index);
+        let edge = nth.checked_sub(options.caches);
+        let (name, http, etcd) = match edge {
+            Some(index) => (
+                format!("edge-{}", index + 1),
+                address(EDGE_OFFSET, index)?,
+                None,
+            ),
+            None => (
+                format!("cache-{}", nth + 1),
+                address(CACHE_HTTP_OFFSET, nth)?,
+                Some(address(CACHE_ETCD_OFFSET, nth)?),
+            ),
+        };
         // Each cache lists a different member first, so that their watches spread out.
         let mut upstream = manifest.endpoints();
-        upstream.rotate_left(usize::from(index % options.stores));
-        let arguments = [
-            "cache",
-            "--upstream",
-            &upstream.join(","),
-            "--listen",
-            &http,
-            "--etcd-listen",
-            &etcd,
-        ];
+        upstream.rotate_left(usize::from(nth % options.stores));
+        let (upstream, to_ask) = (upstream.join(","), full_caches.join(","));
+        let mut arguments = vec!["cache", "--upstream", &upstream, "--listen", &http];
+        match &etcd {
+            Some(etcd) => {
+                arguments.extend(["--etcd-listen", etcd]);
+                full_caches.push(url(&http));
+            }
+            None => arguments.extend(["--edge", "--full-caches", &to_ask]),
+        }
         let process = process(
-            Subject::cache(&format!("cache-{}", index + 1), &hosts),
+            Subject::cache(&name, &hosts),
             &arguments,
             &options.cache_arg,
         )?;
         manifest.caches.push(Cache {
             http: url(&http),
-            etcd: url(&etcd),
+            etcd: etcd.as_deref().map(url),
+            edge: edge.is_some(),
             process,
         });
     }

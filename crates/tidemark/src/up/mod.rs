@@ -10,7 +10,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use futures::future::join_all;
 use tidemark_net::Security;
 use tokio::time::Instant;
@@ -29,7 +29,7 @@ pub struct Options {
     /// Where the stores' data, the logs, cluster.json and the kubeconfig go
     #[arg(long, value_name = "DIR", default_value = manifest::DEFAULT_DATA_DIR)]
     data_dir: PathBuf,
-    /// Stores listen from this port, caches from 20 above it (HTTP) and 40 above it (etcd)
+    /// Stores listen from this port, caches from 20 above it (HTTP) and 40 above it (etcd), edges from 60 above it
     #[arg(long, value_name = "PORT", default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..=65436))]
     base_port: u16,
     /// Members of the store: 1, 3 or 5
@@ -38,6 +38,9 @@ pub struct Options {
     /// Caches in front of them
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u16).range(0..=20))]
     caches: u16,
+    /// Edges beside them, which hold only what their clients read and pass wide reads on to the caches
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u16).range(0..=40))]
+    edges: u16,
     /// Issue certificates and require them on every port
     #[arg(long)]
     tls: bool,
@@ -49,7 +52,7 @@ pub struct Options {
     /// An argument to pass on to every store; may be repeated
     #[arg(long, value_name = "ARG", allow_hyphen_values = true)]
     store_arg: Vec<String>,
-    /// An argument to pass on to every cache, such as --cache-arg=--window-age=10s; may be repeated
+    /// An argument to pass on to every cache and edge, such as --cache-arg=--window-age=10s; may be repeated
     #[arg(long, value_name = "ARG", allow_hyphen_values = true)]
     cache_arg: Vec<String>,
 }
@@ -59,6 +62,10 @@ pub async fn run(
     logging: &Logging,
     shutdown: CancellationToken,
 ) -> anyhow::Result<()> {
+    ensure!(
+        options.edges == 0 || options.caches > 0,
+        "--edges needs --caches of at least 1, to pass wide reads on to"
+    );
     let directory = &options.data_dir;
     fs::create_dir_all(directory.join("logs"))
         .with_context(|| format!("cannot create {}", directory.display()))?;
@@ -199,10 +206,9 @@ fn announcement(options: &Options, manifest: &Manifest) -> String {
             .map(|store| format!("  {}  {}", store.process.name, store.endpoint)),
     );
     lines.extend(manifest.caches.iter().map(|cache| {
-        format!(
-            "  {}  {}  (etcd: {})",
-            cache.process.name, cache.http, cache.etcd
-        )
+        let etcd = cache.etcd.as_ref().map(|url| format!("  (etcd: {url})"));
+        let (name, http) = (&cache.process.name, &cache.http);
+        format!("  {name}  {http}{}", etcd.unwrap_or_default())
     }));
     lines.push(format!(
         "\nLogs, cluster.json and the kubeconfig are in {}.",

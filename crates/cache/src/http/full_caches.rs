@@ -1,0 +1,320 @@
+//! An edge passes the reads that are too wide for it on to a few full caches, byte for byte.
+//!
+//! Twenty controllers may arrive at twenty edges at the same moment, so no edge can spread them by
+//! itself. Instead it tells a full cache how busy the next best one is, and a busier one declines
+//! at once and says how busy it is.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::body::Body;
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use futures::StreamExt;
+use http::header::{ACCEPT, ACCEPT_ENCODING, CONTENT_LENGTH, DATE};
+use http::request::Parts;
+use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
+use parking_lot::Mutex;
+use tidemark_kube::{Read, Status, Verb};
+use tidemark_net::{Caller, Dialer, Peer};
+use tokio::time::{Instant, sleep, sleep_until};
+use tonic::transport::Channel;
+use tower::ServiceExt;
+
+use super::rights::{Rights, authorize};
+use super::transfers::{Client, OpenTransfer, Transfer};
+use super::{Call, HttpApi};
+use crate::timing::{MIN_SILENT_LIFETIME, RETRY_AFTER};
+
+/// Names the edge's client, in base64. It can only narrow the rights that the edge's certificate gives. A
+/// full cache that has heeded it answers with [`LOAD`].
+const ON_BEHALF_OF: HeaderName = HeaderName::from_static("tidemark-on-behalf-of");
+/// In an answer, how many reads of edges the cache is serving. In a request, the most that it may
+/// be serving already if it is to take this one.
+const LOAD: HeaderName = HeaderName::from_static("tidemark-load");
+/// A full cache's load counts as unknown, and so as none, once it is this old.
+const LOAD_LIFETIME: Duration = Duration::from_secs(1);
+/// How long a read is held while no full cache can be reached, as when all have just been killed.
+const PATIENCE: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// A read has a connection to itself while there are no more than this many. Each connection holds
+/// up to 128 MiB for clients that do not read.
+const CONNECTIONS_PER_CACHE: usize = 8;
+
+/// Where an edge passes reads on to.
+pub struct FullCaches(Vec<FullCache>);
+
+struct FullCache {
+    url: String,
+    /// Each reference beyond this one stands for a read under way.
+    channels: Vec<Arc<Channel>>,
+    /// What it last said, and when.
+    load: Mutex<Option<(usize, Instant)>>,
+}
+
+/// A read that the edge has authorized, and cannot answer.
+pub struct WideRead<'a> {
+    pub request: &'a Parts,
+    peer: &'a Peer,
+    transfer: Arc<Transfer>,
+    pub may_gzip: bool,
+    pub is_watch: bool,
+    /// Whether the caller may be told the names of objects that it has not selected.
+    may_name_others: bool,
+}
+
+/// Why one full cache gave no answer to pass back.
+enum Failure {
+    /// Another is less busy.
+    Busier,
+    Unreachable(String),
+    /// It is not worth asking again.
+    Unsuitable(String),
+    /// The client can be given this, if no other does better.
+    Overloaded(Box<Answer>),
+}
+
+type Answer = (Response<tonic::body::Body>, Arc<Channel>);
+
+impl FullCaches {
+    pub fn new(urls: &[String], dialer: &Dialer) -> anyhow::Result<Self> {
+        let cache = |url: &String| {
+            let channels = (0..CONNECTIONS_PER_CACHE).map(|_| dialer.channel(url).map(Arc::new));
+            anyhow::Ok(FullCache {
+                url: url.clone(),
+                channels: channels.collect::<Result<_, _>>()?,
+                load: Mutex::default(),
+            })
+        };
+        urls.iter().map(cache).collect::<Result<_, _>>().map(Self)
+    }
+
+    /// Asks the caches, the least busy first, until one takes the read. `share` breaks ties.
+    async fn ask(&self, read: &WideRead<'_>, share: f64) -> Result<Answer, Failure> {
+        let mut candidates = Vec::from_iter(&self.0);
+        candidates.rotate_left((share * self.0.len() as f64) as usize);
+        let (mut failure, mut declined) = (Failure::Busier, 0);
+        while !candidates.is_empty() {
+            candidates.sort_by_cached_key(|cache| cache.load());
+            // Among many reads an eighth more does not matter, and saves asking around.
+            let next_best = candidates.get(1).map(|next| next.load() * 9 / 8);
+            let limit = next_best.filter(|_| declined < 4 * self.0.len());
+            match candidates[0].ask(read, limit).await {
+                Ok(answer) => return Ok(answer),
+                Err(Failure::Busier) => declined += 1,
+                Err(other) => {
+                    candidates.remove(0);
+                    failure = match (failure, other) {
+                        (kept @ Failure::Overloaded(_), _)
+                        | (kept @ Failure::Unreachable(_), Failure::Unsuitable(_))
+                        | (_, kept) => kept,
+                    };
+                }
+            }
+        }
+        Err(failure)
+    }
+}
+
+impl FullCache {
+    fn load(&self) -> usize {
+        let known = (self.load.lock()).filter(|(_, heard)| heard.elapsed() < LOAD_LIFETIME);
+        known.map_or(0, |(load, _)| load)
+    }
+
+    async fn ask(&self, read: &WideRead<'_>, limit: Option<usize>) -> Result<Answer, Failure> {
+        let channels = self.channels.iter();
+        let channel = channels.min_by_key(|channel| Arc::strong_count(channel));
+        let channel = channel.expect("there are several").clone();
+        let response = Channel::clone(&channel).oneshot(read.upstream_request(limit));
+        let response = response.await.map_err(|why| {
+            Failure::Unreachable(format!("{}: {:#}", self.url, anyhow::Error::new(why)))
+        })?;
+        let load = load_in(response.headers());
+        if let Some(load) = load {
+            *self.load.lock() = Some((load, Instant::now()));
+        }
+        let unsuitable = |why| Err(Failure::Unsuitable(format!("{} {why}", self.url)));
+        match response.status() {
+            StatusCode::MISDIRECTED_REQUEST if load > limit && limit.is_some() => {
+                Err(Failure::Busier)
+            }
+            StatusCode::MISDIRECTED_REQUEST => unsuitable("is an edge too"),
+            _ if load.is_none() && !read.may_name_others => {
+                unsuitable("is too old to answer on behalf of a node")
+            }
+            StatusCode::TOO_MANY_REQUESTS => Err(Failure::Overloaded((response, channel).into())),
+            _ => Ok((response, channel)),
+        }
+    }
+}
+
+fn load_in(headers: &HeaderMap) -> Option<usize> {
+    headers.get(LOAD)?.to_str().ok()?.parse().ok()
+}
+
+impl<'a> WideRead<'a> {
+    pub fn of(call: &Call, peer: &'a Peer, request: &'a Parts) -> Self {
+        Self {
+            request,
+            peer,
+            transfer: call.transfer.clone(),
+            may_gzip: call.may_gzip,
+            is_watch: matches!(call.read.verb, Verb::Watch { .. }),
+            may_name_others: call.may_name_others(),
+        }
+    }
+
+    /// It is built anew, so that nothing else that the client sent speaks with the edge's rights.
+    fn upstream_request(&self, limit: Option<usize>) -> Request<tonic::body::Body> {
+        let mut request = Request::new(tonic::body::Body::empty());
+        *request.uri_mut() = self.request.uri.clone();
+        let (headers, given) = (request.headers_mut(), &self.request.headers);
+        headers.extend(given.get(ACCEPT).map(|accept| (ACCEPT, accept.clone())));
+        if self.may_gzip {
+            headers.insert(ACCEPT_ENCODING, HeaderValue::from_static("gzip"));
+        }
+        let name = match self.peer.caller.is_anonymous() {
+            true => self.transfer.client.to_string(),
+            false => self.peer.caller.name().to_owned(),
+        };
+        let name = STANDARD.encode(name).try_into().expect("it is base64");
+        headers.insert(ON_BEHALF_OF, name);
+        headers.extend(limit.map(|limit| (LOAD, limit.into())));
+        request
+    }
+}
+
+/// A read that an edge has passed on, while this cache serves it.
+pub struct PassedOn {
+    /// The edge's client, with no rights but those of a node.
+    caller: Caller,
+    api: Arc<HttpApi>,
+    /// How many others there were when it came.
+    others: usize,
+    limit: Option<usize>,
+}
+
+/// How many [`PassedOn`]s there are.
+pub type Load = AtomicUsize;
+
+impl PassedOn {
+    /// `None` unless `request` comes from an edge.
+    pub fn of(api: &Arc<HttpApi>, peer: &Peer, request: &Parts) -> Option<Self> {
+        let name = request.headers.get(ON_BEHALF_OF);
+        let name = STANDARD
+            .decode(name.filter(|_| peer.caller.may_read())?)
+            .ok()?;
+        Some(Self {
+            caller: Caller::new(&String::from_utf8_lossy(&name), []),
+            api: api.clone(),
+            others: api.passed_on.fetch_add(1, Relaxed),
+            limit: load_in(&request.headers),
+        })
+    }
+
+    /// Whose share the read counts against. Only a cache's certificate may name somebody else's.
+    pub fn client(&self, edge: &Peer) -> Client {
+        match edge.caller.may_read_secrets() && !edge.caller.is_anonymous() {
+            true => Client::named(self.caller.name()),
+            false => Client::of(edge, self.caller.name()),
+        }
+    }
+
+    /// The rights for `read`, given that the edge has `rights`.
+    pub fn narrow(&self, rights: Rights, read: &Read) -> Result<Rights, Status> {
+        match self.caller.node() {
+            Some(_) => authorize(&self.caller, read),
+            None => Ok(rights),
+        }
+    }
+
+    /// The answer, if the edge knows of a cache that is less busy.
+    pub fn declined(&self) -> Option<Response<Body>> {
+        self.limit.filter(|&limit| self.others > limit)?;
+        let mut response = Response::new(Body::empty());
+        *response.status_mut() = StatusCode::MISDIRECTED_REQUEST;
+        response.headers_mut().insert(LOAD, self.others.into());
+        Some(response)
+    }
+
+    /// Counts the read for as long as `response` is being sent.
+    pub fn answered_by(self, mut response: Response<Body>) -> Response<Body> {
+        let is_served = response.status() != StatusCode::MISDIRECTED_REQUEST;
+        let load = self.others + usize::from(is_served);
+        response.headers_mut().insert(LOAD, load.into());
+        response.map(|body| Body::from_stream(body.into_data_stream().inspect(move |_| _ = &self)))
+    }
+}
+
+impl Drop for PassedOn {
+    fn drop(&mut self) {
+        self.api.passed_on.fetch_sub(1, Relaxed);
+    }
+}
+
+impl HttpApi {
+    /// Has a full cache answer `read`. `too_wide` is the answer if there is none to ask.
+    pub(super) async fn pass_on(
+        self: &Arc<Self>,
+        read: WideRead<'_>,
+        too_wide: Status,
+    ) -> Result<Response<Body>, Status> {
+        // An edge that was taken for a full cache must not send the read round in circles.
+        if self.full_caches.0.is_empty() || read.request.headers.contains_key(ON_BEHALF_OF) {
+            return Err(too_wide);
+        }
+        let retry_later =
+            |why| Status::too_many_requests(why, self.jitter(RETRY_AFTER).as_secs() as u32);
+        if read.is_watch && !self.transfers.has_room_for_watch(read.transfer.client) {
+            let why = "too many watches are open; the limit is set by --max-watches";
+            return Err(retry_later(why.into()));
+        }
+        let arrived = Instant::now();
+        let answer = loop {
+            match self.full_caches.ask(&read, self.random_share()).await {
+                Ok(answer) => break answer,
+                Err(Failure::Overloaded(answer)) => break *answer,
+                Err(Failure::Unreachable(why) | Failure::Unsuitable(why))
+                    if arrived.elapsed() >= PATIENCE =>
+                {
+                    return Err(retry_later(format!("no full cache can answer: {why}")));
+                }
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        };
+        self.metrics.passed_on.inc();
+        Ok(self.pass_back(answer, read.transfer, arrived))
+    }
+
+    /// The answer ends cleanly only if the full cache's did, since only that knows whether the
+    /// client can resume. Otherwise the client loses its connection, as it would have without the
+    /// edge. A reset of the stream alone would make client-go list again.
+    fn pass_back(
+        self: &Arc<Self>,
+        (response, channel): Answer,
+        transfer: Arc<Transfer>,
+        arrived: Instant,
+    ) -> Response<Body> {
+        let (mut head, body) = response.into_parts();
+        for own in [LOAD, DATE, CONTENT_LENGTH] {
+            head.headers.remove(own);
+        }
+        let connection = transfer.connection.clone();
+        let chunks = async_stream::stream! {
+            let _in_use = channel;
+            for await chunk in Body::new(body).into_data_stream() {
+                let Ok(chunk) = chunk else {
+                    sleep_until(arrived + MIN_SILENT_LIFETIME).await;
+                    connection.abort();
+                    return std::future::pending().await;
+                };
+                yield chunk;
+            }
+        };
+        let mut response = Response::new(OpenTransfer::new(self, transfer).body(chunks));
+        (*response.status_mut(), *response.headers_mut()) = (head.status, head.headers);
+        response
+    }
+}
