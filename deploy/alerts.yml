@@ -70,4 +70,4 @@ groups:
       - alert: TidemarkCertificateExpiring
         expr: tidemark_certificate_expiry_time_seconds - time() < 14 * 86400
         labels: {severity: ticket}
-        annotations: {summary: "The certificate of {{ $labels.instance }} expires within two weeks"}
+        annotations: {summary: "A certificate in {{ $labels.file }} on {{ $labels.instance }} expires within two weeks"}

@@ -78,7 +78,7 @@ func (r Release) StartControlPlane(t T, store cluster.Description, count int, fl
 	c.save("ca", c.Authority.Pair)
 	c.save("front-proxy-ca", frontProxies.Pair)
 	c.save("front-proxy-client", frontProxies.Client("front-proxy-client"))
-	c.save("server", c.Authority.Server("kube-apiserver", "127.0.0.1"))
+	c.save("server", c.Authority.Server("kube-apiserver", "127.0.0.1", "kubernetes"))
 	c.Admin = c.Identity("kubernetes-super-admin", "system:masters")
 	port := reservePorts(t)
 	for i := range count {

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use anyhow::Context;
-use axum::Router;
 use axum::extract::Request;
 use axum::routing::get;
+use axum::{Extension, Router};
 use futures::future::{join, try_join};
+use http::request::Parts;
 use prometheus_client::registry::Registry;
 use serde_json::json;
 use tidemark_gateway::Gateway;
@@ -110,10 +111,10 @@ fn http_routes(
     };
     let status = {
         let (cache, gateway) = (cache.clone(), gateway.clone());
-        async move || {
+        async move |Extension(peer): Extension<Peer>, request: Parts| {
             let mut report = json!(cache.mirror.report());
             if let Some(gateway) = &gateway {
-                report["gateway"] = json!(gateway.report());
+                report["gateway"] = json!(gateway.report_for(&peer, &request).await);
             }
             report.to_string()
         }

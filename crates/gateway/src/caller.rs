@@ -8,15 +8,12 @@ use aws_lc_rs::digest::{SHA256, digest};
 use http::HeaderMap;
 use http::header::AUTHORIZATION;
 use serde::{Deserialize, Serialize};
-use tidemark_net::Certificate;
-use x509_parser::prelude::{FromDer, X509Certificate};
+use tidemark_net::{Chain, Subject};
 
 use crate::refusal::Refusal;
 
 const AUTHENTICATED: &str = "system:authenticated";
 const CREDENTIAL_ID: &str = "authentication.kubernetes.io/credential-id";
-/// The attribute of a certificate's subject that Kubernetes reads a user's uid from.
-const UID_ATTRIBUTE: &str = "1.3.6.1.4.1.57683.2";
 
 /// An authenticated user, in the shape of Kubernetes' `UserInfo`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -29,6 +26,13 @@ pub struct User {
     pub groups: Vec<String>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub extra: BTreeMap<String, Vec<String>>,
+}
+
+/// What a caller's certificate is worth at one moment.
+pub enum Certificate<'a> {
+    Absent,
+    Trusted(&'a Chain),
+    Untrusted,
 }
 
 /// The credential that kube-apiserver would go by.
@@ -46,8 +50,8 @@ impl Credential {
     pub fn of(certificate: &Certificate, headers: &HeaderMap) -> Result<Self, Refusal> {
         let certified = match certificate {
             Certificate::Absent => Ok(None),
-            Certificate::Untrusted(_) => Err(Refusal::Unauthorized),
-            Certificate::Trusted(chain) => User::from_certificate(&chain[0]).map(Some),
+            Certificate::Untrusted => Err(Refusal::Unauthorized),
+            Certificate::Trusted(chain) => User::from_certificate(chain.leaf()).map(Some),
         };
         match (certified, bearer_token(headers)) {
             (Ok(Some(user)), _) => Ok(Self::Certified(user.into())),
@@ -66,38 +70,29 @@ fn bearer_token(headers: &HeaderMap) -> Option<&str> {
 
 impl User {
     fn from_certificate(der: &[u8]) -> Result<Self, Refusal> {
-        let (_, certificate) = X509Certificate::from_der(der).or(Err(Refusal::Unauthorized))?;
-        // A connection can outlast its certificate.
-        if !certificate.validity().is_valid() {
+        let Subject {
+            common_name: name,
+            organizations: mut groups,
+            mut uids,
+        } = Subject::of(der).or(Err(Refusal::Unauthorized))?;
+        // A header loses the white space around its value, which would make "admin " into "admin".
+        let fits_a_header = |text: &String| text.trim() == text && !text.contains(char::is_control);
+        let all_fit = (groups.iter().chain(&uids).chain([&name])).all(fits_a_header);
+        if name.is_empty() || !all_fit {
             return Err(Refusal::Unauthorized);
         }
-        // A header loses the white space around its value, which would make "admin " into "admin".
-        let fits_a_header = |text: &&str| text.trim() == *text && !text.contains(char::is_control);
-        let text = |attribute: &x509_parser::x509::AttributeTypeAndValue| {
-            let text = attribute.as_str().ok().filter(fits_a_header);
-            text.map(str::to_owned).ok_or(Refusal::Unauthorized)
-        };
-        let subject = certificate.subject();
-        let name = subject.iter_common_name().last().map(text).transpose()?;
-        let name = name
-            .filter(|name| !name.is_empty())
-            .ok_or(Refusal::Unauthorized)?;
-        let mut groups: Vec<_> =
-            (subject.iter_organization().map(text)).collect::<Result<_, _>>()?;
         let is_classed =
             |group: &String| group == AUTHENTICATED || group == "system:unauthenticated";
         if name != "system:anonymous" && !groups.iter().any(is_classed) {
             groups.push(AUTHENTICATED.into());
         }
-        let mut attributes = subject.iter_attributes();
-        let uid = attributes.find(|found| found.attr_type().to_id_string() == UID_ATTRIBUTE);
         let mut credential_id = String::from("X509SHA256=");
         for byte in digest(&SHA256, der).as_ref() {
             write!(credential_id, "{byte:02x}").expect("a string takes any write");
         }
         Ok(Self {
             name,
-            uid: uid.map(text).transpose()?.unwrap_or_default(),
+            uid: uids.pop().unwrap_or_default(),
             groups,
             extra: [(CREDENTIAL_ID.into(), vec![credential_id])].into(),
         })

@@ -29,6 +29,8 @@ use crate::rights::Rights;
 use crate::visit::Visit;
 use crate::{Memory, Options};
 
+/// The status is needed most when kube-apiserver does not answer.
+const REPORT_PATIENCE: Duration = Duration::from_secs(1);
 const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A cache's front towards Kubernetes' clients.
@@ -102,7 +104,7 @@ impl Gateway {
             &metrics,
         );
         let mut upkeep = JoinSet::new();
-        let authorities = Arc::new(ClientAuthorities::new(port_authorities.to_owned()));
+        let authorities = Arc::new(ClientAuthorities::new(port_authorities.to_owned())?);
         let (checked, followed) = (servers.clone(), authorities.clone());
         upkeep.spawn(async move {
             tokio::join!(checked.keep_checking(), followed.keep_reading(&checked));
@@ -136,6 +138,25 @@ impl Gateway {
             apiservers: self.servers.reports.borrow().clone(),
             kinds: self.routes.report(),
         }
+    }
+
+    /// The present condition, without the explanations unless the caller may list everything.
+    /// They can name any object.
+    pub async fn report_for(&self, peer: &Peer, request: &Parts) -> Report {
+        let may_list_everything = async {
+            let certificate = self.authorities.judge(peer).await.ok()?;
+            let caller = Credential::of(&certificate, &request.headers).ok()?;
+            let user = self.rights.authenticate(&caller).await.ok()??;
+            self.rights.reviews.may_list_everything(&user).await.ok()
+        };
+        let is_allowed = tokio::time::timeout(REPORT_PATIENCE, may_list_everything).await;
+        let mut report = self.report();
+        if is_allowed != Ok(Some(true)) {
+            for kind in &mut report.kinds {
+                kind.explanation = "details need the right to list everything".into();
+            }
+        }
+        report
     }
 
     /// Ready means that callers can be passed on, and that no read waits for a comparison.
@@ -200,7 +221,7 @@ impl Gateway {
     /// that stands alone, any trusted certificate will do.
     pub async fn guard_monitoring(&self, peer: &Peer, request: &Parts) -> Option<Response<Body>> {
         let checking = async {
-            let caller = Credential::of(&peer.certificate, &request.headers)?;
+            let caller = Credential::of(&self.authorities.judge_by_file(peer), &request.headers)?;
             let is_allowed = match (&caller, self.rights.authenticate(&caller).await?) {
                 (Credential::Certified(_), _) => true,
                 (_, Some(user)) => self.rights.reviews.may_get_path(&user, "/metrics").await?,
@@ -230,7 +251,7 @@ impl Gateway {
             // It would hear nothing of the changes that are made through other kube-apiservers.
             self.servers.ensure_some_left().await?;
         }
-        let certificate = self.authorities.judge(&peer.certificate).await?;
+        let certificate = self.authorities.judge(peer).await?;
         let caller = Credential::of(&certificate, &request.headers)?;
         if let Credential::Certified(user) = &caller {
             visit.user = Some(user.clone());

@@ -33,6 +33,11 @@ pub(crate) struct Target {
 
 impl Target {
     pub fn parse(text: &str) -> anyhow::Result<Self> {
+        // First, since the other errors quote the address.
+        ensure!(
+            !text.contains('@'),
+            "an address takes no user or password: use a client certificate"
+        );
         let malformed = || {
             format!("{text:?} is not of the form http://HOST:PORT, https://HOST:PORT or HOST:PORT")
         };
@@ -55,10 +60,6 @@ impl Target {
             .authority()
             .filter(|authority| !authority.host().is_empty());
         let authority = authority.with_context(malformed)?;
-        ensure!(
-            !authority.as_str().contains('@'),
-            "an address takes no user or password: use a client certificate"
-        );
         Ok(Self {
             secure,
             host: authority.host().to_owned(),

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use x509_parser::prelude::{FromDer, X509Certificate};
 
+use crate::Subject;
+
 pub(crate) const NODE_PREFIX: &str = "system:node:";
 /// What Kubernetes calls a client without credentials.
 const ANONYMOUS: &str = "system:anonymous";
@@ -91,16 +93,13 @@ impl Caller {
 
     /// A certificate with no common name goes by its whole subject.
     pub(crate) fn from_certificate(der: &[u8]) -> anyhow::Result<Self> {
-        let (_, certificate) = X509Certificate::from_der(der)?;
-        let subject = certificate.subject();
-        let common_name = subject.iter_common_name().last();
-        let name = match common_name {
-            Some(name) => name.as_str()?.to_owned(),
-            None => subject.to_string(),
+        let subject = Subject::of(der).map_err(rustls::Error::from)?;
+        let name = match subject.common_name.is_empty() {
+            true => X509Certificate::from_der(der)?.1.subject().to_string(),
+            false => subject.common_name,
         };
         let granted = |role: &Role| {
-            let mut groups = subject.iter_organization().flat_map(|group| group.as_str());
-            groups.any(|group| group == role.group())
+            (subject.organizations.iter()).any(|group| group == role.group())
                 || (name == KUBE_APISERVER && matches!(role, Role::Writer | Role::Secrets))
         };
         Ok(Self::new(&name, Role::ALL.into_iter().filter(granted)))

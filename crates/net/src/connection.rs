@@ -1,19 +1,20 @@
 //! What a service knows about the connection behind a request.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio_util::sync::CancellationToken;
 
-use crate::{Caller, Certificate};
+use crate::{Caller, Chain};
 
 /// The other end of a connection. [`serve`](crate::serve) puts one in every request's extensions.
 #[derive(Clone, Debug)]
 pub struct Peer {
     /// Who the client certificate says it is.
     pub caller: Caller,
-    /// The certificate itself, or why there is no trusted one.
-    pub certificate: Certificate,
+    /// The certificates that it showed. Only an open port lets untrusted ones through.
+    pub certificate: Option<Arc<Chain>>,
     /// Where it connected from.
     pub address: SocketAddr,
     /// The connection that carried the request.
@@ -25,7 +26,7 @@ impl Peer {
     pub fn detached(caller: Caller) -> Self {
         Self {
             caller,
-            certificate: Certificate::Absent,
+            certificate: None,
             address: SocketAddr::from(([127, 0, 0, 1], 0)),
             connection: Connection::new(CancellationToken::new(), &CancellationToken::new()),
         }

@@ -1,12 +1,11 @@
 //! The server's side of a TLS handshake, and who the client turns out to be.
 
-use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::pki_types::UnixTime;
 use tokio_rustls::TlsAcceptor;
 
 use crate::Caller;
@@ -14,7 +13,7 @@ use crate::monitoring::COUNTERS;
 use crate::read_ahead::ReadAhead;
 use crate::socket::{Io, Socket};
 use crate::tls::Tls;
-use crate::verifier::{Verifier, explain};
+use crate::verifier::{Chain, explain};
 
 /// The first byte that a TLS client sends. No HTTP request starts with it.
 const TLS_HANDSHAKE_RECORD: u8 = 22;
@@ -25,17 +24,6 @@ const ENCRYPTED_BYTES: usize = 256 << 10;
 const ALERT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The least time between two log lines, so that a fleet with bad certificates cannot fill the disk.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
-
-/// What a client showed in its handshake.
-#[derive(Clone, Debug)]
-pub enum Certificate {
-    /// It showed none, or the port has no TLS.
-    Absent,
-    /// One of our authorities vouches for this chain. It starts with the client's own certificate.
-    Trusted(Arc<[CertificateDer<'static>]>),
-    /// It showed one that is not trusted, for this reason. Only an open port lets that through.
-    Untrusted(Arc<str>),
-}
 
 /// Why a client of a TLS port gets only health checks.
 #[derive(Clone, Copy, Debug)]
@@ -49,7 +37,7 @@ pub(crate) enum Lack {
 pub(crate) struct Client {
     /// On a TLS port, it has rights only if `certificate` is trusted.
     pub caller: Caller,
-    pub certificate: Certificate,
+    pub certificate: Option<Arc<Chain>>,
     /// `None` if all its requests go to the service.
     pub lack: Option<Lack>,
 }
@@ -58,7 +46,7 @@ impl Client {
     pub fn on_plain_port() -> Self {
         Self {
             caller: Caller::anonymous(),
-            certificate: Certificate::Absent,
+            certificate: None,
             lack: None,
         }
     }
@@ -73,7 +61,7 @@ pub(crate) async fn accept(
     if socket.peek().await? != Some(TLS_HANDSHAKE_RECORD) {
         let client = Client {
             caller: Caller::unauthenticated(),
-            certificate: Certificate::Absent,
+            certificate: None,
             lack: Some(Lack::Tls),
         };
         return Ok((Box::new(socket), client));
@@ -84,11 +72,16 @@ pub(crate) async fn accept(
     } else {
         &serving.strict
     };
+    let began = UnixTime::now();
     let accepting = TlsAcceptor::from(config.clone()).accept(ReadAhead::new(socket));
     let mut stream = match accepting.into_fallible().await {
         Ok(stream) => stream,
         Err((error, mut socket)) => {
-            complain(&error, address);
+            COUNTERS.failed_handshakes.inc();
+            // Any other failure is a client that hung up.
+            if let Some(error) = error.get_ref().and_then(|inner| inner.downcast_ref()) {
+                complain(error, address);
+            }
             // Closing with bytes unread is a reset, which would destroy the alert that rustls sent.
             let mut sink = tokio::io::sink();
             let draining = tokio::io::copy(&mut socket, &mut sink);
@@ -97,13 +90,23 @@ pub(crate) async fn accept(
         }
     };
     stream.get_mut().1.set_buffer_limit(Some(ENCRYPTED_BYTES));
-    let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-    let certificate = judge(chain, is_open.then_some(&serving.verifier));
-    let caller = match &certificate {
-        Certificate::Trusted(chain) => Caller::from_certificate(&chain[0])?,
-        Certificate::Absent | Certificate::Untrusted(_) => Caller::unauthenticated(),
+    let certificate = Chain::new(stream.get_ref().1.peer_certificates().unwrap_or_default());
+    let trusted = certificate.as_ref().filter(|chain| {
+        if !is_open {
+            // The handshake's verdict is from no earlier than this.
+            serving.authorities.remember(chain, began, Ok(()));
+            return true;
+        }
+        let verdict = serving.authorities.vouch_for(chain, UnixTime::now());
+        verdict
+            .map_err(|why| complain(&why.into(), address))
+            .is_ok()
+    });
+    let is_trusted = trusted.is_some();
+    let caller = match trusted {
+        Some(chain) => Caller::from_certificate(chain.leaf())?,
+        None => Caller::unauthenticated(),
     };
-    let is_trusted = matches!(certificate, Certificate::Trusted(_));
     let lack = (!is_trusted && !is_open).then_some(Lack::Certificate);
     Ok((
         Box::new(stream),
@@ -115,27 +118,12 @@ pub(crate) async fn accept(
     ))
 }
 
-/// `unchecked_by` is the verifier that has yet to see the chain, if the handshake did not check it.
-fn judge(chain: &[CertificateDer<'static>], unchecked_by: Option<&Verifier>) -> Certificate {
-    let [leaf, intermediates @ ..] = chain else {
-        return Certificate::Absent;
-    };
-    match unchecked_by.map(|verifier| verifier.check(leaf, intermediates, UnixTime::now())) {
-        Some(Err(error)) => Certificate::Untrusted(explain(&error).into()),
-        Some(Ok(())) | None => Certificate::Trusted(chain.into()),
-    }
-}
-
-fn complain(error: &io::Error, address: SocketAddr) {
+fn complain(error: &rustls::Error, address: SocketAddr) {
     static LAST_COMPLAINT: Mutex<Option<Instant>> = Mutex::new(None);
-    let failures = COUNTERS.failed_handshakes.inc() + 1;
-    // Any other failure is a client that hung up.
-    let Some(error) = error.get_ref().and_then(|inner| inner.downcast_ref()) else {
-        return;
-    };
     let mut last = LAST_COMPLAINT.lock();
     if last.is_none_or(|last| last.elapsed() >= COMPLAINT_INTERVAL) {
         *last = Some(Instant::now());
-        tracing::warn!(%address, error = explain(error), failures, "a TLS handshake failed");
+        let failures = COUNTERS.failed_handshakes.get();
+        tracing::warn!(%address, error = explain(error), failures, "a TLS handshake failed, or its certificate is not trusted");
     }
 }

@@ -1,15 +1,18 @@
 //! The `/metrics`, `/livez`, `/readyz` and `/healthz` routes that both servers answer.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use axum::Router;
 use axum::routing::get;
 use http::{StatusCode, header};
+use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
-use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
@@ -35,8 +38,8 @@ pub(crate) struct Counters {
     pub accepted: Counter,
     pub refused: Counter,
     pub failed_handshakes: Counter,
-    /// Zero without TLS.
-    pub certificate_expiry: Gauge,
+    /// For each file in use, when each of its certificates expires.
+    pub certificate_expiry: Mutex<BTreeMap<String, Vec<i64>>>,
 }
 
 pub(crate) static COUNTERS: LazyLock<Counters> = LazyLock::new(Counters::default);
@@ -82,6 +85,7 @@ struct Process;
 
 impl Collector for Process {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        encode_expiry(&mut encoder)?;
         let mut emit = |name, help, metric: &dyn EncodeMetric| {
             metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
         };
@@ -107,13 +111,6 @@ impl Collector for Process {
             "User and system CPU time.",
             &ConstCounter::new(cpu_seconds),
         )?;
-        if COUNTERS.certificate_expiry.get() != 0 {
-            emit(
-                "tidemark_certificate_expiry_time_seconds",
-                "When the certificate in use expires, in Unix time.",
-                &COUNTERS.certificate_expiry,
-            )?;
-        }
         if let Some(bytes) = resident_bytes() {
             emit(
                 "process_resident_memory_bytes",
@@ -147,6 +144,28 @@ impl Collector for Process {
             &COUNTERS.failed_handshakes,
         )
     }
+}
+
+fn encode_expiry(encoder: &mut DescriptorEncoder) -> std::fmt::Result {
+    let files = COUNTERS.certificate_expiry.lock();
+    if files.is_empty() {
+        return Ok(());
+    }
+    let mut family = encoder.encode_descriptor(
+        "tidemark_certificate_expiry_time_seconds",
+        "When each certificate in use expires, in Unix time.",
+        None,
+        MetricType::Gauge,
+    )?;
+    for (file, ends) in files.iter() {
+        // The encoder escapes nothing.
+        let file = file.replace(['"', '\\', '\n'], "_");
+        for (position, end) in (1u32..).zip(ends) {
+            let labels = [("file", file.clone()), ("position", position.to_string())];
+            ConstGauge::new(*end).encode(family.encode_family(&labels)?)?;
+        }
+    }
+    Ok(())
 }
 
 fn resident_bytes() -> Option<u64> {

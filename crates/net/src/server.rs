@@ -27,6 +27,7 @@ use crate::accept::{self, Accepted};
 use crate::handshake::{self, Client, Lack};
 use crate::monitoring::HEALTH_PATHS;
 use crate::preface::Sniffed;
+use crate::recheck::while_trusted;
 use crate::socket::{Io, Socket};
 use crate::tls::Tls;
 use crate::upgrade::{Lent, Takeover};
@@ -212,6 +213,8 @@ impl<S: Service> Port<S> {
         }
         let service = self.service.clone();
         let Some(lack) = client.lack else {
+            // The service of an open port judges certificates itself.
+            let service = while_trusted(service, self.tls.clone().filter(|_| !self.is_open));
             return speak(io, is_http2, service, peer, self.clock).await;
         };
         assert_eq!(peer.caller, Caller::unauthenticated(), "despite {lack:?}");

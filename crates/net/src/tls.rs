@@ -4,17 +4,16 @@ use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
 use arc_swap::ArcSwap;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::UnixTime;
 use rustls::server::NoServerSessionStorage;
-use rustls::sign::{CertifiedKey, SingleCertAndKey};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::sign::SingleCertAndKey;
+use rustls::{ClientConfig, ServerConfig};
 use tokio_rustls::TlsConnector;
 
-use crate::monitoring::COUNTERS;
 use crate::pem_file::PemFile;
-use crate::verifier::Verifier;
+use crate::verifier::{Authorities, Chain, ClientVerifier};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -45,9 +44,9 @@ impl Files {
 pub(crate) struct Serving {
     /// Fails the handshake of a client whose certificate is not trusted.
     pub strict: Arc<ServerConfig>,
-    /// Leaves the certificate for `verifier` to check after the handshake.
+    /// Leaves the certificate for `authorities` to judge after the handshake.
     pub lenient: Arc<ServerConfig>,
-    pub verifier: Verifier,
+    pub authorities: Arc<Authorities>,
 }
 
 struct Configs {
@@ -58,58 +57,34 @@ struct Configs {
 impl Configs {
     fn new(Contents { ca, own }: &Contents) -> anyhow::Result<Self> {
         let provider = Arc::new(cheap_provider());
-        let (authorities, mut roots) = (ca.certificates()?, RootCertStore::empty());
-        for authority in &authorities {
-            roots
-                .add(authority.clone())
-                .with_context(|| format!("bad certificate in {}", ca.path.display()))?;
-        }
-        let roots = Arc::new(roots);
+        let authorities = Arc::new(ca.authorities()?);
         let client = ClientConfig::builder_with_provider(provider.clone())
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots.clone());
+            .with_safe_default_protocol_versions()?;
+        let client = authorities.trusted_by(client);
         let Some([cert, key]) = own else {
+            ca.report_expiry();
             return Ok(Self {
                 client: for_http2(client.with_no_client_auth()),
                 serving: None,
             });
         };
-        let own = Arc::new(SingleCertAndKey::from(certified_key(cert, key, &provider)?));
-        let verifier = Verifier::new(roots, authorities, provider.clone())?;
-        let server = |verifier| server_config(provider.clone(), verifier, own.clone());
+        let own = cert.with_key(key)?;
+        let server = |is_strict| {
+            let verifier = ClientVerifier::new(&authorities, is_strict);
+            server_config(provider.clone(), verifier, own.clone())
+        };
+        let (strict, lenient) = (server(true)?, server(false)?);
+        ca.report_expiry();
+        cert.report_expiry();
         Ok(Self {
-            client: for_http2(client.with_client_cert_resolver(own.clone())),
+            client: for_http2(client.with_client_cert_resolver(own)),
             serving: Some(Arc::new(Serving {
-                strict: server(verifier.clone())?,
-                lenient: server(verifier.deferred())?,
-                verifier,
+                strict,
+                lenient,
+                authorities,
             })),
         })
     }
-}
-
-/// Matches the key to the certificate here, because rustls's own check refuses version 1.
-fn certified_key(
-    cert: &PemFile,
-    key: &PemFile,
-    provider: &CryptoProvider,
-) -> anyhow::Result<CertifiedKey> {
-    let (cert_path, key_path) = (cert.path.display(), key.path.display());
-    let chain = cert.certificates()?;
-    let signer = provider.key_provider.load_private_key(key.private_key()?).with_context(|| {
-        format!("the key in {key_path} is not RSA of 2048 bits or more, ECDSA P-256, P-384 or P-521, or Ed25519")
-    })?;
-    let (_, leaf) = x509_parser::parse_x509_certificate(&chain[0])?;
-    ensure!(
-        signer
-            .public_key()
-            .is_some_and(|public| *public == *leaf.public_key().raw),
-        "{key_path} is not the key of the first certificate in {cert_path}"
-    );
-    COUNTERS
-        .certificate_expiry
-        .set(leaf.validity().not_after.timestamp());
-    Ok(CertifiedKey::new(chain, signer))
 }
 
 fn for_http2(mut client: ClientConfig) -> Arc<ClientConfig> {
@@ -119,7 +94,7 @@ fn for_http2(mut client: ClientConfig) -> Arc<ClientConfig> {
 
 fn server_config(
     provider: Arc<CryptoProvider>,
-    verifier: Verifier,
+    verifier: ClientVerifier,
     own: Arc<SingleCertAndKey>,
 ) -> anyhow::Result<Arc<ServerConfig>> {
     let mut server = ServerConfig::builder_with_provider(provider)
@@ -163,6 +138,13 @@ impl Tls {
     /// `None` if the process has no certificate of its own. No reload changes that.
     pub fn serving(&self) -> Option<Arc<Serving>> {
         self.0.load().serving.clone()
+    }
+
+    /// Whether the present authorities vouch for a client that shows `chain`.
+    pub fn vouches_for(&self, chain: &Chain, now: UnixTime) -> bool {
+        let configs = self.0.load();
+        let serving = configs.serving.as_ref();
+        serving.is_some_and(|serving| serving.authorities.vouch_for(chain, now).is_ok())
     }
 
     pub fn connector(&self) -> TlsConnector {

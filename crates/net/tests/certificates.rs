@@ -7,12 +7,12 @@ use axum::Extension;
 use axum::routing::get;
 use prometheus_client::registry::Registry;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::{TLS12, TLS13};
 use rustls::{ClientConfig, RootCertStore, SupportedProtocolVersion};
 use tidemark_net::pki::{Authority, Subject};
-use tidemark_net::{Certificate, Io, Listener, Peer, SecurityArgs, monitoring, serve};
+use tidemark_net::{Chain, Io, Listener, Peer, PemFile, SecurityArgs, monitoring, serve};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_util::sync::CancellationToken;
 
@@ -44,10 +44,12 @@ impl Server {
                              certificate,
                              ..
                          }): Extension<Peer>| {
-            let shown = match certificate {
-                Certificate::Absent => "absent".into(),
-                Certificate::Trusted(_) => "trusted".into(),
-                Certificate::Untrusted(reason) => reason,
+            let authorities = PemFile::read(&fixture("ca.crt")).unwrap().authorities();
+            let judge = |chain: Arc<Chain>| authorities.unwrap().vouch_for(&chain, UnixTime::now());
+            let shown = match certificate.map(judge) {
+                None => "absent".into(),
+                Some(Ok(())) => "trusted".into(),
+                Some(Err(reason)) => format!("{reason:?}"),
             };
             format!(
                 "{} secrets={} {shown}",
@@ -170,11 +172,7 @@ async fn an_untrusted_certificate_gets_an_alert_or_on_an_open_port_no_rights() {
     );
     for (cert, alert, reason) in [
         ("version-1-expired.crt", "CertificateExpired", "Expired"),
-        (
-            "version-1-forged.crt",
-            "UnknownCA",
-            "no authority in --ca signed it",
-        ),
+        ("version-1-forged.crt", "UnknownCA", "UnknownIssuer"),
         (
             "authority-for-servers.crt",
             "UnsupportedCertificate",

@@ -3,19 +3,26 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
-use http::HeaderValue;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::{ClientConfig, RootCertStore};
+use anyhow::Context;
+use http::header::AUTHORIZATION;
+use http::{HeaderMap, HeaderName, HeaderValue};
+use rustls::ClientConfig;
+use tidemark_net::{Authorities, PemFile};
 
-use super::kubeconfig::{Kubeconfig, read};
+use super::kubeconfig::Kubeconfig;
+
+/// How the cache names itself if the kubeconfig has no credentials. The header is kubeadm's: the list
+/// of those that kube-apiserver reads can be had only by a user.
+const AS_FRONT_PROXY: (HeaderName, HeaderValue) = (
+    HeaderName::from_static("x-remote-user"),
+    HeaderValue::from_static("tidemark"),
+);
 
 /// What a connection shows to kube-apiserver. Requests of two lanes never share a connection,
 /// because kube-apiserver believes a certificate before it looks at a token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
-    /// The kubeconfig's user. It carries only the cache's own requests.
+    /// The kubeconfig's user, or else the front proxy's certificate. It carries only the cache's own requests.
     Own,
     /// The front proxy's certificate. Each request names its caller in headers.
     FrontProxy,
@@ -33,14 +40,17 @@ pub struct Files {
 #[derive(PartialEq, Eq)]
 pub struct Contents {
     pub kubeconfig: Kubeconfig,
-    proxy: (Vec<u8>, Vec<u8>),
+    proxy: [PemFile; 2],
 }
 
 impl Files {
     pub fn read(&self) -> anyhow::Result<Contents> {
         Ok(Contents {
             kubeconfig: Kubeconfig::read(&self.kubeconfig)?,
-            proxy: (read(&self.proxy_cert)?, read(&self.proxy_key)?),
+            proxy: [
+                PemFile::read(&self.proxy_cert)?,
+                PemFile::read(&self.proxy_key)?,
+            ],
         })
     }
 }
@@ -48,7 +58,7 @@ impl Files {
 pub struct Credentials {
     pub contents: Contents,
     /// For requests on [`Lane::Own`].
-    pub authorization: Option<HeaderValue>,
+    pub own_headers: HeaderMap,
     /// By lane.
     configs: [ClientConfig; 3],
 }
@@ -56,25 +66,29 @@ pub struct Credentials {
 impl Credentials {
     pub fn new(contents: Contents) -> anyhow::Result<Self> {
         let kubeconfig = &contents.kubeconfig;
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(
-            CertificateDer::pem_slice_iter(&kubeconfig.authority).flatten(),
-        );
-        ensure!(
-            !roots.is_empty(),
-            "the certificate-authority of --kubeconfig holds no certificate"
-        );
+        let authorities = Arc::new(kubeconfig.authority.authorities()?);
+        let (mut own, mut own_headers) = (kubeconfig.certificate.as_ref(), HeaderMap::new());
+        if let Some(token) = &kubeconfig.token {
+            let mut bearer = HeaderValue::try_from(format!("Bearer {token}"))
+                .context("the token of --kubeconfig is not one line")?;
+            bearer.set_sensitive(true);
+            own_headers.insert(AUTHORIZATION, bearer);
+        } else if own.is_none() {
+            // The front proxy can be anybody already, and kubeadm renews its certificate.
+            own = Some(&contents.proxy);
+            own_headers.extend([AS_FRONT_PROXY]);
+        }
+        let front_proxy = client_config(&authorities, Some(&contents.proxy))
+            .context("cannot use --proxy-client-cert with --proxy-client-key")?;
         let configs = [
-            client_config(&roots, kubeconfig.certificate.as_ref())
-                .context("cannot use the client certificate of --kubeconfig")?,
-            client_config(&roots, Some(&contents.proxy))
-                .context("cannot use --proxy-client-cert with --proxy-client-key")?,
-            client_config(&roots, None)?,
+            client_config(&authorities, own)?,
+            front_proxy,
+            client_config(&authorities, None)?,
         ];
-        let bearer = |token| HeaderValue::try_from(format!("Bearer {token}"));
-        let authorization = kubeconfig.token.as_ref().map(bearer).transpose();
+        kubeconfig.report_expiry();
+        contents.proxy[0].report_expiry();
         Ok(Self {
-            authorization: authorization.context("the token of --kubeconfig is not one line")?,
+            own_headers,
             configs,
             contents,
         })
@@ -88,16 +102,15 @@ impl Credentials {
 }
 
 fn client_config(
-    roots: &RootCertStore,
-    identity: Option<&(Vec<u8>, Vec<u8>)>,
+    authorities: &Arc<Authorities>,
+    identity: Option<&[PemFile; 2]>,
 ) -> anyhow::Result<ClientConfig> {
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let builder = ClientConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots.clone());
-    let Some((certificate, key)) = identity else {
-        return Ok(builder.with_no_client_auth());
-    };
-    let chain = CertificateDer::pem_slice_iter(certificate).collect::<Result<_, _>>()?;
-    Ok(builder.with_client_auth_cert(chain, PrivateKeyDer::from_pem_slice(key)?)?)
+    let builder =
+        ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+    let builder = authorities.trusted_by(builder);
+    Ok(match identity {
+        Some([certificate, key]) => builder.with_client_cert_resolver(certificate.with_key(key)?),
+        None => builder.with_no_client_auth(),
+    })
 }

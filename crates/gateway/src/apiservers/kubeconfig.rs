@@ -1,138 +1,142 @@
-//! Reads the current context of a kubeconfig file.
+//! Reads the current context of a kubeconfig file, as kubectl does.
+//!
+//! No error quotes the file, since any part of it may be a key or a token in the wrong place.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use serde::Deserialize;
+use serde_json::Value;
+use serde_saphyr::DuplicateKeyPolicy;
+use tidemark_net::PemFile;
+
+const CLIENT_CERTIFICATE: &str = "client-certificate";
 
 /// Where kube-apiserver is and who we are there, with every file that it names read.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 pub struct Kubeconfig {
+    path: String,
     pub server: String,
     /// The name to expect in the server's certificate, if not its address.
     pub server_name: Option<String>,
-    /// PEM.
-    pub authority: Vec<u8>,
-    /// The PEM of a certificate and of its key.
-    pub certificate: Option<(Vec<u8>, Vec<u8>)>,
+    pub authority: PemFile,
+    /// A certificate and its key.
+    pub certificate: Option<[PemFile; 2]>,
     pub token: Option<String>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "kebab-case")]
-struct File {
-    current_context: Option<String>,
-    clusters: Option<Vec<Named<Cluster>>>,
-    contexts: Option<Vec<Named<Pairing>>>,
-    users: Option<Vec<Named<User>>>,
-}
-
-#[derive(Deserialize)]
-struct Named<T> {
-    name: String,
-    #[serde(alias = "cluster", alias = "context", alias = "user")]
-    value: T,
-}
-
-#[derive(Deserialize)]
-struct Pairing {
-    cluster: String,
-    user: String,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "kebab-case")]
-struct Cluster {
-    server: String,
-    tls_server_name: Option<String>,
-    certificate_authority: Option<PathBuf>,
-    certificate_authority_data: Option<String>,
-    proxy_url: Option<String>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "kebab-case")]
-struct User {
-    client_certificate: Option<PathBuf>,
-    client_certificate_data: Option<String>,
-    client_key: Option<PathBuf>,
-    client_key_data: Option<String>,
-    token: Option<String>,
-    #[serde(rename = "tokenFile")]
-    token_file: Option<PathBuf>,
-    #[serde(rename = "as")]
-    impersonated: Option<String>,
 }
 
 impl Kubeconfig {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
-        let parse = || Self::parse(&std::fs::read_to_string(path)?, path);
+        let parse = || Self::parse(&std::fs::read(path)?, path);
         parse().with_context(|| format!("cannot use --kubeconfig {}", path.display()))
     }
 
-    fn parse(text: &str, path: &Path) -> anyhow::Result<Self> {
-        let file: File = serde_saphyr::from_str(text)?;
-        let current = file.current_context.filter(|name| !name.is_empty());
-        let current = current.context("it has no current-context")?;
-        let pairing = find(file.contexts, "context", &current)?;
-        let cluster = find(file.clusters, "cluster", &pairing.cluster)?;
-        let user = find(file.users, "user", &pairing.user)?;
-        ensure!(cluster.proxy_url.is_none(), "proxy-url is not supported");
-        ensure!(user.impersonated.is_none(), "as is not supported");
+    fn parse(bytes: &[u8], path: &Path) -> anyhow::Result<Self> {
+        let file = first_document(bytes)?;
+        let context = find(&file, "context", text(&file, "current-context")?)?;
+        let context = context.context("it has no current-context")?;
+        let cluster = find(&file, "cluster", text(context, "cluster")?)?;
+        let cluster = cluster.context("its current context names no cluster")?;
+        let user = find(&file, "user", text(context, "user")?)?.unwrap_or(&Value::Null);
+        for (entry, field) in [(cluster, "proxy-url"), (user, "as")] {
+            ensure!(text(entry, field)?.is_none(), "{field} is not supported");
+        }
 
-        // As in kubectl, data wins over a file, and files are relative to the kubeconfig.
-        let load = |data: Option<String>, file: Option<PathBuf>| match (data, file) {
-            (Some(data), _) => {
-                let data: String = data.split_whitespace().collect();
-                STANDARD.decode(data).map(Some).context("bad base64 data")
-            }
-            (None, Some(file)) => read(&path.with_file_name("").join(file)).map(Some),
-            (None, None) => Ok(None),
+        let read = |entry, field| {
+            let read = |file| std::fs::read(path.with_file_name("").join(file));
+            let contents = text(entry, field)?.map(read).transpose();
+            contents.with_context(|| format!("cannot read the file that {field} names"))
         };
-        let authority = load(
-            cluster.certificate_authority_data,
-            cluster.certificate_authority,
-        )?;
-        let certificate = match (
-            load(user.client_certificate_data, user.client_certificate)?,
-            load(user.client_key_data, user.client_key)?,
-        ) {
-            (Some(certificate), Some(key)) => Some((certificate, key)),
+        let name = path.display().to_string();
+        let pem = |entry, field| {
+            let contents = match text(entry, &format!("{field}-data"))? {
+                Some(data) => Some(
+                    (STANDARD
+                        .decode(String::from_iter(data.split_whitespace()))
+                        .ok())
+                    .with_context(|| format!("{field}-data is not base64"))?,
+                ),
+                None => read(entry, field)?,
+            };
+            anyhow::Ok(contents.map(|contents| part(&name, field, contents)))
+        };
+        let certificate = match (pem(user, CLIENT_CERTIFICATE)?, pem(user, "client-key")?) {
+            (Some(certificate), Some(key)) => Some([certificate, key]),
             (None, None) => None,
             _ => bail!("client-certificate and client-key go together"),
         };
-        let token = match load(None, user.token_file)? {
-            Some(token) => Some(String::from_utf8(token)?.trim().to_owned()),
-            None => user.token,
+        let token = match (read(user, "tokenFile"), text(user, "token")?) {
+            (Ok(Some(token)), _) => Some(String::from_utf8_lossy(&token).trim().to_owned()),
+            (Err(why), None) => return Err(why),
+            (_, token) => token.map(str::to_owned),
         };
-        ensure!(
-            certificate.is_some() || token.is_some(),
-            "the user needs a client-certificate, a token or a tokenFile: exec and auth-provider are not supported"
-        );
+        if certificate.is_none() && token.is_none() {
+            for field in ["exec", "auth-provider", "username"] {
+                ensure!(
+                    user[field].is_null() || user[field] == "",
+                    "{field} is not supported: give a client-certificate, a token, a tokenFile, or no user"
+                );
+            }
+        }
+        let server = text(cluster, "server")?.context("its cluster has no server")?;
         Ok(Self {
-            server: cluster.server,
-            server_name: cluster.tls_server_name,
-            authority: authority.context(
+            server: server.to_owned(),
+            server_name: text(cluster, "tls-server-name")?.map(str::to_owned),
+            authority: pem(cluster, "certificate-authority")?.context(
                 "the cluster needs a certificate-authority: insecure-skip-tls-verify is not supported",
             )?,
             certificate,
             token,
+            path: name,
         })
+    }
+
+    /// Shows in the metrics when its certificates expire.
+    pub fn report_expiry(&self) {
+        self.authority.report_expiry();
+        match &self.certificate {
+            Some([certificate, _]) => certificate.report_expiry(),
+            // It may have had one before.
+            None => part(&self.path, CLIENT_CERTIFICATE, Vec::new()).report_expiry(),
+        }
     }
 }
 
-fn find<T>(entries: Option<Vec<Named<T>>>, what: &str, name: &str) -> anyhow::Result<T> {
-    let mut entries = entries.into_iter().flatten();
-    let found = entries.find(|entry| entry.name == name);
-    found
-        .map(|entry| entry.value)
-        .with_context(|| format!("it has no {what} named {name:?}"))
+fn part(path: &str, field: &str, contents: Vec<u8>) -> PemFile {
+    PemFile::new(format!("{path}#{field}"), contents)
 }
 
-pub fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
-    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+/// The reader takes UTF-16 too, if it starts with a byte order mark.
+fn first_document(mut bytes: &[u8]) -> anyhow::Result<Value> {
+    let options = serde_saphyr::options! { duplicate_keys: DuplicateKeyPolicy::LastWins };
+    let first = serde_saphyr::read_with_options(&mut bytes, options).next();
+    first
+        .context("it is empty")?
+        .map_err(|error| match error.location() {
+            Some(at) => anyhow!("bad YAML at line {}, column {}", at.line(), at.column()),
+            None => anyhow!("it is not YAML"),
+        })
+}
+
+/// An empty field counts as none.
+fn text<'a>(entry: &'a Value, field: &str) -> anyhow::Result<Option<&'a str>> {
+    match &entry[field] {
+        Value::Null => Ok(None),
+        Value::String(text) => Ok(Some(text.as_str()).filter(|text| !text.is_empty())),
+        _ => bail!("{field} is not a string"),
+    }
+}
+
+/// The cluster, context or user of this name. The others are not looked at.
+fn find<'a>(file: &'a Value, what: &str, name: Option<&str>) -> anyhow::Result<Option<&'a Value>> {
+    let find = |name| {
+        let mut entries = file[format!("{what}s")].as_array().into_iter().flatten();
+        let found = entries.find(|entry| entry["name"] == name);
+        (found.map(|entry| &entry[what]))
+            .with_context(|| format!("the {what} that it selects is not among its {what}s"))
+    };
+    name.map(find).transpose()
 }
 
 #[cfg(test)]
@@ -154,7 +158,7 @@ contexts:
 users:
 - {{name: me, user: {user}}}"
         );
-        Kubeconfig::parse(&text, &directory.join("config"))
+        Kubeconfig::parse(text.as_bytes(), &directory.join("config"))
     }
 
     #[test]
@@ -163,7 +167,7 @@ users:
         std::fs::write(directory.path().join("token"), "secret\n").unwrap();
         let config = with_user("{tokenFile: token}", directory.path()).unwrap();
         assert_eq!(config.server, "https://10.0.0.1:6443");
-        assert_eq!(config.authority, b"ca");
+        assert!(config.authority == part(&config.path, "certificate-authority", b"ca".into()));
         assert_eq!(config.token.as_deref(), Some("secret"));
     }
 
@@ -173,9 +177,9 @@ users:
             ("{exec: {command: aws}}", "exec"),
             ("{token: t, as: bob}", "as is not"),
             ("{client-key-data: Y2E=}", "client-certificate"),
-            ("{tokenFile: missing}", "missing"),
+            ("{tokenFile: missing}", "tokenFile"),
         ] {
-            let error = with_user(user, Path::new("/nowhere")).unwrap_err();
+            let error = with_user(user, Path::new("/nowhere")).err().unwrap();
             assert!(format!("{error:#}").contains(name), "{error:#}");
         }
     }

@@ -8,7 +8,7 @@ use anyhow::{Context, anyhow, ensure};
 use arc_swap::ArcSwap;
 use axum::body::Body;
 use bytes::Bytes;
-use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, USER_AGENT, VIA};
+use http::header::{ACCEPT, CONTENT_TYPE, USER_AGENT, VIA};
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, Uri};
 use http_body_util::BodyExt;
@@ -148,6 +148,11 @@ impl Server {
         security: Security,
         credentials: Arc<ArcSwap<Credentials>>,
     ) -> anyhow::Result<Self> {
+        // First, since the other errors quote the address.
+        ensure!(
+            !url.contains('@'),
+            "kube-apiserver's address takes no user or password"
+        );
         let malformed = || format!("kube-apiserver's address {url:?} is not https://HOST[:PORT]");
         let uri: Uri = url.trim().parse().with_context(malformed)?;
         let is_plain = uri.path() == "/" && uri.query().is_none();
@@ -224,9 +229,7 @@ impl Server {
         credentials: &Credentials,
     ) -> anyhow::Result<Request<Body>> {
         let mut request = self.request(query)?;
-        if let Some(token) = &credentials.authorization {
-            request.headers_mut().insert(AUTHORIZATION, token.clone());
-        }
+        (request.headers_mut()).extend(credentials.own_headers.clone());
         Ok(request)
     }
 

@@ -69,6 +69,11 @@ impl Reviews {
         self.may(user, "resourceAttributes", attributes).await
     }
 
+    pub async fn may_list_everything(&self, user: &User) -> Result<bool, Refusal> {
+        let attributes = json!({"verb": "list", "group": "*", "resource": "*"});
+        self.may(user, "resourceAttributes", attributes).await
+    }
+
     pub async fn may_get_path(&self, user: &User, path: &str) -> Result<bool, Refusal> {
         let attributes = json!({"verb": "get", "path": path});
         self.may(user, "nonResourceAttributes", attributes).await

@@ -9,7 +9,7 @@ use http::{HeaderMap, Response, StatusCode, Version};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tidemark_net::{Certificate, Peer, Security, Upgrade, serve};
+use tidemark_net::{Peer, Security, Upgrade, serve};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::memory::{REVISION, page};
@@ -79,7 +79,7 @@ impl ApiServer {
 async fn answer(script: &Mutex<Script>, request: Request) -> Response<Body> {
     let (request, body) = request.into_parts();
     let peer: &Peer = request.extensions.get().unwrap();
-    let has_certificate = matches!(peer.certificate, Certificate::Trusted(_));
+    let has_certificate = peer.certificate.is_some();
     script.lock().seen.push(Seen {
         uri: request.uri.path_and_query().unwrap().to_string(),
         certificate: has_certificate.then(|| peer.caller.name().to_owned()),

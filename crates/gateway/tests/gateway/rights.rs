@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde_json::Value;
-use tidemark_net::Certificate;
 
 use crate::apiserver::{PODS, REVIEWS};
 use crate::world::{World, eventually, get, source, uncertified};
@@ -98,8 +97,7 @@ async fn a_refusal_that_kube_apiserver_never_sees_is_audited() {
     let mut world = World::new(1);
     let path = world.directory.path().join("audit.log");
     world.options.audit_log_path = Some(path.clone());
-    let (gateway, mut stranger) = (world.start(), uncertified());
-    stranger.certificate = Certificate::Untrusted("it has expired".into());
+    let (gateway, stranger) = (world.start(), World::new(1).certified("ann"));
     assert_eq!(source(&get(&gateway, &stranger, PODS, &[]).await), "401");
     gateway.finish().await;
     let event: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();

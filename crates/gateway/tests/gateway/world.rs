@@ -12,7 +12,7 @@ use rustls::pki_types::pem::PemObject;
 use tempfile::TempDir;
 use tidemark_gateway::{Gateway, Options};
 use tidemark_net::pki::{Authority, Subject};
-use tidemark_net::{Caller, Certificate, Peer, Security};
+use tidemark_net::{Caller, Chain, Peer, Security};
 
 use crate::apiserver::{ApiServer, Script, Seen};
 use crate::memory::{FakeMemory, pods};
@@ -95,7 +95,7 @@ users: [{name: u, user: {client-certificate: tidemark.crt, client-key: tidemark.
         let files = self.authority.issue(&Subject::client(name, &[])).unwrap();
         let der = CertificateDer::from_pem_file(files.cert.unwrap()).unwrap();
         Peer {
-            certificate: Certificate::Trusted([der].into()),
+            certificate: Chain::new(&[der]),
             ..uncertified()
         }
     }
