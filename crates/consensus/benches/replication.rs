@@ -32,8 +32,8 @@ impl StateMachine for Nothing {
         Box::new(std::iter::empty())
     }
 
-    fn digest(&mut self, _round: u64) -> Digester {
-        Box::new(|| 0)
+    fn digest(&mut self, _: tidemark_consensus::Coverage) -> Digester {
+        Box::new(std::iter::empty())
     }
 
     fn restore(&mut self, chunks: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {

@@ -13,7 +13,7 @@ use crate::machine::Machine;
 use crate::node::Shared;
 use crate::storage::snapshot::Snapshot;
 use crate::wire::Entry;
-use crate::{Chunks, Digester, Error};
+use crate::{Chunks, Coverage, Digester, Error};
 
 /// Publishing costs about as much as a command, so it is shared by all that are waiting, up to
 /// this cost: about a millisecond of work. More would keep their senders idle meanwhile.
@@ -35,8 +35,7 @@ pub enum Job<R> {
     },
     Restore(Box<Snapshot>),
     Freeze(oneshot::Sender<Chunks>),
-    /// Asks for the digest of the round given.
-    Digest(u64, oneshot::Sender<Digester>),
+    Digest(Coverage, oneshot::Sender<Digester>),
     /// Runs once everything before it is published.
     Then(Box<dyn FnOnce() + Send>),
 }
@@ -126,7 +125,7 @@ pub async fn run<R: Send + 'static>(
                     machine.publish();
                     drop(sender.send(machine.freeze()));
                 }
-                Job::Digest(round, sender) => drop(sender.send(machine.digest(round))),
+                Job::Digest(coverage, sender) => drop(sender.send(machine.digest(coverage))),
                 Job::Then(callback) => callbacks.push(callback),
             }
             next = if cost < PUBLISH_EVERY_COST {

@@ -31,7 +31,7 @@ mod workers;
 pub use config::{Config, MAX_COMMAND_BYTES};
 pub use disk::{Directory, Disk, DiskFault, File, MayRest, MemoryDisk};
 pub use error::{ChangeError, Error, Fatal};
-pub use machine::{Chunk, Chunks, Digester, MAX_CHUNK_BYTES, StateMachine};
+pub use machine::{Chunk, Chunks, Coverage, Digester, MAX_CHUNK_BYTES, StateMachine};
 pub use node::Node;
 pub use runner::{Runner, found};
 pub use service::{PeerHandler, PeerService};

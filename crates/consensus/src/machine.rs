@@ -26,8 +26,18 @@ impl From<Bytes> for Chunk {
     }
 }
 
-/// Computes the digest of a frozen state, on a background thread.
-pub type Digester = Box<dyn FnOnce() -> u64 + Send>;
+/// Computes the digests of the parts of a frozen state, on a background thread. A member that is told
+/// to stop waits for the part under way.
+pub type Digester = Box<dyn Iterator<Item = u64> + Send>;
+
+/// How much of the state a digest covers.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Coverage {
+    /// The one part that is due in this round. Consecutive rounds go through all parts.
+    Round(u64),
+    /// Every byte.
+    Whole,
+}
 
 /// The largest chunk that a snapshot can hold.
 pub const MAX_CHUNK_BYTES: usize = 64 << 20;
@@ -61,9 +71,8 @@ pub trait StateMachine: Send + 'static {
 
     /// Captures the current state in O(1), for comparing it with the other members'.
     ///
-    /// Equal states must give equal digests for the same `round`, in every version of the program.
-    /// A digest may cover only a part of a large state, if consecutive rounds cover all of it.
-    fn digest(&mut self, round: u64) -> Digester;
+    /// Equal states must give equal digests for the same `coverage`, in every version of the program.
+    fn digest(&mut self, coverage: Coverage) -> Digester;
 
     /// Replaces the state with a frozen one. Must read `chunks` to its end, and must leave the
     /// state as it was if it returns an error.

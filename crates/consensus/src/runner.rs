@@ -44,6 +44,7 @@ pub async fn found(
     let header = SnapshotHeader {
         position: Some(RESTORED_POSITION),
         membership: membership.clone(),
+        copied_from: 0,
     };
     snapshot::write(disk, &header, state, random.random()).await?;
     storage::write_identity(
@@ -301,6 +302,8 @@ async fn refound<R: Send + 'static>(
     let header = SnapshotHeader {
         position: Some(position),
         membership: Some(membership),
+        // The operator has declared this state the right one.
+        copied_from: 0,
     };
     let identity = Identity {
         membership: header.membership.clone(),

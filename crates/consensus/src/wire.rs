@@ -4,7 +4,7 @@ use bytes::Bytes;
 use prost::Message as _;
 use raft::eraftpb::{self, MessageType};
 
-use crate::{ChangeError, Error, MAX_CHUNK_BYTES, MemberId, commands};
+use crate::{ChangeError, Coverage, Error, MAX_CHUNK_BYTES, MemberId, commands};
 
 #[allow(missing_docs, clippy::large_enum_variant)]
 mod generated {
@@ -41,6 +41,8 @@ const MEMBERSHIP_TAG: &[u8] = b"charter";
 /// Followed by the round. The whole tag is shorter than that of commands, so neither passes for
 /// the other. To a member that predates it, such an entry is an empty list of commands.
 const COMPARISON_TAG: &[u8] = b"digest";
+/// The same for a digest of the whole state, with nothing after it.
+const WHOLE_COMPARISON_TAG: &[u8] = b"whole";
 
 impl Entry {
     /// Commands, tagged so that the process that proposed them recognises them once committed.
@@ -65,16 +67,23 @@ impl Entry {
     }
 
     /// Asks every member for the digest of its state at this place in the log.
-    pub fn with_comparison(round: u64) -> Self {
+    pub fn with_comparison(coverage: Coverage) -> Self {
+        let tag = match coverage {
+            Coverage::Round(round) => [COMPARISON_TAG, &round.to_le_bytes()].concat().into(),
+            Coverage::Whole => WHOLE_COMPARISON_TAG.into(),
+        };
         Self {
-            tag: [COMPARISON_TAG, &round.to_le_bytes()].concat().into(),
+            tag,
             ..Self::default()
         }
     }
 
-    pub fn comparison_round(&self) -> Option<u64> {
+    pub fn comparison(&self) -> Option<Coverage> {
+        if self.tag == WHOLE_COMPARISON_TAG {
+            return Some(Coverage::Whole);
+        }
         let round = self.tag.strip_prefix(COMPARISON_TAG)?;
-        Some(u64::from_le_bytes(round.try_into().ok()?))
+        Some(Coverage::Round(u64::from_le_bytes(round.try_into().ok()?)))
     }
 
     /// The sequence number, if `incarnation` proposed this entry.

@@ -18,6 +18,16 @@ impl State {
     /// Covers the revisions, the numbers of keys and leases, and the part of both that is due in
     /// `round`.
     pub fn digest(&self, round: u64) -> u64 {
+        self.digest_within(round, VALUE_BYTES_PER_ROUND)
+    }
+
+    /// Together these cover every byte.
+    pub fn digests_of_every_part(self) -> impl Iterator<Item = u64> + Send {
+        let items = self.view.head.records().len().max(self.leases.all().len());
+        (0..parts(items) as u64).map(move |round| self.digest_within(round, usize::MAX))
+    }
+
+    fn digest_within(&self, round: u64, max_value_bytes: usize) -> u64 {
         let (records, leases) = (self.view.head.records(), self.leases.all());
         let mut hasher = Xxh3::new();
         let counts = [records.len() as i64, leases.len() as i64];
@@ -41,7 +51,7 @@ impl State {
                 [record.key.len() as i64, record.value.len() as i64],
             );
             hasher.update(&record.key);
-            if value_bytes < VALUE_BYTES_PER_ROUND {
+            if value_bytes < max_value_bytes {
                 value_bytes += record.value.len();
                 hasher.update(&record.value.read());
             }
@@ -56,10 +66,13 @@ fn add(hasher: &mut Xxh3, numbers: impl IntoIterator<Item = i64>) {
     }
 }
 
+fn parts(count: usize) -> usize {
+    count.div_ceil(ITEMS_PER_ROUND).max(1)
+}
+
 /// The positions among `count` items that `round` covers.
 fn part(count: usize, round: u64) -> Range<usize> {
-    let parts = count.div_ceil(ITEMS_PER_ROUND).max(1);
-    let start = (round % parts as u64) as usize * ITEMS_PER_ROUND;
+    let start = (round % parts(count) as u64) as usize * ITEMS_PER_ROUND;
     start..count.min(start + ITEMS_PER_ROUND)
 }
 
@@ -86,7 +99,9 @@ mod tests {
                 ..Record::tombstone(number.to_be_bytes().into(), Revision(2))
             });
         }
-        [0, 1, 2].map(|round| machine.state().digest(round))
+        let rounds = [0, 1, 2].map(|round| machine.state().digest(round));
+        assert!(machine.state().digests_of_every_part().eq(rounds));
+        rounds
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use tidemark_consensus::{Chunk, Chunks, Digester, StateMachine};
+use tidemark_consensus::{Chunk, Chunks, Coverage, Digester, StateMachine};
 use tidemark_etcd::Error;
 use tidemark_history::{HistoryId, Revision};
 use tidemark_kv::Packer;
@@ -73,9 +73,12 @@ impl StateMachine for Replica {
         )
     }
 
-    fn digest(&mut self, round: u64) -> Digester {
+    fn digest(&mut self, coverage: Coverage) -> Digester {
         let state = self.machine.state();
-        Box::new(move || state.digest(round))
+        match coverage {
+            Coverage::Round(round) => Box::new(std::iter::once_with(move || state.digest(round))),
+            Coverage::Whole => Box::new(state.digests_of_every_part()),
+        }
     }
 
     fn restore(&mut self, chunks: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {

@@ -242,6 +242,7 @@ impl<R: Send + 'static> Engine<R> {
             applier,
         };
         engine.changes.saved_membership_index = engine.membership.index;
+        (engine.comparison).note_copy(loaded.copied_from, loaded.snapshot_index);
         engine.announce_membership();
         engine.adopt_own_memberships();
         engine

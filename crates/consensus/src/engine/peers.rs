@@ -220,7 +220,8 @@ impl<R: Send + 'static> Engine<R> {
             saved_membership_index: self.changes.saved_membership_index,
             version: self.shared.config.version,
             lowest_version: self.lowest_version(),
-            digests: self.comparison.digests.iter().copied().collect(),
+            digests: self.comparison.digests(),
+            copied_from: self.comparison.copied_from,
         }
     }
 

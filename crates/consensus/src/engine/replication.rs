@@ -179,7 +179,7 @@ impl<R: Send + 'static> Engine<R> {
                 self.commit_membership(membership);
             }
             let repliers = self.settle_proposals(&entry);
-            let (index, comparison_round) = (entry.index, entry.comparison_round());
+            let (index, comparison_round) = (entry.index, entry.comparison());
             self.shared
                 .unapplied_bytes
                 .fetch_add(entry.weight(), Ordering::Relaxed);

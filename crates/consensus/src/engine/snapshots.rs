@@ -101,6 +101,7 @@ impl<R: Send + 'static> Engine<R> {
         SnapshotHeader {
             position: Some(self.raft.store().applied),
             membership: Some(self.membership.clone()),
+            copied_from: self.comparison.copied_from,
         }
     }
 
@@ -259,7 +260,7 @@ impl<R: Send + 'static> Engine<R> {
         let (membership, salt) = (self.membership.clone(), self.random.random());
         self.in_background("fetch-snapshot", async move {
             Event::SnapshotFetched(
-                fetch(shared, &*disk, &url, &membership, salt)
+                fetch(shared, &*disk, leader, &url, &membership, salt)
                     .await
                     .map(Box::new),
             )
@@ -300,6 +301,7 @@ impl<R: Send + 'static> Engine<R> {
             (log.applied, log.persisted) = (position.index, position.index);
             self.writes.restart(position);
             self.proposals.abandon_sent();
+            (self.comparison).note_copy(snapshot.copied_from, position.index);
             self.shared.metrics.snapshots_installed.inc();
             self.submit(Job::Restore(snapshot));
         }
@@ -367,6 +369,7 @@ async fn remove_in_order(
 async fn fetch(
     shared: Arc<Shared>,
     disk: &dyn Disk,
+    source: MemberId,
     url: &str,
     membership: &Membership,
     salt: u64,
@@ -386,7 +389,8 @@ async fn fetch(
                 .is_some_and(|its| its.is_compatible(membership))
         };
         writer = match (piece.and_then(|piece| piece.body), writer) {
-            (Some(Body::Header(header)), None) if is_ours(&header) => {
+            (Some(Body::Header(mut header)), None) if is_ours(&header) => {
+                header.copied_from = source;
                 Some(SnapshotWriter::create(disk, &header, salt)?)
             }
             (Some(Body::Chunk(chunk)), Some(mut writer)) => {

@@ -20,7 +20,7 @@ use self::summary::LogSummary;
 use crate::apply::replay_entries;
 use crate::machine::Machine;
 use crate::wire::{Entry, Identity, Membership, Position};
-use crate::{Disk, Fatal};
+use crate::{Disk, Fatal, MemberId};
 
 const IDENTITY_FILE: &str = "member";
 const ASIDE_PREFIX: &str = "aside-";
@@ -97,6 +97,8 @@ pub struct Loaded {
     pub restart_after: Option<Position>,
     pub snapshot_index: u64,
     pub snapshot_bytes: u64,
+    /// The member that the snapshot is an unconfirmed copy of, or zero.
+    pub copied_from: MemberId,
     pub replay_cost: u64,
 }
 
@@ -113,9 +115,9 @@ pub async fn load<R: Send + 'static>(
     disk.sync_names().await?;
     let mut log = Scan::of(disk).await?;
     let snapshot = Snapshot::open_newest(disk)?;
-    let (position, snapshot_bytes) = snapshot
+    let (position, snapshot_bytes, copied_from) = snapshot
         .as_ref()
-        .map(|file| (file.position, file.size))
+        .map(|file| (file.position, file.size, file.copied_from))
         .unwrap_or_default();
     let restart_after = join(&mut log, position)?;
     if let Some(snapshot) = snapshot {
@@ -159,6 +161,7 @@ pub async fn load<R: Send + 'static>(
         restart_after,
         snapshot_index: position.index,
         snapshot_bytes,
+        copied_from,
         replay_cost,
     })
 }

@@ -8,7 +8,7 @@ use prost::Message;
 use super::record::{FILE_HEADER_BYTES, RecordFile, Series, decode, temporary_name};
 use crate::disk::MayRest;
 use crate::wire::{Membership, Position, SnapshotHeader};
-use crate::{Disk, MAX_CHUNK_BYTES, StateMachine};
+use crate::{Disk, MAX_CHUNK_BYTES, MemberId, StateMachine};
 
 pub const SNAPSHOTS: Series = Series("snapshot");
 const MORE: u64 = 0;
@@ -128,6 +128,8 @@ fn names_before(disk: &dyn Disk, index: u64) -> io::Result<Vec<String>> {
 pub struct Snapshot {
     pub position: Position,
     pub membership: Membership,
+    /// As in [`SnapshotHeader`].
+    pub copied_from: MemberId,
     pub size: u64,
     file: RecordFile,
     /// `None` after the end or an error.
@@ -151,6 +153,7 @@ impl Snapshot {
         Ok(Self {
             position,
             membership,
+            copied_from: header.copied_from,
             size,
             file,
             next_offset: Some(record.end),

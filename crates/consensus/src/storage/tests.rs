@@ -111,6 +111,7 @@ fn write_snapshot(chunks: &[Vec<u8>]) -> MemoryDisk {
     let header = SnapshotHeader {
         position: Some(Position { term: 1, index: 1 }),
         membership: None,
+        copied_from: 0,
     };
     let chunks: Vec<_> = chunks.iter().cloned().map(Bytes::from).collect();
     block_on(snapshot::write(

@@ -130,3 +130,55 @@ async fn members_that_differ_with_no_majority_all_keep_their_data() {
     sleep(seconds(20)).await;
     assert!((0..3).all(|member| !cluster.has_exited(member)));
 }
+
+/// Brings `member` back with an empty disk, once the leader's log no longer reaches back to the start.
+async fn refill_from_snapshot(cluster: &mut Cluster, member: usize, leader: usize) {
+    cluster.wipe(member);
+    cluster.write(leader, 600).await;
+    sleep(seconds(2)).await;
+    cluster.boot(member);
+    cluster.settle().await;
+    assert!(!cluster.files(member, "snapshot-").is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_a_wrong_leader_does_not_help_to_outvote_the_healthy_member() {
+    for seed in 0..3 {
+        let mut cluster = Cluster::start(3, seed).await;
+        let (leader, copy, healthy) = cluster.roles().await;
+        cluster.kill(copy).await;
+        cluster.client(leader).error.store(1000, Ordering::Relaxed);
+        refill_from_snapshot(&mut cluster, copy, leader).await;
+        assert_eq!(cluster.client(copy).read().await.unwrap()[0], 1000);
+        // Neither time nor snapshots of its own and a restart make the copy a second witness.
+        for _ in 0..2 {
+            sleep(seconds(200)).await;
+            assert!(!cluster.has_exited(healthy));
+            cluster.write(healthy, 600).await;
+            cluster.kill(copy).await;
+            cluster.boot(copy);
+            cluster.settle().await;
+        }
+        assert_eq!(cluster.client(healthy).read().await.unwrap()[0], 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_helps_to_outvote_its_source_at_once_and_the_other_after_all_have_agreed() {
+    for is_source_wrong in [true, false] {
+        let mut cluster = Cluster::start(3, 1).await;
+        let (leader, copy, other) = cluster.roles().await;
+        cluster.kill(copy).await;
+        refill_from_snapshot(&mut cluster, copy, leader).await;
+        let odd = if is_source_wrong {
+            leader
+        } else {
+            sleep(seconds(20)).await;
+            other
+        };
+        cluster.client(odd).error.store(1000, Ordering::Relaxed);
+        cluster.write(copy, 1).await;
+        let exit = cluster.exit_of(odd).await;
+        assert!(matches!(exit, Err(Fatal::Diverged(_))));
+    }
+}

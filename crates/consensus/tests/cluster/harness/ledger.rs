@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
-use tidemark_consensus::{Chunks, Digester, StateMachine};
+use tidemark_consensus::{Chunks, Coverage, Digester, StateMachine};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Page {
@@ -71,9 +71,9 @@ impl StateMachine for Ledger {
         Box::new(chunks(self.draft.values.clone()).map(Into::into))
     }
 
-    fn digest(&mut self, _round: u64) -> Digester {
+    fn digest(&mut self, _: Coverage) -> Digester {
         let digest = BuildHasherDefault::<DefaultHasher>::new().hash_one(&self.draft.values);
-        Box::new(move || digest)
+        Box::new(std::iter::once(digest))
     }
 
     fn restore(&mut self, chunks: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {
