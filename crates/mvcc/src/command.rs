@@ -15,6 +15,9 @@ const FORMAT_VERSION: u8 = 1;
 // The kind is a byte rather than a protobuf `oneof`, which would nest the message one level
 // deeper: a transaction just inside the decoder's depth limit would then be accepted from a client
 // and be unreadable once committed.
+//
+// A new kind needs a new version of the log's files (`storage/record.rs` in the consensus crate),
+// and may be proposed only once every member can read it.
 const TXN: u8 = 1;
 const COMPACT: u8 = 2;
 const TRIM: u8 = 3;

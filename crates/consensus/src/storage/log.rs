@@ -33,7 +33,7 @@ pub struct Scan {
     pub vote: u64,
     pub commit: u64,
     pub next_segment: u64,
-    /// The newest segment and its size, all of it synced.
+    /// The newest segment and its size, all of it synced. `None` if the log must go on in a new one.
     newest: Option<(Arc<RecordFile>, u64)>,
 }
 
@@ -74,7 +74,7 @@ impl Scan {
             if is_newest {
                 // A killed process leaves writes that were read just now but never synced.
                 file.file.sync().await?;
-                scan.newest = Some((file, intact));
+                scan.newest = file.has_current_version().then_some((file, intact));
             }
         }
         Ok(scan)

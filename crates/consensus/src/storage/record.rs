@@ -15,7 +15,11 @@ use bytes::{Buf, BufMut, Bytes};
 use crate::{Disk, File};
 
 const MAGIC: &[u8; 8] = b"TIDEMARK";
-const VERSION: u32 = 1;
+/// Raise it whenever a file may hold something that the last release cannot read, a new kind of
+/// command included. That release then refuses the directory, before it has served any of it.
+///
+/// Version 2 has the layout of version 1. Its logs may hold guarded revocations.
+const VERSION: u32 = 2;
 pub const FILE_HEADER_BYTES: u64 = 24;
 const RECORD_HEADER_BYTES: usize = 24;
 /// Marks a file that is not complete yet.
@@ -42,6 +46,7 @@ pub struct Record {
 pub struct RecordFile {
     pub name: String,
     pub file: Box<dyn File>,
+    version: u32,
     salt: u64,
 }
 
@@ -55,6 +60,7 @@ impl RecordFile {
         let this = Self {
             file: disk.create(&temporary_name(&name, salt))?,
             name,
+            version: VERSION,
             salt,
         };
         this.file.write_at(0, &header)?;
@@ -84,16 +90,23 @@ impl RecordFile {
         if !header.starts_with(MAGIC) || checksum != crc32fast::hash(&header[..header.len() - 4]) {
             return Err(bad_header());
         }
-        if version != VERSION {
-            let message =
-                format!("{name} has format version {version}; this build reads {VERSION}");
+        if !(1..=VERSION).contains(&version) {
+            let message = format!(
+                "{name} has format version {version}, and this build reads up to {VERSION}: start the newer Tidemark that wrote it"
+            );
             return Err(io::Error::new(io::ErrorKind::Unsupported, message));
         }
         Ok(Self {
             name: name.to_owned(),
             file,
+            version,
             salt,
         })
+    }
+
+    /// Whether this build may add to it. An older version would no longer describe its contents.
+    pub fn has_current_version(&self) -> bool {
+        self.version == VERSION
     }
 
     /// Adds a record to `buffer`, which will be written at `buffer_offset`.

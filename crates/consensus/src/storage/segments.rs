@@ -87,8 +87,9 @@ impl Segments {
         let mut segments = self.0.lock();
         let mut bytes: u64 = segments.iter().map(|segment| segment.size).sum();
         let (mut names, mut last_index) = (Vec::new(), 0);
-        // The newest segment may be empty still, which leaves term and vote in the one before it.
-        while segments.len() > 2 {
+        // The newest segments may be empty still, which leaves term and vote in one before them.
+        let has_records = |segment: &Segment| segment.size > FILE_HEADER_BYTES;
+        while segments.len() > 2 && segments.iter().skip(1).any(has_records) {
             let oldest = &segments[0];
             let awaited =
                 oldest.last_index > retention.follower_index && bytes <= retention.max_bytes;
