@@ -63,7 +63,10 @@ func TestEtcdsClientHandlesLargeValues(t *testing.T) {
 			_, err := client.Put(ctx, fmt.Sprint("/registry/big/", i), string(value))
 			require.NoError(t, err)
 		}
-		_, err := client.Put(ctx, "/registry/huge", string(bytes.Repeat(value, 2)[:1700<<10]))
+		unlimited, err := clientv3.New(clientv3.Config{Endpoints: []string{endpoint}, MaxCallSendMsgSize: 10 << 20})
+		require.NoError(t, err)
+		defer unlimited.Close()
+		_, err = unlimited.Put(ctx, "/registry/huge", string(bytes.Repeat(value, 4)[:3<<20+1]))
 		assert.ErrorIs(t, err, rpctypes.ErrRequestTooLarge)
 
 		all, err := client.Get(ctx, "/registry/", clientv3.WithPrefix())

@@ -300,3 +300,34 @@ func TestKubeAPIServerComesOutRightAfterMovingInAndOut(t *testing.T) {
 	uid, _, _ := strings.Cut(before, "/")
 	assert.True(t, strings.HasPrefix(version(), uid))
 }
+
+// An etcd with a raised --max-request-bytes can hold what a default one would refuse.
+func TestImportTakesOnlyWhatCanBeWrittenAgain(t *testing.T) {
+	t.Parallel()
+	etcd := harness.NewEtcd(t, "etcd", 1)[0]
+	etcd.Argv = append(etcd.Argv, "--max-request-bytes=10485760")
+	connect := func(server *harness.Server) *clientv3.Client {
+		client, err := clientv3.New(clientv3.Config{Endpoints: []string{server.Launch().Await().Endpoint}, MaxCallSendMsgSize: 10 << 20})
+		require.NoError(t, err)
+		t.Cleanup(func() { client.Close() })
+		return client
+	}
+	source, ctx := connect(etcd), harness.Context(t)
+	const kubernetesLargest = 2 << 20
+	longKey := strings.Repeat("k", 64<<10+1)
+	for key, size := range map[string]int{"large": 1_800_000, "huge": 3<<20 + 1, longKey: 0} {
+		_, err := source.Put(ctx, key, strings.Repeat("x", size))
+		require.NoError(t, err)
+	}
+	store, seat := newStore(t, harness.NewEtcd(t, "etcd", 1)[0].Endpoint)
+	for _, key := range []string{"huge", longKey} {
+		refusal, err := harness.Run(t, "", importFrom(etcd, seat)...)
+		require.Error(t, err)
+		assert.Contains(t, refusal, fmt.Sprintf("%.100s", key))
+		_, err = source.Delete(ctx, key)
+		require.NoError(t, err)
+	}
+	harness.MustRun(t, "", importFrom(etcd, seat)...)
+	_, err := connect(store).Put(ctx, "large", strings.Repeat("y", kubernetesLargest))
+	require.NoError(t, err)
+}

@@ -14,8 +14,9 @@ use tonic::Status;
 use crate::Error;
 use crate::protobuf::fields;
 
-/// The largest value.
-pub const MAX_VALUE_BYTES: usize = 3 << 19;
+/// The largest value. It is the largest body that kube-apiserver takes, so whatever Kubernetes has put
+/// in an etcd with a raised limit can be written here too.
+pub const MAX_VALUE_BYTES: usize = 3 << 20;
 /// The largest key that may be written. Kubernetes' longest are under 1 KiB.
 pub const MAX_KEY_BYTES: usize = 64 << 10;
 /// The largest request, which bounds a transaction.

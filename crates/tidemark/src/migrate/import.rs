@@ -8,12 +8,17 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_history::{Record, Revision, Snapshot, Value};
+use tidemark_kv::validate::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use tidemark_mvcc::{Machine, State};
 use tidemark_proto::mvccpb::KeyValue;
 use tidemark_store::restore::{Founder, Restored};
 
 use super::remote::{EtcdArgs, Remote};
 use super::verify::verify;
+
+/// A refusal names this many keys, and this much of each.
+const NAMED_KEYS: usize = 20;
+const NAMED_KEY_BYTES: usize = 1024;
 
 #[derive(clap::Args)]
 pub struct Import {
@@ -28,6 +33,7 @@ pub async fn import(options: Import) -> anyhow::Result<()> {
     options.founder.check()?;
     let etcd = options.etcd.connect().await?;
     let copied = copy(&etcd).await.context("cannot read the etcd")?;
+    ensure_writable(&copied)?;
     // What is verified has been through the format in which it will be stored.
     let mut machine = Machine::default();
     machine.restore(copied.chunks_of_head().map(Ok))?;
@@ -66,6 +72,27 @@ async fn copy(etcd: &Remote) -> anyhow::Result<State> {
     }
     let head = Snapshot::from_sorted(Revision(extent.revision), records);
     Ok(State::imported(head, &ttls).expect("every key's lease has a TTL"))
+}
+
+/// An etcd with a raised limit may hold keys that the store would never let anyone write again.
+fn ensure_writable(state: &State) -> anyhow::Result<()> {
+    let records = state.view.head.records().iter();
+    let too_large: Vec<_> = records
+        .filter(|record| record.key.len() > MAX_KEY_BYTES || record.value.len() > MAX_VALUE_BYTES)
+        .map(|record| {
+            let start = record.key[..record.key.len().min(NAMED_KEY_BYTES)].escape_ascii();
+            let (key, value) = (record.key.len(), record.value.len());
+            format!("\n  {start} (key of {key} bytes, value of {value})")
+        })
+        .collect();
+    ensure!(
+        too_large.is_empty(),
+        "the store takes keys of up to {MAX_KEY_BYTES} bytes and values of up to {MAX_VALUE_BYTES}. \
+         Shrink or delete the {} that are larger, and import again:{}",
+        too_large.len(),
+        too_large[..too_large.len().min(NAMED_KEYS)].concat()
+    );
+    Ok(())
 }
 
 fn to_record(pair: KeyValue) -> Arc<Record> {

@@ -196,7 +196,7 @@ async fn limits_admit_their_size_and_refuse_anything_larger() {
     };
     for node in cluster.nodes() {
         let etcd = node.etcd();
-        for allowed in [puts(1, 3 << 19), puts(128, 1), puts(8, 1_000_000)] {
+        for allowed in [puts(1, 3 << 20), puts(128, 1), puts(8, 1_000_000)] {
             etcd.kv().txn(allowed).await.unwrap();
         }
         let revision = etcd.revision().await;
@@ -206,7 +206,7 @@ async fn limits_admit_their_size_and_refuse_anything_larger() {
             prev_kv: false,
         };
         for (request, error) in [
-            (puts(1, (3 << 19) + 1), Error::RequestTooLarge),
+            (puts(1, (3 << 20) + 1), Error::RequestTooLarge),
             (puts(1, 15 << 20), Error::RequestTooLarge),
             (puts(80, 1 << 20), Error::RequestTooLarge),
             (puts(129, 1), Error::TooManyOperations),

@@ -44,7 +44,7 @@ async fn oversized_values_keys_and_transactions_are_refused() {
     let cluster = Cluster::builder().counting_from_one().start().await;
     for node in cluster.nodes() {
         let etcd = node.etcd();
-        for bytes in [3 * MIB / 2 + 1, 15 * MIB] {
+        for bytes in [3 * MIB + 1, 15 * MIB] {
             assert_refused(
                 etcd.try_put("/big", vec![0; bytes]).await,
                 "request is too large",
@@ -75,7 +75,7 @@ async fn oversized_values_keys_and_transactions_are_refused() {
 #[tokio::test]
 async fn the_largest_value_and_transaction_pass_through_a_cache() {
     let cluster = Cluster::start(1, 1).await;
-    let (etcd, value) = (cluster.caches[0].etcd(), "x".repeat(3 * MIB / 2));
+    let (etcd, value) = (cluster.caches[0].etcd(), "x".repeat(3 * MIB));
     etcd.put("/registry/big", &value).await;
     assert!(etcd.get("/registry/big").await == Some(value));
     etcd.kv().txn(puts(128, 63 << 10)).await.unwrap();
