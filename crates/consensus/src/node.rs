@@ -83,8 +83,18 @@ impl Shared {
 
 pub(crate) type ChangeReplier<T> = oneshot::Sender<Result<T, ChangeError>>;
 
+/// How long a proposal that has been sent to a leader waits for its outcome.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Patience {
+    /// For the request timeout, or until this member is cut off.
+    Usual,
+    /// Through minutes without a leader. This is for a command that has to be undone if it takes
+    /// effect after its client has gone.
+    Long,
+}
+
 pub(crate) enum Request<R> {
-    Propose(Bytes, Replier<R>, OwnedSemaphorePermit),
+    Propose(Bytes, Patience, Replier<R>, OwnedSemaphorePermit),
     Barrier(Replier<()>, OwnedSemaphorePermit),
     Change(change::Body, ChangeReplier<MemberRecord>),
     Overrule(Bytes, ChangeReplier<u64>),
@@ -156,12 +166,17 @@ impl<R: Send + 'static> Node<R> {
     ///
     /// It is applied at most once. If an election provably drops it, it is sent again unasked.
     pub async fn propose(&self, command: Bytes) -> Result<R, Error> {
+        self.propose_with(Patience::Usual, command).await
+    }
+
+    /// The same, with a choice of when to give up.
+    pub async fn propose_with(&self, patience: Patience, command: Bytes) -> Result<R, Error> {
         if command.len() > MAX_COMMAND_BYTES {
             return Err(Error::TooLarge);
         }
         let permit = self.admit(&self.proposal_room, command.len())?;
         let (replier, reply) = oneshot::channel();
-        self.send(Request::Propose(command, replier, permit))?;
+        self.send(Request::Propose(command, patience, replier, permit))?;
         reply.await.unwrap_or(Err(Error::Unknown))
     }
 

@@ -212,7 +212,7 @@ async fn start_over(disk: Arc<dyn Disk>, identity: Identity) -> io::Result<()> {
 async fn refuse<R>(requests: &mut mpsc::UnboundedReceiver<Request<R>>) {
     while let Some(request) = requests.recv().await {
         match request {
-            Request::Propose(_, replier, _) => drop(replier.send(Err(Error::Recovering))),
+            Request::Propose(_, _, replier, _) => drop(replier.send(Err(Error::Recovering))),
             Request::Barrier(replier, _) => drop(replier.send(Err(Error::Recovering))),
             Request::Change(_, replier) => drop(replier.send(Err(Error::Recovering.into()))),
             Request::HandOver(_, replier) => drop(replier.send(Err(Error::Recovering.into()))),

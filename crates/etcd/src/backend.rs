@@ -12,6 +12,8 @@ use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::tidemark::v1::Subset;
 use tokio::sync::watch;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 use tonic::Status;
 use tonic::transport::Channel;
 
@@ -157,6 +159,14 @@ pub trait Upstream: Send + Sync + 'static {
     async fn find_another(&self);
 }
 
+/// A member that is told to stop goes on taking writes while this is held, for up to a second.
+pub struct StopDelay {
+    /// Cancelled when it is told.
+    pub stopping: CancellationToken,
+    /// What the member waits for.
+    pub token: TaskTrackerToken,
+}
+
 /// A member of the store.
 ///
 /// Requests arrive validated and authorized. The front end sets `cluster_id`, `member_id` and
@@ -174,6 +184,10 @@ pub trait Store: Send + Sync + 'static {
 
     /// Runs a transaction that may write. A Put or DeleteRange arrives as a transaction of one.
     async fn txn(&self, request: pb::TxnRequest) -> Result<TxnOutcome, Status>;
+    /// The same, but once it may be in the log, it waits for minutes to learn the outcome.
+    async fn patient_txn(&self, request: pb::TxnRequest) -> Result<TxnOutcome, Status>;
+    /// For a call that has something to write before this member stops.
+    fn delay_stop(&self) -> StopDelay;
     async fn compact(
         &self,
         request: pb::CompactionRequest,

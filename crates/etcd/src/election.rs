@@ -26,10 +26,11 @@ pub async fn campaign<B: Backend>(mut call: Call<B>) -> Reply {
     let request: CampaignRequest = call.request().await?;
     access::require(call.peer.caller.may_write())?;
     let line = waiting_line::authorize(&call, &request.name)?;
-    let _memory = waiting_line::admit(&call, request.encoded_len()).await?;
+    let memory = waiting_line::admit(&call, request.encoded_len()).await?;
     let front = call.front.clone();
     call.delegate_until_interrupted(request, async move |store, request| {
-        let place = waiting_line::acquire(front, store, line, request.lease, request.value).await?;
+        let place =
+            waiting_line::acquire(front, store, memory, line, request.lease, request.value).await?;
         let leader = LeaderKey {
             name: request.name,
             key: place.key,

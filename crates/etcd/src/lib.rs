@@ -28,7 +28,7 @@ mod unsent;
 mod waiting_line;
 mod watch;
 
-pub use backend::{Authority, Backend, Found, Responder, Store, Upstream};
+pub use backend::{Authority, Backend, Found, Responder, StopDelay, Store, Upstream};
 pub use routes::routes;
 pub use tidemark_kv::Error;
 pub use unsent::{never_arrived, not_serving};

@@ -14,10 +14,11 @@ pub async fn lock<B: Backend>(mut call: Call<B>) -> Reply {
     let request: LockRequest = call.request().await?;
     access::require(call.peer.caller.may_write())?;
     let line = waiting_line::authorize(&call, &request.name)?;
-    let _memory = waiting_line::admit(&call, request.name.len()).await?;
+    let memory = waiting_line::admit(&call, request.name.len()).await?;
     let front = call.front.clone();
     call.delegate_until_interrupted(request, async move |store, request| {
-        let place = waiting_line::acquire(front, store, line, request.lease, Bytes::new()).await?;
+        let place =
+            waiting_line::acquire(front, store, memory, line, request.lease, Bytes::new()).await?;
         Ok(LockResponse {
             header: None,
             key: place.key,

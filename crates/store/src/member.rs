@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_consensus::{self as consensus, ChangeError, Node, Phase};
+use tidemark_consensus::{self as consensus, ChangeError, Node, Patience, Phase};
 use tidemark_etcd::{Error, not_serving};
 use tidemark_mvcc::{Command, Published};
 use tokio::sync::watch;
@@ -42,12 +42,20 @@ impl Member {
     /// The outer error says that the cluster did not answer. The inner one says that the command
     /// was committed, and failed.
     pub async fn propose(&self, command: Command) -> Result<Reply, Status> {
+        self.propose_with(Patience::Usual, command).await
+    }
+
+    pub async fn propose_with(
+        &self,
+        patience: Patience,
+        command: Command,
+    ) -> Result<Reply, Status> {
         let encoded = command.encode();
         drop(command);
         let history = self.published.history().view().identity;
         let reply = self
             .node
-            .propose(encoded)
+            .propose_with(patience, encoded)
             .await
             .map_err(|error| self.refusal(error))?;
         if let Ok(outcome) = &reply {

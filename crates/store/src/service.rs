@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use tidemark_consensus::{self as consensus, Phase};
-use tidemark_etcd::{Authority, Backend, Error, Found, Responder, Store, Upstream};
+use tidemark_consensus::{self as consensus, Patience, Phase};
+use tidemark_etcd::{Authority, Backend, Error, Found, Responder, StopDelay, Store, Upstream};
 use tidemark_history::{Reader, Revision};
 use tidemark_kv::TxnOutcome;
 use tidemark_kv::query::header;
@@ -22,6 +22,7 @@ use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::tidemark::v1::Subset;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tonic::Status;
 
@@ -51,6 +52,7 @@ pub(crate) struct Requests {
     substitutes: Arc<Substitutes>,
     /// Clients' proposals that have no outcome yet. It is closed once the member is told to stop.
     proposals: TaskTracker,
+    stopping: CancellationToken,
 }
 
 impl Service {
@@ -69,12 +71,14 @@ impl Service {
             lease_ids: Mutex::new(SmallRng::seed_from_u64(seed)),
             substitutes,
             proposals: TaskTracker::new(),
+            stopping: CancellationToken::new(),
         }))
     }
 
     /// Sends new writes to the other members from now on, and lets those under way finish.
     pub async fn drain(&self) {
         self.0.proposals.close();
+        self.0.stopping.cancel();
         _ = timeout(DRAIN_TIMEOUT, self.0.proposals.wait()).await;
     }
 
@@ -139,15 +143,18 @@ impl Store for Requests {
     }
 
     async fn txn(&self, request: pb::TxnRequest) -> Result<TxnOutcome, Status> {
-        let started = Instant::now();
-        let _waiting = self.admission.admit_txn(&request)?;
-        let Outcome::Txn(outcome) = self.propose(Command::Txn(request)).await?? else {
-            unreachable!("a transaction has a transaction's outcome");
-        };
-        let took = started.elapsed();
-        self.admission.note_success(took);
-        self.write_seconds.observe(took.as_secs_f64());
-        Ok(outcome)
+        self.transact(Patience::Usual, request).await
+    }
+
+    async fn patient_txn(&self, request: pb::TxnRequest) -> Result<TxnOutcome, Status> {
+        self.transact(Patience::Long, request).await
+    }
+
+    fn delay_stop(&self) -> StopDelay {
+        StopDelay {
+            stopping: self.stopping.clone(),
+            token: self.proposals.token(),
+        }
     }
 
     async fn compact(
@@ -385,6 +392,24 @@ impl Store for Requests {
 impl Requests {
     fn is_serving(&self) -> bool {
         self.member.status.borrow().phase == Phase::Serving && !self.proposals.is_closed()
+    }
+
+    async fn transact(
+        &self,
+        patience: Patience,
+        request: pb::TxnRequest,
+    ) -> Result<TxnOutcome, Status> {
+        let started = Instant::now();
+        let _waiting = self.admission.admit_txn(&request)?;
+        let _under_way = self.proposals.token();
+        let proposal = self.member.propose_with(patience, Command::Txn(request));
+        let Outcome::Txn(outcome) = proposal.await?? else {
+            unreachable!("a transaction has a transaction's outcome");
+        };
+        let took = started.elapsed();
+        self.admission.note_success(took);
+        self.write_seconds.observe(took.as_secs_f64());
+        Ok(outcome)
     }
 
     async fn propose(&self, command: Command) -> Result<Reply, Status> {

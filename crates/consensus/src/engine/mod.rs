@@ -326,8 +326,8 @@ impl<R: Send + 'static> Engine<R> {
 
     fn handle_request(&mut self, request: Request<R>) {
         match request {
-            Request::Propose(command, replier, permit) => {
-                self.queue_proposal(command, replier, permit)
+            Request::Propose(command, patience, replier, permit) => {
+                self.queue_proposal(command, patience, replier, permit)
             }
             Request::Barrier(replier, permit) => self.queue_barrier(replier, permit),
             Request::Change(change, replier) => self.changes.queue.push_back((change, replier)),

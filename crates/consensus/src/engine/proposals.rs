@@ -11,15 +11,20 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use super::{Engine, Readiness};
-use crate::Error;
 use crate::applier::Replier;
+use crate::config::ELECTION_TICKS;
 use crate::wire::{Entry, frame};
+use crate::{Error, Patience};
 
 /// An entry grows to this size, or to that of a single command.
 const ENTRY_BYTES: usize = 256 << 10;
+/// About ten minutes with the default election timeout. There has to be a limit, because an entry
+/// that is lost on its way to a leader who stays is never heard of again.
+const LONG_PATIENCE_TICKS: u64 = 700 * ELECTION_TICKS;
 
 struct Proposal<R> {
     command: Bytes,
+    patience: Patience,
     replier: Replier<R>,
     deadline: u64,
     _room: OwnedSemaphorePermit,
@@ -71,10 +76,12 @@ impl<R> Proposals<R> {
 
     fn next_entry(&mut self) -> Vec<Proposal<R>> {
         let (mut proposals, mut bytes) = (Vec::new(), 0);
-        while let Some(next) = self
-            .unsent
-            .pop_front_if(|next| bytes == 0 || bytes + next.command.len() <= ENTRY_BYTES)
-        {
+        // The commands of an entry are given up together.
+        let patience = self.unsent.front().map(|first| first.patience);
+        while let Some(next) = self.unsent.pop_front_if(|next| {
+            Some(next.patience) == patience
+                && (bytes == 0 || bytes + next.command.len() <= ENTRY_BYTES)
+        }) {
             bytes += next.command.len() + 1;
             proposals.push(next);
         }
@@ -92,6 +99,7 @@ impl<R: Send + 'static> Engine<R> {
     pub(super) fn queue_proposal(
         &mut self,
         command: Bytes,
+        patience: Patience,
         replier: Replier<R>,
         room: OwnedSemaphorePermit,
     ) {
@@ -101,6 +109,7 @@ impl<R: Send + 'static> Engine<R> {
                 let deadline = self.request_deadline();
                 self.proposals.unsent.push_back(Proposal {
                     command,
+                    patience,
                     replier,
                     deadline,
                     _room: room,
@@ -220,7 +229,11 @@ impl<R: Send + 'static> Engine<R> {
         let (due, waiting): (VecDeque<_>, _) = unsent.drain(..).partition(is_due);
         *unsent = waiting;
         fail(due, unsent_error);
-        for (_, due) in sent.extract_if(.., |_, sent| sent.proposals.iter().any(is_due)) {
+        let is_given_up = |proposal: &Proposal<R>| match proposal.patience {
+            Patience::Usual => is_due(proposal),
+            Patience::Long => proposal.deadline + LONG_PATIENCE_TICKS <= now,
+        };
+        for (_, due) in sent.extract_if(.., |_, sent| sent.proposals.iter().any(is_given_up)) {
             fail(due.proposals, Error::Unknown);
         }
         offered.retain(|(_, deadline)| *deadline > now);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tidemark_net::Role;
 use tidemark_net::pki::Subject;
-use tidemark_proto::etcdserverpb::LeaseRevokeRequest;
+use tidemark_proto::etcdserverpb::{LeaseRevokeRequest, PutRequest};
 use tidemark_proto::v3electionpb::election_client::ElectionClient;
 use tidemark_proto::v3electionpb::{
     CampaignRequest, LeaderRequest, ProclaimRequest, ResignRequest,
@@ -17,7 +17,7 @@ use tidemark_proto::v3lockpb::{LockRequest, UnlockRequest};
 use tonic::{Code, Status};
 
 use super::{bytes, chain};
-use crate::harness::{Cluster, Etcd, Node, patiently, until};
+use crate::harness::{Cluster, Etcd, Link, Node, patiently, until};
 
 async fn lock(etcd: Etcd, name: &str, lease: i64) -> Result<Bytes, Status> {
     let request = LockRequest {
@@ -206,9 +206,9 @@ async fn a_call_that_gives_up_does_not_release_the_lock_of_another_call_on_its_l
     let key = lock(etcd.clone(), "mutex", first).await.unwrap();
     let staying = tokio::spawn(lock(etcd.clone(), "mutex", second));
     until_line_has(&etcd, "mutex/", 2).await;
-    let before = etcd.revision().await;
     let leaving = tokio::spawn(lock(etcd.clone(), "mutex", second));
-    until("its write", async || etcd.revision().await > before).await;
+    let_it_arrive().await;
+    etcd.put("settled", "").await;
     while_commits_wait(&cluster, leader, async {
         let mut client = LockClient::new(etcd.channel.clone());
         tokio::spawn(async move { client.unlock(UnlockRequest { key }).await });
@@ -221,4 +221,105 @@ async fn a_call_that_gives_up_does_not_release_the_lock_of_another_call_on_its_l
     etcd.put_eventually("settled", "").await;
     let line = etcd.list("mutex/").await.0;
     assert_eq!(Vec::from_iter(line.into_iter().map(|it| it.key)), [held]);
+}
+
+/// Waits until `member` has given up on a write, and on all that it took before.
+async fn until_writes_fail(member: &Node) {
+    let put = PutRequest {
+        key: bytes("lost"),
+        ..PutRequest::default()
+    };
+    member.etcd().kv().put(put).await.unwrap_err();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_that_is_committed_long_after_its_caller_left_is_undone() {
+    let cluster = Cluster::start(3, 0).await;
+    let leader = cluster.leader().await;
+    let etcd = leader.etcd();
+    let (locker, campaigner) = (etcd.grant(600).await, etcd.grant(600).await);
+    let before = etcd.revision().await;
+    while_commits_wait(&cluster, leader, async {
+        let locking = tokio::spawn(lock(etcd.clone(), "line", locker));
+        let mut client = ElectionClient::new(etcd.channel.clone());
+        let request = CampaignRequest {
+            name: bytes("line"),
+            lease: campaigner,
+            value: bytes("me"),
+        };
+        let campaigning = tokio::spawn(async move { client.campaign(request).await });
+        let_it_arrive().await;
+        until_writes_fail(leader).await;
+        locking.abort();
+        campaigning.abort();
+        let_it_arrive().await;
+    })
+    .await;
+    etcd.put_eventually("settled", "").await;
+    etcd.watch("line/", before + 1).await.events(2).await;
+    until_line_has(&etcd, "line/", 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_and_its_retry_that_both_give_up_leave_no_key() {
+    let cluster = Cluster::start(3, 0).await;
+    let leader = cluster.leader().await;
+    let etcd = leader.etcd();
+    let lease = etcd.grant(600).await;
+    while_commits_wait(&cluster, leader, async {
+        for _ in 0..2 {
+            let call = tokio::spawn(lock(etcd.clone(), "mutex", lease));
+            let_it_arrive().await;
+            call.abort();
+        }
+        let_it_arrive().await;
+    })
+    .await;
+    etcd.put_eventually("settled", "").await;
+    until_line_has(&etcd, "mutex/", 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_gets_the_lock_although_the_call_before_it_gives_up() {
+    let cluster = Cluster::start(3, 0).await;
+    let etcd = cluster.leader().await.etcd();
+    let (holder, lease) = (etcd.grant(600).await, etcd.grant(600).await);
+    let key = lock(etcd.clone(), "mutex", holder).await.unwrap();
+    let first = tokio::spawn(lock(etcd.clone(), "mutex", lease));
+    until_line_has(&etcd, "mutex/", 2).await;
+    let retry = tokio::spawn(lock(etcd.clone(), "mutex", lease));
+    let_it_arrive().await;
+    first.abort();
+    let_it_arrive().await;
+    let mut client = LockClient::new(etcd.channel.clone());
+    client.unlock(UnlockRequest { key }).await.unwrap();
+    let held = retry.await.unwrap().unwrap();
+    etcd.put("settled", "").await;
+    let line = etcd.list("mutex/").await.0;
+    assert_eq!(Vec::from_iter(line.into_iter().map(|it| it.key)), [held]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiter_loses_its_place_also_on_a_member_that_is_cut_off_or_stops() {
+    let cluster = Cluster::start(3, 0).await;
+    let leader = cluster.leader().await;
+    let (etcd, member) = (leader.etcd(), cluster.stores_except(leader)[0]);
+    let (holder, lease) = (etcd.grant(600).await, etcd.grant(600).await);
+    lock(etcd.clone(), "mutex", holder).await.unwrap();
+
+    let call = tokio::spawn(lock(member.etcd(), "mutex", lease));
+    until_line_has(&member.etcd(), "mutex/", 2).await;
+    cluster.isolate(member, Link::Cut);
+    until_writes_fail(member).await;
+    call.abort();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.heal();
+    until_line_has(&etcd, "mutex/", 1).await;
+
+    member.etcd().put_eventually("settled", "").await;
+    let call = tokio::spawn(lock(member.etcd(), "mutex", lease));
+    until_line_has(&member.etcd(), "mutex/", 2).await;
+    assert!(member.stop().await.success());
+    assert_eq!(call.await.unwrap().unwrap_err().code(), Code::Unavailable);
+    assert_eq!(etcd.list("mutex/").await.0.len(), 1);
 }

@@ -1,0 +1,237 @@
+//! One call's way through a line, and out of it if its caller is not told that it is first.
+//!
+//! Several calls can share a lease, and so a key: a retry, or a holder that asks again. They may run
+//! on different members, so they agree through the key alone. The call that created it deletes it
+//! only if nobody has written it since. Any other call writes it just before it reports success, and
+//! deletes it only while another key is ahead. So a key that a caller relies on is never deleted.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use tidemark_history::{KeyRange, Revision};
+use tidemark_kv::Error;
+use tidemark_proto::etcdserverpb::compare::{CompareTarget, TargetUnion};
+use tidemark_proto::etcdserverpb::{Compare, LeaseGrantRequest};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+use tonic::{Code, Status};
+
+use super::{Changes, Place, compare, delete, just_ahead, put, run, transaction};
+use crate::backend::{Backend, Store};
+use crate::budget::Claim;
+use crate::front::Front;
+
+/// As in etcd, a caller that brings no lease gets one of this length, which nobody renews.
+const DEFAULT_TTL_SECONDS: i64 = 60;
+/// The caller hears of a timeout as for any write. The call itself goes on waiting for the outcome.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// Between attempts while the store has no leader.
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Joins `line`, or keeps the place that `lease` has there, and returns once it is first. If this
+/// future fails or is dropped, the place is given up.
+pub async fn acquire<B: Backend>(
+    front: Arc<Front<B>>,
+    store: Arc<dyn Store>,
+    memory: Claim,
+    line: KeyRange,
+    mut lease: i64,
+    value: Bytes,
+) -> Result<Place, Status> {
+    if lease == 0 {
+        let request = LeaseGrantRequest {
+            ttl: DEFAULT_TTL_SECONDS,
+            id: 0,
+        };
+        lease = store.lease_grant(request).await?.id;
+    }
+    let sign = if lease < 0 { "-" } else { "" };
+    let suffix = format!("{sign}{:x}", lease.unsigned_abs());
+    let waiter = Waiter {
+        key: [&line.start[..], suffix.as_bytes()].concat().into(),
+        front,
+        store,
+        line,
+        lease,
+        value,
+    };
+    let (tell, told) = oneshot::channel();
+    let (acknowledge, acknowledged) = oneshot::channel();
+    // A task, because the key must be deleted after the caller has gone.
+    tokio::spawn(async move {
+        waiter.run(tell, acknowledged).await;
+        drop(memory);
+    });
+    let place = told.await.unwrap_or(Err(Error::Stopped.into()))?;
+    _ = acknowledge.send(());
+    Ok(place)
+}
+
+struct Waiter<B> {
+    front: Arc<Front<B>>,
+    store: Arc<dyn Store>,
+    line: KeyRange,
+    key: Bytes,
+    lease: i64,
+    value: Bytes,
+}
+
+#[derive(Clone, Copy)]
+struct Joined {
+    /// The key was in line at this revision, which this member has published.
+    revision: Revision,
+    is_creator: bool,
+}
+
+/// A write that goes on when the wait for it is given up.
+type Joining<'a> = Shared<BoxFuture<'a, Result<Joined, Status>>>;
+
+impl<B: Backend> Waiter<B> {
+    async fn run(
+        &self,
+        mut tell: oneshot::Sender<Result<Place, Status>>,
+        acknowledged: oneshot::Receiver<()>,
+    ) {
+        let delay = self.store.delay_stop();
+        let mut joining = None;
+        let outcome = tokio::select! {
+            biased;
+            () = tell.closed() => Err(Status::cancelled("tidemark: the caller stopped waiting")),
+            () = delay.stopping.cancelled() => Err(Error::Stopped.into()),
+            outcome = self.get_to_the_front(&mut joining) => outcome,
+        };
+        _ = tell.send(outcome);
+        if acknowledged.await.is_err()
+            && let Some(joining) = joining
+            && let Ok(joined) = joining.await
+        {
+            let shutdown = &self.front.shutdown;
+            shutdown.run_until_cancelled(self.leave(joined)).await;
+        }
+    }
+
+    async fn get_to_the_front<'a>(
+        &'a self,
+        latest: &mut Option<Joining<'a>>,
+    ) -> Result<Place, Status> {
+        let expired = || Status::unknown("mutex: session is expired");
+        loop {
+            let was_in_line = latest.is_some();
+            let joining = latest.insert(self.join().boxed().shared()).clone();
+            let joined = timeout(JOIN_TIMEOUT, joining).await;
+            let joined = match joined.or(Err(Error::Timeout))? {
+                Err(status) if was_in_line && Error::LeaseNotFound.is(&status) => Err(expired()),
+                joined => joined,
+            }?;
+            match self.wait_until_first(joined).await {
+                Some(created) if joined.is_creator || self.write_again(created).await? => {
+                    return Ok(Place {
+                        key: self.key.clone(),
+                        lease: self.lease,
+                        created,
+                    });
+                }
+                None if joined.is_creator => return Err(expired()),
+                // The call that created the key may have given up, and taken it away.
+                _ => {}
+            }
+        }
+    }
+
+    async fn join(&self) -> Result<Joined, Status> {
+        let is_absent = created_at(self.key.clone(), Revision(0));
+        let put = put(self.key.clone(), self.value.clone(), self.lease);
+        let request = transaction([is_absent], put)?;
+        let outcome = self.store.patient_txn(request).await?;
+        let (history, revision) = (self.front.backend.history(), outcome.revision);
+        history.wait_until(|view| view.revision() >= revision).await;
+        Ok(Joined {
+            revision,
+            is_creator: outcome.succeeded,
+        })
+    }
+
+    /// Returns the revision that created the key, or `None` if it has been deleted.
+    async fn wait_until_first(&self, joined: Joined) -> Option<Revision> {
+        let front = &*self.front;
+        // Whether a barrier has passed since this member last saw a key ahead.
+        let mut is_proven = false;
+        loop {
+            let view = front.view();
+            let created = view.head.get(&self.key)?.create_revision;
+            if created > joined.revision {
+                return None;
+            }
+            let Some(ahead) = just_ahead(&view, &self.line, created).await else {
+                if is_proven {
+                    return Some(created);
+                }
+                drop(view);
+                // A member that lags could find a key first although its lease has ended since.
+                is_proven = front.backend.barrier().await.is_ok();
+                if !is_proven {
+                    sleep(RETRY_PAUSE).await;
+                }
+                continue;
+            };
+            is_proven = false;
+            let mut of_ahead = Changes::after(front, &view, KeyRange::key(&ahead.key));
+            let mut of_own = Changes::after(front, &view, KeyRange::key(&self.key));
+            drop((view, ahead));
+            tokio::select! {
+                biased;
+                _ = of_ahead.next() => {}
+                _ = of_own.next() => {}
+            }
+        }
+    }
+
+    /// Keeps the key's creator from deleting it. Returns false if the key is gone already.
+    async fn write_again(&self, created: Revision) -> Result<bool, Status> {
+        loop {
+            let is_there = created_at(self.key.clone(), created);
+            let put = put(self.key.clone(), self.value.clone(), self.lease);
+            match run(&*self.store, [is_there], put).await {
+                // Had the write taken effect, a failure here would leave a key that nobody deletes.
+                Err(status) if status.code() == Code::Unavailable => sleep(RETRY_PAUSE).await,
+                outcome => return Ok(outcome?.succeeded),
+            }
+        }
+    }
+
+    /// Deletes the key unless a caller may rely on it, however long the store has no leader.
+    async fn leave(&self, joined: Joined) {
+        while let Some(conditions) = self.conditions_to_leave(joined).await {
+            let outcome = run(&*self.store, conditions, delete(self.key.clone())).await;
+            if outcome.is_ok_and(|outcome| outcome.succeeded) {
+                return;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// `None` if the key is gone, or has to stay.
+    async fn conditions_to_leave(&self, joined: Joined) -> Option<Vec<Compare>> {
+        let view = self.front.view();
+        let own = view.head.get(&self.key)?;
+        if own.mod_revision > joined.revision {
+            return None;
+        }
+        let unchanged = TargetUnion::ModRevision(own.mod_revision.0);
+        let mut conditions = vec![compare(self.key.clone(), CompareTarget::Mod, unchanged)];
+        if !joined.is_creator {
+            let ahead = just_ahead(&view, &self.line, own.create_revision).await?;
+            let key = Bytes::copy_from_slice(&ahead.key);
+            conditions.push(created_at(key, ahead.create_revision));
+        }
+        Some(conditions)
+    }
+}
+
+fn created_at(key: Bytes, revision: Revision) -> Compare {
+    let created = TargetUnion::CreateRevision(revision.0);
+    compare(key, CompareTarget::Create, created)
+}
