@@ -91,7 +91,7 @@ pub trait Backend: Send + Sync + 'static {
         true
     }
 
-    /// The collections by which slices are cut in a view with these indexes.
+    /// The collections that a view with these indexes knows without being told by a holder of slices.
     fn catalog(_indexes: &Self::Indexes) -> Arc<Catalog> {
         static BUILT_IN: LazyLock<Arc<Catalog>> = LazyLock::new(|| {
             Arc::new(Catalog::new("/registry/", "").expect("the built-in kinds are valid"))

@@ -1,5 +1,7 @@
 //! One kind of object: where its keys lie, and what can be asked about it.
 
+use std::sync::{Arc, OnceLock};
+
 use tidemark_history::KeyRange;
 
 use crate::convert::Converter;
@@ -48,6 +50,7 @@ pub struct Collection {
     pub(crate) short_names: Vec<String>,
     pub(crate) categories: Vec<String>,
     pub(crate) owner: Option<FieldId>,
+    pub(crate) owner_definition: OnceLock<Arc<str>>,
     /// The selectable fields that are read from the value, indexed ones first.
     pub(crate) fields: Vec<Field>,
     /// The paths of `fields`, and of what decoding needs from every object.

@@ -250,6 +250,7 @@ impl Definition {
                 .owner
                 .as_ref()
                 .and_then(|name| FieldId::find(&fields, name)),
+            owner_definition: Default::default(),
             aliases: self.resolve_aliases(&fields)?,
             paths: PathTree::new(paths())?,
             message,

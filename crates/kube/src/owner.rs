@@ -1,29 +1,84 @@
-//! Which node an object belongs to. The store indexes by this, for caches that are starting.
+//! Which node an object belongs to. Sources index by this, for the caches that hold slices.
 
-use crate::collection::{Collection, FieldId};
-use crate::decoded::{Decoded, Term, decode};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::collection::{Collection, Field, FieldId};
+use crate::decoded::{Decoded, Term};
+use crate::definition::Definition;
 use crate::selector::Selector;
 
+/// Raise it whenever a change to decoding can find another owner or uid in the same value.
+const VERSION: u32 = 2;
+
+/// All that decides an object's owner and shard. It is written as an array, since every join has it.
+#[derive(Serialize, Deserialize)]
+struct OwnerDefinition(
+    u32,
+    /// The group, the version, the kind and the key prefix.
+    [String; 4],
+    /// The other versions that objects may be stored under.
+    Vec<String>,
+    /// Whether keys hold a namespace.
+    bool,
+    /// The path and the default of the owner's field, and then of its fallback. What counts is
+    /// where a field lies, which its name need not say.
+    Vec<[String; 2]>,
+);
+
 impl Collection {
-    /// Names all that decides an object's owner. Two programs that give the same text for a
-    /// collection find the same owner in every value of it that both can decode.
-    pub fn owner_definition(&self) -> String {
-        /// Raise it whenever a change to decoding can find another owner in the same value.
-        const VERSION: u32 = 1;
-        let bare = decode(self, b"{}");
-        let default = bare.owner(self, b"").unwrap_or_default().escape_ascii();
-        let field = match self.owner {
-            // What counts is where the field lies, which its name need not say.
-            Some(FieldId::Declared(position)) => {
-                let own = &self.fields[position];
-                let fallback = own.fallback.map(|other| &*self.fields[other].path);
-                Vec::from_iter([&*own.path].into_iter().chain(fallback)).join(",")
-            }
-            _ => self.owner_field().unwrap_or_default().into(),
+    /// Names all that decides an object's owner and shard. Two programs that give the same text for
+    /// a collection find the same ones in every value of it that both can decode.
+    pub fn owner_definition(&self) -> Arc<str> {
+        let write = || {
+            let own = match self.owner {
+                Some(FieldId::Declared(position)) => Some(&self.fields[position]),
+                _ => None,
+            };
+            let fallback = own.and_then(|own| Some(&self.fields[own.fallback?]));
+            let field = |it: &Field| [it.path.clone(), it.default.clone()];
+            let versions = self.equivalent_api_versions.iter();
+            let versions = versions.filter_map(|it| it.rsplit('/').next());
+            let definition = OwnerDefinition(
+                VERSION,
+                [&self.group, &self.version, &self.kind, &self.prefix].map(String::clone),
+                versions.map(String::from).collect(),
+                self.namespaced,
+                own.into_iter().chain(fallback).map(field).collect(),
+            );
+            serde_json::json!(definition).to_string().into()
         };
-        let prefix = &self.prefix;
-        let (api_version, kind) = (&self.api_version, &self.kind);
-        format!("{VERSION} {api_version} {kind} {field}={default} {prefix}")
+        self.owner_definition.get_or_init(write).clone()
+    }
+
+    /// A collection with this [`Collection::owner_definition`] and an owner in its values, if this
+    /// version can make one. It is good for finding owners and shards, and for nothing else.
+    pub fn with_owner_definition(text: &str) -> Option<Self> {
+        let OwnerDefinition(_, [group, version, kind, prefix], versions, namespaced, fields) =
+            serde_json::from_str(text).ok()?;
+        let (root, directory) = prefix.strip_suffix('/')?.rsplit_once('/')?;
+        let named = || {
+            ["owner", "fallback"]
+                .map(String::from)
+                .into_iter()
+                .zip(&fields)
+        };
+        let definition = Definition {
+            prefix: Some(directory.into()),
+            equivalent_versions: versions,
+            owner: named().next().map(|(name, _)| name),
+            selectable: named().map(|(name, _)| name).collect(),
+            paths: named().map(|(name, it)| (name, it[0].clone())).collect(),
+            defaults: named().map(|(name, it)| (name, it[1].clone())).collect(),
+            fallbacks: (named().nth(1).into_iter())
+                .map(|(name, _)| ("owner".into(), name))
+                .collect(),
+            ..Definition::new(&group, &version, &kind, "objects", namespaced)
+        };
+        let collection = definition.build(root, None).ok()?;
+        (collection.has_owner_in_value() && *collection.owner_definition() == *text)
+            .then_some(collection)
     }
 
     /// Whether an object's owner is named in its value, and not by its key.
@@ -54,4 +109,45 @@ impl Selector {
             is_field && term.name == field.as_bytes() && !term.value.is_empty()
         })
     }
+}
+
+#[test]
+fn a_collection_is_made_again_from_its_owner_definition() {
+    let declared = r#"
+        [[collection]]
+        group = "example.com"
+        version = "v2"
+        equivalent-versions = ["v1"]
+        kind = "Task"
+        plural = "tasks"
+        namespaced = false
+        owner = "host"
+        selectable = ["spec.wish"]
+        paths = { host = "status.host" }
+        fallbacks = { host = "spec.wish" }
+        defaults = { "spec.wish" = "any" }
+    "#;
+    let catalog = crate::Catalog::new("/other/", declared).unwrap();
+    let again = |group, version, plural| {
+        let definition = catalog
+            .find(group, version, plural)
+            .unwrap()
+            .owner_definition();
+        Collection::with_owner_definition(&definition)
+    };
+    let tasks = again("example.com", "v2", "tasks").unwrap();
+    for (value, owner) in [
+        (r#"{"status":{"host":"a"},"spec":{"wish":"b"}}"#, "a"),
+        (
+            r#"{"apiVersion":"example.com/v1","spec":{"wish":"b"}}"#,
+            "b",
+        ),
+    ] {
+        let decoded = crate::decode(&tasks, value.as_bytes());
+        assert_eq!(decoded.owner(&tasks, b""), Some(owner.as_bytes()));
+    }
+    assert_eq!(tasks.prefix, "/other/example.com/tasks/");
+    assert!(again("", "v1", "pods").is_some() && again("", "v1", "nodes").is_none());
+    let later = tasks.owner_definition().replacen('2', "3", 1);
+    assert!(Collection::with_owner_definition(&later).is_none());
 }

@@ -68,7 +68,7 @@ impl Subset {
             Some((term, topic)) => (
                 KeyRange::prefix(collection.prefix.as_bytes()),
                 Some(Owner {
-                    definition: collection.owner_definition(),
+                    definition: collection.owner_definition().to_string(),
                     name: Bytes::copy_from_slice(term.value),
                 }),
                 vec![

@@ -84,7 +84,7 @@ impl Owners {
             .iter()
             .filter(|it| it.has_owner_in_value());
         let kinds = owned.map(|collection| Kind {
-            definition: collection.owner_definition(),
+            definition: collection.owner_definition().to_string(),
             keys: KeyRange::prefix(collection.prefix.as_bytes()),
             collection: collection.clone(),
         });

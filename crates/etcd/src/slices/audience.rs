@@ -43,14 +43,20 @@ impl Subscriber {
         }
     }
 
-    /// Whether a version of `key` in this place is in the slice, whose range holds the key.
-    fn passes(&self, key: &[u8], place: Option<Place>) -> bool {
-        match (&self.slice.filter, &self.collection) {
-            (Some(filter), Some(collection)) => {
-                place.is_some_and(|place| place.is_in(&filter.part, collection, key))
+    /// Whether an event's new version is in the slice, and whether the one that it replaced is. For
+    /// a slice without a filter, a version that does not exist counts too.
+    fn holds(&self, key: &[u8], placed: &[(&Collection, Places)]) -> [bool; 2] {
+        let passes = match (&self.slice.filter, &self.collection) {
+            (Some(filter), Some(own)) => {
+                let places = placed
+                    .iter()
+                    .find(|(collection, _)| collection.id == own.id);
+                let passes = |place: Place| place.is_in(&filter.part, own, key);
+                places.map_or([false; 2], |(_, it)| it.map(|it| it.is_some_and(passes)))
             }
-            _ => true,
-        }
+            _ => [true; 2],
+        };
+        passes.map(|passes| passes && self.slice.keys.contains(key))
     }
 }
 
@@ -89,32 +95,38 @@ impl Audience {
         }
     }
 
+    /// Whether any slice is cut by the index of `collection`.
+    pub fn filters(&self, collection: &Collection) -> bool {
+        let streams = self.filtering.get(&collection.id.0);
+        streams.is_some_and(|streams| !streams.is_empty())
+    }
+
     /// Reports a stream for each slice that `event` concerns, and whether that slice may lack the
-    /// version that it replaced. `placed` is given for the keys of an indexed collection.
+    /// version that it replaced. `placed` has what each index of its key says of it.
     pub fn of<N>(
         &self,
         event: &Event<N>,
-        placed: Option<(&Collection, Places)>,
+        placed: &[(&Collection, Places)],
         mut found: impl FnMut(StreamId, bool),
     ) {
         if self.by_topic.is_empty() {
             return;
         }
         let key = &event.record.key;
-        let [now, before] = placed.map_or([None; 2], |(_, places)| places);
-        let groups = [now, before].into_iter().flatten().map(|place| place.group);
-        let topics = Topic::of_key(key).chain(groups.clone());
+        let groups = |places: Places| places.into_iter().flatten().map(|place| place.group);
+        let topics = Topic::of_key(key).chain(placed.iter().flat_map(|it| groups(it.1)));
         for subscriber in topics.filter_map(|it| self.by_topic.get(&it)).flatten() {
-            let was_in = subscriber.passes(key, before);
-            if (was_in || subscriber.passes(key, now)) && subscriber.slice.keys.contains(key) {
+            let [is_in, was_in] = subscriber.holds(key, placed);
+            if is_in || was_in {
                 found(subscriber.stream, !(was_in && subscriber.has_state));
             }
         }
-        if let Some((collection, _)) = placed
-            && groups.into_iter().any(|group| group == UNREADABLE)
-            && let Some(streams) = self.filtering.get(&collection.id.0)
-        {
-            streams.keys().for_each(|&stream| found(stream, true));
+        for &(collection, places) in placed {
+            if groups(places).any(|group| group == UNREADABLE)
+                && let Some(streams) = self.filtering.get(&collection.id.0)
+            {
+                streams.keys().for_each(|&stream| found(stream, true));
+            }
         }
     }
 }

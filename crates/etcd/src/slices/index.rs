@@ -44,7 +44,7 @@ pub type Placed<N> = Tree<(Arc<Record<N>>, Place)>;
 
 pub struct Index<N> {
     pub collection: Arc<Collection>,
-    pub definition: String,
+    pub definition: Arc<str>,
     pub keys: KeyRange,
     noted: Noted<N>,
     placed: Placed<N>,

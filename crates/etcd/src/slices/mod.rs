@@ -13,7 +13,7 @@ mod source;
 mod stream;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use tidemark_history::{Revision, View};
@@ -41,9 +41,6 @@ pub struct Slices<B: Backend> {
     source: Mutex<Option<Source<B::Indexes>>>,
     /// Cuts a pause between two rounds short.
     hurry: Notify,
-    /// A member indexes from the start, since all caches may restart at once. A cache waits until
-    /// it is asked for an owner or a shard, which most never are.
-    wants_indexes: AtomicBool,
     next_stream: AtomicU64,
 }
 
@@ -51,7 +48,6 @@ impl<B: Backend> Slices<B> {
     /// Starts the task that follows the history, which ends when the server stops.
     pub fn start(front: Arc<Front<B>>, frames: Arc<SharedFrames>) -> Arc<Self> {
         let slices = Arc::new(Self {
-            wants_indexes: AtomicBool::new(!front.is_cache()),
             source: Mutex::default(),
             hurry: Notify::new(),
             next_stream: AtomicU64::new(0),
@@ -98,17 +94,20 @@ impl<B: Backend> Slices<B> {
         let view = self.front.view();
         let floor = self.floor_of(&view);
         held.take_if(|source| !source.leads_to(&view));
-        let new = || Source::new(view.clone(), floor);
+        let new = || {
+            let mut source = Source::new(view.clone(), floor);
+            // A member indexes from the start, since all caches may restart at once. A cache waits
+            // until it is asked for an owner or a shard, which most never are.
+            for collection in B::catalog(&view.indexes).collections() {
+                if collection.has_owner_in_value() && !self.front.is_cache() {
+                    source.index(collection.clone(), B::decoded);
+                }
+            }
+            source
+        };
         let mut source = MutexGuard::map(held, |held| held.get_or_insert_with(new));
         source.advance(view, floor).await;
-        if self.wants_indexes.load(Ordering::Relaxed) {
-            Self::index(&mut source);
-        }
         source
-    }
-
-    fn index(source: &mut Source<B::Indexes>) {
-        source.index(&B::catalog(&source.view().indexes), B::decoded);
     }
 
     /// A compaction keeps the events of its own revision, as it does for a watch.

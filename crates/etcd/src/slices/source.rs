@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, OnceLock};
 
 use tidemark_history::{Event, Indexes, KeyRange, Revision, View};
-use tidemark_kube::{Catalog, Collection};
+use tidemark_kube::Collection;
 use tidemark_kv::block::TARGET_BYTES;
 use tidemark_kv::slices::{Filter, Join, Part, Refusal, State};
 use tokio::task::coop::consume_budget;
@@ -20,6 +20,8 @@ use super::quiet::Forgotten;
 const EVENTS_PER_RUN: usize = 1024;
 /// A smaller delivery is cheaper to compress again than to send as a message of its own.
 const MIN_SHARED_BYTES: usize = 16 << 10;
+/// Each takes about 150 bytes an object, and decodes every write to its keys.
+const MAX_INDEXES: usize = 16;
 
 pub struct Source<I: Indexes> {
     /// Every stream's mailbox, and every index, is complete up to its revision.
@@ -27,8 +29,7 @@ pub struct Source<I: Indexes> {
     /// No past is served from before this. The window may reach further back.
     floor: Revision,
     forgotten: Forgotten,
-    /// `None` until somebody wants them.
-    indexes: Option<Vec<Index<I::Note>>>,
+    indexes: Vec<Index<I::Note>>,
     audience: Audience,
     streams: BTreeMap<StreamId, Stream<I::Note>>,
 }
@@ -45,7 +46,7 @@ impl<I: Indexes> Source<I> {
             view,
             floor,
             forgotten: Forgotten::new(floor),
-            indexes: None,
+            indexes: Vec::new(),
             audience: Audience::default(),
             streams: BTreeMap::new(),
         }
@@ -59,18 +60,28 @@ impl<I: Indexes> Source<I> {
         self.streams.len()
     }
 
-    /// Begins to index the collections whose objects name their owners, unless it has.
-    pub fn index(&mut self, catalog: &Catalog, noted: Noted<I::Note>) {
-        self.indexes.get_or_insert_with(|| {
-            let owned = (catalog.collections().iter()).filter(|it| it.has_owner_in_value());
-            let index = |it: &Arc<Collection>| Index::new(it.clone(), noted, self.view.revision());
-            owned.map(index).collect()
-        });
+    /// The keys of the index with this definition, if there is one.
+    pub fn indexed(&self, definition: &str) -> Option<&KeyRange> {
+        let index = self.indexes.iter().find(|it| *it.definition == *definition);
+        index.map(|index| &index.keys)
+    }
+
+    /// Begins to index `collection`, in place of one that no slice needs if there are too many.
+    pub fn index(&mut self, collection: Arc<Collection>, noted: Noted<I::Note>) {
+        let is_unused = |index: &Index<_>| !self.audience.filters(&index.collection);
+        if self.indexes.len() == MAX_INDEXES {
+            let Some(latest) = self.indexes.iter().rposition(is_unused) else {
+                return;
+            };
+            self.indexes.remove(latest);
+        }
+        let index = Index::new(collection, noted, self.view.revision());
+        self.indexes.push(index);
     }
 
     /// Takes a short step in building the indexes. Returns whether there was one to take.
     pub fn build_further(&mut self) -> bool {
-        let mut indexes = self.indexes.iter_mut().flatten();
+        let mut indexes = self.indexes.iter_mut();
         let unfinished = indexes.find(|index| !index.is_built(self.floor));
         unfinished
             .map(|index| index.build_further(&self.view, self.floor))
@@ -111,7 +122,7 @@ impl<I: Indexes> Source<I> {
             self.forgotten.note(event);
             consume_budget().await;
         }
-        for index in self.indexes.iter_mut().flatten() {
+        for index in &mut self.indexes {
             index.forget_through(floor);
         }
         for stream in self.streams.values() {
@@ -121,12 +132,13 @@ impl<I: Indexes> Source<I> {
     }
 
     fn route(&mut self, event: &Event<I::Note>, position: usize) {
-        let mut indexes = self.indexes.iter_mut().flatten();
-        let placed = (indexes.find(|index| index.keys.contains(&event.record.key))).map(|index| {
+        let indexes = self.indexes.iter_mut();
+        let indexes = indexes.filter(|index| index.keys.contains(&event.record.key));
+        let placed = Vec::from_iter(indexes.map(|index| {
             let places = index.apply(event);
             (&*index.collection, places)
-        });
-        self.audience.of(event, placed, |stream, may_lack| {
+        }));
+        self.audience.of(event, &placed, |stream, may_lack| {
             // A stream that has closed leaves its slices a few at a time.
             let Some(Stream { picks, .. }) = self.streams.get_mut(&stream) else {
                 return;
@@ -230,7 +242,7 @@ impl<I: Indexes> Source<I> {
     ) -> Result<&Index<I::Note>, Refusal> {
         let is_for = |it: &&Index<_>| *it.definition == *filter.definition && it.keys.covers(keys);
         let is_unowned = matches!(&filter.part, Part::Owner(name) if name.is_empty());
-        match self.indexes.iter().flatten().find(is_for) {
+        match self.indexes.iter().find(is_for) {
             Some(index) if !is_unowned && index.can_cut(after, self.floor) => Ok(index),
             Some(_) if !is_unowned => Err(Refusal::NotYet),
             _ => Err(Refusal::NotHere),

@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use axum::body::Body;
 use futures::FutureExt;
-use tidemark_history::{HistoryId, Indexes, Revision};
+use tidemark_history::{HistoryId, Indexes, KeyRange, Revision};
+use tidemark_kube::Collection;
 use tidemark_kv::Error;
 use tidemark_kv::block::{Entry, TARGET_BYTES};
 use tidemark_kv::slices::{Join, Part, Refusal, Request, Slice, SliceId, UpdateWriter};
@@ -25,7 +26,9 @@ use tonic::Status;
 use super::Slices;
 use super::audience::{StreamId, Subscriber};
 use super::cut::{self, Contents, Cut};
+use super::index::Noted;
 use super::mailbox::{Delivery, Ended, Mailbox};
+use super::source::Source;
 use crate::backend::Backend;
 use crate::budget::Claim;
 use crate::call::Call;
@@ -276,12 +279,7 @@ impl<B: Backend> Stream<B> {
             };
             let (id, charge) = (join.id, bytes_of(&join.slice));
             self.waiting_bytes -= charge;
-            let cut = self.admit(&join.slice, charge).and_then(|()| {
-                if join.slice.filter.is_some()
-                    && !slices.wants_indexes.swap(true, Ordering::Relaxed)
-                {
-                    Slices::<B>::index(source);
-                }
+            let cut = self.admit(source, &join.slice, charge).and_then(|()| {
                 let (subscriber, cut) = source.join(self.id, join)?;
                 self.joined.insert(id, subscriber);
                 self.joined_bytes += charge;
@@ -294,22 +292,51 @@ impl<B: Backend> Stream<B> {
         Ok((position, cuts))
     }
 
-    fn admit(&mut self, slice: &Slice, charge: usize) -> Result<(), Refusal> {
+    fn admit(
+        &mut self,
+        source: &mut Source<B::Indexes>,
+        slice: &Slice,
+        charge: usize,
+    ) -> Result<(), Refusal> {
+        self.check_keys(&slice.keys)?;
+        if let Some(filter) = &slice.filter {
+            // A filter brings the unreadable values of its whole collection.
+            match source.indexed(&filter.definition) {
+                Some(keys) => self.check_keys(keys)?,
+                None => self.index(source, &filter.definition)?,
+            }
+        }
         let front = &self.slices.front;
-        access::keys(&self.peer.caller, &slice.keys).or(Err(Refusal::Forbidden))?;
-        // A filter brings the unreadable values of its whole collection.
-        if slice.filter.is_some() && !self.peer.caller.may_read_secrets() {
-            let catalog = B::catalog(&front.view().indexes);
-            let collection = catalog.collection_of(&slice.keys.start);
-            access::require(collection.is_none_or(|it| !it.secret)).or(Err(Refusal::Forbidden))?;
-        }
-        if front.upstream_for(&slice.keys).is_some() {
-            return Err(Refusal::NotHere);
-        }
         while self.claims.len() * CLAIM_BYTES < self.joined_bytes + charge {
             let claim = front.slice_budget.try_take(&self.peer, CLAIM_BYTES);
             self.claims.push(claim.ok_or(Refusal::NotYet)?);
         }
+        Ok(())
+    }
+
+    fn check_keys(&self, keys: &KeyRange) -> Result<(), Refusal> {
+        access::keys(&self.peer.caller, keys).or(Err(Refusal::Forbidden))?;
+        let elsewhere = self.slices.front.upstream_for(keys);
+        elsewhere.map_or(Ok(()), |_| Err(Refusal::NotHere))
+    }
+
+    /// Has the source index a collection of its own catalog, or else one that only the holder knows.
+    /// Such an index costs something for every write to its keys, so only a writer may ask for one.
+    fn index(&self, source: &mut Source<B::Indexes>, definition: &str) -> Result<(), Refusal> {
+        let catalog = B::catalog(&source.view().indexes);
+        let mut owned = (catalog.collections().iter()).filter(|it| it.has_owner_in_value());
+        let (collection, noted): (_, Noted<_>) =
+            match owned.find(|it| *it.owner_definition() == *definition) {
+                Some(own) => (own.clone(), B::decoded),
+                None if self.peer.caller.may_write() => {
+                    let described = Collection::with_owner_definition(definition);
+                    (described.ok_or(Refusal::NotHere)?.into(), |_| None)
+                }
+                None => return Err(Refusal::NotHere),
+            };
+        self.check_keys(&KeyRange::prefix(collection.prefix.as_bytes()))?;
+        source.index(collection, noted);
+        self.slices.hurry.notify_one();
         Ok(())
     }
 

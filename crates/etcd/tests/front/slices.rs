@@ -47,10 +47,7 @@ fn pods_in(part: Part) -> Slice {
     let catalog = Catalog::new("/registry/", "").unwrap();
     let definition = catalog.find("", "v1", "pods").unwrap().owner_definition();
     Slice {
-        filter: Some(Filter {
-            definition: definition.into(),
-            part,
-        }),
+        filter: Some(Filter { definition, part }),
         ..range(PODS)
     }
 }
@@ -484,6 +481,44 @@ async fn each_refusal_has_its_reason_and_spares_the_stream() {
     for (id, (slice, expected)) in (0..).zip(cases) {
         assert_eq!(holder.join(&server, small(id, slice)).await, expected);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_source_indexes_by_an_owner_that_only_the_holder_has_declared() {
+    let mut server = Server::at(1);
+    let padding = |length| "x".repeat(length);
+    (0..4).for_each(|number| server.put_pod(number, "n", number % 2 + 1));
+    let declared = "[[collection]]\nplural = 'pods'\nowner = 'x'";
+    let catalog = Catalog::new("/registry/", declared).unwrap();
+    let mut by_padding = owner(&padding(1));
+    by_padding.filter.as_mut().unwrap().definition =
+        catalog.find("", "v1", "pods").unwrap().owner_definition();
+
+    let reader = Peer::detached(Caller::new("reader", [Role::Reader]));
+    let mut reader = Holder::over(server.connect_as(reader)).await;
+    let refused = reader
+        .join(&server, join(0, by_padding.clone(), None))
+        .await;
+    assert_eq!(refused, Err(Refusal::NotHere));
+
+    // Both indexes cover the same keys.
+    let mut holder = server.follow().await;
+    holder
+        .join(&server, join(0, owner("other"), None))
+        .await
+        .unwrap();
+    let quiet_from = holder.join(&server, join(1, by_padding, None)).await;
+    assert_eq!(quiet_from, Ok(4));
+    for (number, node, length) in [(1, "n", 3), (0, "n", 2), (3, "other", 2), (1, "n", 1)] {
+        server.put_pod(number, node, length);
+    }
+    let mut revisions = Vec::new();
+    while revisions.last() != Some(&9) {
+        if let Update::Changes { events, .. } = holder.next().await.unwrap().remove(0) {
+            revisions.extend(events.iter().map(|event| event.record.mod_revision.0));
+        }
+    }
+    assert_eq!(revisions, [7, 8, 9]);
 }
 
 #[tokio::test(start_paused = true)]
