@@ -67,3 +67,23 @@ dialing. The writer shares that process, so its latency cannot tell a starved cl
 | Random rights | A certificate with no common name but the group `system:masters` could read secrets. kube-apiserver refuses it |
 | The same | Callers with good tokens got 502 at random. kube-apiserver closes an HTTP/2 connection on which it sees an anonymous request or a bad token, and such callers shared one with them |
 | Every kind through the gateway | API services are stored as JSON but served as protobuf. They are now passed on |
+
+## The benchmark flattered Tidemark, and the peer had better settings
+
+Its balancer held the peer's clients until all three kube-apiservers passed `/readyz`, where a real one admits each by itself.
+And it took the revision that a client must reach before a held dial, so a client that had waited was judged by an older goal. Both are mended.
+The peer's settings were then tried again on a quiet machine: 1,000 agents, 3 controllers and 40,000 pods, one run of each, in seconds.
+
+| kube-apiserver | Admitted | Held dials: agents' p99; last controller | Refused: the same | Rolling: p99 interruption |
+|---|---|---|---|---|
+| 1.37 | By `/readyz` | 15.9; 29.9 | | 1.5 |
+| 1.37, no `--shutdown-send-retry-after` | By `/readyz` without storage readiness | 20.7; 41.8 | | 1.6 |
+| 1.37 | Once it listens | 7.7; 13.9 | 8.3; 32.7 | |
+| 1.34 | By `/readyz` | 8.7; 26.4 | 7.2; 28.7 | |
+| 1.37, no streaming lists | By `/readyz` without storage readiness | 6.7; 9.5 | | |
+| **1.37, no streaming lists** | **Once it listens** | **4.5; 7.8** | **6.2; 8.7** | |
+
+The guess had been that a health check helps the peer, since an unready server sends clients into backoff. It does the opposite, probably because the first
+server that passes gets the whole fleet. The last row is now the default, and makes the peer twice as fast as the README used to say.
+
+All informers and the writer used to share one process, which is why no run of `nodes` was valid. They are now spread over workers, which get a copy of the ledger.

@@ -74,8 +74,9 @@ func informers(args []string, figures *table) {
 func startSystem(t harness.T, system string, load *workload, peerFlags []string) harness.Tidemark {
 	if system == "peer" {
 		// Tidemark does not compress on loopback, where that only costs time, so the peer need not either.
+		// Without streaming lists, its clients list and then watch, which it serves twice as fast.
 		return harness.UpWith(t, harness.Tool("peer"), 3, append([]string{"--kube-apiserver", load.release.Program("kube-apiserver"),
-			"--", "--feature-gates=APIResponseCompression=false"}, peerFlags...)...)
+			"--", "--feature-gates=APIResponseCompression=false,WatchList=false"}, peerFlags...)...)
 	}
 	cluster := harness.UpWith(t, harness.TidemarkProgram(), 3, "--tls")
 	issue := []string{harness.TidemarkProgram(), "certs", "--dir", filepath.Dir(cluster.CA), "--reader", "controller"}

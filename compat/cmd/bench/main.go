@@ -55,7 +55,7 @@ func (w *workload) define(flags *flag.FlagSet, nodes, pods int, healthCheck stri
 	flags.Float64Var(&w.writesPerSecond, "writes", 300, "writes of pods a second")
 	flags.BoolVar(&w.verbose, "v", false, "print client-go's log, which says why an informer backs off or lists again")
 	flags.IntVar(&w.workers, "workers", 8, "processes that the nodes are spread over")
-	flags.StringVar(&w.healthCheck, "health-check", healthCheck, "the path by which a balancer admits each kube-apiserver; if empty, it admits one that listens")
+	flags.StringVar(&w.healthCheck, "health-check", healthCheck, "the path by which a balancer admits each kube-apiserver; if empty, it admits one that listens, and uses /readyz in a rolling restart")
 	choice(flags, (*string)(&w.release), "kubernetes", "kube-apiserver's release", string(harness.Newest), string(harness.Oldest))
 }
 

@@ -43,7 +43,7 @@ type storm struct {
 // restart restarts all servers under a fleet that is in sync, and records how soon the fleet is fresh again.
 func (s *storm) restart(scenario string) {
 	behaviour, meets, _ := strings.Cut(scenario, "-")
-	s.balancing.Holds = meets == "prompt"
+	s.balancing.Holds, s.isRolling = meets == "prompt", behaviour == "rolling"
 	if meets == "socket" {
 		if s.isKubeAPIServer {
 			s.record(scenario+": restart", "cannot inherit a socket")
@@ -71,7 +71,7 @@ func (s *storm) restart(scenario string) {
 	stopWrites = s.churn()
 	stopped := time.Now()
 	question, measure := Question{Start: stopped, OfInterruptions: true}, "longest interruption"
-	if behaviour == "rolling" {
+	if s.isRolling {
 		for i := range s.servers {
 			s.stop(s.machines(i, i+1), syscall.SIGTERM)
 			s.start(s.machines(i, i+1))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"net"
 	"slices"
 	"strings"
@@ -21,6 +22,7 @@ type tier struct {
 	// behind has a further server for each of the tier's, which is restarted along with it.
 	behind []*harness.Server
 
+	isRolling     bool
 	balancing     Balancing
 	balancingLock sync.Mutex
 }
@@ -67,7 +69,7 @@ func (s *storm) start(servers []*harness.Server) {
 		starts.Go(func() {
 			server.Launch()
 			if s.checksHealth() {
-				server.AwaitOK(client, s.healthCheck)
+				server.AwaitOK(client, cmp.Or(s.healthCheck, "/readyz"))
 				s.admit(server, true)
 			}
 			server.Await()
@@ -76,9 +78,10 @@ func (s *storm) start(servers []*harness.Server) {
 	starts.Wait()
 }
 
-// A cache holds requests until it can answer them, so it needs no check.
+// A cache holds requests until it can answer them, so it needs no check. When all kube-apiservers are down, their clients
+// may do better to queue at one that is starting than to wait for it to be ready, but never while another is up.
 func (s *storm) checksHealth() bool {
-	return s.isKubeAPIServer && s.balancing.Holds && s.healthCheck != ""
+	return s.isKubeAPIServer && s.balancing.Holds && (s.healthCheck != "" || s.isRolling)
 }
 
 // inheritSockets binds the servers' ports in this process, as systemd would, until release is called.
