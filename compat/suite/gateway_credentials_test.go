@@ -113,26 +113,6 @@ users:
 	inUTF16 := func(order binary.ByteOrder) string {
 		return string(sure(binary.Append(nil, order, utf16.Encode([]rune("\ufeff"+strings.ReplaceAll(plain, "\n", "\r\n"))))))
 	}
-	for name, text := range map[string]string{
-		"unused, incomplete entries": strings.NewReplacer("clusters:\n", "clusters:\n- {name: x, cluster: {}}\n",
-			"contexts:\n", "contexts:\n- {name: x, context: null}\n- {name: z, context: {cluster: c}}\n", "users:\n", "users:\n- name: x\n").Replace(plain),
-		"empty fields":                       with("  cluster:\n", "    proxy-url: ''\n    certificate-authority-data: ''\n    tls-server-name:\n") + "    client-key-data: ''\n    exec: null\n",
-		"a second document":                  "---\n" + plain + "---\ncurrent-context: other\n",
-		"a repeated key":                     "current-context: other\n" + plain,
-		"a byte order mark":                  "\ufeff" + plain,
-		"UTF-16, little end first":           inUTF16(binary.LittleEndian),
-		"UTF-16, big end first":              inUTF16(binary.BigEndian),
-		"JSON with tabs":                     strings.ReplaceAll(inJSON, "    ", "\t"),
-		"a server with a last slash":         with(plane.URL(), "/"),
-		"a merged anchor":                    strings.Replace(plain, "users:\n", "users:\n- {name: x, user: &x {token: "+token+"}}\n- {name: u, user: {<<: *x}}\nignored:\n", 1),
-		"a token beside a missing tokenFile": plain + "    tokenFile: missing\n",
-	} {
-		*flagOf(cache, "--kubeconfig") = harness.WriteFile(t, text)
-		t.Log(name)
-		harness.MustRun(t, "", harness.Kubectl(t, *flagOf(cache, "--kubeconfig"), "get", "namespaces")...)
-		cache.Launch().Await().Crash()
-	}
-
 	key := string(sure(os.ReadFile(plane.File("tidemark.key"))))
 	lines, encode := strings.Split(key, "\n"), func(text string) string { return base64.StdEncoding.EncodeToString([]byte(text)) }
 	withKey := func(line string) string {
@@ -152,10 +132,30 @@ users:
 		*flagOf(cache, "--kubeconfig") = harness.WriteFile(t, text)
 		output, err := harness.Run(t, "", cache.Argv...)
 		require.Error(t, err, name)
-		t.Logf("%s: %v", name, err)
+		t.Logf("%s: %s", name, output)
 		for _, secret := range []string{token, lines[1][:16], encode(key)[:16], encode(key)[48:64], strings.Trim(fmt.Sprint([]byte(lines[1][:8])), "[]")} {
 			assert.NotContains(t, strings.ReplaceAll(output+err.Error(), ",", ""), secret, name)
 		}
+	}
+
+	for name, text := range map[string]string{
+		"unused, incomplete entries": strings.NewReplacer("clusters:\n", "clusters:\n- {name: x, cluster: {}}\n",
+			"contexts:\n", "contexts:\n- {name: x, context: null}\n- {name: z, context: {cluster: c}}\n", "users:\n", "users:\n- name: x\n").Replace(plain),
+		"empty fields":                       with("  cluster:\n", "    proxy-url: ''\n    certificate-authority-data: ''\n    tls-server-name:\n") + "    client-key-data: ''\n    exec: null\n",
+		"a second document":                  "---\n" + plain + "---\ncurrent-context: other\n",
+		"a repeated key":                     "current-context: other\n" + plain,
+		"a byte order mark":                  "\ufeff" + plain,
+		"UTF-16, little end first":           inUTF16(binary.LittleEndian),
+		"UTF-16, big end first":              inUTF16(binary.BigEndian),
+		"JSON with tabs":                     strings.ReplaceAll(inJSON, "    ", "\t"),
+		"a server with a last slash":         with(plane.URL(), "/"),
+		"a merged anchor":                    strings.Replace(plain, "users:\n", "users:\n- {name: x, user: &x {token: "+token+"}}\n- {name: u, user: {<<: *x}}\nignored:\n", 1),
+		"a token beside a missing tokenFile": plain + "    tokenFile: missing\n",
+	} {
+		*flagOf(cache, "--kubeconfig") = harness.WriteFile(t, text)
+		t.Log(name)
+		harness.MustRun(t, "", harness.Kubectl(t, *flagOf(cache, "--kubeconfig"), "get", "namespaces")...)
+		cache.Launch().Await().Crash()
 	}
 }
 

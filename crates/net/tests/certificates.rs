@@ -288,3 +288,58 @@ fn an_unusable_key_is_refused_by_file_and_cause() {
         assert!(error.contains(name) && error.contains(cause), "{error}");
     }
 }
+
+/// Whoever holds a listed certificate that is no authority's must not be able to pose as a server.
+#[tokio::test]
+async fn a_server_is_trusted_only_if_its_signer_may_sign_for_servers() {
+    use rcgen::{
+        BasicConstraints, CertificateParams, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    };
+
+    let authority = IsCa::Ca(BasicConstraints::Unconstrained);
+    for (is_ca, usage, expires, is_trusted) in [
+        (authority, ExtendedKeyUsagePurpose::ServerAuth, 4000, true),
+        (authority, ExtendedKeyUsagePurpose::ServerAuth, 2000, false),
+        (authority, ExtendedKeyUsagePurpose::ClientAuth, 4000, false),
+        (
+            IsCa::ExplicitNoCa,
+            ExtendedKeyUsagePurpose::ServerAuth,
+            4000,
+            false,
+        ),
+    ] {
+        let case = format!("{is_ca:?} {usage:?} {expires}");
+        let directory = tempfile::tempdir().unwrap();
+        let save = |name: &str, pem: String| {
+            std::fs::write(directory.path().join(name), pem).unwrap();
+            Some(directory.path().join(name))
+        };
+        let mut root = CertificateParams::default();
+        (root.is_ca, root.extended_key_usages) = (is_ca, vec![usage]);
+        root.not_after = rcgen::date_time_ymd(expires, 1, 1);
+        let [root_key, key] = [(); 2].map(|()| KeyPair::generate().unwrap());
+        let ca = save("ca.crt", root.self_signed(&root_key).unwrap().pem());
+        let leaf = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+        let leaf = leaf.signed_by(&key, &Issuer::new(root, root_key)).unwrap();
+        let server = SecurityArgs {
+            ca: ca.clone(),
+            cert: save("server.crt", leaf.pem()),
+            key: save("server.key", key.serialize_pem()),
+            ..Default::default()
+        };
+        let listener = server.load().unwrap().bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().to_string();
+        tokio::spawn(serve(
+            listener,
+            axum::Router::new(),
+            CancellationToken::new(),
+        ));
+
+        let client = SecurityArgs {
+            ca,
+            ..Default::default()
+        };
+        let connected = client.load_for_dialing().unwrap().connect(&address).await;
+        assert_eq!(connected.is_ok(), is_trusted, "{case}");
+    }
+}
