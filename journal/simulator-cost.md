@@ -48,6 +48,24 @@ controllers are unexplained. The buffer is not the cause: on the servers of `589
 Not built: hashing in one call (45 GB/s), which needs a cut at a fixed place and would save under half a CPU-second of a
 storm; and an HTTP client of our own, since hyper's framing is part of the check.
 
+## Whole nodes
+
+In a relist of `nodes`, 8,000 nodes take over 80 GB of services and endpoint slices, or about 23 GB in gzip. On one machine, inflating and
+parsing that would take cores from the servers, where a real node brings its own. There were three ways to spend less:
+
+| Option | Verdict |
+| --- | --- |
+| Check a sample of the nodes, and discard the others' bytes | No: an answer that is wrong for one node in 8,000 is what a shared block would get wrong |
+| Hash each whole answer, and inflate each distinct one once | No: slices change 25 times a second, so few answers are equal |
+| Cut at deflate's flushes, and inflate each distinct block once a thread | Built, as `inflate_once` |
+
+A block is known by the hash of its bytes and of as much history as it proved to need: none, the block before it, or all 32 KB. Each
+reader still adds up its own objects and its own CRC, and the checker gets its own events. A server that shares nothing is read as before.
+
+The readers' CPU in the relist phase, at `--scale 0.25` with TLS on the servers of `3a519f1`, alternating on a busy machine, was 41 and 40 s
+without it and 28 and 25 s with it. That includes the phase's steady events. Inflating is now 5% of their profile. The rest is
+waking up, copying, decrypting and HTTP/2, at about 19 µs for each live event. Like the gain from sirocco, this one is the simulator's own.
+
 ## Closed loops
 
 **The limit on gets was the number of clients.** 512 of them, each waiting about 6 ms, made 76,000 a second. 4,096 made 205,000,
