@@ -74,8 +74,8 @@ pub struct Settings {
     /// The most HTTP watches at once. One authenticated client may hold a tenth of them
     #[arg(long, default_value_t = 500_000, value_name = "COUNT", value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..))]
     pub max_watches: usize,
-    /// How long a client may leave an answer unread before it is disconnected
-    #[arg(long, default_value = "30s", value_name = "DURATION", value_parser = positive_duration)]
+    /// How long a client may leave an answer unread before it is disconnected (60s with --kubeconfig)
+    #[arg(long, default_value = "30s", default_value_if("kubeconfig", clap::builder::ArgPredicate::IsPresent, "60s"), value_name = "DURATION", value_parser = positive_duration)]
     pub stall_timeout: Duration,
     /// The longest that a watcher with bookmarks stays before it is asked to reconnect, which
     /// evens out the load behind a balancer

@@ -13,7 +13,7 @@ use serde_json::json;
 use tidemark_gateway::Gateway;
 use tidemark_kube::Catalog;
 use tidemark_mirror::Need;
-use tidemark_net::{Peer, Steering, monitoring, serve};
+use tidemark_net::{Limits, Peer, Steering, monitoring, serve};
 use tokio_util::sync::CancellationToken;
 
 use crate::metrics::Exporter;
@@ -26,11 +26,11 @@ pub async fn run(options: Options, told_to_stop: CancellationToken) -> anyhow::R
     let security = options.security.load()?;
     let catalog = read_catalog(&options)?;
     // Before anything slow: a client that is held is served sooner than one that is refused.
-    let listener = security.bind(options.listen.as_str())?;
-    let listener = match options.gateway.kubeconfig {
-        Some(_) => listener.open_to_all(),
-        None => listener,
-    };
+    let mut listener = security.bind(options.listen.as_str())?;
+    if options.gateway.kubeconfig.is_some() {
+        listener = listener.open_to_all();
+        listener.limits = &Limits::KUBE_APISERVER;
+    }
     tracing::info!(address = %listener.local_addr(), "serving the Kubernetes read API");
     let etcd_listener = options
         .etcd_listen

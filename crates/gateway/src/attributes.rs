@@ -117,6 +117,7 @@ impl Attributes {
                 "sendInitialEvents" => takes_state = is_true(&value),
                 // kube-apiserver ignores a shard selector unless a feature gate is on.
                 "pretty" | "shardSelector" => return None,
+                "limit" | "timeoutSeconds" if value.is_empty() => return None,
                 _ => {}
             }
             seen.push(option);
@@ -205,6 +206,28 @@ pub fn is_watch(request: &Parts) -> bool {
             [_] | ["namespaces", _, _] => option(request, "watch").is_some_and(|it| is_true(&it)),
             _ => false,
         }
+}
+
+/// The resource that any request is about, such as `leases.coordination.k8s.io`. Empty if none.
+pub fn resource_of(request: &Parts) -> String {
+    let path = resource_path(request);
+    let plural = match *path.strip_prefix(&["watch"]).unwrap_or(&path) {
+        ["namespaces", _, "status" | "finalize"] => "namespaces",
+        ["namespaces", _, plural, ..] | [plural, ..] => plural,
+        [] => return String::new(),
+    };
+    let group = request.uri.path().strip_prefix("/apis/");
+    let name = resource_name(
+        group
+            .and_then(|rest| rest.split('/').next())
+            .unwrap_or_default(),
+        plural,
+    );
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b".-".contains(&byte);
+    match name.bytes().all(is_plain) {
+        true => name,
+        false => String::new(),
+    }
 }
 
 /// The segments of the path that follow its group and version.

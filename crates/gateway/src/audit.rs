@@ -10,7 +10,8 @@ use std::time::SystemTime;
 use anyhow::Context;
 use axum::body::Body;
 use http::header::USER_AGENT;
-use http::{HeaderValue, Response};
+use http::request::Parts;
+use http::{HeaderName, HeaderValue, Response};
 use prometheus_client::metrics::counter::Counter;
 use serde_json::{Value, json};
 use tokio::sync::oneshot;
@@ -18,7 +19,7 @@ use tokio::sync::oneshot;
 use crate::attributes::{Attributes, Verb};
 use crate::visit::Visit;
 
-const AUDIT_ID: &str = "audit-id";
+pub const AUDIT_ID: HeaderName = HeaderName::from_static("audit-id");
 /// Twice the watches of a large fleet that comes back at once: about 100 MB.
 const MAX_QUEUED_EVENTS: usize = 100_000;
 const MAX_EVENTS_PER_WRITE: usize = 1024;
@@ -81,13 +82,8 @@ impl AuditLog {
                 .get(name)
                 .and_then(|value| value.to_str().ok())
         };
-        let fresh_id = || {
-            uuid::Builder::from_random_bytes(rand::random())
-                .into_uuid()
-                .to_string()
-        };
-        let id = header(AUDIT_ID).map_or_else(fresh_id, str::to_owned);
-        let id_header = HeaderValue::from_str(&id).expect("it was a header, or is a UUID");
+        let id_header = audit_id(request);
+        let id = String::from_utf8_lossy(id_header.as_bytes()).into_owned();
         response.headers_mut().insert(AUDIT_ID, id_header);
 
         let address = peer.address.ip().to_canonical().to_string();
@@ -120,6 +116,15 @@ impl AuditLog {
         }
         audited
     }
+}
+
+/// The one that the client chose, or a new one.
+pub fn audit_id(request: &Parts) -> HeaderValue {
+    let given = request.headers.get(AUDIT_ID).filter(|id| !id.is_empty());
+    given.cloned().unwrap_or_else(|| {
+        let id = uuid::Builder::from_random_bytes(rand::random()).into_uuid();
+        id.to_string().try_into().expect("it is a UUID")
+    })
 }
 
 fn object_reference(read: &Attributes) -> Value {

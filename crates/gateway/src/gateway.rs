@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use axum::body::Body;
-use http::header::{VIA, WARNING};
+use axum::response::IntoResponse;
+use http::header::{VIA, WARNING, X_CONTENT_TYPE_OPTIONS};
 use http::request::Parts;
 use http::{Request, Response, StatusCode};
 use prometheus_client::registry::Registry;
@@ -15,10 +16,11 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::apiservers::{ApiServers, ClientAuthorities, OUR_MARK, Reach, ServerReport};
-use crate::attributes::{Attributes, Verb, continue_token, option, wants_table};
+use crate::attributes::{Attributes, Verb, continue_token, option};
 use crate::audit::AuditLog;
 use crate::body::Followed;
 use crate::caller::Credential;
+use crate::form;
 use crate::forward::Errand;
 use crate::kinds::{KindReport, Route, Routes, Way};
 use crate::memory::SharedMemory;
@@ -202,12 +204,32 @@ impl Gateway {
         answer.unwrap_or_else(|refusal| {
             let mut response = Response::from(refusal);
             let why = response.status().canonical_reason().unwrap_or_default();
-            self.metrics.count_request("refused", why);
+            self.metrics
+                .count_request(&request, &response, "refused", why);
             if let Some(log) = &self.audit {
                 drop(log.begin(&visit, &mut response));
             }
-            response
+            self.complete(&visit, response)
         })
+    }
+
+    /// Answers a health check that the cache has passed. The details are kube-apiserver's to give.
+    pub async fn respond_healthy(&self, peer: &Peer, request: Parts, body: Body) -> Response<Body> {
+        if option(&request, "verbose").is_some() {
+            return self.respond(peer, Request::from_parts(request, body)).await;
+        }
+        let healthy = ([(X_CONTENT_TYPE_OPTIONS, "nosniff")], "ok").into_response();
+        form::complete(
+            &request,
+            Verb::Get,
+            self.servers.transport_security(),
+            healthy,
+        )
+    }
+
+    fn complete(&self, visit: &Visit<'_>, response: Response<Body>) -> Response<Body> {
+        let transport_security = self.servers.transport_security();
+        form::complete(visit.request, visit.verb(), transport_security, response)
     }
 
     /// Waits for the audit log to be written, before the process ends.
@@ -257,7 +279,10 @@ impl Gateway {
             visit.user = Some(user.clone());
         }
         let outcome = match visit.read {
-            Some(_) if wants_table(request) => Outcome::pass_on("table"),
+            Some(_) if let Some(why) = form::obstacle(request, verb) => {
+                self.rule_out_own_token(request)?;
+                Outcome::pass_on(why)
+            }
             Some(_) if self.is_store_down.load(Relaxed) => without_store(visit)?,
             Some(read) => match self.try_memory(visit, &caller, read).await? {
                 // etcd was lost while the read waited.
@@ -272,7 +297,11 @@ impl Gateway {
             None => Outcome::pass_on("not a plain read"),
         };
         let (why, until) = match outcome {
-            Outcome::Answered(response) => return Ok(response),
+            Outcome::Answered(response) => {
+                self.metrics
+                    .count_request(request, &response, Way::Memory.as_str(), verb.as_str());
+                return Ok(self.complete(visit, response));
+            }
             Outcome::PassOn { why, until } => (why, until),
         };
         // A review lets a token share connections. That is worth it for a fleet's watches, and
@@ -289,7 +318,8 @@ impl Gateway {
             watch,
         };
         let (mut response, stream) = Box::pin(errand.forward(&self.servers, body)).await?;
-        self.metrics.count_request(Way::PassedOn.as_str(), why);
+        self.metrics
+            .count_request(request, &response, Way::PassedOn.as_str(), why);
         if let Some(watch) = watch {
             let connection = peer.connection.clone();
             response = watch.relay(response, async move {
@@ -353,8 +383,6 @@ impl Gateway {
         for warning in warnings {
             response.headers_mut().append(WARNING, warning);
         }
-        self.metrics
-            .count_request(Way::Memory.as_str(), read.verb.as_str());
         let audited = self
             .audit
             .as_ref()

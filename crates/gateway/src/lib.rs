@@ -9,6 +9,7 @@ mod attributes;
 mod audit;
 mod body;
 mod caller;
+mod form;
 mod forward;
 mod gateway;
 mod kinds;

@@ -1,21 +1,39 @@
 //! What the gateway counts.
 
+use std::collections::HashSet;
 use std::fmt;
 use std::sync::Arc;
 
+use axum::body::Body;
+use http::Response;
+use http::request::Parts;
+use parking_lot::RwLock;
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeLabelSet, EncodeMetric};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 
 use crate::Gateway;
+use crate::attributes::resource_of;
 
 type ByOneLabel = Family<[(&'static str, &'static str); 1], Counter>;
 
+/// Bounds the number of series.
+const MAX_RESOURCES: usize = 2000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+pub struct RequestLabels {
+    way: &'static str,
+    why: &'static str,
+    resource: String,
+}
+
 #[derive(Default)]
 pub struct Metrics {
-    pub requests: Family<[(&'static str, &'static str); 2], Counter>,
+    pub requests: Family<RequestLabels, Counter>,
+    /// Those that a request has succeeded on. Anybody can ask for any other name.
+    resources: RwLock<HashSet<String>>,
     pub read_bytes: ByOneLabel,
     pub reviews: ByOneLabel,
     pub local_decisions: Counter,
@@ -23,10 +41,23 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    pub fn count_request(&self, way: &'static str, why: &'static str) {
-        self.requests
-            .get_or_create(&[("way", way), ("why", why)])
-            .inc();
+    pub fn count_request(
+        &self,
+        request: &Parts,
+        response: &Response<Body>,
+        way: &'static str,
+        why: &'static str,
+    ) {
+        let mut resource = resource_of(request);
+        if !self.resources.read().contains(&resource) {
+            let mut known = self.resources.write();
+            match response.status().is_success() && known.len() < MAX_RESOURCES {
+                true => _ = known.insert(resource.clone()),
+                false => resource.clear(),
+            }
+        }
+        let labels = RequestLabels { way, why, resource };
+        self.requests.get_or_create(&labels).inc();
     }
 
     pub fn read_bytes(&self, way: &'static str) -> Counter {
@@ -80,7 +111,7 @@ impl Collector for Exporter {
             ),
             (
                 "requests",
-                "Requests, by the way that they went and why.",
+                "Requests, by their resource, the way that they went, and why.",
                 &metrics.requests,
             ),
             (

@@ -11,10 +11,10 @@ use std::time::Duration;
 use socket2::{Domain, Socket, Type};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::Steering;
 use crate::capacity::{CAPACITY, Slot};
 use crate::monitoring::COUNTERS;
 use crate::tls::Tls;
+use crate::{Limits, Steering};
 
 const QUEUES: usize = 8;
 const ACCEPT_ERROR_PAUSE: Duration = Duration::from_millis(100);
@@ -26,6 +26,8 @@ pub struct Listener {
     pub(crate) queues: Vec<std::net::TcpListener>,
     pub(crate) tls: Option<Arc<Tls>>,
     pub(crate) is_open: bool,
+    /// What this port takes from its clients.
+    pub limits: &'static Limits,
     /// A handle on the connections that this port will have.
     pub steering: Steering,
 }
@@ -52,6 +54,7 @@ impl Listener {
             queues,
             tls,
             is_open: false,
+            limits: &Limits::OWN,
             steering: Steering::default(),
         })
     }

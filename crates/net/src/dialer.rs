@@ -9,6 +9,7 @@ use rustls::pki_types::ServerName;
 use tokio::net::{TcpSocket, TcpStream};
 use tonic::transport::{Channel, Endpoint};
 
+use crate::Limits;
 use crate::address::Target;
 use crate::preface::Greeted;
 use crate::read_ahead::ReadAhead;
@@ -91,7 +92,7 @@ fn channel(security: &Security, url: &str, reconnects: bool) -> anyhow::Result<C
                 if !is_allowed {
                     return Err(BoxError::from("the connection was closed"));
                 }
-                let greeting = Greeted::wait(security.connect_to(&target).await?);
+                let greeting = Greeted::wait(security.connect_to(&target, &Limits::OWN).await?);
                 let io = tokio::time::timeout(PING_INTERVAL + PING_TIMEOUT, greeting).await??;
                 Ok::<_, BoxError>(TokioIo::new(io))
             }
@@ -102,14 +103,15 @@ fn channel(security: &Security, url: &str, reconnects: bool) -> anyhow::Result<C
 impl Security {
     /// Opens a byte stream to a URL's host, through TLS if it is `https`.
     pub async fn connect(&self, url: &str) -> anyhow::Result<Box<dyn Io>> {
-        self.connect_to(&self.target(url)?).await
+        self.connect_to(&self.target(url)?, &Limits::OWN).await
     }
 
     /// Opens a plain TCP stream to a URL's host, whatever its scheme, for a caller with TLS of its own.
+    /// The other end may stop reading for any time, as kube-apiserver does while a container does.
     pub async fn connect_tcp(&self, url: &str) -> anyhow::Result<Box<dyn Io>> {
         let mut target = Target::parse(url)?;
         target.secure = None;
-        self.connect_to(&target).await
+        self.connect_to(&target, &Limits::KUBE_APISERVER).await
     }
 
     /// The full URL of an endpoint, which may lack its scheme.
@@ -150,11 +152,11 @@ impl Security {
             .await?)
     }
 
-    async fn connect_to(&self, target: &Target) -> anyhow::Result<Box<dyn Io>> {
+    async fn connect_to(&self, target: &Target, limits: &Limits) -> anyhow::Result<Box<dyn Io>> {
         let connecting = async {
             let stream = self.open(target).await?;
             let port = stream.local_addr()?.port();
-            let socket = Socket::new(stream, port)?;
+            let socket = Socket::new(stream, port, limits)?;
             let Some(tls) = self.tls.as_ref().filter(|_| target.secure == Some(true)) else {
                 return anyhow::Ok(Box::new(socket) as Box<dyn Io>);
             };

@@ -32,16 +32,14 @@ use crate::socket::{Io, Socket};
 use crate::tls::Tls;
 use crate::upgrade::{Lent, Takeover};
 use crate::{
-    BoxError, Caller, CoarseClock, Connection, Listener, Peer, Steering, inherited, refusal,
+    BoxError, Caller, CoarseClock, Connection, Limits, Listener, Peer, Steering, inherited, refusal,
 };
 
-/// The time allowed for a handshake, and then for each HTTP/1.1 request's head.
-const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time that open requests get to finish after a shutdown begins.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The whole life of a connection that is over the limit.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
-/// Bounds a request's head, and what is queued for a reader beyond the body's current chunk.
+/// Bounds what is queued for a reader of an HTTP/2 stream, beyond the body's current chunk.
 const BUFFER_BYTES: usize = 128 << 10;
 const STREAMS_PER_CONNECTION: u32 = 10_000;
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
@@ -111,6 +109,7 @@ pub async fn serve(
         tls: listener.tls.clone(),
         is_open: listener.is_open,
         clock: CoarseClock::default(),
+        limits: listener.limits,
         steering: steering.clone(),
         cut_off: cut_off.clone(),
     });
@@ -146,8 +145,16 @@ pub async fn serve_stream(io: impl Io, service: impl Service, peer: Peer) -> any
     let aborted = peer.connection.aborted.clone();
     let conversation = async {
         let mut io = Sniffed::new(Box::new(io));
-        let is_http2 = timeout(HEAD_TIMEOUT, io.is_http2()).await??;
-        speak(io, is_http2, service, peer, CoarseClock::default()).await
+        let is_http2 = timeout(Limits::OWN.greeting, io.is_http2()).await??;
+        speak(
+            io,
+            is_http2,
+            service,
+            peer,
+            CoarseClock::default(),
+            &Limits::OWN,
+        )
+        .await
     };
     let outcome = aborted.run_until_cancelled(conversation).await;
     outcome.unwrap_or(Ok(()))
@@ -159,6 +166,7 @@ struct Port<S> {
     /// See [`Listener::open_to_all`].
     is_open: bool,
     clock: CoarseClock,
+    limits: &'static Limits,
     steering: Steering,
     cut_off: CancellationToken,
 }
@@ -183,12 +191,13 @@ impl<S: Service> Port<S> {
             address,
             mut slot,
         } = accepted;
-        let socket = Socket::new(stream, address.port())?.reset_when(connection.aborted.clone());
+        let socket = Socket::new(stream, address.port(), self.limits)?
+            .reset_when(connection.aborted.clone());
         // Each phase is boxed apart, so that an idle watcher holds memory only for the one it is in.
         let patience = if slot.refused {
             REFUSAL_TIMEOUT
         } else {
-            HEAD_TIMEOUT
+            self.limits.greeting
         };
         let greeting = Box::pin(timeout(patience, self.greet(socket, address)));
         let (io, is_http2, client) = greeting.await.context("no request in time")??;
@@ -207,7 +216,7 @@ impl<S: Service> Port<S> {
             });
             return Box::pin(timeout(
                 REFUSAL_TIMEOUT,
-                speak(io, is_http2, refuse, peer, self.clock),
+                speak(io, is_http2, refuse, peer, self.clock, self.limits),
             ))
             .await?;
         }
@@ -215,14 +224,14 @@ impl<S: Service> Port<S> {
         let Some(lack) = client.lack else {
             // The service of an open port judges certificates itself.
             let service = while_trusted(service, self.tls.clone().filter(|_| !self.is_open));
-            return speak(io, is_http2, service, peer, self.clock).await;
+            return speak(io, is_http2, service, peer, self.clock, self.limits).await;
         };
         assert_eq!(peer.caller, Caller::unauthenticated(), "despite {lack:?}");
         let checks =
             tower::service_fn(move |request| health_checks_only(service.clone(), request, lack));
         Box::pin(timeout(
-            HEAD_TIMEOUT,
-            speak(io, is_http2, checks, peer, self.clock),
+            self.limits.greeting,
+            speak(io, is_http2, checks, peer, self.clock, self.limits),
         ))
         .await?
     }
@@ -273,6 +282,7 @@ async fn speak<S: Service>(
     service: S,
     peer: Peer,
     clock: CoarseClock,
+    limits: &Limits,
 ) -> anyhow::Result<()> {
     let closing = peer.connection.closing.clone();
     let takeover = Takeover::default();
@@ -284,14 +294,15 @@ async fn speak<S: Service>(
         responding.map_ok(move |response| inspector.inspect(response, may_stream))
     });
     if is_http2 {
-        let mut http = Box::new(http2_settings(clock).serve_connection(TokioIo::new(io), service));
+        let mut http =
+            Box::new(http2_settings(clock, limits).serve_connection(TokioIo::new(io), service));
         return Ok(finish(&mut *http, &closing, http2::Connection::graceful_shutdown).await?);
     }
     let io = TokioIo::new(Lent {
         io,
         takeover: takeover.clone(),
     });
-    let mut http = Box::new(http1_settings(clock).serve_connection(io, service));
+    let mut http = Box::new(http1_settings(clock, limits).serve_connection(io, service));
     // It falls due only while hyper is polled, just before this is, so it needs no waking.
     let is_due = poll_fn(|_| match takeover.is_due() {
         true => Poll::Ready(()),
@@ -343,16 +354,20 @@ async fn finish<C: Future + Unpin>(
     http.await
 }
 
-fn http1_settings(clock: CoarseClock) -> http1::Builder {
+fn http1_settings(clock: CoarseClock, limits: &Limits) -> http1::Builder {
     let mut settings = http1::Builder::new();
     settings
         .timer(clock)
-        .header_read_timeout(HEAD_TIMEOUT)
-        .max_buf_size(BUFFER_BYTES);
+        .header_read_timeout(limits.next_head)
+        .title_case_headers(limits.capitalizes_headers)
+        .max_buf_size(limits.head_bytes);
+    if let Some(count) = limits.header_count {
+        settings.max_headers(count);
+    }
     settings
 }
 
-fn http2_settings(clock: CoarseClock) -> http2::Builder<TokioExecutor> {
+fn http2_settings(clock: CoarseClock, limits: &Limits) -> http2::Builder<TokioExecutor> {
     let mut settings = http2::Builder::new(TokioExecutor::new());
     settings
         .timer(clock)
@@ -361,10 +376,10 @@ fn http2_settings(clock: CoarseClock) -> http2::Builder<TokioExecutor> {
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(FRAME_BYTES)
         .max_send_buf_size(BUFFER_BYTES)
-        .max_header_list_size(BUFFER_BYTES as u32)
+        .max_header_list_size(limits.head_bytes as u32)
         // A client that cancels all of its calls at once is within its rights.
         .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION as usize)
-        .keep_alive_interval(PING_INTERVAL)
+        .keep_alive_interval((!limits.allows_pauses).then_some(PING_INTERVAL))
         .keep_alive_timeout(PING_TIMEOUT);
     settings
 }

@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep};
 use tokio_util::sync::CancellationToken;
 
-use crate::CoarseClock;
+use crate::{CoarseClock, Limits};
 
 /// How often each connection asks the kernel whether its peer still acknowledges anything.
 /// It is a little longer than the time between a watch's bookmarks.
@@ -69,7 +69,7 @@ pub(crate) struct Socket {
 impl Socket {
     /// `port` is the client's, and serves only to give connections different timers. A fleet connects
     /// all at once, so its keepalives would otherwise leave in bursts that overflow the network queue.
-    pub fn new(stream: TcpStream, port: u16) -> io::Result<Self> {
+    pub fn new(stream: TcpStream, port: u16, limits: &Limits) -> io::Result<Self> {
         let idle = Duration::from_secs(3 + u64::from(port / 2 % 5));
         let keepalive = TcpKeepalive::new()
             .with_time(idle)
@@ -77,7 +77,7 @@ impl Socket {
         let options = SockRef::from(&stream);
         options.set_tcp_nodelay(true)?;
         options.set_tcp_keepalive(&keepalive)?;
-        kernel::bound_backlog(&options)?;
+        kernel::bound_backlog(&options, limits.allows_pauses)?;
         let first_check = CHECK_INTERVAL + Duration::from_millis(u64::from(port % 4000));
         Ok(Self {
             stream,
@@ -196,9 +196,9 @@ mod kernel {
     const SILENCE_LIMIT_MS: u32 = 6_000;
     const UNANSWERED_LIMIT: u8 = 4;
 
-    pub fn bound_backlog(socket: &SockRef<'_>) -> io::Result<()> {
+    pub fn bound_backlog(socket: &SockRef<'_>, allows_pauses: bool) -> io::Result<()> {
         socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
-        socket.set_tcp_user_timeout(Some(STALL_LIMIT))
+        socket.set_tcp_user_timeout((!allows_pauses).then_some(STALL_LIMIT))
     }
 
     /// Whether retransmissions or probes have gone unanswered for seconds. A short user timeout
@@ -231,7 +231,7 @@ mod kernel {
 mod kernel {
     use super::{SockRef, TcpStream, io};
 
-    pub fn bound_backlog(_: &SockRef<'_>) -> io::Result<()> {
+    pub fn bound_backlog(_: &SockRef<'_>, _: bool) -> io::Result<()> {
         Ok(())
     }
 

@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use axum::Router;
+use axum::body::Body;
 use axum::extract::Request;
 use axum::middleware::{Next, from_fn};
-use http::Extensions;
+use http::{Extensions, StatusCode};
 use tidemark_gateway::{Gateway, holding, is_long_running};
 use tidemark_net::{Peer, Security, Steering};
 
@@ -44,14 +45,21 @@ pub fn routes(gateway: Arc<Gateway>, own: Router, steering: Steering) -> Router 
         let gateway = guard.clone();
         async move {
             let (request, body) = request.into_parts();
-            if !matches!(request.uri.path(), "/livez" | "/readyz" | "/healthz")
-                && let Some(refusal) = gateway
-                    .guard_monitoring(peer(&request.extensions), &request)
-                    .await
-            {
-                return refusal;
+            let peer = peer(&request.extensions).clone();
+            let is_health_check = matches!(request.uri.path(), "/livez" | "/readyz" | "/healthz");
+            if !is_health_check {
+                return match gateway.guard_monitoring(&peer, &request).await {
+                    Some(refusal) => refusal,
+                    None => next.run(Request::from_parts(request, body)).await,
+                };
             }
-            next.run(Request::from_parts(request, body)).await
+            let own = next
+                .run(Request::from_parts(request.clone(), Body::empty()))
+                .await;
+            match own.status() {
+                StatusCode::SERVICE_UNAVAILABLE => own,
+                _ => gateway.respond_healthy(&peer, request, body).await,
+            }
         }
     };
     own.route_layer(from_fn(guard))

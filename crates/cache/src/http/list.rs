@@ -48,9 +48,10 @@ pub async fn get(call: &Call, freshness: Freshness) -> Result<Response<Body>, St
             renderer.object(&mut body, stored(record, record.mod_revision), unix_time())?;
             response(encoding.content_type(), body)
         }
-        None => call
-            .api
-            .refuse(&Status::not_found(collection, key), encoding),
+        None => call.api.refuse(
+            &Status::not_found(collection, key),
+            call.read.error_encoding,
+        ),
     };
     describe(&mut response, revision, None);
     Ok(response)

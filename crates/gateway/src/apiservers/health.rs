@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use http::StatusCode;
+use http::header::STRICT_TRANSPORT_SECURITY;
 use serde_json::Value;
 use tokio::time::timeout;
 
@@ -29,6 +30,10 @@ pub(super) async fn check(server: &Server) -> (ServerReport, Reach) {
             server.ask(Query::get("/version", JSON)),
             server.ask(Query::get("/readyz", "*/*"))
         )?;
+        let transport_security = version.headers.get(STRICT_TRANSPORT_SECURITY).cloned();
+        server
+            .transport_security
+            .store(transport_security.map(Into::into));
         let version: Value = version.json()?;
         ensure!(readiness.status.is_success(), "its /readyz fails");
         // A server that emulates an earlier release applies that release's defaults.

@@ -17,6 +17,7 @@ use std::time::Duration;
 use anyhow::Context;
 use arc_swap::ArcSwap;
 use futures::future::join_all;
+use http::HeaderValue;
 use parking_lot::Mutex;
 use tidemark_net::Security;
 use tokio::sync::watch;
@@ -132,6 +133,12 @@ impl ApiServers {
     pub fn restarts(&self) -> u64 {
         let of = |server: &Server| server.processes.lock().len().saturating_sub(1) as u64;
         self.servers.iter().map(of).sum()
+    }
+
+    /// The `Strict-Transport-Security` header of kube-apiserver's answers.
+    pub fn transport_security(&self) -> Option<HeaderValue> {
+        let of = |server: &Server| server.transport_security.load().as_deref().cloned();
+        self.servers.iter().find_map(of)
     }
 
     /// That of the best server.

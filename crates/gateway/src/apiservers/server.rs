@@ -1,13 +1,15 @@
 //! One kube-apiserver, and our connections to it.
 
+use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use axum::body::Body;
 use bytes::Bytes;
+use futures::FutureExt;
 use http::header::{ACCEPT, CONTENT_TYPE, USER_AGENT, VIA};
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, Uri};
@@ -33,12 +35,14 @@ use super::process::Process;
 /// In the `Via` header of all that we send, so that a cache can tell if it comes back.
 pub const OUR_MARK: HeaderValue = HeaderValue::from_static("1.1 tidemark");
 pub const JSON: &str = "application/json";
-/// kube-apiserver takes 100 by default. One more would wait behind watches that never end.
+/// kube-apiserver takes 100 by default. One more than it takes would wait behind endless watches.
 const STREAMS_PER_CONNECTION: usize = 90;
 /// The most that is held here for a caller who does not read.
 const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 /// Above the 600 requests that kube-apiserver works on at once by default.
 const MAX_UNANSWERED: usize = 1024;
+/// Each warning about an object is a header of its own.
+const MAX_ANSWER_HEADERS: usize = 4096;
 const MAX_IDLE: usize = 64;
 /// kube-apiserver closes an idle connection after 90 s, which must not meet a write on its way.
 const IDLE_LIFETIME: Duration = Duration::from_secs(60);
@@ -55,6 +59,8 @@ pub struct Server {
     /// Whether it passed its latest check, and has not failed a connection since.
     pub is_ready: AtomicBool,
     pub(super) reach: Mutex<Reach>,
+    /// The `Strict-Transport-Security` header that its flags give every answer, if any.
+    pub(super) transport_security: ArcSwapOption<HeaderValue>,
     /// Every process that has answered at this address. There are several if it is a balancer's.
     pub(super) processes: Mutex<Vec<Process>>,
     security: Security,
@@ -85,6 +91,8 @@ pub struct Connection {
     pub identity_headers: Option<IdentityHeaders>,
     /// On our own lane, the process at the other end.
     pub process: Option<Process>,
+    /// How many streams it may carry. The server can ask for fewer than we would use.
+    max_streams: Arc<AtomicUsize>,
     lane: Lane,
     credentials: Arc<Credentials>,
 }
@@ -164,6 +172,7 @@ impl Server {
             authority: authority.parse()?,
             is_ready: AtomicBool::new(false),
             reach: Mutex::new(Reach::Up),
+            transport_security: ArcSwapOption::empty(),
             processes: Mutex::default(),
             security,
             credentials,
@@ -289,14 +298,15 @@ impl Server {
         connections.retain(|connection| {
             !connection.sender.is_closed() && Arc::ptr_eq(&connection.credentials, &credentials)
         });
-        let has_room = |one: &&Arc<Connection>| Arc::strong_count(one) <= STREAMS_PER_CONNECTION;
+        let has_room =
+            |one: &&Arc<Connection>| Arc::strong_count(one) <= one.max_streams.load(Relaxed);
         connections.iter().rev().find(has_room).cloned()
     }
 
     async fn dial(&self, lane: Lane) -> anyhow::Result<Arc<Connection>> {
         let credentials = self.credentials.load_full();
         let stream = self.open(&credentials, lane, b"h2").await?;
-        let (sender, driver) = http2::Builder::new(TokioExecutor::new())
+        let (sender, mut driver) = http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             // Room for every stream's window, so that callers who do not read stop nobody else.
@@ -307,7 +317,18 @@ impl Server {
             .keep_alive_while_idle(true)
             .handshake(TokioIo::new(stream))
             .await?;
-        tokio::spawn(driver);
+        let max_streams = Arc::new(AtomicUsize::new(STREAMS_PER_CONNECTION));
+        let limit = max_streams.clone();
+        tokio::spawn(poll_fn(move |context| {
+            let outcome = driver.poll_unpin(context);
+            limit.store(
+                driver
+                    .current_max_send_streams()
+                    .min(STREAMS_PER_CONNECTION),
+                Relaxed,
+            );
+            outcome
+        }));
         let identity_headers = match lane {
             Lane::FrontProxy => Some(IdentityHeaders::confirm(self, &sender).await?),
             Lane::Own | Lane::Bare => None,
@@ -322,6 +343,7 @@ impl Server {
         Ok(Arc::new(Connection {
             sender,
             process,
+            max_streams,
             identity_headers,
             lane,
             credentials,
@@ -352,7 +374,11 @@ impl Server {
             .with_context(|| format!("{} does not answer", self.url))
             .flatten();
         let stream = stream.inspect_err(|_| self.is_ready.store(false, Relaxed))?;
-        let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
+        let mut settings = http1::Builder::new();
+        settings
+            .max_headers(MAX_ANSWER_HEADERS)
+            .max_buf_size(1 << 20);
+        let (sender, driver) = settings.handshake(TokioIo::new(stream)).await?;
         tokio::spawn(driver.with_upgrades());
         Ok(sender)
     }

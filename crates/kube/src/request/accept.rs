@@ -54,9 +54,10 @@ pub(super) fn require_json(accept: &str) -> Result<(), Status> {
 }
 
 impl Encoding {
-    /// The encoding in which to refuse a request with this `Accept` header.
+    /// The encoding in which to refuse a request with this `Accept` header. As in kube-apiserver,
+    /// a choice that asks for metadata or a table does not count.
     pub fn for_errors(accept: &str) -> Self {
-        best(accept, |encoding, _| Some(encoding)).unwrap_or(Self::Json)
+        best(accept, |encoding, kind| kind.is_empty().then_some(encoding)).unwrap_or(Self::Json)
     }
 }
 

@@ -14,7 +14,7 @@ use self::options::Options;
 use crate::catalog::Catalog;
 use crate::collection::{Collection, FieldId};
 use crate::discovery;
-use crate::format::Format;
+use crate::format::{Encoding, Format};
 use crate::render::Renderer;
 use crate::selector::Selector;
 use crate::status::Status;
@@ -41,6 +41,8 @@ pub struct Read {
     pub format: Format,
     /// Whether the client also takes that shape in the other encoding.
     pub takes_both_encodings: bool,
+    /// How to write a failure.
+    pub error_encoding: Encoding,
     /// When the client wants the answer to end, if it said.
     pub timeout: Option<Duration>,
 }
@@ -252,6 +254,7 @@ impl<'a> Target<'a> {
             keys,
             format,
             takes_both_encodings,
+            error_encoding: Encoding::for_errors(accept),
             timeout: options.timeout()?,
         })
     }

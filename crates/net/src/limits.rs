@@ -1,0 +1,43 @@
+//! How much a port takes from its clients, and how long it waits for them.
+
+use std::time::Duration;
+
+/// The limits of one port.
+#[derive(Debug)]
+pub struct Limits {
+    /// For the handshake and the first bytes.
+    pub(crate) greeting: Duration,
+    /// From the end of one HTTP/1.1 request to the end of the next one's head.
+    pub(crate) next_head: Duration,
+    pub(crate) head_bytes: usize,
+    /// On HTTP/1.1. `None` is hyper's 100, which it parses with no allocation.
+    pub(crate) header_count: Option<usize>,
+    /// Whether a peer that is alive may go on reading nothing, not even pings, for any time.
+    pub(crate) allows_pauses: bool,
+    /// Whether HTTP/1.1 headers are written as Go writes them, which scripts may search for.
+    pub(crate) capitalizes_headers: bool,
+}
+
+impl Limits {
+    /// The default.
+    pub const OWN: Self = Self {
+        greeting: Duration::from_secs(10),
+        next_head: Duration::from_secs(10),
+        head_bytes: 128 << 10,
+        header_count: None,
+        allows_pauses: false,
+        capitalizes_headers: false,
+    };
+
+    /// No stricter than kube-apiserver, for a port that takes its place.
+    pub const KUBE_APISERVER: Self = Self {
+        greeting: Duration::from_secs(32),
+        // Its idle time, and then its time for a head.
+        next_head: Duration::from_secs(90 + 32),
+        // Go allows 4 KiB beyond the limit that it is given.
+        head_bytes: (1 << 20) + (4 << 10),
+        header_count: Some(16_384),
+        allows_pauses: true,
+        capitalizes_headers: true,
+    };
+}
