@@ -154,21 +154,43 @@ fn past_in<I: Indexes>(
     forgotten: Revision,
     mut room: Room,
 ) -> Result<(Past<I::Note>, Revision), Refusal> {
-    let live = keys.single_key().and_then(|key| view.head.get(key));
-    if let Some(record) = live.filter(|record| record.mod_revision <= after) {
-        return Ok((Past::new(), record.mod_revision));
-    }
-    if keys.single_key().is_none() && forgotten > after {
+    let (topic, is_one_key) = (Topic::of_range(keys), keys.single_key().is_some());
+    if !is_one_key && forgotten > after {
         return Err(Refusal::TooOld(forgotten));
     }
-    let events = view.events_on(Topic::of_range(keys), after.max(floor), view.revision());
-    let past = events.filter(|event| keys.contains(&event.record.key));
-    let past = past.map(|event| room.take(&event.record).map(|()| event.clone()));
-    let past = past.collect::<Result<Past<_>, _>>()?;
-    // A key's version from before its past says when it last changed.
-    let before = past.first().map_or(live, |first| first.previous.as_ref());
-    let quiet_from = match before.filter(|_| keys.single_key().is_some()) {
-        Some(before) => before.mod_revision,
+    // It goes back in runs of revisions, each gathered newest first. A key's version says when it
+    // was written, so only the times at which a key did not exist have to be searched.
+    let mut version = keys.single_key().and_then(|key| view.head.get(key));
+    let (mut past, mut through, start) = (Past::new(), view.revision(), after.max(floor));
+    loop {
+        let from = match version {
+            Some(version) => {
+                through = version.mod_revision;
+                through - 1
+            }
+            None => start,
+        };
+        if through <= start {
+            break;
+        }
+        let (run, mut first) = (past.len(), None);
+        for event in view.events_on(topic, from, through) {
+            if keys.contains(&event.record.key) {
+                room.take(&event.record)?;
+                past.push(event.clone());
+                first = first.or(Some(event));
+            }
+        }
+        past[run..].reverse();
+        version = first.and_then(|first| first.previous.as_ref().filter(|_| is_one_key));
+        if from == start {
+            break;
+        }
+        through = from;
+    }
+    past.reverse();
+    let quiet_from = match version {
+        Some(version) => version.mod_revision,
         None if after <= floor => forgotten,
         None => after,
     };
