@@ -138,12 +138,8 @@ func (z *zoo) compareAll(kinds []kind) map[string]int {
 // compare holds a kind's list, each of its objects and its watches against kube-apiserver's:
 // byte for byte in protobuf, and as values in JSON.
 func (z *zoo) compare(k kind) (objects int) {
-	// Two objects still change, so that two right answers could differ: kube-apiserver's own lease,
-	// and the config map in which caches note the kinds that they have compared.
+	// kube-apiserver's own lease still changes, so that two right answers could differ.
 	collection := k.path("", "") + "?labelSelector=" + url.QueryEscape("!apiserver.kubernetes.io/identity")
-	if k.Name == "configmaps" {
-		collection += "&fieldSelector=" + url.QueryEscape("metadata.name!=tidemark-compared-kinds")
-	}
 	var list metav1.PartialObjectMetadataList
 	code, body := fetch(z.t, z.client, "GET", z.cache+collection, "")
 	if !assert.Equal(z.t, http.StatusOK, code, "%s: %s", k, body) {

@@ -4,10 +4,10 @@ kind: ClusterRole
 metadata:
   name: tidemark
 rules:
-  # To compare each kind with its own copy, which it already has from etcd.
+  # To serve each object as kube-apiserver does. The cache already has all of them from etcd.
   - apiGroups: ["*"]
     resources: ["*"]
-    verbs: [get, list]
+    verbs: [get, list, watch]
   - apiGroups: [authentication.k8s.io]
     resources: [tokenreviews]
     verbs: [create]
@@ -25,33 +25,6 @@ metadata:
 roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: tidemark}
 subjects:
   - {apiGroup: rbac.authorization.k8s.io, kind: User, name: tidemark}
----
-apiVersion: rbac.authorization.k8s.io/v1
-kind: Role
-metadata:
-  name: tidemark
-  namespace: kube-system
-rules:
-  # The record of which kinds have been compared.
-  - apiGroups: [""]
-    resources: [configmaps]
-    resourceNames: [tidemark-compared-kinds]
-    verbs: [patch]
----
-apiVersion: rbac.authorization.k8s.io/v1
-kind: RoleBinding
-metadata:
-  name: tidemark
-  namespace: kube-system
-roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: tidemark}
-subjects:
-  - {apiGroup: rbac.authorization.k8s.io, kind: User, name: tidemark}
----
-apiVersion: v1
-kind: ConfigMap
-metadata:
-  name: tidemark-compared-kinds
-  namespace: kube-system
 ---
 # Reviews and health checks stand in the way of other callers' requests, so they get the seats of
 # the control plane's own components.

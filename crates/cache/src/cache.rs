@@ -11,14 +11,17 @@ use tidemark_net::Dialer;
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
+use crate::gateway::ShownKinds;
 use crate::handoff::HandOff;
 use crate::http::FullCaches;
-use crate::{HttpApi, Settings};
+use crate::{HttpApi, Report, Settings};
 
 /// One cache, without its sockets.
 pub struct Cache {
     pub(crate) mirror: Arc<Mirror>,
     pub(crate) hand_off: Arc<HandOff>,
+    /// Empty unless the cache stands in front of kube-apiserver.
+    pub(crate) shown_kinds: Arc<ShownKinds>,
     http: Arc<HttpApi>,
 }
 
@@ -57,7 +60,8 @@ impl Cache {
             dialers.upstream,
             random.random(),
         )?;
-        let hand_off = Arc::new(HandOff::new(mirror.clone()));
+        let shown_kinds = Arc::<ShownKinds>::default();
+        let hand_off = Arc::new(HandOff::new(mirror.clone(), shown_kinds.clone()));
         let http = HttpApi::new(
             settings,
             mirror.clone(),
@@ -68,6 +72,7 @@ impl Cache {
         let cache = Arc::new(Self {
             mirror,
             hand_off,
+            shown_kinds,
             http: Arc::new(http),
         });
         let (housekeeping, advancing) = (cache.clone().keep_house(), cache.http.clone().advance());
@@ -84,6 +89,13 @@ impl Cache {
     /// The Kubernetes read API.
     pub fn http(&self) -> &Arc<HttpApi> {
         &self.http
+    }
+
+    /// The cache's present condition.
+    pub(crate) fn report(&self) -> Report {
+        let mut report = self.mirror.report();
+        self.shown_kinds.amend(&mut report);
+        report
     }
 
     async fn keep_house(self: Arc<Self>) {

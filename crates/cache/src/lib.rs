@@ -20,4 +20,4 @@ pub use options::{Gzip, Options, Settings};
 pub use server::run;
 pub use tidemark_mirror::{Report, Unproven};
 
-pub use self::http::{HttpApi, ShownKind, Unshown};
+pub use self::http::HttpApi;

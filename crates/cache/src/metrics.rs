@@ -60,7 +60,7 @@ impl std::fmt::Debug for Exporter {
 
 impl Collector for Exporter {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
-        let (now, total) = (self.0.mirror.report(), &self.0.http().metrics);
+        let (now, total) = (self.0.report(), &self.0.http().metrics);
         let mirror = self.0.mirror.metrics();
         let gauge = |value: usize| ConstGauge::new(value as u64);
         let metrics: &[(&str, &str, &dyn EncodeMetric)] = &[

@@ -112,7 +112,7 @@ fn http_routes(
     let status = {
         let (cache, gateway) = (cache.clone(), gateway.clone());
         async move |Extension(peer): Extension<Peer>, request: Parts| {
-            let mut report = json!(cache.mirror.report());
+            let mut report = json!(cache.report());
             if let Some(gateway) = &gateway {
                 report["gateway"] = json!(gateway.report_for(&peer, &request).await);
             }
@@ -136,7 +136,7 @@ fn http_routes(
 fn read_catalog(options: &Options) -> anyhow::Result<Catalog> {
     let root = options.root();
     if options.gateway.kubeconfig.is_some() {
-        return Ok(gateway::catalog(root, &[])?);
+        return Ok(gateway::catalog(root)?);
     }
     let Some(path) = &options.collections else {
         return Ok(Catalog::new(root, "")?);

@@ -7,7 +7,7 @@ use http::header::{ACCEPT, UPGRADE};
 use http::request::Parts;
 use http::{HeaderName, Method};
 
-use crate::memory::resource_name;
+use crate::memory::{KindName, resource_name};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Verb {
@@ -158,6 +158,10 @@ impl Attributes {
 
     pub fn resource(&self) -> String {
         resource_name(&self.group, &self.plural)
+    }
+
+    pub fn kind(&self) -> KindName {
+        (self.resource(), self.version.clone())
     }
 
     /// Whether kube-apiserver has this path for a kind of that scope.

@@ -362,7 +362,8 @@ impl Gateway {
             watch
         });
         let asked = watch.as_ref().unwrap_or(request);
-        let answering = self.memory.read(peer, &user.name, asked);
+        let kind = read.kind();
+        let answering = self.memory.read(peer, &user.name, &kind, asked);
         let Some(mut response) = self.rights.guard(user, read, answering).await? else {
             return Ok(Outcome::pass_on("not allowed"));
         };

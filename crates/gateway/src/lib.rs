@@ -1,7 +1,7 @@
 //! Stands in front of kube-apiserver: answers what the cache can prove, and passes on the rest.
 //!
 //! [`Gateway::respond`] takes every request. It answers a get, list or watch from a [`Memory`] only
-//! if the kind has been shown equal to kube-apiserver's and the caller is known to be allowed.
+//! with objects that kube-apiserver has itself shown, and only if the caller is known to be allowed.
 //! Everything else goes to kube-apiserver as the caller, so that each refusal is kube-apiserver's own.
 
 mod apiservers;
@@ -21,6 +21,7 @@ mod protobuf;
 mod refusal;
 mod replay;
 mod rights;
+mod showing;
 mod visit;
 
 pub use apiservers::{Reach, ServerReport};
@@ -28,5 +29,6 @@ pub use attributes::is_long_running;
 pub use body::holding;
 pub use gateway::{Gateway, Report, Withdrawn};
 pub use kinds::{KindReport, Way};
-pub use memory::{Kind, Memory, Position, State};
+pub use memory::{Kind, KindName, Memory, Position, State};
 pub use options::{Authorizer, Options};
+pub use showing::{Archive, Ending, List, Loss, Replayed, Showing, Supply, Unfetched, Version};

@@ -8,17 +8,22 @@ use http::Response;
 use http::request::Parts;
 use tidemark_net::Peer;
 
+use crate::apiservers::JSON;
+use crate::kinds::PROTOBUF;
+use crate::showing::{Ending, Supply};
+
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-/// A kind of object in the one version that the cache can serve.
+/// A kind's resource and version.
+pub type KindName = (String, String);
+
+/// A kind of object in one of its versions.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Kind {
     /// Empty for the core group.
     pub group: String,
     /// The version that is served.
     pub version: String,
-    /// Other versions whose stored objects need no conversion to be served as that one.
-    pub equivalent_versions: Vec<String>,
     /// Such as `Pod`.
     pub kind: String,
     /// Such as `pods`.
@@ -29,12 +34,19 @@ pub struct Kind {
     pub prefix: String,
     /// The fields on which the cache can select, besides the name and the namespace.
     pub selectable: Vec<String>,
+    /// Whether the cache reads its protobuf, which costs kube-apiserver a fraction of JSON.
+    pub has_protobuf: bool,
 }
 
 impl Kind {
     /// Its name in kubectl: `pods`, `leases.coordination.k8s.io`.
     pub fn resource(&self) -> String {
         resource_name(&self.group, &self.plural)
+    }
+
+    /// What tells it from all others.
+    pub fn name(&self) -> KindName {
+        (self.resource(), self.version.clone())
     }
 
     /// The path of its list across all namespaces, or within one.
@@ -45,6 +57,22 @@ impl Kind {
             None => format!("{root}/{}", self.plural),
         }
     }
+
+    pub(crate) fn watch_path(&self, after: i64, seconds: u64) -> String {
+        let list = self.list_path(None);
+        format!("{list}?watch=true&resourceVersion={after}&timeoutSeconds={seconds}")
+    }
+
+    /// The format in which the cache asks for it.
+    pub(crate) fn accept(&self) -> &'static str {
+        if self.has_protobuf { PROTOBUF } else { JSON }
+    }
+
+    /// Whether a watch shows its objects as gets and lists do. kube-apiserver completes services
+    /// and claims as it reads them, but leaves that out for the events that it sends as they happen.
+    pub fn is_shown_by_watches(&self) -> bool {
+        !matches!(&*self.resource(), "services" | "persistentvolumeclaims")
+    }
 }
 
 pub(crate) fn resource_name(group: &str, plural: &str) -> String {
@@ -54,7 +82,7 @@ pub(crate) fn resource_name(group: &str, plural: &str) -> String {
     }
 }
 
-pub(crate) fn group_path(group: &str, version: &str) -> String {
+fn group_path(group: &str, version: &str) -> String {
     match group {
         "" => format!("/api/{version}"),
         _ => format!("/apis/{group}/{version}"),
@@ -64,14 +92,22 @@ pub(crate) fn group_path(group: &str, version: &str) -> String {
 /// The cache.
 #[async_trait::async_trait]
 pub trait Memory: Send + Sync + 'static {
-    /// Answers a get, list or watch for `user`, without asking whether that is allowed.
-    async fn read(&self, peer: &Peer, user: &str, request: &Parts) -> Response<Body>;
+    /// Answers a get, list or watch for `user`, without asking whether that is allowed. A 503 says
+    /// that it lacks what the answer needs.
+    async fn read(
+        &self,
+        peer: &Peer,
+        user: &str,
+        kind: &KindName,
+        request: &Parts,
+    ) -> Response<Body>;
 
     /// The kinds that the cache knows without a definition.
     fn built_in_kinds(&self) -> Vec<Kind>;
 
-    /// Makes these the cache's custom kinds, and returns once they can be read.
-    async fn set_custom_kinds(&self, kinds: &[Kind]) -> anyhow::Result<()>;
+    /// Keeps a history of `kind` from what `supply` shows, and answers the kind's reads from it,
+    /// until the future ends or is dropped.
+    async fn follow(&self, kind: &Kind, supply: Supply) -> Ending;
 
     /// The newest state. There is none while the cache fills, or has lost touch with the store.
     fn state(&self) -> Option<Box<dyn State>>;
@@ -112,9 +148,6 @@ pub trait State: Send {
     /// The keys under a prefix that were written or deleted after `since`, oldest first, or `None`
     /// if the cache does not remember that far back.
     fn changed_keys(&self, prefix: &str, since: Position) -> Option<Vec<String>>;
-
-    /// No key under the prefix has been written or deleted after this revision.
-    fn last_change(&self, prefix: &str) -> i64;
 
     /// Whether `test` holds for the value of some pod in `namespace` that is bound to `node`.
     fn any_pod(&self, node: &str, namespace: &str, test: &dyn Fn(&[u8]) -> bool) -> bool;

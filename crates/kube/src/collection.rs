@@ -1,11 +1,13 @@
 //! One kind of object: where its keys lie, and what can be asked about it.
 
 use std::sync::{Arc, OnceLock};
+use std::borrow::Cow;
 
 use tidemark_history::KeyRange;
 
 use crate::convert::Converter;
 use crate::json::PathTree;
+use crate::protobuf::envelope::Type;
 use crate::protobuf::{MessageId, Routes};
 use crate::status::Status;
 use crate::table::Column;
@@ -38,8 +40,9 @@ pub struct Collection {
     pub secret: bool,
     /// Whether its kind is none of Kubernetes' own.
     pub(crate) is_custom: bool,
-    /// Whether a value that cannot be parsed counts as foreign, and so may match any selector.
-    pub(crate) is_behind_gateway: bool,
+    /// Whether kube-apiserver serves it too. A value that cannot be parsed then counts as foreign,
+    /// and so may match any selector.
+    pub is_behind_gateway: bool,
     /// Whether an object with no labels is served with those of its pod template.
     pub(crate) inherits_labels: bool,
     pub(crate) api_version: String,
@@ -148,6 +151,33 @@ impl Collection {
             _ => (&rest[..0], rest),
         };
         ObjectName { namespace, name }
+    }
+
+    /// Whether its objects can be read and written as protobuf.
+    pub fn has_protobuf(&self) -> bool {
+        self.message.is_some()
+    }
+
+    /// The value to keep for an item of kube-apiserver's list or watch, which is JSON or protobuf
+    /// without an envelope.
+    pub fn as_stored<'a>(&self, object: &'a [u8]) -> Cow<'a, [u8]> {
+        let Some(members) = object.strip_prefix(b"{") else {
+            let mut value = Vec::with_capacity(object.len() + 128);
+            Type::new(&self.api_version, &self.kind).wrap(&mut value, object);
+            return value.into();
+        };
+        // A built-in kind's objects name their type in events, and not in lists.
+        let named = format!(
+            r#""kind":"{}","apiVersion":"{}","#,
+            self.kind, self.api_version
+        );
+        match members
+            .strip_prefix(named.as_bytes())
+            .filter(|_| !self.is_custom)
+        {
+            Some(rest) => [b"{", rest].concat().into(),
+            None => object.into(),
+        }
     }
 
     /// Whether [`rule_out_misplaced`](Self::rule_out_misplaced) can fail at all.

@@ -25,7 +25,7 @@ mod upkeep;
 mod upstream;
 
 pub use barrier::Unproven;
-pub use index::{Event, Index, Record, Snapshot, View};
+pub use index::{Event, Index, IndexPart, Record, Snapshot, View, foreign_topic, malformed_topic};
 pub use metrics::Metrics;
 pub use mirror::{Mirror, Report};
 pub use need::Need;

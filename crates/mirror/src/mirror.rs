@@ -281,6 +281,7 @@ impl Mirror {
                 .catalog
                 .collections()
                 .iter()
+                .filter(|collection| !collection.is_behind_gateway)
                 .map(|collection| topic_of(collection));
             topics
                 .flat_map(|topic| view.indexes.all_keys(topic))

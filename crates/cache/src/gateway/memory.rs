@@ -5,29 +5,50 @@ use std::time::Duration;
 
 use axum::body::Body;
 use http::Response;
+use http::header::ACCEPT;
 use http::request::Parts;
-use tidemark_gateway::{Kind, Memory, Position, State};
+use tidemark_gateway::{Ending, Kind, KindName, Memory, Position, State, Supply};
 use tidemark_history::{KeyRange, Revision, Topic};
-use tidemark_kube::{Catalog, CatalogError, Continue, Definition, Request};
+use tidemark_kube::{Catalog, CatalogError, Collection, Continue, Definition, Request, Status};
 use tidemark_mirror::selection::Selection;
-use tidemark_mirror::{Need, View};
+use tidemark_mirror::{Need, Settings, View};
 use tidemark_net::Peer;
+use tidemark_net::threads::run_apart;
 
+use super::shown::{Shown, follow};
 use crate::Cache;
+use crate::http::ShownKind;
 
 /// Rights are decided from the state, so this bounds how long a revoked one can go on working.
 const MAX_STALENESS: Duration = Duration::from_secs(2);
 
-/// Every kind that is built into Kubernetes, and these custom ones.
-pub fn catalog(root: &str, custom: &[Kind]) -> Result<Catalog, CatalogError> {
+/// Every kind that is built into Kubernetes.
+fn built_in(root: &str) -> impl Iterator<Item = Definition> {
     // The etcd API guards secrets only under the usual root, so no other may hold them.
-    let is_allowed =
-        |kind: &&Definition| kind.plural != "secrets" || root.trim_end_matches('/') == "/registry";
-    let built_in = Definition::all_built_in()
-        .iter()
-        .filter(is_allowed)
-        .cloned();
-    let custom = custom.iter().map(|kind| Definition {
+    let has_secrets = root.trim_end_matches('/') == "/registry";
+    let all = Definition::all_built_in().iter();
+    all.filter(move |kind| has_secrets || kind.plural != "secrets")
+        .cloned()
+}
+
+fn catalog_of(
+    root: &str,
+    kinds: impl Iterator<Item = Definition>,
+) -> Result<Catalog, CatalogError> {
+    let all = kinds.map(|definition| Definition {
+        is_behind_gateway: true,
+        ..definition
+    });
+    Catalog::of(root, all)
+}
+
+/// What the mirror decodes, so that the histories of the built-in kinds can share its records.
+pub fn catalog(root: &str) -> Result<Catalog, CatalogError> {
+    catalog_of(root, built_in(root))
+}
+
+fn definition_of(kind: &Kind) -> Definition {
+    let custom = || Definition {
         prefix: Some(kind.prefix.clone()),
         selectable: kind.selectable.clone(),
         ..Definition::new(
@@ -37,12 +58,8 @@ pub fn catalog(root: &str, custom: &[Kind]) -> Result<Catalog, CatalogError> {
             &kind.plural,
             kind.namespaced,
         )
-    });
-    let all = built_in.chain(custom).map(|definition| Definition {
-        is_behind_gateway: true,
-        ..definition
-    });
-    Catalog::of(root, all)
+    };
+    Definition::built_in(&kind.group, &kind.plural).map_or_else(custom, Clone::clone)
 }
 
 fn selectable_fields(definition: &Definition) -> Vec<String> {
@@ -50,16 +67,28 @@ fn selectable_fields(definition: &Definition) -> Vec<String> {
     fields.chain(definition.aliases.keys()).cloned().collect()
 }
 
+/// kube-apiserver has protobuf for two built-in kinds that the cache reads only as JSON:
+/// definitions and APIServices.
+fn lacks_first_choice(collection: &Collection, request: &Parts) -> bool {
+    let is_built_in = || Definition::built_in(&collection.group, &collection.plural).is_some();
+    let accept = request.headers.get(ACCEPT).and_then(|it| it.to_str().ok());
+    let first = accept.and_then(|accept| accept.split(',').next());
+    !collection.has_protobuf()
+        && first.is_some_and(|first| first.contains("protobuf") && !first.contains("as="))
+        && is_built_in()
+}
+
 pub struct GatewayMemory {
     cache: Arc<Cache>,
     /// What all of Kubernetes' keys start with. Ends in `/`.
     root: Arc<str>,
+    window: Settings,
     built_in: Vec<Kind>,
 }
 
 impl GatewayMemory {
-    /// The cache's catalog holds the built-in kinds, and no custom ones yet.
-    pub fn new(cache: Arc<Cache>, root: &str) -> Self {
+    /// `window` bounds the past that is kept of each kind.
+    pub fn new(cache: Arc<Cache>, root: &str, window: Settings) -> Self {
         let root = format!("{}/", root.trim_end_matches('/'));
         let catalog = cache.mirror.catalog();
         let built_in = catalog.collections().iter().map(|collection| Kind {
@@ -72,13 +101,12 @@ impl GatewayMemory {
             selectable: Definition::built_in(&collection.group, &collection.plural)
                 .map(selectable_fields)
                 .unwrap_or_default(),
-            equivalent_versions: Definition::built_in(&collection.group, &collection.plural)
-                .map(|definition| definition.equivalent_versions.clone())
-                .unwrap_or_default(),
+            has_protobuf: collection.has_protobuf(),
         });
         Self {
             built_in: built_in.collect(),
             root: root.into(),
+            window,
             cache,
         }
     }
@@ -86,23 +114,53 @@ impl GatewayMemory {
 
 #[async_trait::async_trait]
 impl Memory for GatewayMemory {
-    async fn read(&self, peer: &Peer, user: &str, request: &Parts) -> Response<Body> {
+    async fn read(
+        &self,
+        peer: &Peer,
+        user: &str,
+        kind: &KindName,
+        request: &Parts,
+    ) -> Response<Body> {
         let http = self.cache.http();
-        http.deliver(
-            peer,
-            request,
-            http.serve_authorized(peer, user, None, request).await,
-        )
+        let outcome = match self.cache.shown_kinds.get(kind) {
+            Some(shown) if lacks_first_choice(&shown.catalog().collections()[0], request) => Err(Status::not_shown()),
+            Some(shown) => http.serve_authorized(peer, user, shown, request).await,
+            None => Err(Status::not_shown()),
+        };
+        // Unlike a watch, a list that is too old for the window may not be for the store.
+        let outcome = outcome.map_err(|refusal| match refusal.code {
+            410 if !request
+                .uri
+                .query()
+                .is_some_and(|it| it.contains("continue=")) =>
+            {
+                Status::not_shown()
+            }
+            _ => refusal,
+        });
+        http.deliver(peer, request, outcome)
     }
 
     fn built_in_kinds(&self) -> Vec<Kind> {
         self.built_in.clone()
     }
 
-    async fn set_custom_kinds(&self, kinds: &[Kind]) -> anyhow::Result<()> {
-        let catalog = catalog(&self.root, kinds)?;
-        self.cache.mirror.replace_catalog(catalog).await;
-        Ok(())
+    async fn follow(&self, kind: &Kind, supply: Supply) -> Ending {
+        let catalog = match catalog_of(&self.root, [definition_of(kind)].into_iter()) {
+            Ok(catalog) => catalog,
+            Err(why) => return Ending::Unsupported(why.to_string()),
+        };
+        let (shown, history) = Shown::new(self.cache.mirror.clone(), catalog);
+        let _entered = self.cache.shown_kinds.enter(kind.name(), shown.clone());
+        let is_shown_by_watches = kind.is_shown_by_watches();
+        run_apart(follow(
+            shown,
+            history,
+            self.window.clone(),
+            is_shown_by_watches,
+            supply,
+        ))
+        .await
     }
 
     fn state(&self) -> Option<Box<dyn State>> {
@@ -198,15 +256,6 @@ impl State for Stored {
                 .map(|key| self.relative(key))
                 .collect(),
         )
-    }
-
-    fn last_change(&self, prefix: &str) -> i64 {
-        let (view, topic) = (
-            &self.view,
-            Topic::of_range(&KeyRange::prefix(&self.absolute(prefix))),
-        );
-        let last = view.events_on(topic, view.floor, view.revision()).last();
-        last.map_or(view.floor, |event| event.revision).0
     }
 
     fn any_pod(&self, node: &str, namespace: &str, test: &dyn Fn(&[u8]) -> bool) -> bool {

@@ -2,6 +2,7 @@
 
 mod memory;
 mod outages;
+mod shown;
 
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ use tidemark_net::{Peer, Security, Steering};
 use self::memory::GatewayMemory;
 pub use self::memory::catalog;
 pub use self::outages::follow_outages;
+pub use self::shown::ShownKinds;
 use crate::{Cache, Options};
 
 /// The gateway that `options` ask for, if any.
@@ -33,7 +35,11 @@ pub fn start(
         .ca
         .as_deref()
         .context("--kubeconfig needs --ca, --cert and --key")?;
-    let memory = Arc::new(GatewayMemory::new(cache.clone(), options.root()));
+    let memory = Arc::new(GatewayMemory::new(
+        cache.clone(),
+        options.root(),
+        options.settings.mirror.clone(),
+    ));
     Gateway::start(&options.gateway, security, authorities, memory).map(Some)
 }
 

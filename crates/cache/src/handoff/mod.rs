@@ -18,20 +18,23 @@ use tokio::time::Instant;
 
 use self::policy::{Condition, Policy};
 pub use self::policy::{Reason, Resume, Stay};
+use crate::gateway::ShownKinds;
 
 /// What both front ends ask before they serve a resume, and while they serve a watch.
 pub struct HandOff {
     mirror: Arc<Mirror>,
+    shown_kinds: Arc<ShownKinds>,
     window_lost: watch::Receiver<Option<Instant>>,
     policy: Mutex<Policy>,
     keeps_watchers: AtomicBool,
 }
 
 impl HandOff {
-    pub fn new(mirror: Arc<Mirror>) -> Self {
+    pub fn new(mirror: Arc<Mirror>, shown_kinds: Arc<ShownKinds>) -> Self {
         Self {
             window_lost: mirror.window_lost(),
             mirror,
+            shown_kinds,
             policy: Mutex::default(),
             keeps_watchers: AtomicBool::new(false),
         }
@@ -66,7 +69,7 @@ impl HandOff {
 
     /// Call for each resume that is served, before its watch is opened.
     pub fn note_resume(&self) {
-        let is_empty = || self.mirror.history().cursors() == 0;
+        let is_empty = || self.watchers() == 0;
         self.policy.lock().note_resume(is_empty);
     }
 
@@ -77,8 +80,12 @@ impl HandOff {
 
     /// Call once in each tick.
     pub fn tick(&self) {
-        let watchers = self.mirror.history().cursors();
+        let watchers = self.watchers();
         self.policy.lock().tick(watchers);
+    }
+
+    fn watchers(&self) -> usize {
+        self.shown_kinds.watchers(self.mirror.history().cursors())
     }
 
     fn condition(&self) -> Condition {

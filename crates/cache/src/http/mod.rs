@@ -39,7 +39,7 @@ use self::advance::Advancer;
 use self::blocks::SharedBlocks;
 use self::call::Call;
 pub use self::full_caches::FullCaches;
-pub use self::source::{ShownKind, Unshown};
+pub use self::source::{ShownKind, Unshown, Wanted};
 use self::transfers::Transfers;
 use crate::Settings;
 use crate::handoff::HandOff;

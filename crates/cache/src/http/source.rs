@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use tidemark_history::{Cursor, Reader, Revision};
-use tidemark_kube::{Catalog, Status};
+use tidemark_kube::{Catalog, Status, Verb};
 use tidemark_mirror::selection::watch_topic;
 use tidemark_mirror::{Index, Need, Unproven, View};
 
@@ -23,19 +23,27 @@ pub trait ShownKind: Send + Sync {
     fn history(&self) -> &Reader<Index>;
 
     /// Waits for a view that holds every write acknowledged before this call.
-    async fn fresh_view(&self, needs_state: bool) -> Result<Arc<View>, Unshown>;
+    async fn fresh_view(&self, wanted: Wanted) -> Result<Arc<View>, Unshown>;
 
     /// A view of the store's present history, however stale.
-    async fn any_view(&self, needs_state: bool) -> Result<Arc<View>, Unshown>;
+    async fn any_view(&self, wanted: Wanted) -> Result<Arc<View>, Unshown>;
 
     /// Extends the window towards `revision`, and returns a view from after the attempt.
     async fn reach_back(&self, revision: Revision) -> Arc<View>;
 
     /// Whether the kind has no event between `revision` and the window, and at most one in it.
     fn was_quiet_from(&self, revision: Revision) -> bool;
+}
 
-    /// Whether its history has been given up, while the store's goes on. Watchers can then resume.
-    fn is_retired(&self) -> bool;
+/// What a read needs of a kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wanted {
+    /// Only the window.
+    Changes,
+    /// One object.
+    Object,
+    /// The whole state.
+    State,
 }
 
 /// Why there is no view of a kind.
@@ -84,12 +92,8 @@ impl Call {
             return self.api.mirror.watch(view, &self.read, after);
         };
         let topic = watch_topic(view, &self.read, after);
-        (kind.history()).watch_in_group(Some(0), topic, after, |_| !kind.is_retired())
-    }
-
-    /// Whether the read's history has been given up, so that its watch should end and be resumed.
-    pub fn is_retired(&self) -> bool {
-        self.shown.as_ref().is_some_and(|kind| kind.is_retired())
+        let can_follow = |latest: &View| latest.indexes.era == view.indexes.era;
+        (kind.history()).watch_in_group(None, topic, after, can_follow)
     }
 
     /// Waits for a view of a shown kind. `is_fresh` says whether it must pass the barrier.
@@ -99,10 +103,14 @@ impl Call {
         is_fresh: bool,
         need: Need<'_>,
     ) -> Result<Arc<View>, Status> {
-        let needs_state = matches!(need, Need::ObjectsOf(_) | Need::Everything);
+        let wanted = match (need, self.read.verb) {
+            (Need::ObjectsOf(_), Verb::Get(_)) => Wanted::Object,
+            (Need::ObjectsOf(_) | Need::Everything, _) => Wanted::State,
+            _ => Wanted::Changes,
+        };
         let viewing = match is_fresh {
-            true => kind.fresh_view(needs_state),
-            false => kind.any_view(needs_state),
+            true => kind.fresh_view(wanted),
+            false => kind.any_view(wanted),
         };
         match self
             .hold(async { Ok::<_, Infallible>(viewing.await) })

@@ -56,21 +56,20 @@ impl HttpApi {
 
     /// Answers a get, list or watch that somebody else has authenticated as `user`'s, and has
     /// authorized. The outcome has yet to go through [`HttpApi::deliver`].
-    pub async fn serve_authorized(
+    pub(crate) async fn serve_authorized(
         self: &Arc<Self>,
         peer: &Peer,
         user: &str,
-        shown: Option<Arc<dyn ShownKind>>,
+        shown: Arc<dyn ShownKind>,
         request: &Parts,
     ) -> Result<Response<Body>, Status> {
-        let mirrored = self.mirror.catalog();
-        let catalog = shown.as_ref().map_or(&*mirrored, |kind| kind.catalog());
-        let Request::Read(read) = self.classify(catalog, request)? else {
+        let Request::Read(read) = self.classify(shown.catalog(), request)? else {
             return Err(Status::unknown_path());
         };
         // The right may be to one namespace or one name, and no more.
         let (client, rights) = (Client::named(user), Ok(Rights::Selection));
-        self.serve(peer, client, rights, read, shown, request).await
+        self.serve(peer, client, rights, read, Some(shown), request)
+            .await
     }
 
     /// The last stage: writes out a refusal, and fits the response to the connection.

@@ -129,12 +129,6 @@ impl ApiServers {
         all.filter(|(version, _)| !version.is_empty()).collect()
     }
 
-    /// Grows when a kube-apiserver has restarted, before any answer of its new process is seen.
-    pub fn restarts(&self) -> u64 {
-        let of = |server: &Server| server.processes.lock().len().saturating_sub(1) as u64;
-        self.servers.iter().map(of).sum()
-    }
-
     /// The `Strict-Transport-Security` header of kube-apiserver's answers.
     pub fn transport_security(&self) -> Option<HeaderValue> {
         let of = |server: &Server| server.transport_security.load().as_deref().cloned();

@@ -61,8 +61,6 @@ pub struct Server {
     pub(super) reach: Mutex<Reach>,
     /// The `Strict-Transport-Security` header that its flags give every answer, if any.
     pub(super) transport_security: ArcSwapOption<HeaderValue>,
-    /// Every process that has answered at this address. There are several if it is a balancer's.
-    pub(super) processes: Mutex<Vec<Process>>,
     security: Security,
     credentials: Arc<ArcSwap<Credentials>>,
     /// By lane.
@@ -173,7 +171,6 @@ impl Server {
             is_ready: AtomicBool::new(false),
             reach: Mutex::new(Reach::Up),
             transport_security: ArcSwapOption::empty(),
-            processes: Mutex::default(),
             security,
             credentials,
             pools: Default::default(),
@@ -281,12 +278,6 @@ impl Server {
             *failure = Some((Instant::now(), format!("{why:#}")));
             self.is_ready.store(false, Relaxed);
         })?;
-        if let Some(process) = &connection.process {
-            let mut known = self.processes.lock();
-            if !known.contains(process) {
-                known.push(process.clone());
-            }
-        }
         pool.connections.lock().push(connection.clone());
         Ok(connection)
     }

@@ -1,135 +1,62 @@
-//! Finds out from discovery which built-in kinds can be compared at all.
+//! Finds out which kinds kube-apiserver has, and which it hands to other servers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 
-use aws_lc_rs::digest::{SHA256, digest};
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
-use futures::future::try_join_all;
+use std::collections::BTreeSet;
+
 use http::StatusCode;
 use serde_json::Value;
 
-use super::reason::Reason;
-use super::{Candidate, Plan, elements, string};
+use super::{elements, string};
 use crate::Kind;
-use crate::apiservers::{JSON, Query, Server};
-use crate::memory::group_path;
+use crate::apiservers::{ApiServers, JSON, Query};
 
+/// Where APIServices lie in the store. We look there only to learn of changes without delay.
+pub const SERVICES_PREFIX: &str = "apiregistration.k8s.io/apiservices/";
+const SERVICES_PATH: &str = "/apis/apiregistration.k8s.io/v1/apiservices";
 const AGGREGATED: &str = "application/json;g=apidiscovery.k8s.io;v=v2;as=APIGroupDiscoveryList";
 
-/// A plan for each built-in kind. A kind is a candidate only if it is one on all of `servers`.
-pub async fn built_in_plans(known: &[Kind], servers: &[&Server]) -> anyhow::Result<Vec<Plan>> {
-    let paths: BTreeSet<_> = known
-        .iter()
-        .map(|kind| group_path(&kind.group, &kind.version))
-        .collect();
-    let mut documents = Vec::new();
-    for server in servers {
-        // Only this older form of discovery says which version is stored.
-        let fetch = async |path: &String| {
-            let answer = server.ask(Query::get(path, JSON)).await?;
-            let is_absent = answer.status == StatusCode::NOT_FOUND;
-            anyhow::Ok((
-                path.clone(),
-                if is_absent {
-                    Value::Null
-                } else {
-                    answer.json()?
-                },
-            ))
-        };
-        let fetches = Vec::from_iter(paths.iter().map(fetch));
-        documents.push(BTreeMap::from_iter(try_join_all(fetches).await?));
-    }
-    let plans = known.iter().map(|kind| {
-        let path = group_path(&kind.group, &kind.version);
-        Plan {
-            obstacle: documents
-                .iter()
-                .find_map(|by_path| obstacle(kind, &by_path[&path])),
-            candidate: Candidate {
-                kind: kind.clone(),
-                definition: None,
-            },
-        }
-    });
-    Ok(plans.collect())
+/// The name of the APIService that decides who serves a version of a group.
+pub fn service_name(group: &str, version: &str) -> String {
+    format!("{version}.{group}")
 }
 
-fn obstacle(kind: &Kind, document: &Value) -> Option<Reason> {
-    let mut resources = elements(&document["resources"]);
-    let Some(resource) = resources.find(|resource| resource["name"] == kind.plural) else {
-        return Some(Reason::NotServed);
-    };
-    // Every kubelet watches these, and most clusters have none. The first that is stored as beta
-    // fails the reads that select it and the next comparison, which passes the kind on.
-    if kind.resource() == "podcertificaterequests.certificates.k8s.io" {
-        return None;
-    }
-    let mut readable = kind.equivalent_versions.iter().chain([&kind.version]);
-    if !readable
-        .any(|version| resource["storageVersionHash"] == storage_version_hash(kind, version))
+/// The names of the APIServices that lead to another server, or `None` if we may not list them.
+pub async fn foreign_services(servers: &ApiServers) -> anyhow::Result<Option<BTreeSet<String>>> {
+    let answer = servers.ask(Query::get(SERVICES_PATH, JSON)).await?;
+    // A starting server refuses what it will soon allow.
+    if answer.status == StatusCode::FORBIDDEN
+        && servers.in_turn().any(|it| it.is_ready.load(Relaxed))
     {
-        return Some(Reason::Converted);
+        return Ok(None);
     }
-    match &*kind.resource() {
-        // A new claim is stored with no phase, so a comparison of the older ones would mislead.
-        "persistentvolumeclaims" => Some(Reason::ChangedOnRead("gives a new claim its phase")),
-        // The cache would answer in JSON those who prefer protobuf, which a comparison cannot see.
-        "apiservices.apiregistration.k8s.io" => Some(Reason::Converted),
-        _ => None,
-    }
+    let list: Value = answer.json()?;
+    let foreign = elements(&list["items"]).filter(|item| !item["spec"]["service"].is_null());
+    Ok(Some(
+        foreign
+            .map(|item| string(&item["metadata"]["name"]))
+            .collect(),
+    ))
 }
 
-fn storage_version_hash(kind: &Kind, version: &str) -> String {
-    let name = format!("{}/{version}/{}", kind.group, kind.kind);
-    STANDARD.encode(&digest(&SHA256, name.as_bytes()).as_ref()[..8])
-}
-
-/// Every kind that can be listed, in its preferred version.
-pub async fn listable_kinds(server: &Server) -> anyhow::Result<Vec<Kind>> {
-    let mut kinds = BTreeMap::new();
+/// Every kind that can be listed, in each of its versions, the preferred one first.
+pub async fn listable_kinds(servers: &ApiServers) -> anyhow::Result<Vec<Kind>> {
+    let mut kinds = Vec::new();
     for path in ["/api", "/apis"] {
-        let document: Value = server.ask(Query::get(path, AGGREGATED)).await?.json()?;
+        let document: Value = servers.ask(Query::get(path, AGGREGATED)).await?.json()?;
         for group in elements(&document["items"]) {
             for version in elements(&group["versions"]) {
                 let is_listable =
                     |resource: &&Value| elements(&resource["verbs"]).any(|verb| verb == "list");
-                for resource in elements(&version["resources"]).filter(is_listable) {
-                    let kind = Kind {
-                        group: string(&group["metadata"]["name"]),
-                        version: string(&version["version"]),
-                        plural: string(&resource["resource"]),
-                        ..Kind::default()
-                    };
-                    kinds.entry(kind.resource()).or_insert(kind);
-                }
+                let resources = elements(&version["resources"]).filter(is_listable);
+                kinds.extend(resources.map(|resource| Kind {
+                    group: string(&group["metadata"]["name"]),
+                    version: string(&version["version"]),
+                    plural: string(&resource["resource"]),
+                    ..Kind::default()
+                }));
             }
         }
     }
-    Ok(kinds.into_values().collect())
-}
-
-#[cfg(test)]
-mod tests {
-    use serde_json::json;
-
-    use super::*;
-
-    #[test]
-    fn a_kind_is_a_candidate_only_in_the_version_that_is_stored() {
-        let pods = Kind {
-            version: "v1".into(),
-            kind: "Pod".into(),
-            plural: "pods".into(),
-            ..Kind::default()
-        };
-        let stored_as = |hash| json!({"resources": [{"name": "pods", "storageVersionHash": hash}]});
-        assert_eq!(obstacle(&pods, &stored_as("xPOwRZ+Yhw8=")), None);
-        assert_eq!(
-            obstacle(&pods, &stored_as("other")),
-            Some(Reason::Converted)
-        );
-        assert_eq!(obstacle(&pods, &Value::Null), Some(Reason::NotServed));
-    }
+    Ok(kinds)
 }

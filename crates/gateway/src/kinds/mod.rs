@@ -1,87 +1,77 @@
 //! Finds kube-apiserver's kinds, and decides for each whether memory may answer for it.
 //!
-//! Discovery and the definitions of custom kinds give a [`Plan`] for each kind. A kind with no
-//! obstacle gets a [`Prover`], which compares it with kube-apiserver's and sets its way in [`Routes`].
+//! The built-in kinds, the definitions of custom ones and the APIServices give a [`Plan`] for each
+//! kind. One with no obstacle gets a [`Supplier`], which feeds it to the cache from its first read
+//! on, and sets its way in [`Routes`].
 
-mod compare;
+mod archive;
 mod definitions;
 mod discovery;
-mod ledger;
-mod page;
-mod prover;
+mod location;
 mod reason;
 mod routes;
+mod supplier;
+mod wire;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use serde_json::Value;
-use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{sleep, timeout};
+use tidemark_net::threads::run_apart;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use self::compare::Extent;
 use self::definitions::{DEFINITIONS_PREFIX, Definitions, Stamp};
-use self::ledger::Ledger;
-use self::prover::Prover;
+use self::discovery::{SERVICES_PREFIX, foreign_services, listable_kinds, service_name};
 use self::reason::Reason;
 pub use self::routes::{KindReport, Route, Routes, Way};
+use self::supplier::Supplier;
+pub use self::wire::PROTOBUF;
 use crate::apiservers::ApiServers;
 use crate::memory::SharedMemory;
-use crate::{Kind, Position};
+use crate::{Kind, KindName, Position};
 
-/// Discovery is also read whenever a kube-apiserver comes or goes, or a definition changes.
+/// A survey is also made whenever a kube-apiserver comes or goes, or a definition or APIService changes.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(30);
 const SURVEY_RETRY: Duration = Duration::from_millis(200);
+/// How long reads are held while a ready kube-apiserver keeps failing the survey.
+const HOLD_WHILE_FAILING: Duration = Duration::from_secs(4);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// Comparisons under way at once. A sample mostly waits for kube-apiserver's own barrier.
-const SAMPLES_AT_ONCE: usize = 64;
-const WHOLE_KINDS_AT_ONCE: usize = 16;
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-struct Candidate {
-    kind: Kind,
-    /// Only a custom kind has one.
-    definition: Option<Stamp>,
-}
+/// kube-apiserver applies a changed definition a moment after storing it. If it takes longer than
+/// this, it ends our watch when it does, and the kind is listed once more.
+const DEFINITION_SETTLING: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Plan {
-    candidate: Candidate,
-    /// Why no comparison could show the kind to be equal.
+    kind: Kind,
+    /// Only a custom kind has one.
+    definition: Option<Stamp>,
+    /// Why it has to be passed on.
     obstacle: Option<Reason>,
 }
 
-/// What all provers use.
+/// What all suppliers use.
 struct Shared {
     servers: Arc<ApiServers>,
     memory: SharedMemory,
     routes: Arc<Routes>,
-    ledger: Ledger,
-    samples: Semaphore,
-    whole_kinds: Semaphore,
 }
 
 impl Shared {
-    async fn turn(&self, extent: Extent) -> SemaphorePermit<'_> {
-        let turns = match extent {
-            Extent::Sample => &self.samples,
-            Extent::Whole => &self.whole_kinds,
-        };
-        turns.acquire().await.expect("it is never closed")
-    }
-
-    /// Returns once the store shows a definition that `definitions` does not reflect.
-    async fn definitions_changed(&self, mut since: Option<Position>) {
+    /// Returns once the store shows a definition or an APIService that has changed after `since`.
+    async fn kinds_changed(&self, mut since: Option<Position>) {
         loop {
             sleep(POLL_INTERVAL).await;
             let Some(state) = self.memory.state() else {
                 continue;
             };
-            let changed = since.and_then(|since| state.changed_keys(DEFINITIONS_PREFIX, since));
-            if changed.is_none_or(|keys| !keys.is_empty()) {
+            let has_changed = |prefix| {
+                let changed = since.and_then(|since| state.changed_keys(prefix, since));
+                changed.is_none_or(|keys| !keys.is_empty())
+            };
+            if has_changed(DEFINITIONS_PREFIX) || has_changed(SERVICES_PREFIX) {
                 return;
             }
             since = Some(state.position());
@@ -91,188 +81,152 @@ impl Shared {
 
 /// Keeps `routes` true for good.
 pub async fn follow(servers: Arc<ApiServers>, memory: SharedMemory, routes: Arc<Routes>) {
-    let shared = Arc::new(Shared {
-        servers,
-        memory,
-        routes,
-        ledger: Ledger::default(),
-        samples: Semaphore::new(SAMPLES_AT_ONCE),
-        whole_kinds: Semaphore::new(WHOLE_KINDS_AT_ONCE),
-    });
-    let mut surveyor = Surveyor {
-        shared: shared.clone(),
+    let surveyor = Surveyor {
+        shared: Arc::new(Shared {
+            servers,
+            memory,
+            routes,
+        }),
         definitions: Definitions::default(),
-        custom_kinds: Vec::new(),
         running: BTreeMap::new(),
     };
-    tokio::join!(shared.ledger.keep(&shared.servers), surveyor.run());
+    run_apart(surveyor.run()).await;
 }
 
 struct Surveyor {
     shared: Arc<Shared>,
     definitions: Definitions,
-    /// As last given to the cache.
-    custom_kinds: Vec<Kind>,
-    /// By resource.
-    running: BTreeMap<String, Running>,
-}
-
-/// A plan that has been put into effect.
-struct Running {
-    plan: Plan,
-    releases: String,
-    prover: Option<AbortOnDropHandle<()>>,
+    /// The plans that have been put into effect, with their suppliers.
+    running: BTreeMap<KindName, (Plan, Option<AbortOnDropHandle<()>>)>,
 }
 
 impl Surveyor {
-    async fn run(&mut self) {
+    async fn run(mut self) {
         let shared = self.shared.clone();
         let mut servers = shared.servers.reports.subscribe();
-        let mut last_failure = String::new();
+        let (mut last_failure, mut failing_since) = (String::new(), None);
         loop {
             servers.mark_unchanged();
             let since = shared.memory.state().map(|state| state.position());
-            let patience = match self.survey().await {
-                Ok(()) => SURVEY_INTERVAL,
-                Err(failure) => {
-                    let why = format!("{failure:#}");
-                    if std::mem::replace(&mut last_failure, why.clone()) != why {
-                        tracing::warn!(why, "cannot find kube-apiserver's kinds");
-                    }
-                    SURVEY_RETRY
-                }
-            };
+            let failure = self.survey().await.err().map(|why| format!("{why:#}"));
+            let is_ready = shared
+                .servers
+                .in_turn()
+                .any(|server| server.is_ready.load(Relaxed));
+            failing_since =
+                (failure.is_some() && is_ready).then(|| failing_since.unwrap_or(Instant::now()));
+            let is_stuck = failing_since.is_some_and(|it| it.elapsed() > HOLD_WHILE_FAILING);
+            shared.routes.is_survey_stuck.store(is_stuck, SeqCst);
+            let patience = failure.as_ref().map_or(SURVEY_INTERVAL, |_| SURVEY_RETRY);
+            if let Some(why) = failure.filter(|why| is_ready && *why != last_failure) {
+                tracing::warn!(why, "cannot find kube-apiserver's kinds");
+                last_failure = why;
+            }
             tokio::select! {
                 _ = timeout(patience, servers.changed()) => {}
-                () = shared.definitions_changed(since) => {}
+                () = shared.kinds_changed(since) => {}
             }
         }
     }
 
     async fn survey(&mut self) -> anyhow::Result<()> {
         let shared = self.shared.clone();
-        let (releases, servers): (Vec<_>, Vec<_>) = shared.servers.by_version().into_iter().unzip();
-        // While no server is ready, what was shown before still holds.
-        let Some(any_server) = servers.last() else {
-            return Ok(());
+        let Shared {
+            servers,
+            memory,
+            routes,
+        } = &*shared;
+        // The lists below are consistent, so they reflect all that was written up to here.
+        let revision = memory.store_revision().await?;
+        let foreign = foreign_services(servers).await?;
+        let with_owner = |mut plan: Plan| {
+            let name = service_name(&plan.kind.group, &plan.kind.version);
+            match &foreign {
+                Some(foreign) if foreign.contains(&name) => {
+                    plan.obstacle = Some(Reason::Aggregated)
+                }
+                Some(_) => {}
+                None => {
+                    plan.obstacle = Some(Reason::Unlistable("it may not list APIServices".into()))
+                }
+            }
+            (plan.kind.name(), plan)
         };
-        let releases = releases.join(" ");
-        let built_in = discovery::built_in_plans(&shared.memory.built_in_kinds(), &servers).await?;
-        // These go ahead, since a cluster's definitions may take a while to fetch.
-        for plan in built_in.iter().filter(|plan| plan.obstacle.is_none()) {
-            self.apply(plan.clone(), &releases).await;
-        }
-        let (has_definitions, listable) = tokio::try_join!(
-            self.definitions.refresh(&shared.servers),
-            discovery::listable_kinds(any_server)
-        )?;
-        // A definition may bear the name of a built-in kind, which the cache looks for elsewhere.
-        let is_free = |name: &str| {
-            built_in
-                .iter()
-                .all(|plan| plan.candidate.kind.resource() != name)
+        let plain = |kind, obstacle| Plan {
+            kind,
+            definition: None,
+            obstacle,
         };
-        self.definitions.0.retain(|name, _| is_free(name));
-        let custom = Vec::from_iter(self.definitions.0.values().map(|(_, plan)| plan.clone()));
-
-        // Of several plans for one resource, the last counts.
-        let unknown = listable.into_iter().map(|kind| Plan {
-            candidate: Candidate {
-                kind,
-                definition: None,
-            },
-            obstacle: Some(Reason::Unknown),
+        let built_in = memory.built_in_kinds().into_iter().map(|kind| {
+            let obstacle = (kind.resource() == "events").then_some(Reason::Expiring);
+            with_owner(plain(kind, obstacle))
         });
-        let is_absent = |plan: &Plan| plan.obstacle == Some(Reason::NotServed);
-        let (absent, present): (Vec<_>, Vec<_>) = built_in.into_iter().partition(is_absent);
-        let plans = absent
-            .into_iter()
-            .chain(unknown)
-            .chain(custom)
-            .chain(present);
-        let mut plans =
-            BTreeMap::from_iter(plans.map(|plan| (plan.candidate.kind.resource(), plan)));
+        let built_in = BTreeMap::from_iter(built_in);
+        // These go ahead, since a cluster's definitions may take a while to fetch.
+        for plan in built_in.values() {
+            self.apply(plan.clone()).await;
+        }
+        routes.built_in_surveyed.store(revision, SeqCst);
 
-        let gone = self
+        let ((), listable) =
+            tokio::try_join!(self.definitions.refresh(servers), listable_kinds(servers))?;
+        // A definition may bear the name of a built-in kind, which the cache looks for elsewhere.
+        let taken = BTreeSet::from_iter(built_in.keys().map(|(resource, _)| resource));
+        let custom = self
+            .definitions
+            .0
+            .iter()
+            .filter(|(name, _)| !taken.contains(name));
+        let custom = custom.flat_map(|(_, (_, plans))| plans).cloned();
+        routes.note_listable(listable.iter().map(Kind::name).collect());
+        let unknown = listable
+            .into_iter()
+            .map(|kind| plain(kind, Some(Reason::Unknown)));
+        // Of several plans for one kind, the last counts.
+        let mut plans = BTreeMap::from_iter(unknown.chain(custom).map(with_owner));
+        plans.extend(built_in);
+
+        for (name, _) in self
             .running
-            .extract_if(.., |resource, _| !plans.contains_key(resource));
-        for (resource, _) in Vec::from_iter(gone) {
-            shared.routes.remove(&resource);
-            shared.ledger.forget(&resource).await;
+            .extract_if(.., |name, _| !plans.contains_key(name))
+        {
+            routes.remove(&name);
         }
-        self.declare_custom_kinds(&mut plans).await;
         for plan in plans.into_values() {
-            self.apply(plan, &releases).await;
+            self.apply(plan).await;
         }
-        // Only now, or the reads that wait for a changed definition would go by the old one.
-        for (resource, (revision, _)) in &self.definitions.0 {
-            shared.routes.note_definition(resource, *revision);
-        }
-        shared
-            .routes
-            .lacks_definitions
-            .store(!has_definitions, Relaxed);
-        shared.routes.knows_definitions.store(true, Relaxed);
+        routes.all_surveyed.store(revision, SeqCst);
         Ok(())
     }
 
-    /// Has the cache hold the custom kinds that are to be compared.
-    async fn declare_custom_kinds(&mut self, plans: &mut BTreeMap<String, Plan>) {
-        let is_wanted =
-            |plan: &&mut Plan| plan.obstacle.is_none() && plan.candidate.definition.is_some();
-        let wanted = Vec::from_iter(plans.values_mut().filter(is_wanted));
-        let kinds = Vec::from_iter(wanted.iter().map(|plan| plan.candidate.kind.clone()));
-        if kinds == self.custom_kinds {
+    async fn apply(&mut self, plan: Plan) {
+        let (name, routes) = (plan.kind.name(), &self.shared.routes);
+        if self.running.get(&name).is_some_and(|(old, _)| *old == plan) {
             return;
         }
-        match self.shared.memory.set_custom_kinds(&kinds).await {
-            Ok(()) => self.custom_kinds = kinds,
-            Err(error) => {
-                let is_new = |plan: &&mut Plan| !self.custom_kinds.contains(&plan.candidate.kind);
-                for plan in wanted.into_iter().filter(is_new) {
-                    plan.obstacle = Some(Reason::Unreadable(format!("{error:#}")));
-                }
-            }
+        let earlier = self.running.remove(&name).map(|(_, supplier)| supplier);
+        let is_redefined = earlier.is_some();
+        // It must have stopped, or it could still announce what it had found.
+        if let Some(supplier) = earlier.flatten() {
+            supplier.abort();
+            _ = supplier.await;
         }
-    }
-
-    async fn apply(&mut self, plan: Plan, releases: &str) {
-        let (kind, routes) = (&plan.candidate.kind, &self.shared.routes);
-        let resource = kind.resource();
-        let is_same = |running: &Running| running.plan == plan && running.releases == releases;
-        if self.running.get(&resource).is_some_and(is_same) {
-            return;
-        }
-        let earlier = self.running.remove(&resource);
-        let is_first = !routes.has_been_decided(&resource);
-        if let Some(earlier) = earlier {
-            // It must have stopped, or it could still announce what it had found.
-            if let Some(prover) = earlier.prover {
-                prover.abort();
-                _ = prover.await;
-            }
-            if earlier.plan.candidate != plan.candidate {
-                routes.end_watches(&resource);
-            }
-        }
-        routes.set(kind, plan.obstacle.clone().unwrap_or(Reason::Comparing));
-        let prover = plan.obstacle.is_none().then(|| {
-            let prover = Prover {
+        let reason = plan.obstacle.clone().unwrap_or(Reason::Unused);
+        routes.define(&plan.kind, plan.definition.is_some(), reason);
+        let supplier = plan.obstacle.is_none().then(|| {
+            let supplier = Supplier {
                 shared: self.shared.clone(),
-                candidate: plan.candidate.clone(),
-                releases: releases.to_owned(),
+                kind: plan.kind.clone(),
+                is_custom: plan.definition.is_some(),
             };
-            AbortOnDropHandle::new(tokio::spawn(prover.run(is_first)))
+            AbortOnDropHandle::new(tokio::spawn(async move {
+                if is_redefined {
+                    sleep(DEFINITION_SETTLING).await;
+                }
+                supplier.run().await;
+            }))
         });
-        let releases = releases.to_owned();
-        self.running.insert(
-            resource,
-            Running {
-                plan,
-                releases,
-                prover,
-            },
-        );
+        self.running.insert(name, (plan, supplier));
     }
 }
 

@@ -1,8 +1,8 @@
 //! Which way the reads of each kind go at present, and the wait for that to be decided.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use std::time::Duration;
 
 use http::HeaderValue;
@@ -12,17 +12,18 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::compare::Conduct;
 use super::definitions::DEFINITIONS_PREFIX;
+use super::discovery::{SERVICES_PREFIX, service_name};
+use super::location::Conduct;
 use super::reason::Reason;
-use crate::Kind;
-use crate::attributes::Attributes;
+use crate::attributes::{Attributes, Verb};
 use crate::memory::SharedMemory;
 use crate::refusal::Refusal;
+use crate::{Kind, KindName};
 
 /// How long a read is held before it is told to come back.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// How often a read of a kind that has no entry yet looks for one.
+/// How often a read that waits for a survey looks whether it is done.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The way of a kind's reads.
@@ -53,7 +54,7 @@ impl Way {
 pub struct KindReport {
     /// Such as `leases.coordination.k8s.io`.
     pub resource: String,
-    /// The version that this is about. Reads of any other are passed on.
+    /// The version that this is about.
     pub version: String,
     /// Where its reads go.
     pub way: Way,
@@ -61,6 +62,9 @@ pub struct KindReport {
     pub reason: String,
     /// The reason, for people.
     pub explanation: String,
+    /// Whether an operator may have something to mend.
+    #[serde(default)]
+    pub is_a_problem: bool,
 }
 
 /// Where one read goes. A watch should end when `until` is cancelled, to come back the other way.
@@ -75,70 +79,60 @@ pub enum Route {
 }
 
 struct Entry {
-    version: String,
     namespaced: bool,
+    is_custom: bool,
     reason: Reason,
-    /// For a custom kind, the newest revision of its definition that has been taken into account.
-    definition_revision: Option<i64>,
-    /// What was stored before this revision has not been shown equal, and may not be.
-    floor: i64,
-    /// As of the last comparison that succeeded.
+    /// When the kind was last located. An earlier state may have been shown by another process.
+    located_at: i64,
+    /// That of the kube-apiserver that shows the kind.
     conduct: Conduct,
-    has_been_decided: bool,
     served: CancellationToken,
     passed_on: CancellationToken,
 }
 
+type SharedEntry = Arc<watch::Sender<Entry>>;
+
 pub struct Routes {
     memory: SharedMemory,
-    /// By resource.
-    entries: RwLock<BTreeMap<String, Arc<watch::Sender<Entry>>>>,
-    /// Whether the definitions of custom kinds have been read, or found to be unreadable.
-    pub knows_definitions: AtomicBool,
-    /// Whether they are unreadable, so that a custom kind with no entry will never get one.
-    pub lacks_definitions: AtomicBool,
-    has_started: AtomicBool,
+    entries: RwLock<BTreeMap<KindName, SharedEntry>>,
+    /// What discovery names. It decides only what is reported.
+    listable: RwLock<BTreeSet<KindName>>,
+    /// The entries of built-in kinds reflect the APIServices up to this revision. Zero at first.
+    pub(super) built_in_surveyed: AtomicI64,
+    /// The same for all entries, and for the definitions of custom kinds too.
+    pub(super) all_surveyed: AtomicI64,
+    /// Whether surveys keep failing, so that reads should not wait for the next one.
+    pub(super) is_survey_stuck: AtomicBool,
 }
 
 impl Routes {
     pub fn new(memory: SharedMemory) -> Self {
-        let routes = Self {
+        Self {
             memory,
             entries: RwLock::default(),
-            knows_definitions: AtomicBool::new(false),
-            lacks_definitions: AtomicBool::new(false),
-            has_started: AtomicBool::new(false),
-        };
-        for kind in routes.memory.built_in_kinds() {
-            routes.set(&kind, Reason::Comparing);
+            listable: RwLock::default(),
+            built_in_surveyed: 0.into(),
+            all_surveyed: 0.into(),
+            is_survey_stuck: false.into(),
         }
-        routes
     }
 
-    /// Waits until the way of this read is known.
+    /// Waits until the way of this read is known. It puts the kind in use.
     pub async fn find(&self, read: &Attributes) -> Result<Route, Refusal> {
-        self.wait(&read.resource(), || self.find_now(read)).await
-    }
-
-    /// Waits until it is known whether a built-in kind is equal to kube-apiserver's.
-    pub async fn is_from_memory(&self, resource: &str) -> Result<bool, Refusal> {
-        let way = || {
-            self.entry(resource)
-                .map(|entry| entry.borrow().reason.way())
-        };
-        let decided = || Some(way()).filter(|way| *way != Some(Way::Held));
-        Ok(self.wait(resource, decided).await? == Some(Way::Memory))
-    }
-
-    async fn wait<T>(&self, resource: &str, decided: impl Fn() -> Option<T>) -> Result<T, Refusal> {
-        if let Some(decision) = decided() {
-            return Ok(decision);
+        if let Some(route) = self.find_now(read) {
+            return Ok(route);
         }
+        let name = read.kind();
         let waiting = async {
             loop {
-                let changes = self.entry(resource).map(|entry| entry.subscribe());
-                match (decided(), changes) {
-                    (Some(decision), _) => return decision,
+                let entry = self.entry(&name);
+                if let Some(entry) = &entry {
+                    replace_reason(entry, Reason::Unused, Reason::Checking);
+                }
+                let changes = entry.map(|entry| entry.subscribe());
+                let changes = changes.filter(|entry| entry.borrow().reason == Reason::Checking);
+                match (self.find_now(read), changes) {
+                    (Some(route), _) => return route,
                     (None, Some(mut changes)) => _ = changes.changed().await,
                     (None, None) => sleep(POLL_INTERVAL).await,
                 }
@@ -146,156 +140,194 @@ impl Routes {
         };
         Box::pin(timeout(PATIENCE, waiting)).await.map_err(|_| {
             Refusal::RetryLater(format!(
-                "the cache is still filling, or comparing {resource} with kube-apiserver's"
+                "the cache is still filling, or looking for {} at kube-apiserver",
+                name.0
             ))
         })
+    }
+
+    /// Waits until it is known whether kube-apiserver keeps a built-in kind where the cache looks.
+    pub async fn is_in_store(&self, group: &str, plural: &str) -> Result<bool, Refusal> {
+        let read = Attributes {
+            verb: Verb::List,
+            group: group.into(),
+            version: "v1".into(),
+            plural: plural.into(),
+            ..Attributes::default()
+        };
+        Ok(matches!(self.find(&read).await?, Route::Memory { .. }))
     }
 
     /// The way of this read, unless it has to wait.
     pub fn find_now(&self, read: &Attributes) -> Option<Route> {
         const NEVER_OURS: Option<Route> = Some(Route::PassOn { until: None });
-        let resource = read.resource();
-        let definition = || {
-            let state = self.memory.state()?;
-            Some(state.revision_of(&format!("{DEFINITIONS_PREFIX}{resource}")))
+        let name = read.kind();
+        let after_survey = || NEVER_OURS.filter(|_| self.is_survey_stuck.load(SeqCst));
+        // These are read before the entry, which a survey changes first.
+        let built_in_surveyed = self.built_in_surveyed.load(SeqCst);
+        let all_surveyed = self.all_surveyed.load(SeqCst);
+        // The store shows a change before a survey has read it from kube-apiserver.
+        let stored = |prefix: &str, key: &str| {
+            Some(self.memory.state()?.revision_of(&[prefix, key].concat()))
         };
-        let Some(entry) = self.entry(&resource) else {
-            let is_coming = match definition() {
-                _ if !read.group.contains('.') || self.lacks_definitions.load(Relaxed) => false,
-                Some(revision) => revision.is_some(),
-                None => !self.knows_definitions.load(Relaxed),
+        let Some(entry) = self.entry(&name) else {
+            let is_coming = built_in_surveyed == 0
+                || read.group.contains('.')
+                    && stored(DEFINITIONS_PREFIX, &name.0)
+                        .map_or(all_surveyed == 0, |written| written > Some(all_surveyed));
+            return if is_coming {
+                after_survey()
+            } else {
+                NEVER_OURS
             };
-            return NEVER_OURS.filter(|_| !is_coming);
         };
         let entry = entry.borrow();
-        if entry.version != read.version || !read.fits_scope(entry.namespaced) {
+        if !read.fits_scope(entry.namespaced) {
             return NEVER_OURS;
         }
-        // The store shows a new definition before we have read it from kube-apiserver.
-        let is_outdated = |known| definition().is_some_and(|now| now.is_none_or(|now| now > known));
-        let mut refused_fields = entry.conduct.refused_fields.iter();
-        match entry.reason.way() {
-            Way::Held => None,
-            Way::Memory if entry.definition_revision.is_some_and(is_outdated) => None,
-            Way::Memory if read.past_revision.is_some_and(|past| past < entry.floor) => NEVER_OURS,
-            Way::Memory if refused_fields.any(|field| read.selects_on(field)) => NEVER_OURS,
-            Way::Memory => Some(Route::Memory {
-                until: entry.served.clone(),
-                warnings: entry.conduct.warnings.clone(),
-            }),
-            Way::PassedOn => Some(Route::PassOn {
-                until: Some(entry.passed_on.clone()),
-            }),
+        match &entry.reason {
+            Reason::Shown => {}
+            Reason::Unused | Reason::Checking => return None,
+            _ => {
+                let until = Some(entry.passed_on.clone());
+                return Some(Route::PassOn { until });
+            }
         }
+        let surveyed = Some(if entry.is_custom {
+            all_surveyed
+        } else {
+            built_in_surveyed
+        });
+        let service = stored(SERVICES_PREFIX, &service_name(&read.group, &read.version));
+        let is_redefined = |written: Option<i64>| written.is_none() || written > surveyed;
+        if service.flatten() > surveyed
+            || entry.is_custom && stored(DEFINITIONS_PREFIX, &name.0).is_some_and(is_redefined)
+        {
+            return after_survey();
+        }
+        let is_older = |past| read.verb == Verb::List && past < entry.located_at;
+        let mut refused_fields = entry.conduct.refused_fields.iter();
+        if read.past_revision.is_some_and(is_older) || refused_fields.any(|it| read.selects_on(it))
+        {
+            return NEVER_OURS;
+        }
+        Some(Route::Memory {
+            until: entry.served.clone(),
+            warnings: entry.conduct.warnings.clone(),
+        })
     }
 
-    fn entry(&self, resource: &str) -> Option<Arc<watch::Sender<Entry>>> {
-        self.entries.read().get(resource).cloned()
+    fn entry(&self, name: &KindName) -> Option<SharedEntry> {
+        self.entries.read().get(name).cloned()
     }
 
-    /// Gives a kind its way, and ends the watches that now go the wrong one.
-    pub(super) fn set(&self, kind: &Kind, reason: Reason) {
-        let (resource, mut entries) = (kind.resource(), self.entries.write());
-        let entry = entries.entry(resource.clone()).or_insert_with(|| {
+    /// Enters a kind that is new or has a new plan. Watches from memory end, as kube-apiserver's do
+    /// when a definition changes.
+    pub(super) fn define(&self, kind: &Kind, is_custom: bool, reason: Reason) {
+        let mut entries = self.entries.write();
+        let entry = entries.entry(kind.name()).or_insert_with(|| {
             Arc::new(watch::Sender::new(Entry {
-                version: String::new(),
-                namespaced: false,
-                reason: Reason::Comparing,
-                definition_revision: None,
-                floor: 0,
+                namespaced: kind.namespaced,
+                is_custom,
+                reason: reason.clone(),
+                located_at: 0,
                 conduct: Conduct::default(),
-                has_been_decided: false,
                 served: CancellationToken::new(),
                 passed_on: CancellationToken::new(),
             }))
         });
         entry.send_modify(|entry| {
+            std::mem::take(&mut entry.served).cancel();
+            // Its watchers come back, and so put it in use.
+            if reason == Reason::Unused {
+                std::mem::take(&mut entry.passed_on).cancel();
+            }
+            (entry.namespaced, entry.is_custom, entry.reason) =
+                (kind.namespaced, is_custom, reason);
+        });
+    }
+
+    /// Gives a kind its way, and ends the watches that now go the wrong one.
+    pub(super) fn set(&self, kind: &Kind, reason: Reason) {
+        self.modify(kind, |entry| {
             if reason.is_a_finding() && reason != entry.reason {
+                let resource = kind.resource();
                 tracing::warn!(resource, why = %reason, "passing a kind on to kube-apiserver");
             }
-            tracing::debug!(resource, %reason, "decided on a kind");
             match reason.way() {
                 Way::Memory => std::mem::take(&mut entry.passed_on).cancel(),
-                // Until a comparison fails, open watches stay: their events are newly written.
-                Way::PassedOn if reason != Reason::StillComparing => {
-                    std::mem::take(&mut entry.served).cancel();
-                }
-                _ => {}
+                Way::PassedOn => std::mem::take(&mut entry.served).cancel(),
+                Way::Held => {}
             }
-            entry.version.clone_from(&kind.version);
-            entry.namespaced = kind.namespaced;
-            entry.has_been_decided |= reason.way() != Way::Held;
             entry.reason = reason;
         });
     }
 
-    pub(super) fn has_been_decided(&self, resource: &str) -> bool {
-        self.entry(resource)
-            .is_some_and(|entry| entry.borrow().has_been_decided)
-    }
-
-    pub(super) fn pass_on_reads_before(&self, resource: &str, revision: i64) {
-        if let Some(entry) = self.entry(resource) {
-            entry.send_modify(|entry| entry.floor = revision);
+    /// Passes a kind's reads on, if they are being held for its check.
+    pub(super) fn stop_holding(&self, kind: &Kind) {
+        if let Some(entry) = self.entry(&kind.name()) {
+            replace_reason(&entry, Reason::Checking, Reason::StillChecking);
         }
     }
 
-    pub(super) fn note_conduct(&self, resource: &str, conduct: Conduct) {
-        if let Some(entry) = self.entry(resource) {
-            entry.send_modify(|entry| entry.conduct = conduct);
+    pub(super) fn note_location(&self, kind: &Kind, revision: i64, conduct: Conduct) {
+        self.modify(kind, |entry| {
+            (entry.located_at, entry.conduct) = (revision, conduct)
+        });
+    }
+
+    fn modify(&self, kind: &Kind, change: impl FnOnce(&mut Entry)) {
+        if let Some(entry) = self.entry(&kind.name()) {
+            entry.send_modify(change);
         }
     }
 
-    pub(super) fn note_definition(&self, resource: &str, revision: i64) {
-        if let Some(entry) = self.entry(resource) {
-            entry.send_if_modified(|entry| {
-                entry.definition_revision.replace(revision) != Some(revision)
-            });
+    pub(super) async fn wait_for_use(&self, kind: &Kind) {
+        if let Some(mut entry) = self.entry(&kind.name()).map(|entry| entry.subscribe()) {
+            _ = entry.wait_for(|entry| entry.reason != Reason::Unused).await;
         }
     }
 
-    /// Ends the watches that are served from memory, as kube-apiserver does when a definition changes.
-    pub(super) fn end_watches(&self, resource: &str) {
-        if let Some(entry) = self.entry(resource) {
-            entry.send_modify(|entry| std::mem::take(&mut entry.served).cancel());
+    pub(super) fn note_listable(&self, listable: BTreeSet<KindName>) {
+        *self.listable.write() = listable;
+    }
+
+    pub(super) fn remove(&self, name: &KindName) {
+        if let Some(entry) = self.entries.write().remove(name) {
+            entry.borrow().served.cancel();
         }
     }
 
-    pub(super) fn remove(&self, resource: &str) {
-        self.end_watches(resource);
-        self.entries.write().remove(resource);
-    }
-
-    /// Fails until every kind has had its first decision.
+    /// Fails until the kinds have been surveyed once.
     pub fn check_started(&self) -> Result<(), String> {
-        if self.has_started.load(Relaxed) {
-            return Ok(());
+        match self.all_surveyed.load(SeqCst) > 0 || self.is_survey_stuck.load(SeqCst) {
+            true => Ok(()),
+            false => Err("the cache is still finding kube-apiserver's kinds".into()),
         }
-        if !self.knows_definitions.load(Relaxed) {
-            return Err("the cache is still finding kube-apiserver's kinds".into());
-        }
-        if let Some(held) = self.report().iter().find(|kind| kind.way == Way::Held) {
-            return Err(format!(
-                "the cache is still comparing {} with kube-apiserver's",
-                held.resource
-            ));
-        }
-        self.has_started.store(true, Relaxed);
-        Ok(())
     }
 
     pub fn report(&self) -> Vec<KindReport> {
-        let entries = self.entries.read();
-        let reports = entries.iter().filter_map(|(resource, entry)| {
-            let entry = entry.borrow();
-            (entry.reason != Reason::NotServed).then(|| KindReport {
-                resource: resource.clone(),
-                version: entry.version.clone(),
-                way: entry.reason.way(),
-                reason: entry.reason.label().to_owned(),
-                explanation: entry.reason.to_string(),
+        let (entries, listable) = (self.entries.read(), self.listable.read());
+        let reports = entries.iter().filter_map(|(name, entry)| {
+            let reason = &entry.borrow().reason;
+            let is_served = match reason {
+                Reason::NotServed => false,
+                Reason::Unused => listable.contains(name),
+                _ => true,
+            };
+            is_served.then(|| KindReport {
+                resource: name.0.clone(),
+                version: name.1.clone(),
+                way: reason.way(),
+                reason: reason.label().to_owned(),
+                explanation: reason.to_string(),
+                is_a_problem: reason.is_a_finding(),
             })
         });
         reports.collect()
     }
+}
+
+fn replace_reason(entry: &SharedEntry, from: Reason, to: Reason) {
+    entry.send_if_modified(|entry| (entry.reason == from).then(|| entry.reason = to).is_some());
 }

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
+use futures::future::join_all;
 use http::{Response, StatusCode};
 use parking_lot::RwLock;
 use prometheus_client::metrics::counter::Counter;
@@ -26,7 +27,7 @@ use crate::apiservers::ApiServers;
 use crate::attributes::Attributes;
 use crate::caller::{Credential, User};
 use crate::kinds::Routes;
-use crate::memory::{SharedMemory, resource_name};
+use crate::memory::SharedMemory;
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
 
@@ -115,17 +116,14 @@ impl Rights {
 
     async fn rules_for<'a>(&self, user: &'a User) -> Rules<'a> {
         // Otherwise the objects that we hold may not be the ones that kube-apiserver goes by.
-        let holds = async |group, plural| {
-            let resource = resource_name(group, plural);
-            self.routes.is_from_memory(&resource).await == Ok(true)
-        };
+        let holds = async |group, plural| self.routes.is_in_store(group, plural).await == Ok(true);
         let is_stated = |authorizer| self.authorizers.contains(&authorizer);
         let node = node::node_of(user).filter(|_| is_stated(Authorizer::Node));
-        let holds_pods = node.is_some() && holds("", "pods").await;
-        let mut rbac = is_stated(Authorizer::Rbac);
-        for plural in rbac::PLURALS {
-            rbac = rbac && holds(rbac::GROUP, plural).await;
-        }
+        let (holds_pods, rbac) =
+            tokio::join!(async { node.is_some() && holds("", "pods").await }, async {
+                let each = || join_all(rbac::PLURALS.map(|plural| holds(rbac::GROUP, plural)));
+                is_stated(Authorizer::Rbac) && !each().await.contains(&false)
+            });
         Rules {
             node: node.filter(|_| holds_pods),
             rbac,

@@ -202,10 +202,6 @@ mod tests {
             unreachable!("RBAC has no use for revisions")
         }
 
-        fn last_change(&self, _: &str) -> i64 {
-            unreachable!("RBAC has no use for revisions")
-        }
-
         fn any_pod(&self, _: &str, _: &str, _: &dyn Fn(&[u8]) -> bool) -> bool {
             unreachable!("RBAC has no use for pods")
         }

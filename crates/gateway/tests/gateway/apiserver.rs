@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::Request;
+use futures::StreamExt;
 use http::request::Parts;
 use http::{HeaderMap, Response, StatusCode, Version};
 use http_body_util::BodyExt;
@@ -29,7 +30,15 @@ pub struct Script {
     pub denies: bool,
     pub reviews_fail: bool,
     pub ignores_identity_headers: bool,
-    pub ledger: Value,
+    pub api_services: Vec<Value>,
+    /// The status of the cache's own watches, unless that is 200.
+    pub watch_refusal: Option<u16>,
+    /// Cancelling it ends those that are open.
+    pub watches: CancellationToken,
+    /// How often the cache has listed all pods for itself. These lists are not in `seen`.
+    pub own_lists: usize,
+    /// The server that got each of its own watches.
+    pub own_watches: Vec<String>,
     /// A selector on this field gets 400.
     pub unknown_field: Option<&'static str>,
     /// The `Warning` of every answer about pods.
@@ -80,6 +89,10 @@ async fn answer(script: &Mutex<Script>, request: Request) -> Response<Body> {
     let (request, body) = request.into_parts();
     let peer: &Peer = request.extensions.get().unwrap();
     let has_certificate = peer.certificate.is_some();
+    let is_own = has_certificate && peer.caller.name() == "tidemark";
+    if is_own && request.uri.path() == PODS && request.uri.query() != Some("limit=1") {
+        return supply(&mut script.lock(), &request);
+    }
     script.lock().seen.push(Seen {
         uri: request.uri.path_and_query().unwrap().to_string(),
         certificate: has_certificate.then(|| peer.caller.name().to_owned()),
@@ -107,6 +120,21 @@ async fn answer(script: &Mutex<Script>, request: Request) -> Response<Body> {
     response.body(document.to_string().into()).unwrap()
 }
 
+/// The cache's own list, or its watch, which stays silent.
+fn supply(script: &mut Script, request: &Parts) -> Response<Body> {
+    if request.uri.query().is_none() {
+        script.own_lists += 1;
+        return Response::new(page(&script.pods, REVISION, request).to_string().into());
+    }
+    script
+        .own_watches
+        .push(format!("https://{}", request.uri.authority().unwrap()));
+    let silence = futures::stream::pending::<Result<Vec<u8>, std::convert::Infallible>>();
+    let silence = silence.take_until(script.watches.clone().cancelled_owned());
+    let response = Response::builder().status(script.watch_refusal.unwrap_or(200));
+    response.body(Body::from_stream(silence)).unwrap()
+}
+
 fn switch_to_echo() -> Response<Body> {
     let echo = Upgrade::new(async |io| {
         let (mut reader, mut writer) = tokio::io::split(io);
@@ -124,10 +152,8 @@ fn document(script: &mut Script, request: &Parts, body: Value) -> (u16, Value) {
     match path.rsplit('/').next().unwrap() {
         "version" => (200, json!({"gitVersion": script.release})),
         "readyz" | "api" | "apis" | "customresourcedefinitions" => (200, json!({})),
-        "v1" => (
-            200,
-            json!({"resources": [{"name": "pods", "storageVersionHash": "xPOwRZ+Yhw8="}]}),
-        ),
+        "apiservices" => (200, json!({"items": script.api_services})),
+        "default" => (200, json!({"metadata": {"resourceVersion": "7"}})),
         "extension-apiserver-authentication" => {
             let data = json!({
                 "client-ca-file": script.authorities,
@@ -135,15 +161,6 @@ fn document(script: &mut Script, request: &Parts, body: Value) -> (u16, Value) {
                 "requestheader-group-headers": r#"["X-Remote-Group","X-Teams"]"#,
             });
             (200, json!({"data": data}))
-        }
-        "tidemark-compared-kinds" => {
-            for (key, change) in body["data"].as_object().into_iter().flatten() {
-                script.ledger[key] = change.clone();
-            }
-            if let Some(entries) = script.ledger.as_object_mut() {
-                entries.retain(|_, value| !value.is_null());
-            }
-            (200, json!({"data": script.ledger}))
         }
         "selfsubjectreviews" if script.ignores_identity_headers => {
             (201, json!({"username": "front-proxy"}))

@@ -8,7 +8,9 @@ use http::Response;
 use http::request::Parts;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tidemark_gateway::{Kind, Memory, Position, State, Withdrawn};
+use tidemark_gateway::{
+    Ending, Kind, KindName, Memory, Position, Showing, State, Supply, Withdrawn,
+};
 use tidemark_net::Peer;
 
 use crate::world::eventually;
@@ -21,8 +23,12 @@ pub struct Contents {
     pub pods: Vec<Value>,
     /// A read with the option `slow=1` sets this, and waits until it is cleared.
     pub has_slow_read: bool,
-    /// The keys that count as newly written.
-    pub written: Vec<String>,
+    /// How many lists it has been shown.
+    pub lists: usize,
+    /// How following the kind ends, at the next showing.
+    pub ending: Option<Ending>,
+    /// Whether its default namespace is another cluster's.
+    pub has_other_prefix: bool,
 }
 
 #[derive(Default)]
@@ -47,7 +53,7 @@ pub fn page(items: &[Value], revision: i64, request: &Parts) -> Value {
 
 #[async_trait::async_trait]
 impl Memory for FakeMemory {
-    async fn read(&self, _: &Peer, _: &str, request: &Parts) -> Response<Body> {
+    async fn read(&self, _: &Peer, _: &str, _: &KindName, request: &Parts) -> Response<Body> {
         if request.uri.query() == Some("slow=1") {
             self.0.lock().has_slow_read = true;
             eventually("the read may go on", || !self.0.lock().has_slow_read).await;
@@ -84,8 +90,15 @@ impl Memory for FakeMemory {
         }]
     }
 
-    async fn set_custom_kinds(&self, _: &[Kind]) -> anyhow::Result<()> {
-        anyhow::bail!("the scripted kube-apiserver has no custom kinds")
+    async fn follow(&self, _: &Kind, mut supply: Supply) -> Ending {
+        while let Some(showing) = supply.showings.recv().await {
+            let mut contents = self.0.lock();
+            contents.lists += usize::from(matches!(showing, Showing::Listed(_)));
+            if let Some(ending) = contents.ending.take() {
+                return ending;
+            }
+        }
+        Ending::Broken
     }
 
     fn state(&self) -> Option<Box<dyn State>> {
@@ -116,7 +129,8 @@ impl State for Contents {
     }
 
     fn revision_of(&self, key: &str) -> Option<i64> {
-        (key == "namespaces/default" || key.starts_with("pods/")).then_some(7)
+        let revision = 7 + i64::from(self.has_other_prefix);
+        (key == "namespaces/default" || key.starts_with("pods/")).then_some(revision)
     }
 
     fn value(&self, _: &str) -> Option<Vec<u8>> {
@@ -127,18 +141,8 @@ impl State for Contents {
         Vec::new()
     }
 
-    fn changed_keys(&self, prefix: &str, _: Position) -> Option<Vec<String>> {
-        Some(
-            self.written
-                .iter()
-                .filter(|key| key.starts_with(prefix))
-                .cloned()
-                .collect(),
-        )
-    }
-
-    fn last_change(&self, _: &str) -> i64 {
-        REVISION
+    fn changed_keys(&self, _: &str, _: Position) -> Option<Vec<String>> {
+        Some(Vec::new())
     }
 
     fn any_pod(&self, _: &str, _: &str, _: &dyn Fn(&[u8]) -> bool) -> bool {

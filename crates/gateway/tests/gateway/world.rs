@@ -27,7 +27,7 @@ pub struct World {
 }
 
 impl World {
-    /// Both sides hold the same 30 pods, which is more than a sample.
+    /// Both sides hold the same 30 pods.
     pub fn new(servers: usize) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let authority = Authority::open_or_create(directory.path()).unwrap();

@@ -59,7 +59,8 @@ impl Framer<'_> {
         }
         // kube-apiserver names no type in the items of a list. What was stored as JSON keeps its own.
         let is_converted = matches!(stored.decoded, Decoded::Object(object) if object.layout.encoding() != Encoding::Json);
-        self.item(out, layout, stored, !is_converted, now);
+        let is_as_shown = self.collection.is_behind_gateway;
+        self.item(out, layout, stored, !is_converted && !is_as_shown, now);
     }
 
     fn item(&self, out: &mut Vec<u8>, layout: &Layout, stored: Stored, needs_type: bool, now: i64) {

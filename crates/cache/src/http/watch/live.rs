@@ -72,8 +72,7 @@ pub fn stream(
                     Ok(progress) => Input::Read(progress),
                     // It was too slow to leave before the window went.
                     Err(Failure::Overtaken(_))
-                        if follower.output.call.is_retired()
-                            || api.hand_off.reason_to_leave(&stay) == Some(Reason::Evacuation) =>
+                        if api.hand_off.reason_to_leave(&stay) == Some(Reason::Evacuation) =>
                     {
                         Input::Evacuated(follower.position())
                     }

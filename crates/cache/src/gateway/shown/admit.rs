@@ -1,0 +1,109 @@
+//! Turns kube-apiserver's bytes into records. Where they say what the store does, the mirror's
+//! record is used, so that a kind takes little memory of its own.
+
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use tidemark_gateway::{List, Version};
+use tidemark_history::{Key, Revision, Value, ValueRef};
+use tidemark_kube::{
+    Catalog, Collection, Decoded, Encoding, Format, Renderer, Shape, Stored, decode,
+};
+use tidemark_mirror::{Index, IndexPart, Record, Snapshot};
+
+/// How many objects of a list one core takes at a time.
+const RUN: usize = 1024;
+
+#[derive(Clone)]
+pub struct Admitter {
+    /// It holds one collection.
+    pub catalog: Arc<Catalog>,
+}
+
+/// A list, ready to become a history's state.
+pub struct Listed {
+    pub state: Snapshot,
+    pub index: Index,
+}
+
+impl Admitter {
+    pub fn collection(&self) -> &Arc<Collection> {
+        &self.catalog.collections()[0]
+    }
+
+    pub fn key(&self, version: &Version) -> Key {
+        let key = self.collection().key(&version.namespace, &version.name);
+        key.into()
+    }
+
+    /// The record of the version that is stored as `stored`, and was shown as `object`.
+    pub fn record(&self, stored: &Arc<Record>, object: &[u8]) -> Arc<Record> {
+        let value = self.collection().as_stored(object);
+        match self.is_served_as(stored, &value) {
+            true => stored.clone(),
+            false => self.own_record(stored.key.clone(), stored.mod_revision, &value),
+        }
+    }
+
+    fn own_record(&self, key: Key, revision: Revision, value: &[u8]) -> Arc<Record> {
+        Arc::new(Record {
+            key,
+            value: Value::from(value),
+            // Nothing that is served depends on these two.
+            create_revision: revision,
+            version: 1,
+            mod_revision: revision,
+            lease: 0,
+            note: Some(decode(self.collection(), value)),
+        })
+    }
+
+    /// Whether a get that is answered from `stored` would give exactly `value`.
+    fn is_served_as(&self, stored: &Record, value: &[u8]) -> bool {
+        let format = Format {
+            shape: Shape::Object,
+            encoding: Encoding::Protobuf,
+        };
+        let mut renderer = Renderer::new(self.collection().clone(), format);
+        let Some(decoded @ Decoded::Object(_)) = &stored.note else {
+            return false;
+        };
+        if !self.collection().has_protobuf() || renderer.must_convert(decoded) {
+            return false;
+        }
+        let stored = Stored {
+            key: &stored.key,
+            value: ValueRef::Value(&stored.value),
+            decoded,
+            revision: stored.mod_revision,
+        };
+        let mut served = Vec::with_capacity(value.len());
+        renderer.object(&mut served, stored, 0).is_ok() && served == value
+    }
+
+    /// Admits a list on all cores. `stored` is any recent state of the mirror.
+    pub fn list(&self, list: List, stored: &Snapshot) -> Listed {
+        let admit = |version: Version| {
+            let (key, revision) = (self.key(&version), Revision(version.revision));
+            match stored.get(&key).filter(|it| it.mod_revision == revision) {
+                Some(stored) => self.record(stored, &version.object),
+                None => {
+                    self.own_record(key, revision, &self.collection().as_stored(&version.object))
+                }
+            }
+        };
+        let items = list.items.into_par_iter().with_min_len(RUN);
+        let mut records: Vec<_> = items.map(admit).collect();
+        records.sort_by(|one, other| one.key.cmp(&other.key));
+        let parts = records.par_chunks(RUN).map(|run| {
+            let mut part = IndexPart::default();
+            run.iter()
+                .for_each(|record| part.push(&self.catalog, record));
+            part
+        });
+        Listed {
+            index: Index::assemble(self.catalog.clone(), parts.collect()),
+            state: Snapshot::from_sorted(Revision(list.revision), records),
+        }
+    }
+}

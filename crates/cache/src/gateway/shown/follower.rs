@@ -1,0 +1,333 @@
+//! Feeds a kind's [`Matcher`] from the mirror and from kube-apiserver, and fetches what it lacks.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::{BoxStream, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
+use tidemark_gateway::{Archive, Ending, Loss, Replayed, Showing, Supply, Unfetched, Version};
+use tidemark_history::{Cursor, Flow, History, KeyRange, Revision, Topic};
+use tidemark_mirror::{Index, Need, Settings};
+use tidemark_net::threads::run_pooled;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, MissedTickBehavior, sleep};
+
+use super::admit::{Admitter, Listed};
+use super::matcher::{Matcher, Want};
+use super::past::{self, Past};
+use super::{Reach, Shown, Standing};
+
+const TICK: Duration = Duration::from_millis(250);
+/// For each kind, however many clients wait.
+const FETCHES_AT_ONCE: usize = 32;
+const SHOWINGS_AT_ONCE: usize = 512;
+/// A kube-apiserver that has just started refuses a large kind until its own cache is filled. If
+/// reads were passed on meanwhile, much of a fleet would stay with it when it begins to answer.
+const HOLD_WHILE_REFUSED: Duration = Duration::from_secs(30);
+
+struct Follower {
+    shown: Arc<Shown>,
+    settings: Settings,
+    admitter: Admitter,
+    keys: KeyRange,
+    matcher: Matcher,
+    /// In the mirror's history.
+    cursor: Cursor<Index>,
+    archive: Arc<dyn Archive>,
+    fetches: FuturesUnordered<BoxFuture<'static, (Want, Result<Version, Unfetched>)>>,
+    admitting: Option<BoxFuture<'static, Listed>>,
+    looking_back: Option<BoxFuture<'static, Past>>,
+    /// With the revision of the last event that is expected from it.
+    replay: Option<(BoxStream<'static, Replayed>, Revision)>,
+    is_shown_by_watches: bool,
+    /// kube-apiserver remembers nothing from below this revision.
+    forgotten_below: Revision,
+    attempts: u64,
+    loss: Option<Loss>,
+    refused_since: Option<Instant>,
+    /// When the head stood at which revision, oldest first.
+    ages: VecDeque<(Instant, Revision)>,
+}
+
+/// Writes `history` for as long as it can be continued. `settings` bound its window.
+pub async fn follow(
+    shown: Arc<Shown>,
+    history: History<Index>,
+    settings: Settings,
+    is_shown_by_watches: bool,
+    Supply {
+        mut showings,
+        archive,
+    }: Supply,
+) -> Ending {
+    let start = loop {
+        match showings.recv().await {
+            Some(Showing::Located(revision)) => break Revision(revision),
+            Some(_) => {}
+            None => return Ending::Broken,
+        }
+    };
+    let mirror = shown.mirror.clone();
+    while mirror.fresh_view(Need::Everything).await.is_err() {
+        sleep(TICK).await;
+    }
+    let view = mirror.reach_back(start).await;
+    if !(view.floor..=view.revision()).contains(&start) {
+        return Ending::Broken;
+    }
+    let admitter = Admitter {
+        catalog: shown.catalog.clone(),
+    };
+    let keys = KeyRange::prefix(admitter.collection().prefix.as_bytes());
+    let is_same_era = |latest: &tidemark_mirror::View| latest.indexes.era == view.indexes.era;
+    let mut follower = Follower {
+        cursor: (mirror.history()).watch_in_group(None, Topic::of_range(&keys), start, is_same_era),
+        matcher: Matcher::new(history, admitter.clone(), &view, start),
+        shown,
+        settings,
+        admitter,
+        keys,
+        archive,
+        fetches: FuturesUnordered::new(),
+        admitting: None,
+        looking_back: None,
+        replay: None,
+        is_shown_by_watches,
+        // Revisions of a replaced history would mean something else to kube-apiserver.
+        forgotten_below: Revision(if mirror.era() > 1 { i64::MAX } else { 0 }),
+        attempts: 0,
+        loss: None,
+        refused_since: None,
+        ages: VecDeque::new(),
+    };
+    drop(view);
+    let packing = run_pooled(tidemark_kv::keep_packed(follower.shown.history.clone()));
+    let ending = tokio::select! {
+        Err(ending) = follower.run(&mut showings) => ending,
+        never = packing => match never {},
+    };
+    if ending == Ending::Broken {
+        let resource = follower.admitter.collection().resource();
+        tracing::warn!(resource, "a kind's history has a gap; listing it again");
+        follower.shown.end();
+        follower.matcher.abandon();
+    }
+    ending
+}
+
+impl Follower {
+    async fn run(&mut self, showings: &mut mpsc::Receiver<Showing>) -> Result<Infallible, Ending> {
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut news = Vec::new();
+        loop {
+            self.read_mirror()?;
+            // Before anything is fetched, since the news may make that needless.
+            news.extend(std::iter::from_fn(|| showings.try_recv().ok()).take(SHOWINGS_AT_ONCE));
+            news.drain(..).for_each(|showing| self.take(showing));
+            self.matcher.advance()?;
+            self.publish();
+            self.ask();
+            tokio::select! {
+                showing = showings.recv() => news.push(showing.ok_or(Ending::Broken)?),
+                () = self.cursor.ready() => {}
+                () = self.shown.nudge.notified() => {}
+                Some((want, fetched)) = self.fetches.next() => self.matcher.take_fetched(want, fetched)?,
+                listed = outcome(&mut self.admitting) => self.matcher.take_list(listed),
+                past = outcome(&mut self.looking_back) => self.take_past(past),
+                replayed = next_of(&mut self.replay) => self.take_replayed(replayed),
+                _ = ticks.tick() => {
+                    self.matcher.tick()?;
+                    self.trim();
+                }
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    fn read_mirror(&mut self) -> Result<(), Ending> {
+        let (view, mut events) = (self.shown.mirror.history().view(), Vec::new());
+        let read = self.cursor.read_through(view.revision(), |event| {
+            events.extend(self.keys.contains(&event.record.key).then(|| event.clone()));
+            Flow::More
+        });
+        read.or(Err(Ending::Broken))?;
+        self.matcher.name(events, view.head.clone());
+        Ok(())
+    }
+
+    fn take(&mut self, showing: Showing) {
+        match showing {
+            Showing::Located(revision) => {
+                (self.loss, self.admitting) = (None, None);
+                self.matcher.await_list(Revision(revision));
+            }
+            Showing::Watching(after) => self.matcher.watch_after(Some(Revision(after))),
+            Showing::Written(version) | Showing::Deleted(version) => {
+                self.matcher.take_event(version)
+            }
+            Showing::Listed(list) => {
+                let (admitter, stored) = (self.admitter.clone(), self.matcher.stored().clone());
+                self.admitting =
+                    Some(run_pooled(async move { admitter.list(list, &stored) }).boxed());
+                self.refused_since = None;
+            }
+            Showing::Lost(loss) => {
+                (self.loss, self.admitting) = (Some(loss), None);
+                let since = self.refused_since.unwrap_or_else(Instant::now);
+                self.refused_since = (loss == Loss::Refused).then_some(since);
+                self.matcher.lose_supply();
+            }
+        }
+    }
+
+    fn take_past(&mut self, past: Past) {
+        self.attempts += 1;
+        match past {
+            // The window may have been trimmed meanwhile.
+            Past::Named { floor, .. } if floor < self.matcher.lowest() => {}
+            Past::Named {
+                floor,
+                events,
+                is_oldest,
+            } => {
+                if let Some(last) = events.last().filter(|_| self.is_shown_by_watches) {
+                    let last = self
+                        .replay
+                        .as_ref()
+                        .map_or(last.revision, |(_, last)| *last);
+                    self.replay = Some((self.archive.replay(floor.0), last));
+                    self.matcher.replay_after(Some(floor));
+                }
+                self.matcher.name_past(floor, events);
+                if is_oldest {
+                    self.matcher.limit_past(floor);
+                }
+            }
+            Past::Remembered { floor, revisions } => {
+                self.matcher.note_compacted_past(floor, &revisions)
+            }
+            Past::Forgotten(below) => self.forgotten_below = self.forgotten_below.max(below),
+        }
+    }
+
+    fn take_replayed(&mut self, replayed: Option<Replayed>) {
+        let last = self.replay.as_ref().map(|(_, last)| last.0);
+        let is_over = match replayed {
+            Some(Replayed::Version(version)) => {
+                let is_last = Some(version.revision) >= last;
+                self.matcher.take_version(version);
+                is_last
+            }
+            _ => true,
+        };
+        if is_over {
+            self.replay = None;
+            self.matcher.replay_after(None);
+        }
+    }
+
+    /// Tells the readers.
+    fn publish(&mut self) {
+        let (quiet, view) = (self.matcher.quiet(), self.matcher.draft());
+        let reach = Reach {
+            floor: view.floor,
+            quiet_from: quiet.from,
+            lowest: self.matcher.lowest(),
+            forgotten_below: match quiet.may_be_longer {
+                true => self.forgotten_below,
+                false => Revision(i64::MAX),
+            },
+            attempts: self.attempts,
+        };
+        let is_refused = (self.refused_since).is_some_and(|it| it.elapsed() > HOLD_WHILE_REFUSED);
+        let standing = match self.loss {
+            None if self.matcher.is_listed() => Standing::Served,
+            Some(Loss::Refused) if is_refused => Standing::Refused,
+            // No running kube-apiserver shows it otherwise than the last one did.
+            Some(Loss::Unanswered) if view.is_whole => Standing::Served,
+            _ => Standing::Loading,
+        };
+        // Under the lock, so that nobody sees the view without what is known of its past.
+        self.shown.reach.send_if_modified(|known| {
+            self.matcher.publish();
+            std::mem::replace(known, reach) != reach
+        });
+        (self.shown.standing).send_if_modified(|known| {
+            *known != Standing::Ended && std::mem::replace(known, standing) != standing
+        });
+    }
+
+    /// Starts whatever the matcher and the readers are waiting for.
+    fn ask(&mut self) {
+        if self.shown.is_window_wanted.load(Relaxed) {
+            self.matcher.want_window();
+        }
+        if self.looking_back.is_none() {
+            let wanted = self.shown.wanted_past.lock().take();
+            self.looking_back = wanted.and_then(|wanted| self.look_back(wanted));
+        }
+        while self.fetches.len() < FETCHES_AT_ONCE {
+            let wants = [false, true].map(|is_for_past| self.matcher.next_want(is_for_past));
+            if wants == [None, None] {
+                break;
+            }
+            for want in wants.into_iter().flatten() {
+                let (archive, collection) =
+                    (self.archive.clone(), self.admitter.collection().clone());
+                self.fetches.push(Box::pin(async move {
+                    let object = collection.name_of(&want.key);
+                    let [namespace, name] =
+                        [object.namespace, object.name].map(String::from_utf8_lossy);
+                    let fetched = archive.fetch(&namespace, &name, want.at.0).await;
+                    (want, fetched)
+                }));
+            }
+        }
+    }
+
+    fn look_back(&self, wanted: Revision) -> Option<BoxFuture<'static, Past>> {
+        let (matcher, known) = (&self.matcher, self.matcher.past_floor());
+        if wanted < known && matcher.lowest() < known {
+            let (mirror, wanted) = (self.shown.mirror.clone(), wanted.max(matcher.lowest()));
+            return Some(past::in_store(mirror, self.keys.clone(), wanted, known).boxed());
+        }
+        let (quiet, archive) = (matcher.quiet(), self.archive.clone());
+        let may_be_quiet =
+            quiet.may_be_longer && (self.forgotten_below..quiet.from - 1).contains(&wanted);
+        may_be_quiet.then(|| past::at_apiserver(archive, wanted, quiet.from - 1).boxed())
+    }
+
+    fn trim(&mut self) {
+        let (now, view) = (Instant::now(), self.matcher.draft());
+        let limit = self.settings.window_limit(self.matcher.stored().bytes());
+        let mut floor = view.floor_to_fit(limit);
+        let is_old = |(at, _): &mut (Instant, Revision)| now - *at >= self.settings.window_age;
+        while let Some((_, aged)) = self.ages.pop_front_if(is_old) {
+            floor = floor.max(aged);
+        }
+        self.ages.push_back((now, view.revision()));
+        self.matcher.trim(floor);
+    }
+}
+
+/// The outcome of `work`, which is then gone. It never comes if there is no work.
+async fn outcome<T>(work: &mut Option<BoxFuture<'static, T>>) -> T {
+    let Some(running) = work else {
+        return std::future::pending().await;
+    };
+    let outcome = running.await;
+    *work = None;
+    outcome
+}
+
+async fn next_of<T>(replay: &mut Option<(BoxStream<'static, T>, Revision)>) -> Option<T> {
+    match replay {
+        Some((stream, _)) => stream.next().await,
+        None => std::future::pending().await,
+    }
+}

@@ -1,0 +1,526 @@
+//! Builds a kind's history from two sources: the store names each key and revision, and
+//! kube-apiserver shows the bytes. The history reaches a revision only when every event up to it
+//! has been shown. Nothing here touches a socket or a clock.
+//!
+//! Until the list comes, the history has a window and no state. It then needs the version that each
+//! event replaced as well, and so do events from before its start, for watchers that resume.
+
+use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_gateway::{Ending, Unfetched, Version};
+use tidemark_history::{History, Key, KeyRange, Revision};
+use tidemark_mirror::{Event, Index, Record, Snapshot, View};
+
+use super::admit::{Admitter, Listed};
+use super::quiet::Quiet;
+
+/// An event that the watch has not shown after this many ticks is fetched by itself.
+pub const OVERDUE_TICKS: usize = 4;
+/// How long a working kube-apiserver may fail to show one event, before the history starts over.
+pub const STALLED_TICKS: usize = 40;
+const MAX_PENDING_EVENTS: usize = 500_000;
+/// The most events from before its start that a history takes on. Each may cost two fetches.
+pub const MAX_PAST_EVENTS: usize = 50_000;
+
+/// A version, or a deletion.
+type Id = (Revision, Key);
+
+#[derive(Clone)]
+enum Shown {
+    /// For a deletion, those of the last version.
+    Bytes(Bytes),
+    Admitted(Arc<Record>),
+}
+
+/// A version to fetch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Want {
+    pub key: Key,
+    /// When it was written.
+    pub revision: Revision,
+    /// The latest revision at which it is known to have been the key's version.
+    pub at: Revision,
+    is_for_past: bool,
+}
+
+pub struct Matcher {
+    history: History<Index>,
+    admitter: Admitter,
+    /// The store's state after all of `pending`.
+    stored: Snapshot,
+    /// The store's events that the history has yet to take, oldest first.
+    pending: VecDeque<Event>,
+    /// The store's events from after `past_floor` up to the history's floor, oldest first.
+    past: VecDeque<Event>,
+    past_floor: Revision,
+    /// The window cannot be extended below this.
+    lowest: Revision,
+    quiet: Quiet,
+    shown: BTreeMap<Id, Shown>,
+    /// The revisions at which the watch has shown an event, until the store has confirmed them.
+    claims: VecDeque<Revision>,
+    /// The watch will show every event after this revision.
+    watched_after: Option<Revision>,
+    /// A replay will show every event of `past` after this revision.
+    replayed_after: Option<Revision>,
+    /// While a list is awaited, a revision that it will not be older than.
+    list_from: Option<Revision>,
+    /// The list, until the history has reached its revision.
+    listed: Option<Listed>,
+    /// Whether kube-apiserver has given the list, and has not been lost since.
+    is_supplied: bool,
+    /// Whether somebody has use for a window without a state.
+    is_window_wanted: bool,
+    asked: HashSet<Id>,
+    /// How many of `pending` from the front, and of `past` from the back, need nothing more asked for.
+    searched: (usize, usize),
+    /// The revision of `stored` at each of the last few ticks.
+    named_at_ticks: VecDeque<Revision>,
+    stalled_ticks: usize,
+    has_changed: bool,
+}
+
+impl Matcher {
+    /// Starts `history` over, after revision `start` of the mirror's history.
+    pub fn new(
+        mut history: History<Index>,
+        admitter: Admitter,
+        mirror: &View,
+        start: Revision,
+    ) -> Self {
+        let mut index = Index::assemble(admitter.catalog.clone(), Vec::new());
+        index.era = mirror.indexes.era;
+        history.restart(History::without_state(mirror.identity, start, index));
+        Self {
+            history,
+            admitter,
+            stored: Snapshot::from_sorted(start, []),
+            pending: VecDeque::new(),
+            past: VecDeque::new(),
+            past_floor: start,
+            lowest: Revision(0),
+            quiet: Quiet::after(start),
+            shown: BTreeMap::new(),
+            claims: VecDeque::new(),
+            watched_after: None,
+            replayed_after: None,
+            list_from: Some(start),
+            listed: None,
+            is_supplied: false,
+            is_window_wanted: false,
+            asked: HashSet::new(),
+            searched: (0, 0),
+            named_at_ticks: VecDeque::new(),
+            stalled_ticks: 0,
+            has_changed: false,
+        }
+    }
+
+    /// The history, with the changes that [`Matcher::publish`] has yet to show.
+    pub fn draft(&self) -> &View {
+        self.history.draft()
+    }
+
+    pub fn publish(&mut self) {
+        if std::mem::take(&mut self.has_changed) {
+            self.history.publish();
+        }
+    }
+
+    /// Tells every watcher that it is too old.
+    pub fn abandon(&mut self) {
+        let (view, catalog) = (self.draft(), self.admitter.catalog.clone());
+        let index = Index::assemble(catalog, Vec::new());
+        let empty = History::without_state(view.identity, view.revision(), index);
+        self.history.restart(empty);
+    }
+
+    pub fn stored(&self) -> &Snapshot {
+        &self.stored
+    }
+
+    pub fn quiet(&self) -> Quiet {
+        self.quiet
+    }
+
+    /// The window cannot be extended below this.
+    pub fn lowest(&self) -> Revision {
+        self.lowest
+    }
+
+    /// Every event after this revision is in the window, or on its way there.
+    pub fn past_floor(&self) -> Revision {
+        self.past_floor
+    }
+
+    /// Whether the state is that of the kube-apiserver which now shows the kind.
+    pub fn is_listed(&self) -> bool {
+        self.is_supplied && self.listed.is_none()
+    }
+
+    /// Takes the kind's next events in the store, and the store's state after them.
+    pub fn name(&mut self, events: Vec<Event>, stored: Snapshot) {
+        self.pending.extend(events);
+        self.stored = stored;
+    }
+
+    /// Takes the kind's events from after `floor` up to [`Matcher::past_floor`].
+    pub fn name_past(&mut self, floor: Revision, events: Vec<Event>) {
+        let window = self.history.draft();
+        let replaced = window.events(window.floor, window.revision());
+        for record in replaced.filter_map(|event| event.previous.clone()) {
+            self.shown.insert(id_of(&record), Shown::Admitted(record));
+        }
+        self.quiet
+            .note_older(floor, events.iter().map(|event| event.revision));
+        events
+            .into_iter()
+            .rev()
+            .for_each(|event| self.past.push_front(event));
+        self.past_floor = floor;
+        if let Some(excess) = self.past.len().checked_sub(MAX_PAST_EVENTS + 1) {
+            self.limit_past(self.past[excess].revision);
+        }
+    }
+
+    /// Gives up on the events up to `revision`.
+    pub fn limit_past(&mut self, revision: Revision) {
+        self.lowest = self.lowest.max(revision);
+        self.past_floor = self.past_floor.max(revision.min(self.draft().floor));
+        self.past.retain(|event| event.revision > revision);
+    }
+
+    /// Takes kube-apiserver's word for the revisions of all events from after `floor` up to
+    /// [`Matcher::past_floor`], which the store has compacted away.
+    pub fn note_compacted_past(&mut self, floor: Revision, revisions: &[Revision]) {
+        self.quiet.note_older(floor, revisions.iter().copied());
+    }
+
+    /// Another kube-apiserver shows the kind from now on. Its list will be at or past `revision`.
+    pub fn await_list(&mut self, revision: Revision) {
+        self.lose_supply();
+        self.list_from = Some(revision);
+    }
+
+    pub fn lose_supply(&mut self) {
+        (self.list_from, self.listed, self.is_supplied) = (None, None, false);
+        self.watch_after(None);
+    }
+
+    pub fn watch_after(&mut self, revision: Option<Revision>) {
+        (self.watched_after, self.searched) = (revision, (0, 0));
+    }
+
+    pub fn replay_after(&mut self, revision: Option<Revision>) {
+        (self.replayed_after, self.searched) = (revision, (0, 0));
+    }
+
+    pub fn want_window(&mut self) {
+        if !std::mem::replace(&mut self.is_window_wanted, true) {
+            self.searched = (0, 0);
+        }
+    }
+
+    pub fn take_list(&mut self, listed: Listed) {
+        (self.listed, self.is_supplied, self.searched) = (Some(listed), true, (0, 0));
+    }
+
+    /// Takes an event of the watch.
+    pub fn take_event(&mut self, version: Version) {
+        self.claims.push_back(Revision(version.revision));
+        self.take_version(version);
+    }
+
+    /// Takes a version or a deletion that may be of use.
+    pub fn take_version(&mut self, version: Version) {
+        let id = (Revision(version.revision), self.admitter.key(&version));
+        let view = self.draft();
+        if id.0 > view.revision() || !view.is_whole || !self.past.is_empty() {
+            self.shown.entry(id).or_insert(Shown::Bytes(version.object));
+        }
+    }
+
+    /// Takes the outcome of fetching `want`.
+    pub fn take_fetched(
+        &mut self,
+        want: Want,
+        fetched: Result<Version, Unfetched>,
+    ) -> Result<(), Ending> {
+        self.asked.remove(&(want.revision, want.key));
+        match fetched {
+            Ok(version) if version.revision == want.revision.0 => self.take_version(version),
+            Ok(_) | Err(Unfetched::Absent) => return Err(Ending::Elsewhere),
+            Err(Unfetched::Compacted) if want.is_for_past => {
+                // The latest event that needs it is the one that replaced it, unless it is the last.
+                let needs =
+                    |event: &&Event| event.versions().any(|it| it.mod_revision == want.revision);
+                if let Some(event) = self.past.iter().rfind(needs) {
+                    self.limit_past(event.revision);
+                }
+            }
+            Err(Unfetched::Compacted) => return Err(Ending::Broken),
+            // It is asked for again after the next tick.
+            Err(Unfetched::Failed) => {}
+        }
+        Ok(())
+    }
+
+    /// Moves the history as far as has been shown, in both directions.
+    pub fn advance(&mut self) -> Result<(), Ending> {
+        loop {
+            if self
+                .listed
+                .as_ref()
+                .is_some_and(|it| it.state.revision <= self.reachable())
+            {
+                self.move_head();
+                self.install()?;
+            }
+            if !self.take_next_revision() {
+                break;
+            }
+        }
+        self.move_head();
+        while self.take_past() {}
+        let view = self.history.draft();
+        while let Some(claim) = self.claims.pop_front_if(|claim| *claim <= view.revision()) {
+            if claim > view.floor && view.events(claim - 1, claim).len() == 0 {
+                return Err(Ending::Elsewhere);
+            }
+        }
+        if view.is_whole && self.past.is_empty() {
+            while let Some(oldest) = self.shown.first_entry()
+                && oldest.key().0 <= view.revision()
+            {
+                oldest.remove();
+            }
+        }
+        Ok(())
+    }
+
+    /// The revision up to which nothing is pending.
+    fn reachable(&self) -> Revision {
+        let next = self.pending.front();
+        next.map_or(self.stored.revision, |event| event.revision - 1)
+    }
+
+    fn move_head(&mut self) {
+        self.has_changed |= self.reachable() > self.draft().revision();
+        self.history.advance(self.reachable());
+    }
+
+    fn take_next_revision(&mut self) -> bool {
+        let is_whole = self.draft().is_whole;
+        let first = self.pending.front().map(|event| event.revision);
+        let events = || {
+            self.pending
+                .iter()
+                .take_while(|it| Some(it.revision) == first)
+        };
+        if first.is_none() || !events().all(|event| self.is_shown(event, !is_whole)) {
+            return false;
+        }
+        for _ in 0..events().count() {
+            let event = self.pending.pop_front().expect("it was counted");
+            let (record, previous) = self.admit(&event, !is_whole);
+            match is_whole {
+                true => drop(self.history.change(record)),
+                false => self.history.pass_on(record, previous),
+            }
+            let is_done_with =
+                |old: &Arc<Record>| self.past.is_empty() && old.mod_revision < event.revision;
+            if let Some(replaced) = event.previous.filter(is_done_with) {
+                self.shown.remove(&id_of(&replaced));
+            }
+            self.searched.0 = self.searched.0.saturating_sub(1);
+        }
+        (self.has_changed, self.stalled_ticks) = (true, 0);
+        true
+    }
+
+    fn take_past(&mut self) -> bool {
+        let unshown = self.past.iter().rfind(|event| !self.is_shown(event, true));
+        let floor = unshown.map_or(self.past_floor, |event| event.revision);
+        let is_lower = floor < self.draft().floor;
+        if is_lower {
+            let shown = self
+                .past
+                .split_off(self.past.partition_point(|it| it.revision <= floor));
+            self.searched.1 = self.searched.1.saturating_sub(shown.len());
+            // Newest first, since a deletion may be all that shows the version before it.
+            let changes = Vec::from_iter(shown.iter().rev().map(|event| self.admit(event, true)));
+            self.history.prepend(floor, changes.into_iter().rev());
+            self.has_changed = true;
+        }
+        is_lower
+    }
+
+    /// Makes the list the state, if it names the same keys and revisions as the store.
+    fn install(&mut self) -> Result<(), Ending> {
+        let Listed {
+            mut state,
+            mut index,
+        } = self.listed.take().expect("there is a list");
+        let view = self.history.draft();
+        if state.revision < view.floor {
+            return Err(Ending::Broken);
+        }
+        for event in view.events(state.revision, view.revision()) {
+            let replaced = state.set(&event.record.key, event.current().cloned());
+            index.change(replaced.as_deref(), &event.record);
+        }
+        state.revision = view.revision();
+        let mut stored = self.stored.clone();
+        for event in self.pending.iter().rev() {
+            stored.set(&event.record.key, event.previous.clone());
+        }
+        let keys = KeyRange::prefix(self.admitter.collection().prefix.as_bytes());
+        if !stored
+            .range(&keys)
+            .map(|it| id_of(it))
+            .eq(state.records().iter().map(|it| id_of(it)))
+        {
+            return Err(Ending::Elsewhere);
+        }
+        index.era = view.indexes.era;
+        index.take_over_window(&view.indexes);
+        self.history.set_state(state, index);
+        (self.list_from, self.has_changed) = (None, true);
+        Ok(())
+    }
+
+    fn has(&self, stored: &Record) -> bool {
+        self.shown.contains_key(&id_of(stored)) || self.in_state(stored).is_some()
+    }
+
+    fn in_state(&self, stored: &Record) -> Option<&Arc<Record>> {
+        let held = self.draft().head.get(&stored.key);
+        held.filter(|it| it.mod_revision == stored.mod_revision)
+    }
+
+    fn is_shown(&self, event: &Event, needs_previous: bool) -> bool {
+        event.current().is_none_or(|it| self.has(it))
+            && !(needs_previous && self.lacks_previous(event))
+    }
+
+    fn lacks_previous(&self, event: &Event) -> bool {
+        let is_in_deletion = || event.current().is_none() && self.has(&event.record);
+        (event.previous.as_ref()).is_some_and(|it| !self.has(it) && !is_in_deletion())
+    }
+
+    /// The new version or tombstone of an event that has been shown, and the version before it.
+    fn admit(&mut self, event: &Event, needs_previous: bool) -> (Arc<Record>, Option<Arc<Record>>) {
+        let previous = event.previous.as_ref().filter(|_| needs_previous);
+        if event.current().is_some() {
+            return (
+                self.version(&event.record),
+                previous.map(|it| self.version(it)),
+            );
+        }
+        if let (Some(last), Some(previous)) =
+            (self.shown.get(&id_of(&event.record)).cloned(), previous)
+        {
+            self.shown.entry(id_of(previous)).or_insert(last);
+        }
+        (event.record.clone(), previous.map(|it| self.version(it)))
+    }
+
+    fn version(&mut self, stored: &Arc<Record>) -> Arc<Record> {
+        let id = id_of(stored);
+        let record = match (self.in_state(stored), self.shown.get(&id)) {
+            (Some(record), _) | (None, Some(Shown::Admitted(record))) => return record.clone(),
+            (None, Some(Shown::Bytes(object))) => self.admitter.record(stored, object),
+            (None, None) => unreachable!("it has been shown"),
+        };
+        self.shown.insert(id, Shown::Admitted(record.clone()));
+        record
+    }
+
+    /// The next version that nothing but a fetch will show. It is given once, until its outcome is in.
+    pub fn next_want(&mut self, is_for_past: bool) -> Option<Want> {
+        loop {
+            let event = match is_for_past {
+                false => self.pending.get(self.searched.0)?,
+                true => self
+                    .past
+                    .get(self.past.len().checked_sub(self.searched.1 + 1)?)?,
+            };
+            match self.want_of(event, is_for_past) {
+                Some(want) => {
+                    self.asked.insert((want.revision, want.key.clone()));
+                    return Some(want);
+                }
+                None if is_for_past => self.searched.1 += 1,
+                None => self.searched.0 += 1,
+            }
+        }
+    }
+
+    fn want_of(&self, event: &Event, is_for_past: bool) -> Option<Want> {
+        let overdue = (self.named_at_ticks.len() > OVERDUE_TICKS).then(|| self.named_at_ticks[0]);
+        let coming_after = match is_for_past {
+            true => self.replayed_after,
+            false => self
+                .watched_after
+                .map(|after| overdue.map_or(after, |it| it.max(after))),
+        };
+        let is_coming = |revision| coming_after.is_some_and(|after| revision > after);
+        let want = |stored: &Arc<Record>, at| {
+            let is_open = !is_coming(stored.mod_revision) && !self.asked.contains(&id_of(stored));
+            (is_open && !self.has(stored)).then(|| Want {
+                key: stored.key.clone(),
+                revision: stored.mod_revision,
+                at,
+                is_for_past,
+            })
+        };
+        let needs_previous = is_for_past
+            || !self.draft().is_whole
+                && (self.listed.as_ref()).map_or(self.is_window_wanted, |it| {
+                    event.revision <= it.state.revision
+                });
+        let is_deletion_coming = event.current().is_none() && is_coming(event.revision);
+        let previous = (event.previous.as_ref())
+            .filter(|_| needs_previous && !is_deletion_coming && self.lacks_previous(event));
+        (event.current().and_then(|it| want(it, event.revision)))
+            .or_else(|| want(previous?, event.revision - 1))
+    }
+
+    /// Call a few times a second.
+    pub fn tick(&mut self) -> Result<(), Ending> {
+        self.named_at_ticks.push_back(self.stored.revision);
+        if self.named_at_ticks.len() > OVERDUE_TICKS + 1 {
+            self.named_at_ticks.pop_front();
+        }
+        self.searched = (0, 0);
+        self.stalled_ticks = match self.is_supplied && !self.pending.is_empty() {
+            true => self.stalled_ticks + 1,
+            false => 0,
+        };
+        match self.stalled_ticks > STALLED_TICKS || self.pending.len() > MAX_PENDING_EVENTS {
+            true => Err(Ending::Broken),
+            false => Ok(()),
+        }
+    }
+
+    /// Drops the window's events up to `floor`, but none that a list will have to be brought past.
+    pub fn trim(&mut self, floor: Revision) {
+        let view = self.history.draft();
+        let floor = floor
+            .min(self.list_from.unwrap_or(floor))
+            .min(view.revision());
+        if floor > view.floor {
+            self.quiet
+                .note_trimmed(view.events(view.floor, floor).map(|it| it.revision));
+            self.history.trim(floor);
+            self.limit_past(floor);
+            self.has_changed = true;
+        }
+    }
+}
+
+fn id_of(record: &Record) -> Id {
+    (record.mod_revision, record.key.clone())
+}

@@ -1,0 +1,68 @@
+//! Finds out what happened to a kind before its history began, for watchers that resume.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use tidemark_gateway::{Archive, Replayed};
+use tidemark_history::{KeyRange, Revision, Topic};
+use tidemark_mirror::{Event, Mirror};
+
+/// What was found out about the revisions after `floor`.
+pub enum Past {
+    /// The store's events. It has no older ones if `is_oldest`.
+    Named {
+        floor: Revision,
+        events: Vec<Event>,
+        is_oldest: bool,
+    },
+    /// The revisions of the events, as kube-apiserver remembers them.
+    Remembered {
+        floor: Revision,
+        revisions: Vec<Revision>,
+    },
+    /// Nothing can be learnt from below this revision.
+    Forgotten(Revision),
+}
+
+/// The store's events under `keys` from after `wanted`, or as far back as it has them, up to `through`.
+pub async fn in_store(
+    mirror: Arc<Mirror>,
+    keys: KeyRange,
+    wanted: Revision,
+    through: Revision,
+) -> Past {
+    let view = mirror.reach_back(wanted).await;
+    let floor = view.floor.clamp(wanted, through);
+    let events = view.events_on(Topic::of_range(&keys), floor, through);
+    let events = events.filter(|event| keys.contains(&event.record.key));
+    Past::Named {
+        floor,
+        events: events.cloned().collect(),
+        is_oldest: floor > wanted,
+    }
+}
+
+/// Asks kube-apiserver about the revisions that the store has compacted. Its watch cache outlasts
+/// them, and a quiet kind's reaches back to its own start.
+pub async fn at_apiserver(archive: Arc<dyn Archive>, wanted: Revision, through: Revision) -> Past {
+    // The watcher is at the second of these. The first also tells whether that revision is split,
+    // but is refused if it is the one at which the server started.
+    'attempts: for after in [wanted, wanted + 1] {
+        let (mut replay, mut revisions) = (archive.replay(after.0), Vec::new());
+        while let Some(replayed) = replay.next().await {
+            match replayed {
+                Replayed::TooOld => continue 'attempts,
+                Replayed::Version(it) if it.revision <= through.0 => {
+                    revisions.push(Revision(it.revision))
+                }
+                Replayed::Through(revision) if revision < through.0 => {}
+                _ => {
+                    let floor = wanted;
+                    return Past::Remembered { floor, revisions };
+                }
+            }
+        }
+        return Past::Forgotten(through);
+    }
+    Past::Forgotten(wanted + 1)
+}

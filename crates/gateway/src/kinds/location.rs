@@ -1,0 +1,128 @@
+//! Checks that kube-apiserver keeps a kind in the store that the cache follows, under its prefix.
+//!
+//! If it did not, the kind would look quiet for ever, and stale objects would pass as consistent.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Context, anyhow};
+use futures::future::try_join_all;
+use http::header::WARNING;
+use http::{HeaderValue, StatusCode};
+use serde_json::Value;
+
+use super::reason::Reason;
+use super::wire::Wire;
+use super::{Shared, string};
+use crate::Kind;
+use crate::apiservers::{JSON, Query, Server};
+use crate::memory::current_state;
+
+/// Why a kind cannot be followed at one server.
+pub enum Failure {
+    /// It must be passed on for now.
+    Found(Reason),
+    /// The server does not answer.
+    Unanswered(anyhow::Error),
+    /// The server answers, but not with what was asked for.
+    Refused(anyhow::Error),
+    /// The store does not answer.
+    Unproven(anyhow::Error),
+}
+
+impl From<anyhow::Error> for Failure {
+    fn from(error: anyhow::Error) -> Self {
+        Self::Unanswered(error)
+    }
+}
+
+impl Failure {
+    /// Tells a lasting refusal from one that says nothing about the kind.
+    pub fn unless_ok(status: StatusCode, verb: &str, server: &Server) -> Result<(), Self> {
+        Err(match status.as_u16() {
+            200 => return Ok(()),
+            // A starting server refuses what it will soon allow.
+            404 if server.is_ready.load(Relaxed) => Self::Found(Reason::NotServed),
+            400 | 403 | 405 | 406 if server.is_ready.load(Relaxed) => {
+                Self::Found(Reason::Unlistable(format!("its {verb} got {status}")))
+            }
+            _ => Self::Refused(anyhow!("a {verb} got {status}")),
+        })
+    }
+}
+
+/// How kube-apiserver treats the reads of a kind, apart from the objects that it sends.
+#[derive(Default)]
+pub struct Conduct {
+    /// The fields on which the cache could select, and kube-apiserver will not.
+    pub refused_fields: Vec<String>,
+    /// The `Warning` headers of its answers, which say that the kind is deprecated.
+    pub warnings: Vec<HeaderValue>,
+}
+
+/// Returns a revision that both `server` and the store have reached, and the server's conduct.
+pub async fn locate(
+    shared: &Shared,
+    kind: &Kind,
+    server: &Server,
+) -> Result<(i64, Conduct), Failure> {
+    let store_revision = async || {
+        shared
+            .memory
+            .store_revision()
+            .await
+            .map_err(Failure::Unproven)
+    };
+    let listing = async {
+        let before = store_revision().await?;
+        // With a limit and no selector, it is answered even while the server's own cache fills.
+        let path = format!("{}?limit=1", kind.list_path(None));
+        let (response, _connection) = server.open_stream(Query::get(&path, kind.accept())).await?;
+        Failure::unless_ok(response.status(), "list", server)?;
+        let warnings = Vec::from_iter(response.headers().get_all(WARNING).iter().cloned());
+        let revision = Wire::new(response).list().await?.revision;
+        // A consistent list bears its etcd's current revision. This also holds for an empty kind.
+        match (before..=store_revision().await?).contains(&revision) {
+            true => Ok((revision, warnings)),
+            false => Err(Failure::Found(Reason::Elsewhere)),
+        }
+    };
+    let ((revision, warnings), refused_fields) =
+        tokio::try_join!(listing, refused_fields(kind, server))?;
+    let conduct = Conduct {
+        refused_fields,
+        warnings,
+    };
+    Ok((revision, conduct))
+}
+
+/// Tries each field, since discovery does not tell which ones a release knows.
+async fn refused_fields(kind: &Kind, server: &Server) -> Result<Vec<String>, Failure> {
+    // With a namespace and a name, kube-apiserver looks up one key and scans nothing.
+    let list = kind.list_path(kind.namespaced.then_some("default"));
+    let try_field = async |field: &String| {
+        let selector = format!("metadata.name%3Dtidemark,{field}%3Dx");
+        let path = format!("{list}?resourceVersion=0&fieldSelector={selector}");
+        let answer = server.ask(Query::get(&path, JSON)).await?;
+        anyhow::Ok((answer.status == StatusCode::BAD_REQUEST).then(|| field.clone()))
+    };
+    let tries = Vec::from_iter(kind.selectable.iter().map(try_field));
+    Ok(try_join_all(tries).await?.into_iter().flatten().collect())
+}
+
+/// Whether the cache holds kube-apiserver's own default namespace. Under another prefix it has
+/// none or another cluster's, although the revisions agree. This waits for the cache to fill.
+pub async fn shares_prefix(shared: &Shared) -> anyhow::Result<bool> {
+    // The namespace may be written between the two reads.
+    for _ in 0..3 {
+        drop(current_state(&*shared.memory).await);
+        let query = Query::get("/api/v1/namespaces/default", JSON);
+        let theirs: Value = shared.servers.ask(query).await?.json()?;
+        shared.memory.prove_fresh().await?;
+        let state = shared.memory.state().context("the cache has no state")?;
+        let ours = state.revision_of("namespaces/default");
+        if ours == Some(string(&theirs["metadata"]["resourceVersion"]).parse()?) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}

@@ -1,0 +1,256 @@
+//! Supplies the cache with one kind for as long as it is in use: a list, and one unfiltered watch.
+//!
+//! What an object looks like depends on the process that shows it, with its release and its feature
+//! gates. So the watch stays with one process, and whenever it has to move the kind is listed again.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Shared;
+use super::archive::KindArchive;
+use super::location::{Failure, locate, shares_prefix};
+use super::reason::Reason;
+use super::wire::{Event, Wire};
+use crate::Kind;
+use crate::apiservers::{Query, Server};
+use crate::showing::{Ending, Loss, Showing, Supply};
+
+/// A kube-apiserver needs seconds to get ready, so its return is noticed before it is.
+const RETRY: Duration = Duration::from_millis(200);
+/// A kind that had to be passed on is tried again, ever more rarely.
+const FIRST_RETRIAL: Duration = Duration::from_secs(1);
+const LAST_RETRIAL: Duration = Duration::from_secs(120);
+/// How long the first reads of a kind are held while kube-apiserver refuses to locate it.
+const HOLD_WHILE_REFUSED: Duration = Duration::from_secs(3);
+const LOCATE_TIMEOUT: Duration = Duration::from_secs(10);
+/// kube-apiserver itself gives up after a minute.
+const LIST_TIMEOUT: Duration = Duration::from_secs(90);
+const WATCH_SECONDS: u64 = 365 * 24 * 3600;
+/// Room for the changes that are made while a starting cache copies the store.
+const MAX_UNREAD_SHOWINGS: usize = 100_000;
+
+pub struct Supplier {
+    pub shared: Arc<Shared>,
+    pub kind: Kind,
+    pub is_custom: bool,
+}
+
+/// One run of a [`Supplier`], which feeds one history in the cache.
+struct Run<'a> {
+    supplier: &'a Supplier,
+    showings: mpsc::Sender<Showing>,
+    located: Notify,
+}
+
+impl Supplier {
+    /// Waits for the kind's first read, and then keeps its way true for good.
+    pub async fn run(self) {
+        let Shared {
+            routes,
+            memory,
+            servers,
+        } = &*self.shared;
+        routes.wait_for_use(&self.kind).await;
+        let mut pause = FIRST_RETRIAL;
+        loop {
+            let (sender, showings) = mpsc::channel(MAX_UNREAD_SHOWINGS);
+            let archive = Arc::new(KindArchive {
+                kind: self.kind.clone(),
+                servers: servers.clone(),
+            });
+            let run = Run {
+                supplier: &self,
+                showings: sender,
+                located: Notify::new(),
+            };
+            let began = Instant::now();
+            let reason = tokio::select! {
+                biased;
+                ending = memory.follow(&self.kind, Supply { showings, archive }) => match ending {
+                    Ending::Broken => Reason::Checking,
+                    Ending::Elsewhere => Reason::Elsewhere,
+                    Ending::Unsupported(why) => Reason::Unsupported(why),
+                },
+                reason = run.supply() => reason,
+                reason = run.check_prefix() => reason,
+            };
+            if reason == Reason::Checking {
+                routes.set(&self.kind, reason);
+                sleep(RETRY).await;
+                continue;
+            }
+            routes.set(&self.kind, reason);
+            if began.elapsed() > LAST_RETRIAL {
+                pause = FIRST_RETRIAL;
+            }
+            sleep(pause).await;
+            pause = LAST_RETRIAL.min(pause * 2);
+        }
+    }
+}
+
+impl Run<'_> {
+    async fn show(&self, showing: Showing) {
+        // The run is dropped as soon as the cache stops reading.
+        _ = self.showings.send(showing).await;
+    }
+
+    /// Lets the kind be read once it has been located. Returns if its prefix is wrong.
+    async fn check_prefix(&self) -> Reason {
+        let Supplier { shared, kind, .. } = self.supplier;
+        loop {
+            self.located.notified().await;
+            loop {
+                match shares_prefix(shared).await {
+                    Ok(true) => break shared.routes.set(kind, Reason::Shown),
+                    Ok(false) => return Reason::Elsewhere,
+                    Err(why) => tracing::debug!(%why, "cannot check the prefix yet"),
+                }
+                sleep(RETRY).await;
+            }
+        }
+    }
+
+    /// Follows one server after another. Returns if the kind has to be passed on.
+    async fn supply(&self) -> Reason {
+        let Supplier { shared, kind, .. } = self.supplier;
+        let (mut refused_since, mut is_reported) = (None, false);
+        loop {
+            let (mut loss, mut is_unproven) = (Loss::Unanswered, false);
+            for server in Vec::from_iter(shared.servers.in_turn()) {
+                let began = Instant::now();
+                let why = match self.follow(server).await {
+                    Ok(()) => {
+                        (loss, is_reported) = (Loss::Ended, false);
+                        self.show(Showing::Lost(loss)).await;
+                        sleep(RETRY.saturating_sub(began.elapsed())).await;
+                        break;
+                    }
+                    Err(Failure::Found(reason)) => return reason,
+                    Err(Failure::Unanswered(why)) => why,
+                    Err(Failure::Refused(why)) => {
+                        loss = Loss::Refused;
+                        why
+                    }
+                    Err(Failure::Unproven(why)) => {
+                        is_unproven = true;
+                        tracing::debug!(%why, "cannot locate a kind without the store");
+                        break;
+                    }
+                };
+                if !std::mem::replace(&mut is_reported, true) {
+                    let (resource, why) = (kind.resource(), format!("{why:#}"));
+                    tracing::info!(resource, server.url, why, "cannot follow a kind yet");
+                }
+            }
+            refused_since =
+                (loss == Loss::Refused).then(|| refused_since.unwrap_or(Instant::now()));
+            if loss == Loss::Ended {
+                continue;
+            }
+            self.show(Showing::Lost(loss)).await;
+            if is_unproven || refused_since.is_some_and(|it| it.elapsed() > HOLD_WHILE_REFUSED) {
+                shared.routes.stop_holding(kind);
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    /// Follows the kind at one process. It succeeds if that showed it for a while, and then stopped.
+    async fn follow(&self, server: &Server) -> Result<(), Failure> {
+        let Supplier { shared, kind, .. } = self.supplier;
+        let located = timeout(LOCATE_TIMEOUT, locate(shared, kind, server)).await;
+        let (revision, conduct) = located.context("it does not answer")??;
+        shared.routes.note_location(kind, revision, conduct);
+        self.show(Showing::Located(revision)).await;
+        self.located.notify_one();
+        let opened = Notify::new();
+        let listing = async {
+            // A server opens no watch until its own cache is filled, which a list would also need.
+            opened.notified().await;
+            self.list(server).await?;
+            std::future::pending::<Result<Infallible, Failure>>().await
+        };
+        tokio::select! {
+            ended = self.watch(server, revision, &opened) => ended,
+            Err(failure) = listing => Err(failure),
+        }
+    }
+
+    async fn list(&self, server: &Server) -> Result<(), Failure> {
+        let kind = &self.supplier.kind;
+        let (path, began) = (kind.list_path(None), Instant::now());
+        let listing = async {
+            let (response, _connection) =
+                server.open_stream(Query::get(&path, kind.accept())).await?;
+            Failure::unless_ok(response.status(), "list", server)?;
+            Wire::new(response).list().await.map_err(Failure::Refused)
+        };
+        let too_slow = |_| Failure::Refused(anyhow!("its list takes too long"));
+        let list = timeout(LIST_TIMEOUT, listing).await.map_err(too_slow)??;
+        let (resource, objects, took) = (kind.resource(), list.items.len(), began.elapsed());
+        tracing::info!(resource, server.url, objects, ?took, "listed a kind");
+        self.show(Showing::Listed(list)).await;
+        Ok(())
+    }
+
+    /// Passes on the changes after `after`, until the process that first showed them will no more.
+    async fn watch(&self, server: &Server, mut after: i64, opened: &Notify) -> Result<(), Failure> {
+        let Supplier {
+            kind, is_custom, ..
+        } = self.supplier;
+        let mut process = None;
+        loop {
+            let (path, began) = (kind.watch_path(after, WATCH_SECONDS), Instant::now());
+            let opening = async {
+                let query = Query::get(&path, kind.accept());
+                let answer = timeout(LOCATE_TIMEOUT, server.open_stream(query)).await;
+                let (response, connection) = answer.context("it does not answer")??;
+                Failure::unless_ok(response.status(), "watch", server)?;
+                Ok((Wire::new(response), connection))
+            };
+            let (mut wire, connection) = match opening.await {
+                Ok(watch) => watch,
+                Err(_) if process.is_some() => return Ok(()),
+                Err(failure) => return Err(failure),
+            };
+            match process.replace(connection.process.clone()) {
+                Some(earlier) if earlier.is_none() || earlier != connection.process => {
+                    return Ok(());
+                }
+                Some(_) => {}
+                None => {
+                    if kind.is_shown_by_watches() {
+                        self.show(Showing::Watching(after)).await;
+                    }
+                    opened.notify_one();
+                }
+            }
+            while let Ok(Some(event)) = wire.event().await {
+                let showing;
+                (after, showing) = match event {
+                    Event::Written(version) => (version.revision, Showing::Written(version)),
+                    Event::Deleted(version) => (version.revision, Showing::Deleted(version)),
+                    Event::Bookmark(_) => continue,
+                    Event::Failure(410) => return Ok(()),
+                    Event::Failure(code) => {
+                        return Err(Failure::Refused(anyhow!("a watch got {code}")));
+                    }
+                };
+                if kind.is_shown_by_watches() {
+                    self.show(showing).await;
+                }
+            }
+            // kube-apiserver ends the watches of a custom kind once it goes by a new definition.
+            if *is_custom {
+                return Ok(());
+            }
+            sleep(RETRY.saturating_sub(began.elapsed())).await;
+        }
+    }
+}

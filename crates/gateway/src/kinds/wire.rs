@@ -1,0 +1,341 @@
+//! Cuts kube-apiserver's lists and watches into objects as they arrive, in protobuf or in JSON.
+
+use anyhow::{Context, bail, ensure};
+use bytes::{Buf, Bytes, BytesMut};
+use http::Response;
+use http::header::CONTENT_TYPE;
+use http_body::Body;
+use http_body_util::BodyExt;
+use prost::encoding::decode_varint;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use crate::protobuf::{fields, text, unwrap_envelope};
+use crate::showing::{List, Version};
+
+pub const PROTOBUF: &str = "application/vnd.kubernetes.protobuf";
+/// The tags of fields 1 and 2, when they hold messages.
+const FIRST: u8 = 0x0a;
+const SECOND: u8 = 0x12;
+
+/// One event of a watch.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Event {
+    Written(Version),
+    /// The object's last version, under the revision of its deletion.
+    Deleted(Version),
+    Bookmark(i64),
+    /// An error with this code, which ends the watch.
+    Failure(u16),
+}
+
+/// The body of a list or a watch.
+pub struct Wire<B> {
+    body: B,
+    is_protobuf: bool,
+    unread: BytesMut,
+    /// This much of `unread` is known to hold no line break.
+    searched: usize,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Head {
+    metadata: Metadata,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+struct Metadata {
+    name: String,
+    namespace: String,
+    resource_version: String,
+}
+
+impl<B: Body<Data = Bytes, Error: Into<anyhow::Error>> + Unpin> Wire<B> {
+    pub fn new(response: Response<B>) -> Self {
+        let content_type = response.headers().get(CONTENT_TYPE);
+        Self {
+            is_protobuf: content_type
+                .is_some_and(|it| it.as_bytes().starts_with(PROTOBUF.as_bytes())),
+            body: response.into_body(),
+            unread: BytesMut::new(),
+            searched: 0,
+        }
+    }
+
+    /// Reads a whole list. One that is cut short is an error.
+    pub async fn list(mut self) -> anyhow::Result<List> {
+        if !self.is_protobuf {
+            while self.read_more().await? {}
+            return tokio::task::spawn_blocking(move || json_list(self.unread.freeze())).await?;
+        }
+        ensure!(self.take(4).await? == "k8s\0", "a list has no envelope");
+        let (_, kind, _) = self.field_head().await?;
+        self.take(kind).await?;
+        let (tag, mut left, _) = self.field_head().await?;
+        ensure!(tag == SECOND, "a list's envelope is empty");
+        let (mut revision, mut items) = (None, Vec::new());
+        while left > 0 {
+            let (tag, length, head) = self.field_head().await?;
+            left = left.checked_sub(head + length).context("a list overruns")?;
+            let field = self.take(length).await?;
+            match tag {
+                FIRST => revision = Some(text(&field, &[2]).parse()?),
+                SECOND => items.push(protobuf_version(field)?),
+                _ => bail!("a list has an unknown field"),
+            }
+        }
+        // A stream that is dropped before its end is reset, and kube-apiserver logs that.
+        while self.read_more().await? {}
+        let revision = revision.context("a list has no revision")?;
+        Ok(List { revision, items })
+    }
+
+    /// The next event, or none at the end. It can be cancelled without losing any.
+    pub async fn event(&mut self) -> anyhow::Result<Option<Event>> {
+        loop {
+            if let Some(frame) = self.whole_frame() {
+                return match self.is_protobuf {
+                    true => protobuf_event(frame).map(Some),
+                    false => json_event(frame).map(Some),
+                };
+            }
+            if !self.read_more().await? {
+                return Ok(None);
+            }
+        }
+    }
+
+    fn whole_frame(&mut self) -> Option<Bytes> {
+        let length = if self.is_protobuf {
+            let length = u32::from_be_bytes(*self.unread.first_chunk()?) as usize;
+            (self.unread.len() >= 4 + length).then(|| self.unread.advance(4))?;
+            length
+        } else {
+            let from = std::mem::replace(&mut self.searched, self.unread.len());
+            from + memchr::memchr(b'\n', &self.unread[from..])? + 1
+        };
+        self.searched = 0;
+        Some(self.unread.split_to(length).freeze())
+    }
+
+    /// A field's tag, the length of its contents, and the length of these two.
+    async fn field_head(&mut self) -> anyhow::Result<(u8, usize, usize)> {
+        let is_whole = |head: &[u8]| head.iter().skip(1).any(|byte| *byte < 0x80);
+        while !is_whole(&self.unread) {
+            ensure!(self.read_more().await?, "a list is cut short");
+        }
+        let before = self.unread.len();
+        let (tag, length) = (self.unread.get_u8(), decode_varint(&mut self.unread)?);
+        Ok((tag, length.try_into()?, before - self.unread.len()))
+    }
+
+    async fn take(&mut self, length: usize) -> anyhow::Result<Bytes> {
+        while self.unread.len() < length {
+            ensure!(self.read_more().await?, "a list is cut short");
+        }
+        Ok(self.unread.split_to(length).freeze())
+    }
+
+    /// Returns false at the end of the body.
+    async fn read_more(&mut self) -> anyhow::Result<bool> {
+        let Some(frame) = self.body.frame().await else {
+            return Ok(false);
+        };
+        let data = frame.map_err(Into::into)?.into_data().unwrap_or_default();
+        self.unread.extend_from_slice(&data);
+        Ok(true)
+    }
+}
+
+fn version(metadata: Metadata, object: Bytes) -> anyhow::Result<Version> {
+    let revision = metadata.resource_version.parse();
+    Ok(Version {
+        namespace: metadata.namespace,
+        name: metadata.name,
+        revision: revision.context("an object has no revision")?,
+        object,
+    })
+}
+
+fn protobuf_version(object: Bytes) -> anyhow::Result<Version> {
+    let metadata = Metadata {
+        name: text(&object, &[1, 1]),
+        namespace: text(&object, &[1, 3]),
+        resource_version: text(&object, &[1, 6]),
+    };
+    version(metadata, object)
+}
+
+fn json_version(object: Bytes) -> anyhow::Result<Version> {
+    version(serde_json::from_slice::<Head>(&object)?.metadata, object)
+}
+
+fn json_list(body: Bytes) -> anyhow::Result<List> {
+    #[derive(Deserialize)]
+    struct Whole<'a> {
+        metadata: Metadata,
+        #[serde(borrow)]
+        items: Option<Vec<&'a RawValue>>,
+    }
+    let Whole { metadata, items } = serde_json::from_slice(&body)?;
+    let item = |item: &RawValue| json_version(body.slice_ref(item.get().as_bytes()));
+    let items = items.into_iter().flatten().map(item);
+    Ok(List {
+        revision: metadata.resource_version.parse()?,
+        items: items.collect::<Result<_, _>>()?,
+    })
+}
+
+fn protobuf_event(frame: Bytes) -> anyhow::Result<Event> {
+    let object = fields(&frame, 2).flat_map(|raw| fields(raw, 1)).next();
+    let object = object.and_then(unwrap_envelope);
+    let object = frame.slice_ref(object.context("an event has no object")?);
+    match text(&frame, &[1]).as_str() {
+        "ERROR" => Ok(Event::Failure(
+            prost::Message::decode(object).map(Failure::code)?,
+        )),
+        kind => event(kind, protobuf_version(object)?),
+    }
+}
+
+fn json_event(line: Bytes) -> anyhow::Result<Event> {
+    #[derive(Deserialize)]
+    struct Line<'a> {
+        r#type: String,
+        #[serde(borrow)]
+        object: &'a RawValue,
+    }
+    let Line { r#type, object } = serde_json::from_slice(&line)?;
+    match r#type.as_str() {
+        "ERROR" => Ok(Event::Failure(
+            serde_json::from_str(object.get()).map(Failure::code)?,
+        )),
+        kind => event(kind, json_version(line.slice_ref(object.get().as_bytes()))?),
+    }
+}
+
+fn event(kind: &str, version: Version) -> anyhow::Result<Event> {
+    Ok(match kind {
+        "ADDED" | "MODIFIED" => Event::Written(version),
+        "DELETED" => Event::Deleted(version),
+        "BOOKMARK" => Event::Bookmark(version.revision),
+        other => bail!("an event is of the unknown type {other:?}"),
+    })
+}
+
+/// The part of a `Status` that matters here.
+#[derive(Deserialize, prost::Message)]
+struct Failure {
+    #[prost(int32, tag = "6")]
+    code: i32,
+}
+
+impl Failure {
+    fn code(self) -> u16 {
+        self.code as u16
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use super::*;
+    use crate::protobuf::{envelope, nest};
+
+    /// A body that arrives one byte at a time.
+    fn trickle(content_type: &str, body: &[u8]) -> Wire<axum::body::Body> {
+        let bytes = Vec::from_iter(body.iter().map(|byte| Ok::<_, Infallible>(vec![*byte])));
+        let body = axum::body::Body::from_stream(futures::stream::iter(bytes));
+        let response = Response::builder().header(CONTENT_TYPE, content_type);
+        Wire::new(response.body(body).unwrap())
+    }
+
+    fn pod(name: &str, revision: i64) -> Version {
+        let metadata = [
+            nest(&[1], name),
+            nest(&[3], "a"),
+            nest(&[6], revision.to_string()),
+        ];
+        Version {
+            namespace: "a".into(),
+            name: name.into(),
+            revision,
+            object: [nest(&[1], metadata.concat()), nest(&[2], [7; 200])]
+                .concat()
+                .into(),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_protobuf_list_is_read_whole_or_not_at_all() {
+        let items = vec![pod("p", 5), pod("q", 7)];
+        let list = [
+            nest(&[1, 2], "9"),
+            nest(&[2], &items[0].object),
+            nest(&[2], &items[1].object),
+        ];
+        let body = [
+            b"k8s\0".to_vec(),
+            nest(&[1, 2], "PodList"),
+            nest(&[2], list.concat()),
+        ]
+        .concat();
+        let read = trickle(PROTOBUF, &body).list().await.unwrap();
+        assert_eq!((read.revision, read.items), (9, items));
+        for length in 0..body.len() {
+            assert!(trickle(PROTOBUF, &body[..length]).list().await.is_err());
+        }
+    }
+
+    #[tokio::test]
+    async fn a_protobuf_watch_gives_only_whole_events() {
+        let frame = |kind: &str, object: &[u8]| {
+            let event = [
+                nest(&[1], kind),
+                nest(&[2, 1], envelope(&[object.to_vec()])),
+            ]
+            .concat();
+            [(event.len() as u32).to_be_bytes().to_vec(), event].concat()
+        };
+        let deleted = frame("DELETED", &pod("p", 6).object);
+        let body = [
+            &deleted[..],
+            &frame("ERROR", &[0x30, 0x9a, 0x03]),
+            &deleted[..50],
+        ]
+        .concat();
+        let mut watch = trickle("application/vnd.kubernetes.protobuf;stream=watch", &body);
+        for expected in [
+            Some(Event::Deleted(pod("p", 6))),
+            Some(Event::Failure(410)),
+            None,
+        ] {
+            assert_eq!(watch.event().await.unwrap(), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn json_is_kept_byte_for_byte_however_deep_it_is() {
+        let spec = "[".repeat(9000) + &"]".repeat(9000);
+        let object =
+            format!(r#"{{"metadata":{{"name":"w","resourceVersion":"3"}},"spec":{spec}}}"#);
+        let list = format!(r#"{{"items":[{object}],"metadata":{{"resourceVersion":"4"}}}}"#);
+        let mut list = trickle("application/json", list.as_bytes())
+            .list()
+            .await
+            .unwrap();
+        assert_eq!(
+            (list.revision, &list.items[0].object[..]),
+            (4, object.as_bytes())
+        );
+        let line = format!("{{\"type\":\"ADDED\",\"object\":{object}}}\n");
+        let mut watch = trickle("application/json", line.as_bytes());
+        assert_eq!(
+            watch.event().await.unwrap(),
+            list.items.pop().map(Event::Written)
+        );
+    }
+}

@@ -1,0 +1,110 @@
+//! What kube-apiserver shows of one kind, as the cache gets it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use tokio::sync::mpsc;
+
+/// One version of an object.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version {
+    /// Empty outside namespaces.
+    pub namespace: String,
+    /// Its name.
+    pub name: String,
+    /// Its `resourceVersion`.
+    pub revision: i64,
+    /// JSON, or protobuf without an envelope.
+    pub object: Bytes,
+}
+
+/// All of a kind's objects at one revision.
+#[derive(Debug)]
+pub struct List {
+    /// The revision.
+    pub revision: i64,
+    /// The objects.
+    pub items: Vec<Version>,
+}
+
+/// News of one kind, in the order in which it happens.
+#[derive(Debug)]
+pub enum Showing {
+    /// A kube-apiserver keeps the kind in our store, and has reached this revision. It may show
+    /// objects otherwise than the last one did, so a list follows.
+    Located(i64),
+    /// Every version after this revision will come as [`Showing::Written`].
+    Watching(i64),
+    /// A new version.
+    Written(Version),
+    /// An object's last version, under the revision of its deletion.
+    Deleted(Version),
+    /// The list that was announced.
+    Listed(List),
+    /// Nothing more comes until the kind is located again.
+    Lost(Loss),
+}
+
+/// Why no kube-apiserver is showing a kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// One has just stopped, and the others have not been asked yet.
+    Ended,
+    /// None answers, or the store does not.
+    Unanswered,
+    /// One answers, but cannot list or watch the kind at present.
+    Refused,
+}
+
+/// Why a version was not fetched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unfetched {
+    /// The store has compacted it away.
+    Compacted,
+    /// kube-apiserver has no such object at that revision.
+    Absent,
+    /// Asking again may work.
+    Failed,
+}
+
+/// What a watch from the past shows.
+#[derive(Debug)]
+pub enum Replayed {
+    /// A version, or an object's last one under the revision of its deletion.
+    Version(Version),
+    /// Everything up to this revision has been shown.
+    Through(i64),
+    /// kube-apiserver does not remember that far back.
+    TooOld,
+}
+
+/// kube-apiserver's answers about the past of one kind.
+#[async_trait::async_trait]
+pub trait Archive: Send + Sync {
+    /// The version that an object had at `revision`.
+    async fn fetch(&self, namespace: &str, name: &str, revision: i64)
+    -> Result<Version, Unfetched>;
+
+    /// What changed after `revision`. It ends after a few seconds, or at any failure.
+    fn replay(&self, revision: i64) -> BoxStream<'static, Replayed>;
+}
+
+/// All that the cache needs to follow a kind.
+pub struct Supply {
+    /// The news.
+    pub showings: mpsc::Receiver<Showing>,
+    /// For what the news does not bring.
+    pub archive: Arc<dyn Archive>,
+}
+
+/// Why the cache has stopped following a kind.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// Its history has a gap, so it has to start over.
+    Broken,
+    /// kube-apiserver and the store disagree about its keys or revisions.
+    Elsewhere,
+    /// The cache cannot serve a kind that is defined like this.
+    Unsupported(String),
+}
