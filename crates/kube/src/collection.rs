@@ -1,7 +1,7 @@
 //! One kind of object: where its keys lie, and what can be asked about it.
 
-use std::sync::{Arc, OnceLock};
 use std::borrow::Cow;
+use std::sync::{Arc, OnceLock};
 
 use tidemark_history::KeyRange;
 

@@ -123,7 +123,9 @@ impl Memory for GatewayMemory {
     ) -> Response<Body> {
         let http = self.cache.http();
         let outcome = match self.cache.shown_kinds.get(kind) {
-            Some(shown) if lacks_first_choice(&shown.catalog().collections()[0], request) => Err(Status::not_shown()),
+            Some(shown) if lacks_first_choice(&shown.catalog().collections()[0], request) => {
+                Err(Status::not_shown())
+            }
             Some(shown) => http.serve_authorized(peer, user, shown, request).await,
             None => Err(Status::not_shown()),
         };
