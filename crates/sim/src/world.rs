@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::oneshot;
 
-use crate::check::{self, Log, Overdue, RECOVERY_LIMIT, Tally};
+use crate::check::{self, Log, Recovery, Tally};
 use crate::clients::{self, Stage};
 use crate::faults::Faults;
 use crate::machine::Machine;
@@ -74,14 +74,11 @@ pub fn run(seed: u64, emphasis: Emphasis) -> anyhow::Result<Summary> {
     network.heal();
     world.machines.iter_mut().for_each(Machine::heal);
     log.lock().heal();
-    while now() - healed < RECOVERY_LIMIT && !log.lock().is_everyone_fresh() {
+    let mut recovery = Recovery::default();
+    while recovery.is_undecided(&log.lock(), now() - healed) {
         world.step()?;
     }
-    let recovery = now() - healed;
-    let mut overdue = Overdue::of(&log.lock());
-    while overdue.is_undecided(&log.lock(), healed, now()) {
-        world.step()?;
-    }
+    let decided = now();
     log.lock().close();
 
     let (sender, mut ledger) = oneshot::channel();
@@ -98,11 +95,11 @@ pub fn run(seed: u64, emphasis: Emphasis) -> anyhow::Result<Summary> {
             Err(_) => {}
         }
     };
-    let tally = check::judge(&log.lock(), &overdue, &ledger)?;
+    let tally = check::judge(&log.lock(), &recovery, &ledger)?;
     Ok(Summary {
         trace_hash: network.trace_hash(),
         simulated: now(),
-        recovery,
+        recovery: decided - healed,
         tally,
     })
 }

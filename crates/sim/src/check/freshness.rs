@@ -1,10 +1,10 @@
 //! Whether every client was fresh again in time.
 //!
 //! One kind of lateness is not the servers' fault: a slow reader keeps its small window after the
-//! faults, and its backlog may be too large to cross that in time. It is excused only on proof. Its
-//! server must keep the window full for as long as the whole limit, in every step, with hardly
-//! anything but events, and the reader must still be missing some. Then no server could have been in
-//! time on that connection.
+//! faults, and its backlog may be too large to cross that in time. So a client's clock stands still
+//! in each step in which its server could not have sent it another byte. A reader that needs this
+//! extra time must also show that none of it was wasted: once the servers have recovered, its open
+//! stream is full in every step, with hardly anything but events.
 
 use std::time::Duration;
 
@@ -13,54 +13,83 @@ use anyhow::{Context, ensure};
 use super::log::{Record, Standing};
 use super::model::Model;
 use super::{Count, Revision, Tally};
+use crate::network::Window;
 
 /// Once the faults end, every client must be fresh again within this time.
-pub const RECOVERY_LIMIT: Duration = Duration::from_secs(10);
+const RECOVERY_LIMIT: Duration = Duration::from_secs(10);
+/// A server rightly leaves room in a window once it has written the last event, and for up to a second
+/// before it ends a watch. After this long, the reader has that event or that end.
+const LAST_BYTES: Duration = Duration::from_millis(1500);
 
-/// The clients that were not known to be fresh when their time was up.
+/// Follows every client from the end of the faults.
 #[derive(Default)]
-pub struct Overdue {
+pub struct Recovery {
     fresh_revision: Option<Revision>,
-    clients: Vec<Late>,
+    elapsed: Duration,
+    clocks: Vec<Clock>,
 }
 
-struct Late {
-    number: usize,
-    at_the_limit: Standing,
-    /// Its standing after its window had been full for the length of the limit.
-    after_full_window: Option<Standing>,
+#[derive(Default)]
+struct Clock {
+    /// For how long its window has been full, on all its connections together.
+    held_back: Duration,
+    /// When its present stream first had room, although the servers had recovered.
+    idle_at: Option<Duration>,
+    /// Its standing [`LAST_BYTES`] after that, on the same stream.
+    after_idling: Option<Standing>,
+    /// Its standing after [`RECOVERY_LIMIT`], with no allowance for its window.
+    at_the_limit: Option<Standing>,
+    /// Its standing once its own time was up, or it had been held back for as long as the limit.
+    at_the_end: Option<Standing>,
+    is_fresh: bool,
 }
 
-impl Overdue {
-    /// Call when the time is up, or everyone is fresh.
-    pub fn of(record: &Record) -> Self {
-        let late = |(number, standing): (usize, &Standing)| Late {
-            number,
-            at_the_limit: standing.clone(),
-            after_full_window: None,
-        };
-        Self {
-            fresh_revision: record.fresh_revision,
-            clients: record.laggards().map(late).collect(),
-        }
+impl Clock {
+    fn is_running(&self) -> bool {
+        !self.is_fresh && self.at_the_end.is_none()
     }
 
-    /// Call after each further step. Says whether some client may yet earn its excuse.
-    pub fn is_undecided(&mut self, record: &Record, healed: Duration, now: Duration) -> bool {
-        let mut is_undecided = false;
-        for late in &mut self.clients {
-            let standing = &record.standings[late.number];
-            let full_since = (standing.window.as_ref()).and_then(|window| window.full_since());
-            let since = full_since.filter(|&since| since <= healed + RECOVERY_LIMIT);
-            match since.filter(|_| late.after_full_window.is_none()) {
-                Some(since) if now - since.max(healed) >= RECOVERY_LIMIT => {
-                    late.after_full_window = Some(standing.clone());
-                }
-                Some(_) => is_undecided = true,
-                None => {}
+    fn step(&mut self, record: &Record, standing: &Standing, step: Duration, elapsed: Duration) {
+        self.is_fresh = record.is_fresh(standing);
+        let has_room = standing.window.as_ref().and_then(Window::has_room);
+        if has_room == Some(false) {
+            self.held_back += step;
+        }
+        match has_room.filter(|_| standing.is_flowing) {
+            None => self.idle_at = None,
+            Some(true) if record.has_recovered() => _ = self.idle_at.get_or_insert(elapsed),
+            Some(_) => {}
+        }
+        let note = |moment: &mut Option<Standing>, has_come: bool| {
+            if has_come && moment.is_none() {
+                *moment = Some(standing.clone());
+            }
+        };
+        let has_idled = self.idle_at.is_some_and(|at| elapsed - at >= LAST_BYTES);
+        note(&mut self.after_idling, has_idled);
+        note(&mut self.at_the_limit, elapsed >= RECOVERY_LIMIT);
+        let is_settled = self.idle_at.is_none() || has_idled;
+        let has_ended = elapsed - self.held_back >= RECOVERY_LIMIT
+            || (self.held_back >= RECOVERY_LIMIT && is_settled);
+        note(&mut self.at_the_end, has_ended);
+    }
+}
+
+impl Recovery {
+    /// Call when the faults end and after each step, until every client can be judged.
+    pub fn is_undecided(&mut self, record: &Record, elapsed: Duration) -> bool {
+        let step = elapsed - std::mem::replace(&mut self.elapsed, elapsed);
+        if elapsed - step < RECOVERY_LIMIT {
+            self.fresh_revision = record.fresh_revision;
+        }
+        self.clocks
+            .resize_with(record.standings.len(), Clock::default);
+        for (clock, standing) in self.clocks.iter_mut().zip(&record.standings) {
+            if clock.at_the_end.is_none() {
+                clock.step(record, standing, step, elapsed);
             }
         }
-        is_undecided
+        self.clocks.iter().any(Clock::is_running)
     }
 
     pub(super) fn judge(&self, model: &Model, tally: &mut Tally) -> anyhow::Result<()> {
@@ -75,16 +104,25 @@ impl Overdue {
                 due.count() <= standing.events_beyond
             })
         };
-        for late in &self.clients {
-            let Standing { name, copy, .. } = &late.at_the_limit;
-            if misses_nothing(&late.at_the_limit) {
+        let is_behind = |it: &&Standing| !it.has_succeeded && !misses_nothing(it);
+        for clock in &self.clocks {
+            let Some(late) = clock.at_the_limit.as_ref().filter(is_behind) else {
                 continue;
-            }
-            let is_excused = (late.after_full_window.as_ref())
-                .is_some_and(|then| !misses_nothing(then) && then.excess_marks <= 0);
+            };
+            let Standing { name, copy, .. } = late;
+            let finding = format!("not fresh in time: {name} has {copy:?}, and needs {fresh}");
+            let is_still_behind = clock.at_the_end.as_ref().filter(is_behind).is_some();
             ensure!(
-                is_excused,
-                "not fresh in time: {name} has {copy:?}, and needs {fresh}"
+                !is_still_behind || clock.held_back >= RECOVERY_LIMIT,
+                "{finding}"
+            );
+            ensure!(
+                clock.after_idling.as_ref().filter(is_behind).is_none(),
+                "{finding}; its server left room in its window"
+            );
+            ensure!(
+                late.excess_marks <= 0,
+                "{finding}; it got more bookmarks than events"
             );
             tally.count(Count::HeldBackByWindow);
         }
@@ -96,28 +134,32 @@ impl Overdue {
 mod tests {
     use super::*;
     use crate::check::{Ledger, Log, Message, Object, Operation, Protocol, Query, Write};
-    use crate::network::Window;
 
-    /// Judges a slow reader that needs one event. Its window is full in the seconds that `is_full`
-    /// names, the event arrives in second `arrives`, and it gets so many bookmarks.
-    fn is_accepted(is_full: fn(u64) -> bool, arrives: u64, bookmarks: usize) -> bool {
+    /// Judges a slow reader that needs one event, which arrives after the last of `seconds`. In each its
+    /// window is full (`F`) or has room (`i`), it has room while some server still recovers (`r`), or
+    /// the reader is between connections (`-`). It also gets so many bookmarks.
+    fn is_accepted(seconds: &str, bookmarks: usize) -> bool {
         let (log, window) = (Log::default(), Window::new(1));
         let (mut reader, query) = (log.client("reader"), Query::prefix(Protocol::Http, "/"));
+        let other = log.client("other");
         reader.connect_through(Some(window.clone()));
         reader.begin_watch(&query, 1, crate::check::Source::State);
+        reader.receive_initial_object();
+        reader.complete_through(&query, 1, 0);
         log.lock().heal();
         log.lock().fresh_revision = Some(2);
         (0..bookmarks).for_each(|_| reader.receive(Message::Mark(1)));
-        let mut overdue = None;
-        for second in 0.. {
-            let now = Duration::from_secs(second);
-            window.sample(now, Some(!is_full(second)));
-            reader.complete_through(&query, if second < arrives { 1 } else { 2 }, 0);
-            if now >= RECOVERY_LIMIT {
-                let overdue = overdue.get_or_insert_with(|| Overdue::of(&log.lock()));
-                if !overdue.is_undecided(&log.lock(), Duration::ZERO, now) {
-                    break;
-                }
+        let mut recovery = Recovery::default();
+        for (second, state) in (1..).zip(seconds.chars()) {
+            window.sample((state != '-').then_some(state != 'F'));
+            if state != 'r' {
+                other.succeed(other.start());
+            }
+            if second == seconds.len() {
+                reader.complete_through(&query, 2, 0);
+            }
+            if !recovery.is_undecided(&log.lock(), Duration::from_secs(second as u64)) {
+                break;
             }
         }
         let write = Write {
@@ -131,17 +173,32 @@ mod tests {
             advances: [].into(),
         };
         let model = Model::replay(&[write], &ledger).unwrap();
-        let verdict = overdue.unwrap().judge(&model, &mut Tally::default());
-        verdict.is_ok()
+        recovery.judge(&model, &mut Tally::default()).is_ok()
     }
 
     #[test]
-    fn a_late_reader_is_excused_only_if_its_backlog_alone_takes_longer_than_the_limit() {
-        assert!(is_accepted(|_| false, 10, 0), "it was in time");
-        assert!(is_accepted(|_| true, 11, 0));
-        assert!(is_accepted(|second| second >= 2, 13, 0));
-        assert!(!is_accepted(|second| second >= 2, 11, 0), "a slow start");
-        assert!(!is_accepted(|second| second % 5 != 4, 99, 0), "idle steps");
-        assert!(!is_accepted(|_| true, 11, 50), "needless bytes");
+    fn a_reader_gets_more_time_for_as_long_as_its_window_is_full() {
+        assert!(is_accepted("iiiiiiiiii", 0), "it was in time");
+        assert!(is_accepted("FFFFFFFFFFF", 0));
+        assert!(is_accepted("rrFFFFFFFFFFF", 0));
+        assert!(is_accepted("rrFFFFFFFFF", 0), "an election");
+        assert!(is_accepted("FFFFF--FFFF", 0), "a reconnect");
+        assert!(is_accepted("FFFFi-FFFFF", 0), "the end of a watch");
+        assert!(is_accepted("FFFFFFFFFii", 0), "the last bytes");
+    }
+
+    #[test]
+    fn it_gets_no_more_time_if_any_was_wasted() {
+        assert!(!is_accepted("iiiiiiiiiii", 0));
+        assert!(!is_accepted("-----------", 0));
+        assert!(!is_accepted("F-----FFF------", 0), "long reconnects");
+        assert!(!is_accepted("iiFFFFFFFFF", 0), "a slow start");
+        assert!(!is_accepted("iiFFFFFFFFFFFFF", 0), "a slow start");
+        assert!(!is_accepted("FFFFiFFFFFFFFFFFFFFFFF", 0), "an idle step");
+        assert!(
+            !is_accepted("FFFFFFFFFiFFFFFFFFFFFF", 0),
+            "a late idle step"
+        );
+        assert!(!is_accepted("FFFFFFFFFFF", 50), "needless bytes");
     }
 }

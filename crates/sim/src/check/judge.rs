@@ -4,9 +4,9 @@ use anyhow::{bail, ensure};
 
 use super::log::{Answer, Record};
 use super::model::Model;
-use super::{Demand, Ledger, Message, Overdue, Page, Query, Revision, Source, Tally};
+use super::{Demand, Ledger, Message, Page, Query, Recovery, Revision, Source, Tally};
 
-pub fn judge(record: &Record, overdue: &Overdue, ledger: &Ledger) -> anyhow::Result<Tally> {
+pub fn judge(record: &Record, recovery: &Recovery, ledger: &Ledger) -> anyhow::Result<Tally> {
     let model = Model::replay(&record.writes, ledger)?;
     for (who, query, answer) in &record.answers {
         let verdict = match answer {
@@ -27,7 +27,7 @@ pub fn judge(record: &Record, overdue: &Overdue, ledger: &Ledger) -> anyhow::Res
         bail!("{complaint}");
     }
     let mut tally = record.tally.clone();
-    overdue.judge(&model, &mut tally)?;
+    recovery.judge(&model, &mut tally)?;
     Ok(tally)
 }
 

@@ -80,14 +80,16 @@ pub enum Message {
 #[derive(Clone)]
 pub(super) struct Standing {
     pub name: String,
-    has_succeeded: bool,
+    pub has_succeeded: bool,
     /// For a watcher, the revision through which its copy is complete.
     pub copy: Option<(Query, Revision)>,
     /// The events that it has of the revision after that.
     pub events_beyond: usize,
     /// That of its connection, if it is reading slowly.
     pub window: Option<Window>,
-    /// How many more bookmarks than events it has had on that connection since the faults ended.
+    /// Whether that connection has brought it an object, so that the server has found where to start.
+    pub is_flowing: bool,
+    /// How many more bookmarks than events it has had on slow connections since the faults ended.
     pub excess_marks: i64,
 }
 
@@ -123,6 +125,7 @@ impl Log {
             copy: None,
             events_beyond: 0,
             window: None,
+            is_flowing: false,
             excess_marks: 0,
         });
         Client {
@@ -143,18 +146,18 @@ impl Record {
         self.is_closed = true;
     }
 
-    pub fn is_everyone_fresh(&self) -> bool {
-        self.laggards().next().is_none()
+    pub(super) fn is_fresh(&self, standing: &Standing) -> bool {
+        match (&standing.copy, self.fresh_revision) {
+            (Some((_, complete)), Some(fresh)) => *complete >= fresh,
+            _ => standing.has_succeeded,
+        }
     }
 
-    /// The clients that are not known to be fresh.
-    pub(super) fn laggards(&self) -> impl Iterator<Item = (usize, &Standing)> {
-        self.standings.iter().enumerate().filter(|(_, standing)| {
-            match (&standing.copy, self.fresh_revision) {
-                (Some((_, complete)), Some(fresh)) => *complete < fresh,
-                _ => !standing.has_succeeded,
-            }
-        })
+    /// Whether every writer and reader has succeeded since the faults. Each server has readers of its
+    /// own, so all servers have then caught up.
+    pub(super) fn has_recovered(&self) -> bool {
+        let is_watcher = |it: &Standing| it.copy.is_some() || it.window.is_some();
+        (self.standings.iter()).all(|it| it.has_succeeded || is_watcher(it))
     }
 
     fn see(&mut self, revision: Revision) {
@@ -255,7 +258,12 @@ impl Client {
     /// Call before each connection that may be a slow one.
     pub fn connect_through(&self, window: Option<Window>) {
         let standing = &mut self.log.lock().standings[self.number];
-        (standing.window, standing.excess_marks) = (window, 0);
+        (standing.window, standing.is_flowing) = (window, false);
+    }
+
+    /// Call for each object of a streamed initial state.
+    pub fn receive_initial_object(&self) {
+        self.note(|record| record.standings[self.number].is_flowing = true);
     }
 
     pub fn begin_watch(&mut self, query: &Query, after: Revision, source: Source) {
@@ -297,8 +305,10 @@ impl Client {
             {
                 record.see(revision);
             }
-            if record.is_healed {
-                record.standings[self.number].excess_marks += match message {
+            let standing = &mut record.standings[self.number];
+            standing.is_flowing |= matches!(message, Message::Change(_));
+            if record.is_healed && standing.window.is_some() {
+                standing.excess_marks += match message {
                     Message::Mark(_) => 1,
                     Message::Change(_) => -1,
                     Message::Boundary => 0,

@@ -10,7 +10,7 @@ mod log;
 mod model;
 mod tally;
 
-pub use freshness::{Overdue, RECOVERY_LIMIT};
+pub use freshness::Recovery;
 pub use judge::judge;
 pub use log::{Client, Demand, Log, Message, Page, Source};
 pub use model::{

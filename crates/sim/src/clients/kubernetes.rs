@@ -347,6 +347,7 @@ impl Actor {
         while let Some(mut event) = self.next_event(&mut lines).await? {
             let object = event["object"].take();
             if event["type"] == "ADDED" {
+                self.log.receive_initial_object();
                 page.items.push(item(object));
             } else if object["metadata"]["annotations"]["k8s.io/initial-events-end"] == "true" {
                 let revision = revision_of(&object);

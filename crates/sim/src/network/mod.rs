@@ -258,7 +258,7 @@ impl State {
         self.impairments.retain(|impairment| impairment.until > now);
         let mut accepted = Vec::new();
         for (&id, connection) in &mut self.connections {
-            connection.sample_window(now);
+            connection.sample_window();
             for side in 0..2 {
                 let (from, to) = (connection.hosts[side], connection.hosts[1 - side]);
                 let suffers = |harm| harms(&self.impairments, from, to).any(|other| other == harm);

@@ -1,7 +1,6 @@
 //! Watches a slow reader's connection, to tell whether its small window is all that holds it back.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -20,8 +19,7 @@ pub struct Window {
 
 #[derive(Default)]
 struct Meter {
-    /// The server has been unable to send another byte at the end of every step since this time.
-    full_since: Option<Duration>,
+    has_room: Option<bool>,
     is_http2: bool,
     /// The stream's bytes that the server has sent, less those that it has heard the client release.
     outstanding: i64,
@@ -35,9 +33,10 @@ impl Window {
         Self { bytes, meter }
     }
 
-    /// Since when the server has kept it full, without missing a single step.
-    pub fn full_since(&self) -> Option<Duration> {
-        self.meter.lock().full_since
+    /// Whether the server could have sent another byte at the end of the last step. `None` while the
+    /// connection is not open.
+    pub fn has_room(&self) -> Option<bool> {
+        self.meter.lock().has_room
     }
 
     /// Call with the client's bytes (side 0) as they reach the server, and with the server's as it
@@ -75,11 +74,10 @@ impl Window {
     }
 
     /// Call after each step of the servers. `has_room` is `None` once the connection has ended.
-    pub fn sample(&self, now: Duration, has_room: Option<bool>) {
+    pub fn sample(&self, has_room: Option<bool>) {
         let meter = &mut *self.meter.lock();
         let has_credit = meter.outstanding < i64::from(self.bytes);
-        let is_full = has_room.is_some_and(|has_room| !has_room || !has_credit);
-        meter.full_since = is_full.then(|| meter.full_since.unwrap_or(now));
+        meter.has_room = has_room.map(|has_room| has_room && has_credit);
     }
 }
 
@@ -89,8 +87,8 @@ fn an_http2_stream_is_full_from_its_last_byte_until_the_server_hears_of_more_roo
     let is_full_after = |side, bytes: &[u8]| {
         // A frame may be cut anywhere.
         bytes.chunks(2).for_each(|part| window.observe(side, part));
-        window.sample(Duration::ZERO, Some(true));
-        window.full_since().is_some()
+        window.sample(Some(true));
+        window.has_room() == Some(false)
     };
     let two_bytes = [0, 0, 2, DATA, 0, 0, 0, 0, 1, b'a', b'b'];
     let update = |stream| [0, 0, 4, WINDOW_UPDATE, 0, 0, 0, 0, stream, 0, 0, 0, 2];

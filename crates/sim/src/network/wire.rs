@@ -98,10 +98,10 @@ impl Connection {
         }
     }
 
-    pub fn sample_window(&self, now: Duration) {
+    pub fn sample_window(&self) {
         if let Some(window) = &self.window {
             let is_open = (self.ends.iter()).all(|end| end.is_held && end.error.is_none());
-            window.sample(now, is_open.then(|| self.ends[0].backlog < self.capacity));
+            window.sample(is_open.then(|| self.ends[0].backlog < self.capacity));
         }
     }
 
