@@ -32,8 +32,7 @@ None of these has a test.
 
 | What | Why it stays |
 | --- | --- |
-| A Lock whose write times out may leave its key, and so may one that is cancelled while its answer travels | The member cannot tell whether the caller held the lock before, or has heard that it does now. Deleting could give two holders |
-| A key that was made by one abandoned call and written again by another stays if it is first by then | The same |
+| A Lock that is cancelled while its answer travels may leave its key. The other ways to that have [since been closed](known-store-faults.md#a-locks-key) | The member cannot tell whether the caller has heard that it holds the lock. Deleting could give two holders |
 | Up to 4,096 paused RangeStreams each keep a snapshot | They end after five minutes, so together they keep about what was written in that time |
 | On a cache, a progress request that waits for a watch from the future can then be outrun by a busy relay on the same stream | The client's next request holds the relay back again |
 

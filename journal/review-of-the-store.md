@@ -30,16 +30,12 @@ says zero, so the two forgot it together. Each member now keeps what it was told
 
 ## Left open
 
-These come from reading alone. None has a test.
+These come from reading alone. None has a test. Two more that stood here have [since been fixed](known-store-faults.md).
 
-- A member that refills copies the leader's snapshot. If the leader's state is wrong and not yet outvoted, the two then outvote the
-  third. That one's data is kept aside, and if it and the leader had compared before, both logged the difference.
 - A fork is recognised by a list of members that the forked log lacks. If an operator changes the members of the fork too, its list
   can look the newer one, and a member of the real cluster can take itself for removed.
 - A released member does not know the header that names the history, so it still takes writes from a member of another one. So
   does any member if the sender's disk is empty and it has not yet learned a history.
-- The guarded revocation is a new kind of command in a log whose format version is unchanged. The released build therefore stops
-  when it replays one, and not when it opens the file.
 - A leader that sends a snapshot takes writes no faster than the follower takes the snapshot, once they are 128 MiB ahead. One
   slow follower can then slow the cluster.
 

@@ -82,6 +82,22 @@ bookmarks than events, and the reader still lacks events. No server could then h
 server would have passed is excused. With 60% of objects large, 9 of 200 seeds were excused and one more still failed: its reader had changed from one slow
 connection to another. We left that, since allowing for a reconnect would also allow for a server's waste. With this version, seed 29261 [passes on the old servers too](independent-check.md#tests-that-changed-since-010).
 
+The fourth version separates the two questions that the third had answered together. *Was it late?* A reader's clock stands still in each step
+in which its window is full, over all its connections. *Was any of that time wasted?* Once every server has recovered, a stream that is under way
+must be full in every step until its last event. So an election or a reconnect before a backlog of 9 s now passes, and an idle step before ten
+full seconds, which the third version forgot, now fails. What it gives up is that a slow reader with a large backlog no longer shortens the 10 s
+that a server has to recover or to accept it again. That was the false failure itself.
+
+With 60% of objects large and nine in ten readers slow, on seeds 200..400:
+
+| Version | Seeds that failed | Readers given more time |
+|---|---|---|
+| Third | 15 | 7 |
+| Fourth | 4, all among those 15 | 33 |
+
+The four have no full window to blame. In the two that we traced, one watch of a stream was "too old" again and again, which ended the stream
+each time for its neighbour. One of those runs keeps less history than one large object. The other two are readers whose lists never succeeded.
+
 Earlier, it damaged one disk while another member had never got past
 first boot: two empty disks of three, where the store waits by design. And h2 asserts, in debug builds,
 that no stream is open when a connection is dropped, which an abort does on purpose; that assertion is
