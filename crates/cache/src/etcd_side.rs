@@ -104,6 +104,10 @@ impl Backend for EtcdSide {
         self.cache.mirror.reach_back(revision).await;
     }
 
+    fn reach(&self) -> Revision {
+        self.cache.mirror.oldest()
+    }
+
     async fn evacuated_since(&self, arrived: Instant) {
         self.cache.hand_off.evacuated_since(arrived).await;
     }
@@ -121,7 +125,7 @@ impl Backend for EtcdSide {
     }
 
     fn era(&self) -> u64 {
-        self.cache.mirror.era()
+        self.cache.mirror.era().0
     }
 
     fn keys(&self) -> KeyRange {
@@ -165,7 +169,7 @@ impl Upstream for EtcdSide {
 fn proven<V>(view: Result<V, Unproven>) -> Result<(), Status> {
     match view {
         Ok(_) => Ok(()),
-        Err(Unproven::Filling | Unproven::Stale) => Err(Error::Timeout.into()),
-        Err(Unproven::Crowded) => Err(Error::TooManyRequests.into()),
+        Err(Unproven::Filling | Unproven::Stale | Unproven::TooWide) => Err(Error::Timeout.into()),
+        Err(Unproven::Crowded | Unproven::Full) => Err(Error::TooManyRequests.into()),
     }
 }

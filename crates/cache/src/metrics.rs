@@ -143,10 +143,12 @@ impl Collector for Exporter {
                 &mirror.refills,
             ),
             (
-                "subsets",
-                "Small parts of the state fetched for clients that came during the first fill.",
-                &mirror.subsets,
+                "slice_joins",
+                "Slices fetched for clients.",
+                &mirror.slice_joins,
             ),
+            ("slices", "Slices held or asked for.", &gauge(now.slices)),
+            ("slice_bytes", "Memory of those.", &gauge(now.slice_bytes)),
             (
                 "backfilled_events",
                 "Older events fetched for resuming clients.",

@@ -12,7 +12,7 @@ pub struct Options {
     #[arg(long, value_name = "HOST:PORT")]
     pub listen: String,
     /// Where to serve etcd v3, if anywhere
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", conflicts_with = "edge")]
     pub etcd_listen: Option<String>,
     /// The client URLs that MemberList gives there, such as those of all caches or of their
     /// balancer [default: the URL that the client used]
@@ -69,7 +69,7 @@ pub struct Settings {
     #[command(flatten)]
     pub mirror: tidemark_mirror::Settings,
     /// The HTTP addresses of the full caches to which an edge passes on the reads that are too wide for it
-    #[arg(long, value_name = "URL,..", value_delimiter = ',', value_parser = tidemark_net::parse_endpoint)]
+    #[arg(long, value_name = "URL,..", value_delimiter = ',', value_parser = tidemark_net::parse_endpoint, requires = "edge")]
     pub full_caches: Vec<String>,
     /// The most HTTP watches at once. One authenticated client may hold a tenth of them
     #[arg(long, default_value_t = 500_000, value_name = "COUNT", value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..))]

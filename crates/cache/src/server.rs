@@ -23,6 +23,10 @@ use crate::{Cache, Dialers, Options, Unproven, gateway};
 /// Runs one cache until `told_to_stop`.
 pub async fn run(options: Options, told_to_stop: CancellationToken) -> anyhow::Result<()> {
     let shutdown = CancellationToken::new();
+    anyhow::ensure!(
+        !options.settings.mirror.edge || options.gateway.kubeconfig.is_none(),
+        "--edge cannot be used with --kubeconfig: only a full cache stands in front of kube-apiserver"
+    );
     let security = options.security.load()?;
     let catalog = read_catalog(&options)?;
     // Before anything slow: a client that is held is served sooner than one that is refused.
@@ -158,7 +162,7 @@ async fn check_ready(
         return Err("the cache is sending its watchers to others".to_owned());
     }
     let proof = match cache.mirror.is_filled() {
-        true => tokio::time::timeout(READINESS_TIMEOUT, cache.mirror.fresh_view(Need::Everything))
+        true => tokio::time::timeout(READINESS_TIMEOUT, cache.mirror.fresh_view(Need::Changes))
             .await
             .unwrap_or(Err(Unproven::Stale)),
         false => Err(Unproven::Filling),

@@ -59,6 +59,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Extends the history backwards, if it can, until it holds every event after `revision`.
     async fn reach_back(&self, _revision: Revision) {}
 
+    /// [`Backend::reach_back`] does nothing for a revision below this, as far as it has found out.
+    fn reach(&self) -> Revision {
+        Revision(0)
+    }
+
     /// Completes when the watches that were asked for at `arrived` should resume on another server.
     async fn evacuated_since(&self, _arrived: Instant) {
         std::future::pending().await

@@ -1,5 +1,6 @@
 //! Reading a history: its latest view, or its events from a position.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
@@ -139,7 +140,7 @@ impl<I: Indexes> Cursor<I> {
     pub fn read_through(
         &mut self,
         limit: Revision,
-        mut visit: impl FnMut(&Event<I::Note>) -> Flow,
+        visit: impl FnMut(&Event<I::Note>) -> Flow,
     ) -> Result<Revision, TooOld> {
         // The view comes first: see `Mailbox::unread`.
         let view = self.hub.view.load();
@@ -161,18 +162,8 @@ impl<I: Indexes> Cursor<I> {
             return Err(too_old);
         }
         let positions = view.end_of(after)..view.end_of(last.min(through));
-        for (place, event) in view.search(self.topic, positions) {
-            if event.revision > through {
-                break;
-            }
-            let flow = visit(event);
-            if flow != Flow::More {
-                through = event.revision;
-            }
-            if flow == Flow::Defer && self.deferred.is_empty() {
-                self.deferred = Excerpt::new(&view.window, place..view.end_of(through));
-            }
-        }
+        let stop = visit_all(&view, self.topic, positions, &mut self.deferred, visit);
+        through = stop.unwrap_or(through);
         self.position = self.position.max(through);
         let mut mailbox = self.subscription.mailbox.lock();
         let remaining = mailbox.unread.filter(|&(_, last)| last > self.position);
@@ -185,4 +176,80 @@ impl<I: Indexes> Drop for Cursor<I> {
     fn drop(&mut self) {
         self.hub.unsubscribe(self.topic, self.serial);
     }
+}
+
+/// A position in one view's window, which is read as a [`Cursor`] is. Nothing is added to that
+/// window and nothing leaves it.
+pub struct Replay<I: Indexes = ()> {
+    view: View<I>,
+    topic: Topic,
+    position: Revision,
+    deferred: Excerpt<Event<I::Note>>,
+}
+
+impl<I: Indexes> View<I> {
+    /// Reads the events on `topic` after `after`, which may not lie below the floor.
+    pub fn replay(&self, topic: Topic, after: Revision) -> Replay<I> {
+        assert!(after >= self.floor, "a replay began before its window");
+        Replay {
+            view: self.clone(),
+            topic,
+            position: after,
+            deferred: Excerpt::default(),
+        }
+    }
+}
+
+#[allow(missing_docs)] // Each is described on `Cursor`.
+impl<I: Indexes> Replay<I> {
+    pub fn position(&self) -> Revision {
+        self.position
+    }
+
+    pub fn has_deferred(&self) -> bool {
+        !self.deferred.is_empty()
+    }
+
+    pub fn take_deferred(&mut self) -> Option<Event<I::Note>> {
+        self.deferred
+            .take_first(|event| event.may_concern(self.topic))
+    }
+
+    /// Returns [`Flow::More`] unless the visitor stopped it.
+    pub fn read_through(
+        &mut self,
+        limit: Revision,
+        visit: impl FnMut(&Event<I::Note>) -> Flow,
+    ) -> Flow {
+        let (view, through) = (&self.view, self.view.revision().min(limit));
+        let positions = view.end_of(self.position)..view.end_of(through);
+        let stop = visit_all(view, self.topic, positions, &mut self.deferred, visit);
+        self.position = self.position.max(stop.unwrap_or(through));
+        stop.map_or(Flow::More, |_| Flow::Enough)
+    }
+}
+
+/// Visits the events on `topic` at these positions. If the visitor stops it, it finishes that
+/// revision and returns it.
+fn visit_all<I: Indexes>(
+    view: &View<I>,
+    topic: Topic,
+    positions: Range<usize>,
+    deferred: &mut Excerpt<Event<I::Note>>,
+    mut visit: impl FnMut(&Event<I::Note>) -> Flow,
+) -> Option<Revision> {
+    let mut stop = None;
+    for (place, event) in view.search(topic, positions) {
+        if stop.is_some_and(|last| event.revision > last) {
+            break;
+        }
+        let flow = visit(event);
+        if flow != Flow::More {
+            stop = Some(event.revision);
+        }
+        if flow == Flow::Defer && deferred.is_empty() {
+            *deferred = Excerpt::new(&view.window, place..view.end_of(event.revision));
+        }
+    }
+    stop
 }

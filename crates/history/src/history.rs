@@ -2,7 +2,7 @@
 
 mod mass_delete;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use crate::subscriptions::Hub;
 use crate::{Event, HistoryId, Indexes, Reader, Record, Revision, Snapshot, Topic, Tree, View};
@@ -17,7 +17,8 @@ const KEYS_PER_EVENT: usize = 128;
 /// Applies changes, and shows them to readers at each [`History::publish`].
 pub struct History<I: Indexes = ()> {
     draft: View<I>,
-    hub: Arc<Hub<I>>,
+    /// Made for the first reader, since a cache has very many small histories without one.
+    hub: OnceLock<Arc<Hub<I>>>,
     /// The topics of the events that are not published yet.
     touched: Vec<(Topic, Revision)>,
     events_since_checkpoint: usize,
@@ -57,21 +58,24 @@ impl<I: Indexes> History<I> {
             checkpoints: Tree::default(),
             rewound: Arc::default(),
         };
-        let hub = Arc::new(Hub::new(draft.clone()));
         Self {
             draft,
-            hub,
+            hub: OnceLock::new(),
             touched: Vec::new(),
             events_since_checkpoint: 0,
             retired: Vec::new(),
         }
     }
 
-    /// A handle for readers.
+    /// A handle for readers. Taking the first one publishes everything so far.
     pub fn reader(&self) -> Reader<I> {
         Reader {
-            hub: self.hub.clone(),
+            hub: self.hub().clone(),
         }
+    }
+
+    fn hub(&self) -> &Arc<Hub<I>> {
+        (self.hub).get_or_init(|| Arc::new(Hub::new(self.draft.clone())))
     }
 
     /// The writer's own view, unpublished changes included. Cloning it is O(1).
@@ -92,20 +96,22 @@ impl<I: Indexes> History<I> {
         self.open(record.mod_revision);
         let version = (!record.is_tombstone()).then(|| record.clone());
         let previous = self.draft.head.set(&record.key, version);
-        self.push(record, previous.clone());
+        self.push(record, previous.clone(), false);
         self.events_since_checkpoint += 1;
         previous
     }
 
     /// Like [`History::change`] for a history without a state, which has to be told what was replaced.
+    /// `is_apart` says whether to count the event as [`Event::apart`] does.
     pub fn pass_on(
         &mut self,
         record: Arc<Record<I::Note>>,
         previous: Option<Arc<Record<I::Note>>>,
+        is_apart: bool,
     ) {
         assert!(!self.draft.is_whole, "a change would have missed the state");
         self.open(record.mod_revision);
-        self.push(record, previous);
+        self.push(record, previous, is_apart);
     }
 
     /// Moves the head to the revision of a change, unless the change before it did.
@@ -131,11 +137,17 @@ impl<I: Indexes> History<I> {
         self.draft.head.revision = revision;
     }
 
-    fn push(&mut self, record: Arc<Record<I::Note>>, previous: Option<Arc<Record<I::Note>>>) {
+    fn push(
+        &mut self,
+        record: Arc<Record<I::Note>>,
+        previous: Option<Arc<Record<I::Note>>>,
+        is_apart: bool,
+    ) {
         let (view, revision) = (&mut self.draft, record.mod_revision);
         let event = Event::reporting_topics(&view.indexes, record, previous, |topic| {
             self.touched.push((topic, revision));
         });
+        let event = if is_apart { event.apart() } else { event };
         if view.is_whole {
             view.indexes.update(&event);
         }
@@ -257,8 +269,10 @@ impl<I: Indexes> History<I> {
 
     /// Shows readers everything so far. The last revision must be complete.
     pub fn publish(&mut self) {
-        self.hub
-            .publish(self.draft.clone(), &mut std::mem::take(&mut self.touched));
+        let mut touched = std::mem::take(&mut self.touched);
+        if let Some(hub) = self.hub.get() {
+            hub.publish(self.draft.clone(), &mut touched);
+        }
         for view in self.retired.drain(..) {
             rayon::spawn(move || drop(view));
         }
@@ -268,14 +282,14 @@ impl<I: Indexes> History<I> {
     /// Nothing may have been changed since the last publication.
     pub fn orphan(&mut self, is_ended: impl Fn(u64) -> bool) {
         assert!(self.touched.is_empty(), "there are unpublished changes");
-        self.hub.publish_orphaning(self.draft.clone(), is_ended);
+        self.hub().publish_orphaning(self.draft.clone(), is_ended);
     }
 
     /// Takes over the contents of `other`, which was built aside, and publishes them. Cursors go
     /// on if it is the same history and its window reaches back to them; the rest are too old.
     pub fn replace(&mut self, other: Self) {
         let is_continued = other.draft.identity == self.draft.identity
-            && other.draft.revision() >= self.hub.view.load().revision();
+            && other.draft.revision() >= self.hub().view.load().revision();
         self.take_over(other, is_continued);
     }
 
@@ -288,7 +302,7 @@ impl<I: Indexes> History<I> {
         self.touched.clear();
         self.events_since_checkpoint = other.events_since_checkpoint;
         self.draft = other.draft;
-        self.hub
+        self.hub()
             .publish_replacement(self.draft.clone(), is_continued);
     }
 }

@@ -17,7 +17,7 @@ mod tree;
 mod value;
 mod view;
 
-pub use cursor::{Cursor, Flow, Reader};
+pub use cursor::{Cursor, Flow, Reader, Replay};
 pub use history::History;
 pub use key_range::KeyRange;
 pub use record::{Event, HistoryId, Indexes, Key, Record, Revision};

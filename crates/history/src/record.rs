@@ -123,6 +123,8 @@ pub struct Event<N = ()> {
     /// Copied from the record, as is the filter, so that a scan reads no other memory.
     pub revision: Revision,
     pub(crate) topics: TopicFilter,
+    /// Whether nothing else pays for `record`: neither a state, nor the event that replaces it.
+    is_apart: bool,
 }
 
 impl<N> Clone for Event<N> {
@@ -166,6 +168,16 @@ impl<N> Event<N> {
             record,
             previous,
             topics,
+            is_apart: false,
+        }
+    }
+
+    /// The same event, counting the memory of its new version as well.
+    #[must_use]
+    pub fn apart(self) -> Self {
+        Self {
+            is_apart: true,
+            ..self
         }
     }
 
@@ -187,11 +199,11 @@ impl<N> Event<N> {
 
     /// The memory that keeping this event adds to the live data.
     pub fn bytes(&self) -> usize {
-        let tombstone = if self.record.is_tombstone() {
+        let own = if self.is_apart || self.record.is_tombstone() {
             self.record.bytes()
         } else {
             0
         };
-        size_of::<Self>() + tombstone + self.previous.as_ref().map_or(0, |old| old.bytes())
+        size_of::<Self>() + own + self.previous.as_ref().map_or(0, |old| old.bytes())
     }
 }

@@ -37,8 +37,8 @@ pub struct View<I: Indexes = ()> {
     pub identity: HistoryId,
     /// The newest state.
     pub head: Snapshot<I::Note>,
-    /// Whether `head` holds every key. If not, `indexes` describes none of it, and there are no past
-    /// states. The window is exact either way.
+    /// Whether there is a state at all. If not, `head` is empty but for its revision, and only the
+    /// window says anything.
     pub is_whole: bool,
     /// Derived from `head`.
     pub indexes: I,
@@ -157,7 +157,7 @@ impl<I: Indexes> View<I> {
         }
         assert!(
             self.is_whole,
-            "revision {revision} was asked of a partial state"
+            "revision {revision} was asked of a history without a state"
         );
         let mut state = self.nearest_state_from(revision);
         if state.revision > revision {

@@ -165,6 +165,12 @@ impl Status {
         Self::new(429, "TooManyRequests", message).with(details)
     }
 
+    /// 421: an edge cannot hold what the read needs, so a full cache has to answer it.
+    pub fn too_wide() -> Self {
+        let why = "this cache is an edge, and the read is too wide for it; ask a full cache, or give this one --full-caches";
+        Self::new(421, "MisdirectedRequest", why)
+    }
+
     /// 500: the answer depends on the value at `key`, which is malformed or foreign.
     pub fn unreadable(key: &[u8], decoded: &Decoded) -> Self {
         let cause = match decoded {

@@ -7,13 +7,14 @@ use std::collections::VecDeque;
 
 use tidemark_history::{HistoryId, Revision};
 
+use crate::Era;
 use crate::ticks::Ticks;
 use crate::timing::{FILL_TIMEOUT, PROOF_TIMEOUT};
 
 /// At this many, every other answer is forgotten. That is safe, since the next releases the same reads.
 const MAX_ANSWERS: usize = 4096;
 
-/// Why a read could not be proven fresh. Asking again later may work.
+/// Why a read gets no view. Asking again later may work, except if it is too wide.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unproven {
     /// The cache holds no complete state yet.
@@ -27,13 +28,18 @@ pub enum Unproven {
         "too many reads are waiting for the cache to catch up; the limit is set by --max-waiting-reads"
     )]
     Crowded,
+    /// The slices that other clients are reading take all the room.
+    #[error("the cache has no room for another slice; the limit is set by --slice-bytes")]
+    Full,
+    /// An edge cannot hold what the read needs. Only a full cache can answer it.
+    #[error("this cache is an edge, and the read is too wide for it")]
+    TooWide,
 }
 
 /// What a probe found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Probed {
-    /// Counts the histories that this mirror has seen, from 1. Revisions compare only within one.
-    pub era: u64,
+    pub era: Era,
     pub identity: HistoryId,
     pub revision: Revision,
     /// The mirrored keys did not change between this and `revision`.
@@ -45,8 +51,8 @@ pub struct Probed {
 pub struct Probe {
     number: u64,
     sent: Ticks,
-    /// Zero for the first probe.
-    pub era: u64,
+    /// [`Era::NONE`] for the first probe.
+    pub era: Era,
     pub identity: HistoryId,
     /// The store had reached this.
     pub known: Revision,
@@ -120,7 +126,7 @@ impl<W> Barrier<W> {
         if self.waiting() >= self.max_waiting {
             return Err(Unproven::Crowded);
         }
-        if self.is_filled() && self.staleness() > PROOF_TIMEOUT {
+        if self.is_stale() {
             return Err(Unproven::Stale);
         }
         // Not the probe in flight: the store may have answered it before a write that this read
@@ -165,8 +171,8 @@ impl<W> Barrier<W> {
         // A member that lags cannot answer a probe, so a lower answer is no lag: the store was
         // restored from a backup under its old identity.
         let is_replaced = is_replaced || revision < probe.known;
-        if self.latest.era == 0 || identity != self.latest.identity || is_replaced {
-            self.latest.era += 1;
+        if self.latest.era == Era::NONE || identity != self.latest.identity || is_replaced {
+            self.latest.era = self.latest.era.next();
             self.answers.clear();
             self.holding = Holding::Nothing;
         }
@@ -185,7 +191,7 @@ impl<W> Barrier<W> {
     }
 
     /// Notes what readers now see.
-    pub fn hold(&mut self, era: u64, holding: Holding) {
+    pub fn hold(&mut self, era: Era, holding: Holding) {
         if era == self.latest.era {
             self.holding = holding;
         }
@@ -213,7 +219,7 @@ impl<W> Barrier<W> {
         let now = self.now;
         // A read held through a fill gets the usual time for the catch-up after it.
         let (timeout, why) = match self.is_filled() {
-            true if self.staleness() > PROOF_TIMEOUT => (PROOF_TIMEOUT, Unproven::Stale),
+            _ if self.is_stale() => (PROOF_TIMEOUT, Unproven::Stale),
             true => (FILL_TIMEOUT, Unproven::Stale),
             false => (FILL_TIMEOUT, Unproven::Filling),
         };
@@ -232,6 +238,11 @@ impl<W> Barrier<W> {
     /// Whether the mirror holds a state of the store's present history.
     pub fn is_filled(&self) -> bool {
         self.meets(Wants::State)
+    }
+
+    /// Whether the mirror serves, but has gone so long without proof that no read should wait for one.
+    pub fn is_stale(&self) -> bool {
+        self.holding != Holding::Nothing && self.staleness() > PROOF_TIMEOUT
     }
 
     /// How long ago the mirror was last known to be level with the store.
@@ -271,7 +282,7 @@ mod tests {
     fn filled_at(revision: i64) -> Barrier<&'static str> {
         let mut barrier = Barrier::new(MAX_WAITING);
         probe(&mut barrier, STORE, revision);
-        barrier.hold(1, Holding::State(Revision(revision)));
+        barrier.hold(Era(1), Holding::State(Revision(revision)));
         barrier.release();
         barrier
     }
@@ -302,7 +313,7 @@ mod tests {
             probe(&mut barrier, STORE, revision);
         }
         for (applied, released) in [(11, &[][..]), (14, &["a"]), (15, &["b", "c"])] {
-            barrier.hold(1, Holding::State(Revision(applied)));
+            barrier.hold(Era(1), Holding::State(Revision(applied)));
             assert_eq!(barrier.release(), released);
         }
     }
@@ -312,10 +323,10 @@ mod tests {
         for (identity, revision) in [(HistoryId(8), 10), (STORE, 9)] {
             let mut barrier = filled_at(10);
             barrier.arrive(Wants::State, "read").unwrap();
-            assert_eq!(probe(&mut barrier, identity, revision).era, 2);
-            barrier.hold(1, Holding::State(Revision(99)));
+            assert_eq!(probe(&mut barrier, identity, revision).era, Era(2));
+            barrier.hold(Era(1), Holding::State(Revision(99)));
             assert!(barrier.release().is_empty());
-            barrier.hold(2, Holding::State(Revision(revision)));
+            barrier.hold(Era(2), Holding::State(Revision(revision)));
             assert_eq!(barrier.release(), ["read"]);
         }
     }
@@ -324,8 +335,11 @@ mod tests {
     fn events_that_overtake_a_probe_are_no_restore() {
         let mut barrier = filled_at(10);
         let in_flight = barrier.begin_probe();
-        barrier.hold(1, Holding::State(Revision(20)));
-        assert_eq!(barrier.answer(in_flight, STORE, Revision(11), false).era, 1);
+        barrier.hold(Era(1), Holding::State(Revision(20)));
+        assert_eq!(
+            barrier.answer(in_flight, STORE, Revision(11), false).era,
+            Era(1)
+        );
     }
 
     #[test]
@@ -356,9 +370,9 @@ mod tests {
         barrier.arrive(Wants::State, "list").unwrap();
         barrier.arrive(Wants::Window, "resume").unwrap();
         probe(&mut barrier, STORE, 10);
-        barrier.hold(1, Holding::Window(Revision(10)));
+        barrier.hold(Era(1), Holding::Window(Revision(10)));
         assert_eq!(barrier.release(), ["resume"]);
-        barrier.hold(1, Holding::State(Revision(12)));
+        barrier.hold(Era(1), Holding::State(Revision(12)));
         assert_eq!(barrier.release(), ["list"]);
     }
 
@@ -370,7 +384,7 @@ mod tests {
         for revision in 11..10 * LAG {
             barrier.arrive(Wants::State, "read").unwrap();
             probe(&mut barrier, STORE, revision);
-            barrier.hold(1, Holding::State(Revision((revision - LAG).max(10))));
+            barrier.hold(Era(1), Holding::State(Revision((revision - LAG).max(10))));
             barrier.release();
             assert!(
                 barrier.waiting() < LAG as usize * 11 / 10,

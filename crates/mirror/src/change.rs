@@ -7,9 +7,10 @@ use anyhow::{Context, ensure};
 use rayon::prelude::*;
 use tidemark_history::{Key, Revision};
 use tidemark_kube::Catalog;
+use tidemark_kv::slices;
 use tidemark_proto::mvccpb::KeyValue;
 
-use crate::index::{Record, admit};
+use crate::index::{Event, Index, Record, admit};
 
 /// A longer run of events is decoded on all cores.
 const SHORT_RUN: usize = 4096;
@@ -28,6 +29,19 @@ pub struct Change {
     pub previous: Option<Arc<Record>>,
 }
 
+impl Change {
+    /// Whether it has the version that it replaced, if there was one.
+    pub fn is_complete(&self) -> bool {
+        self.previous.is_some() || self.record.version == 1
+    }
+}
+
+impl From<slices::Change<Arc<Record>>> for Change {
+    fn from(slices::Change { record, previous }: slices::Change<Arc<Record>>) -> Self {
+        Self { record, previous }
+    }
+}
+
 /// A run of changes, oldest first.
 pub struct Changes {
     pub catalog: Arc<Catalog>,
@@ -35,8 +49,8 @@ pub struct Changes {
     /// The latest revision with an update or a deletion whose previous version is unknown.
     /// Compaction takes those away before it takes the events, and a selector needs them.
     pub incomplete: Option<Revision>,
-    /// The memory of the previous versions in `all`.
-    pub replaced_bytes: usize,
+    /// The memory of all the versions in `all`, each counted once.
+    pub bytes: usize,
     /// The last version of each key in the run.
     latest: HashMap<Key, Arc<Record>>,
 }
@@ -47,7 +61,7 @@ impl Changes {
             catalog,
             all: VecDeque::new(),
             incomplete: None,
-            replaced_bytes: 0,
+            bytes: 0,
             latest: HashMap::new(),
         }
     }
@@ -84,22 +98,47 @@ impl Changes {
     ) {
         let previous = match self.latest.insert(record.key.clone(), record.clone()) {
             Some(earlier) => Some(earlier).filter(|earlier| !earlier.is_tombstone()),
-            None => sent(&self.catalog),
+            None => sent(&self.catalog).inspect(|sent| self.bytes += sent.bytes()),
         };
         if previous.is_none() && record.version != 1 {
             self.incomplete = Some(record.mod_revision);
         }
-        self.replaced_bytes += previous.as_ref().map_or(0, |old| old.bytes());
+        self.bytes += record.bytes();
         self.all.push_back(Change { record, previous });
     }
 
-    /// Drops the oldest changes until their previous versions take at most `max_bytes`, and counts
-    /// their revisions as incomplete.
+    /// Drops the oldest changes until the rest take at most `max_bytes`, and counts their revisions
+    /// as incomplete.
     pub fn shrink_to(&mut self, max_bytes: usize) {
-        while let Some(oldest) = self.all.pop_front_if(|_| self.replaced_bytes > max_bytes) {
-            self.replaced_bytes -= oldest.previous.map_or(0, |old| old.bytes());
+        while let Some(oldest) = self.all.pop_front_if(|_| self.bytes > max_bytes) {
+            self.bytes -= oldest.previous.map_or(0, |old| old.bytes());
+            if self.is_unreplaced(&oldest.record) {
+                self.bytes -= oldest.record.bytes();
+            }
+            if self.is_latest(&oldest.record) {
+                self.latest.remove(&oldest.record.key);
+            }
             self.incomplete = self.incomplete.max(Some(oldest.record.mod_revision));
         }
+    }
+
+    /// The events after `floor`. They share nothing with any state, so they pay for all they hold.
+    pub fn into_events(mut self, index: &Index, floor: Revision) -> Vec<Event> {
+        let all = std::mem::take(&mut self.all).into_iter();
+        let event = |Change { record, previous }| match self.is_unreplaced(&record) {
+            true => Event::new(index, record, previous).apart(),
+            false => Event::new(index, record, previous),
+        };
+        Vec::from_iter(all.filter(|it| it.record.mod_revision > floor).map(event))
+    }
+
+    fn is_latest(&self, record: &Arc<Record>) -> bool {
+        (self.latest.get(&record.key)).is_some_and(|latest| Arc::ptr_eq(latest, record))
+    }
+
+    /// Whether no later change has it as its previous version.
+    fn is_unreplaced(&self, record: &Arc<Record>) -> bool {
+        record.is_tombstone() || self.is_latest(record)
     }
 }
 

@@ -8,6 +8,9 @@ use tidemark_history::{Indexes, Key, Revision, Topic, Tree, Value};
 use tidemark_kube::{Catalog, Collection, Decoded, Term, TermKind, decode};
 use tidemark_kv::block::Entry;
 
+use crate::Era;
+use crate::slices::Lease;
+
 /// What the cache learnt from a value; `None` outside the served collections.
 pub type Note = Option<Decoded>;
 /// One version of a key, with what was learnt from its value.
@@ -103,11 +106,15 @@ pub struct Index {
     /// Every record of the view was decoded under this.
     pub catalog: Arc<Catalog>,
     /// The era of the view's history. Unlike the identity, it tells a restored etcd from the old one.
-    pub era: u64,
+    pub era: Era,
     /// Each sorted by topic, then key.
     shards: Arc<[Tree<Posting>]>,
     /// No event of the window after this revision replaced an unreadable value.
     pub last_healed: Revision,
+    /// Whether labels and fields have postings. A slice is small, so only its unreadable values do.
+    pub(crate) has_terms: bool,
+    /// Set in a view that is exact for one slice only.
+    pub(crate) lease: Option<Lease>,
 }
 
 impl Index {
@@ -129,10 +136,26 @@ impl Index {
         let shards: Vec<_> = runs.into_par_iter().with_max_len(1).map(build).collect();
         Self {
             catalog,
-            era: 0,
+            era: Era::NONE,
             shards: shards.into(),
             last_healed: Revision(0),
+            has_terms: true,
+            lease: None,
         }
+    }
+
+    /// The empty index that slices start from.
+    pub(crate) fn of_slices(catalog: Arc<Catalog>, era: Era) -> Self {
+        Self {
+            era,
+            has_terms: false,
+            ..Self::assemble(catalog, Vec::new())
+        }
+    }
+
+    /// Whether its view is exact only for the slice of the read that it was made for.
+    pub fn is_of_slice(&self) -> bool {
+        self.lease.is_some()
     }
 
     /// Whether the view's records were decoded as `collection` says. They are not once it has been
@@ -156,10 +179,11 @@ impl Index {
     /// Accounts for `record`, a new version or a tombstone, taking the place of `previous`.
     pub fn change(&mut self, previous: Option<&Record>, record: &Record) {
         let key = &record.key;
-        let before = previous
-            .map(|old| topics_of(&self.catalog, old))
-            .unwrap_or_default();
-        let after = topics_of(&self.catalog, record);
+        let posted = |version: &Record| match version.note {
+            Some(Decoded::Object(_)) if !self.has_terms => Vec::new(),
+            _ => topics_of(&self.catalog, version),
+        };
+        let (before, after) = (previous.map(posted).unwrap_or_default(), posted(record));
         for &topic in before
             .iter()
             .filter(|topic| after.binary_search(topic).is_err())

@@ -1,18 +1,15 @@
-//! The only writer of the mirror's history: fills it, applies the feed, and bounds the window.
-//!
-//! A mirror that has never had a state publishes its window from the first moment, since a watch
-//! that resumes needs nothing else. A later fill leaves the old state in place until the new one is
-//! exact, so a reader that has seen a whole view never finds a partial one after it.
+//! The only writer of the mirror's history: carries out the steps of its [`Course`], applies the
+//! feed, and bounds the window.
 
 use std::collections::VecDeque;
-use std::pin::pin;
 use std::sync::Arc;
 
-use futures::{FutureExt, Stream, StreamExt};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use tidemark_history::{History, Revision};
 use tidemark_kube::Catalog;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior};
+use tokio::time::{Instant, Interval, MissedTickBehavior, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::Mirror;
 use crate::barrier::{Holding, Probed};
@@ -20,122 +17,144 @@ use crate::change::Change;
 use crate::fill::Fill;
 use crate::index::{Index, group_of};
 use crate::mirror::Reach;
+use crate::phase::{Course, Input, Phase, Step};
 use crate::redecode::Redecoder;
 use crate::timing::{REFILL_DELAY, TRIM_INTERVAL};
 use crate::trimmed::Trimmed;
-use crate::upstream::{Backfill, Batch, Compacted, Copy, Past, Witness, fetch_subsets, intake};
+use crate::upstream::{
+    Backfill, Batch, Compacted, Copy, Found, Past, Witness, fetch_slices, intake,
+};
 
 /// A mirror that is catching up publishes at least this often, and lets other tasks run.
 const MAX_UNPUBLISHED_EVENTS: usize = 512;
 
-trait Feed: Stream<Item = Result<Batch, Compacted>> + Unpin {
-    async fn batch(&mut self) -> Result<Batch, Compacted> {
-        self.next().await.expect("the feed has no end")
-    }
-}
-
-impl<S: Stream<Item = Result<Batch, Compacted>> + Unpin> Feed for S {}
-
-/// Keeps `history` a copy of upstream's for good, filling it again whenever it must.
+/// Keeps `history` in step with upstream's for good, starting over whenever it must.
 pub async fn run(mirror: Arc<Mirror>, mut history: History<Index>) -> anyhow::Error {
-    const SENDER: &str = "the mirror holds the sender";
     let mut probed = mirror.probed.subscribe();
-    let (mut era, mut oldest) = (1, Some(Revision(1)));
+    let mut course = Course::new(mirror.is_edge());
     loop {
-        let start = *probed
-            .wait_for(|probed| probed.era > 0)
-            .await
-            .expect(SENDER);
-        if start.era != era {
-            mirror.window_lost.send_replace(None);
-            (era, oldest) = (start.era, None);
-        }
-        let mut ingest = Ingest {
-            mirror: &mirror,
-            history: &mut history,
-            start,
-            began: Instant::now(),
-            oldest: &mut oldest,
-            through: start.revision,
-            fill: Some(Fill::begin(&mirror, start)),
-            fetching_subsets: JoinSet::new(),
-            backfill: None,
-            ages: VecDeque::new(),
-        };
-        tokio::select! {
-            biased;
-            () = probed.wait_for(|probed| probed.era != start.era).map(drop) => {
-                tracing::warn!("the store's history was replaced; filling again, and watchers must list again");
+        let latest = *probed.borrow_and_update();
+        let Step::Follow { start, is_new_era } = course.step(Input::Probed(latest)) else {
+            if timeout(REFILL_DELAY, probed.changed()).await.is_err() {
+                course.step(Input::Rested);
             }
-            Compacted = ingest.follow() => {
-                tracing::warn!("the store has compacted the changes that come next; filling again, and sending watchers elsewhere");
-                // Otherwise they have been sent already, or belong to the history before.
-                if mirror.has_window() {
-                    mirror.window_lost.send_replace(Some(Instant::now()));
+            continue;
+        };
+        if is_new_era {
+            mirror.window_lost.send_replace(None);
+        }
+        let mut ingest = Ingest::begin(&mirror, &mut history, &course, start);
+        loop {
+            let input = tokio::select! {
+                biased;
+                Ok(probed) = probed.wait_for(|it| it.era != start.era).map(|it| it.map(|it| *it)) => {
+                    Input::Probed(probed)
+                }
+                input = ingest.follow() => input,
+            };
+            match course.step(input) {
+                Step::Stay | Step::Follow { .. } => unreachable!("{input:?} changed nothing"),
+                Step::AddState => ingest.add_state(&course),
+                Step::Replace => ingest.replace(&course),
+                Step::Abandon => {
+                    tracing::warn!(
+                        "the store's history is not known to be the one followed so far; starting over, and watchers must list again"
+                    );
+                    break;
+                }
+                Step::GiveUp { evacuates } => {
+                    tracing::warn!(
+                        "the store has compacted the changes that come next, or they are too large to hold; starting over, and sending watchers elsewhere"
+                    );
+                    // Its watchers may belong to a history that has just been replaced.
+                    if evacuates && mirror.has_window() {
+                        mirror.window_lost.send_replace(Some(Instant::now()));
+                    }
+                    break;
                 }
             }
         }
         drop(ingest);
         mirror.note_holding(start.era, Holding::Nothing);
+        mirror.slices.with(|table| table.close());
         mirror.request_probe();
-        let newer = probed.wait_for(|probed| *probed != start).map(drop);
-        _ = tokio::time::timeout(REFILL_DELAY, newer).await;
     }
 }
 
-/// One fill, and the following of the feed after it.
+/// The following of one feed, with the copy and the pasts that are fetched beside it.
 struct Ingest<'a> {
     mirror: &'a Arc<Mirror>,
     history: &'a mut History<Index>,
+    phase: Phase,
     start: Probed,
     began: Instant,
-    /// The window is never extended below this. After a replacement it is the first revision that
-    /// was served, since a client with a lower one may have it from the replaced history.
-    oldest: &'a mut Option<Revision>,
+    feed: BoxStream<'static, Result<Batch, Compacted>>,
     /// Every change up to here has been taken from the feed.
     through: Revision,
-    /// `None` once the state is exact.
+    /// `None` unless a copy is being taken.
     fill: Option<Fill>,
-    fetching_subsets: JoinSet<()>,
+    /// The finished copy, until the next step publishes it.
+    copy: Option<Copy>,
+    /// An edge's slices come with its feed.
+    _fetching_slices: Option<AbortOnDropHandle<std::convert::Infallible>>,
     /// `None` while the window cannot be extended.
     backfill: Option<Backfill>,
+    trims: Interval,
     /// When the head stood at which revision, oldest first.
     ages: VecDeque<(Instant, Revision)>,
 }
 
-impl Ingest<'_> {
-    async fn follow(&mut self) -> Compacted {
-        let (mirror, start) = (self.mirror.clone(), self.start);
+impl<'a> Ingest<'a> {
+    fn begin(
+        mirror: &'a Arc<Mirror>,
+        history: &'a mut History<Index>,
+        course: &Course,
+        start: Probed,
+    ) -> Self {
         *mirror.members.witness.lock() = Witness::new(start.era, start.revision);
         *mirror.trimmed.lock() = Trimmed::default();
-        if self.history.draft().is_whole {
-            // The old window is of no more use, and the new copy needs the room.
-            self.history.trim(self.history.draft().revision());
-            self.history.publish();
-        } else {
+        let takes_copy = !matches!(course.phase, Phase::Edge(_));
+        let mut trims = tokio::time::interval(TRIM_INTERVAL);
+        trims.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let fetch = || AbortOnDropHandle::new(tokio::spawn(fetch_slices(mirror.clone(), start)));
+        let mut ingest = Self {
+            mirror,
+            history,
+            phase: course.phase,
+            start,
+            began: Instant::now(),
+            feed: intake(mirror, start).boxed(),
+            through: start.revision,
+            fill: takes_copy.then(|| Fill::begin(mirror, start)),
+            copy: None,
+            _fetching_slices: takes_copy.then(fetch),
+            backfill: None,
+            trims,
+            ages: VecDeque::new(),
+        };
+        if course.phase.is_serving() {
             let mut index = Index::assemble(mirror.decoding(), Vec::new());
             index.era = start.era;
-            self.serve(History::without_state(
-                start.identity,
-                start.revision,
-                index,
-            ));
-            let fetching = async move { match fetch_subsets(&mirror, start).await {} };
-            self.fetching_subsets.spawn(fetching);
+            let window = History::without_state(start.identity, start.revision, index);
+            ingest.serve(window, course);
+        } else {
+            // The old window is of no more use, and the new copy needs the room.
+            ingest.history.trim(ingest.history.draft().revision());
+            ingest.history.publish();
         }
-        let mut feed = pin!(intake(self.mirror, start));
+        mirror.slices.with(|table| table.open(start));
+        ingest
+    }
+
+    /// Applies the feed until something happens that the course has to decide on.
+    async fn follow(&mut self) -> Input {
         let mut reach = self.mirror.reach.subscribe();
         let mut decoding = self.mirror.decoding.subscribe();
         decoding.mark_changed();
-        let mut trims = tokio::time::interval(TRIM_INTERVAL);
-        trims.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            if let Some(copy) = self
-                .fill
-                .as_mut()
-                .and_then(|fill| fill.finish(self.through))
-            {
-                self.install(copy);
+            self.copy = (self.fill.as_mut()).and_then(|fill| fill.finish(self.through));
+            if self.copy.is_some() {
+                return Input::Copied(self.through);
             }
             if let (Some(backfill), Some(wanted)) =
                 (&mut self.backfill, reach.borrow_and_update().wanted)
@@ -144,12 +163,15 @@ impl Ingest<'_> {
             }
             tokio::select! {
                 biased;
-                _ = trims.tick(), if self.is_serving() => self.trim(),
+                _ = self.trims.tick(), if self.phase.is_serving() => self.trim(),
                 () = when_present(self.fill.as_mut().map(Fill::worked)) => {
                     // Its answer makes the feed ask for progress, should the range be quiet.
                     self.mirror.request_probe();
                 }
-                past = when_present(self.backfill.as_mut().map(Backfill::next)) => self.prepend(past),
+                found = when_present(self.backfill.as_mut().map(Backfill::next)) => match found {
+                    Found::Past(past) => self.prepend(past),
+                    Found::Oldest(oldest) => self.note_oldest(oldest),
+                },
                 _ = reach.changed() => {}
                 _ = decoding.changed() => {
                     let (from, to) = (&self.catalog(), &self.mirror.decoding());
@@ -157,8 +179,8 @@ impl Ingest<'_> {
                         Redecoder { from, to }.history(self.history);
                     }
                 }
-                batch = feed.batch() => if let Err(compacted) = self.apply(batch, &mut feed).await {
-                    return compacted;
+                batch = self.feed.next() => if self.apply(batch).await.is_err() {
+                    return Input::Overtaken;
                 },
             }
         }
@@ -168,83 +190,77 @@ impl Ingest<'_> {
         self.history.draft().indexes.catalog.clone()
     }
 
-    /// Whether the published window is the one that this feed extends.
-    fn is_serving(&self) -> bool {
-        self.fill.is_none() || !self.history.draft().is_whole
-    }
-
     /// Publishes a history that does not continue the last one.
-    fn serve(&mut self, history: History<Index>) {
-        let floor = history.draft().floor;
-        let oldest = *self.oldest.get_or_insert(floor);
+    fn serve(&mut self, history: History<Index>, course: &Course) {
+        let (oldest, floor) = (course.oldest(), history.draft().floor);
+        let is_extensible = oldest < floor && !matches!(self.phase, Phase::Edge(_));
         self.backfill =
-            (oldest < floor).then(|| Backfill::new(self.mirror, self.start, oldest, floor));
+            is_extensible.then(|| Backfill::new(self.mirror, self.start, oldest, floor));
         self.mirror.reach.send_replace(Reach {
             wanted: None,
-            is_extensible: self.backfill.is_some(),
+            oldest,
+            is_extensible,
         });
         self.history.restart(history);
         self.note_holding();
     }
 
-    /// Publishes the exact state.
-    fn install(&mut self, copy: Copy) {
+    /// Publishes the copy under the window that watchers are following already.
+    fn add_state(&mut self, course: &Course) {
         let Copy {
-            mut state,
-            mut index,
-            ..
-        } = copy;
-        let (from, to) = (&index.catalog.clone(), &self.catalog());
-        Redecoder { from, to }.state(&mut state, &mut index);
-        let (objects, bytes) = (state.records().len(), state.bytes());
-        index.era = self.start.era;
-        self.fill = None;
-        if self.history.draft().is_whole {
-            self.serve(History::new(self.start.identity, state, index));
-        } else {
-            index.take_over_window(&self.history.draft().indexes);
-            // A value in a foreign encoding could match any selector, which watchers that began
-            // without a state could not be told.
-            let unreadable = Vec::from_iter(index.foreign_collections().map(group_of));
-            self.history.set_state(state, index);
-            self.history.orphan(|group| unreadable.contains(&group));
-            self.note_holding();
-        }
-        self.fetching_subsets.abort_all();
-        self.mirror.demand.close();
+            state, mut index, ..
+        } = self.take_copy(course);
+        index.take_over_window(&self.history.draft().indexes);
+        // A value in a foreign encoding could match any selector, which watchers that began
+        // without a state could not be told.
+        let unreadable = Vec::from_iter(index.foreign_collections().map(group_of));
+        self.history.set_state(state, index);
+        self.history.orphan(|group| unreadable.contains(&group));
+        self.note_holding();
+        self.mirror.slices.with(|table| table.drop_states());
+    }
+
+    fn replace(&mut self, course: &Course) {
+        let Copy { state, index, .. } = self.take_copy(course);
+        self.serve(History::new(self.start.identity, state, index), course);
+    }
+
+    fn take_copy(&mut self, course: &Course) -> Copy {
+        let mut copy = self.copy.take().expect("it has just been finished");
+        let (from, to) = (&copy.index.catalog.clone(), &self.catalog());
+        Redecoder { from, to }.state(&mut copy.state, &mut copy.index);
+        copy.index.era = self.start.era;
+        (self.phase, self.fill) = (course.phase, None);
         self.mirror.metrics.refills.inc();
+        let (objects, bytes) = (copy.state.records().len(), copy.state.bytes());
         tracing::info!(revision = self.through.0, objects, bytes, took = ?self.began.elapsed(), "filled");
+        copy
     }
 
     fn note_holding(&self) {
-        let view = self.history.draft();
-        let holding = match view.is_whole {
-            true => Holding::State(view.revision()),
-            false => Holding::Window(view.revision()),
-        };
+        let holding = self.phase.holding(self.history.draft().revision());
         self.mirror.note_holding(self.start.era, holding);
     }
 
     /// Applies a batch and those that are ready behind it, then publishes them together.
-    async fn apply(
-        &mut self,
-        first: Result<Batch, Compacted>,
-        feed: &mut impl Feed,
-    ) -> Result<(), Compacted> {
-        let mut next = Some(first);
+    async fn apply(&mut self, mut next: Option<Result<Batch, Compacted>>) -> Result<(), Compacted> {
+        assert!(next.is_some(), "the feed has no end");
         let mut events = 0;
         let window_bytes = self.history.draft().window_bytes;
         while let Some(Ok(batch)) = next {
             events += batch.changes.len();
-            self.mirror.members.witness.lock().extend(&batch);
+            // An edge sees only some of the events, so it could not compare a replay with them.
+            if !matches!(self.phase, Phase::Edge(_)) {
+                self.mirror.members.witness.lock().extend(&batch);
+            }
             let (from, to) = (&batch.catalog, &self.catalog());
             self.change_all(batch.changes, Redecoder { from, to });
             self.through = batch.through;
             next = (events < MAX_UNPUBLISHED_EVENTS)
-                .then(|| feed.batch().now_or_never())
+                .then(|| self.feed.next().now_or_never().flatten())
                 .flatten();
         }
-        if self.is_serving() {
+        if self.phase.is_serving() {
             self.history.advance(self.through);
             self.history.publish();
             self.note_holding();
@@ -261,7 +277,7 @@ impl Ingest<'_> {
     fn change_all(&mut self, changes: Vec<Change>, to_history: Redecoder) {
         let mut changes = changes.into_iter().peekable();
         while let Some(change) = changes.next() {
-            if self.fill.is_some() || !change.record.is_tombstone() {
+            if !matches!(self.phase, Phase::Whole(_)) || !change.record.is_tombstone() {
                 self.change(change, to_history);
                 continue;
             }
@@ -278,7 +294,10 @@ impl Ingest<'_> {
 
     fn change(&mut self, Change { record, previous }: Change, to_history: Redecoder) {
         let Some(fill) = &mut self.fill else {
-            self.history.change(to_history.record(record));
+            match self.phase {
+                Phase::Edge(_) => self.history.pass_on(record, previous, true),
+                _ => drop(self.history.change(to_history.record(record))),
+            }
             return;
         };
         let to_fill = Redecoder {
@@ -286,11 +305,12 @@ impl Ingest<'_> {
             ..to_history
         };
         let held = fill.note(to_fill.record(record.clone()));
-        if !self.history.draft().is_whole {
+        if self.phase.is_serving() {
             // Both are the same version, and the one that is held is in the window already.
             let held = held.filter(|_| Arc::ptr_eq(&fill.catalog, to_history.to));
             let previous = previous.map(|sent| held.unwrap_or_else(|| to_history.record(sent)));
-            self.history.pass_on(to_history.record(record), previous);
+            self.history
+                .pass_on(to_history.record(record), previous, false);
         }
     }
 
@@ -338,6 +358,14 @@ impl Ingest<'_> {
         if past.is_oldest {
             self.stop_backfill();
         }
+    }
+
+    /// Those who want more give up, and the others say again what they want.
+    fn note_oldest(&self, oldest: Revision) {
+        self.mirror.reach.send_if_modified(|reach| {
+            reach.wanted.take_if(|wanted| *wanted < oldest);
+            std::mem::replace(&mut reach.oldest, oldest) != oldest
+        });
     }
 
     fn stop_backfill(&mut self) {

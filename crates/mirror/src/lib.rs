@@ -6,28 +6,32 @@
 
 mod barrier;
 mod change;
+mod era;
 mod fill;
 mod index;
 mod ingest;
 mod metrics;
 mod mirror;
 mod need;
-mod own_past;
+mod phase;
 mod redecode;
 pub mod selection;
 mod settings;
-mod subset;
+mod slices;
 mod throttle;
 pub mod ticks;
 mod timing;
 mod trimmed;
 mod upkeep;
 mod upstream;
+mod views;
+mod watch;
 
 pub use barrier::Unproven;
+pub use era::Era;
 pub use index::{Event, Index, IndexPart, Record, Snapshot, View, foreign_topic, malformed_topic};
 pub use metrics::Metrics;
 pub use mirror::{Mirror, Report};
 pub use need::Need;
-pub use own_past::OwnPast;
 pub use settings::Settings;
+pub use watch::Watch;

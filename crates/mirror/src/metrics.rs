@@ -15,8 +15,8 @@ pub struct Metrics {
     pub replaced_bytes: Counter,
     /// Complete copies taken from upstream.
     pub refills: Counter,
-    /// Subsets fetched for clients that came before the fill had ended.
-    pub subsets: Counter,
+    /// Slices fetched for readers.
+    pub slice_joins: Counter,
     /// Older events fetched for resuming clients.
     pub backfilled: Counter,
     /// Fetches of an old state, for the late pages of a list.
@@ -33,7 +33,7 @@ impl Default for Metrics {
             events: Counter::default(),
             replaced_bytes: Counter::default(),
             refills: Counter::default(),
-            subsets: Counter::default(),
+            slice_joins: Counter::default(),
             backfilled: Counter::default(),
             old_states: Counter::default(),
             feed_moves: Counter::default(),

@@ -7,22 +7,21 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use tidemark_history::{Cursor, History, HistoryId, KeyRange, Reader, Revision, Topic};
-use tidemark_kube::{Catalog, Collection, Read};
+use tidemark_history::{History, HistoryId, KeyRange, Reader, Revision, Topic};
+use tidemark_kube::{Catalog, Collection};
 use tidemark_net::{Dialer, threads};
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use tonic::transport::Channel;
 
 use crate::barrier::{Barrier, Holding, Probed, Unproven, Wants};
-use crate::index::{Index, View, foreign_topic, group_of, malformed_topic};
-use crate::selection::watch_topic;
-use crate::subset::{Delivery, Demand, Subset};
+use crate::index::{Index, View, foreign_topic, malformed_topic};
+use crate::slices::Slices;
 use crate::throttle::Congestion;
-use crate::timing::{CUT_OFF, FILL_TIMEOUT, duration_of};
+use crate::timing::{CUT_OFF, duration_of};
 use crate::trimmed::Trimmed;
 use crate::upstream::{Members, OldStates};
-use crate::{Metrics, Need, Settings, upkeep};
+use crate::{Era, Metrics, Settings, upkeep};
 
 /// Waking a read can cost a system call, so a longer run is split between tasks.
 const WOKEN_BY_ONE_TASK: usize = 16;
@@ -43,7 +42,7 @@ pub struct Mirror {
     /// The size of the state that is being copied, if upstream has said.
     pub(crate) expected_bytes: AtomicUsize,
     pub(crate) reach: watch::Sender<Reach>,
-    pub(crate) demand: Demand,
+    pub(crate) slices: Slices,
     pub(crate) congestion: Mutex<Congestion>,
     pub(crate) old_states: OldStates,
     pub(crate) trimmed: Mutex<Trimmed>,
@@ -61,7 +60,9 @@ pub struct Mirror {
 pub(crate) struct Reach {
     /// The lowest revision that a client has waited to resume from.
     pub wanted: Option<Revision>,
-    /// Whether upstream may still have events from before the window.
+    /// No events from before this are fetched.
+    pub oldest: Revision,
+    /// Whether the window may still be extended.
     pub is_extensible: bool,
 }
 
@@ -69,7 +70,7 @@ pub(crate) struct Reach {
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 #[allow(missing_docs)] // Each is described as the metric of the same name.
 pub struct Report {
-    /// Whether it holds a state of the store's present history.
+    /// See [`Mirror::is_filled`].
     pub filled: bool,
     /// The member that answered the latest probe.
     pub upstream: String,
@@ -90,6 +91,13 @@ pub struct Report {
     pub malformed_values: usize,
     #[serde(default)]
     pub foreign_values: usize,
+    // Nor does a cache without slices report these.
+    #[serde(default)]
+    pub edge: bool,
+    #[serde(default)]
+    pub slices: usize,
+    #[serde(default)]
+    pub slice_bytes: usize,
 }
 
 impl Mirror {
@@ -107,9 +115,9 @@ impl Mirror {
         let history = History::without_state(HistoryId(0), Revision(0), index);
         let home = random.random_range(0..settings.upstream.len());
         let mirror = Arc::new(Self {
-            members: Members::new(&settings, dialer, home)?,
+            members: Members::new(&settings, history.reader(), dialer, home)?,
             barrier: Mutex::new(Barrier::new(settings.max_waiting_reads)),
-            demand: Demand::new(settings.max_waiting_reads),
+            slices: Slices::new(history.reader(), settings.edge),
             old_states: OldStates::default(),
             trimmed: Mutex::default(),
             congestion: Mutex::default(),
@@ -131,79 +139,7 @@ impl Mirror {
         ))
     }
 
-    /// Waits for a view that meets `need` and holds every write acknowledged before this call.
-    pub async fn fresh_view(&self, need: Need<'_>) -> Result<Arc<View>, Unproven> {
-        match need {
-            Need::Changes => self.prove(Wants::Window).await,
-            Need::ObjectsOf(read) if !self.history.view().is_whole => {
-                let early = timeout(duration_of(FILL_TIMEOUT), self.fresh_subset(read));
-                // Boxed, since every read's future would otherwise carry its size for good.
-                match Box::pin(early).await.unwrap_or(Err(Unproven::Filling))? {
-                    Some(view) => Ok(view),
-                    None => self.prove(Wants::State).await,
-                }
-            }
-            Need::ObjectsOf(_) | Need::Everything => self.prove(Wants::State).await,
-        }
-    }
-
-    /// A view of the store's present history that meets `need`, however stale. It waits only while
-    /// the mirror fills.
-    pub async fn any_view(&self, need: Need<'_>) -> Result<Arc<View>, Unproven> {
-        let holding = self.barrier.lock().holding();
-        match (holding, need) {
-            (Holding::State(_), _) | (Holding::Window(_), Need::Changes) => Ok(self.history.view()),
-            _ => self.fresh_view(need).await,
-        }
-    }
-
-    /// Follows the changes after `after` that `read` may select. `view` is the one that the caller
-    /// has checked for unreadable values.
-    pub fn watch(&self, view: &View, read: &Read, after: Revision) -> Cursor<Index> {
-        let (topic, collection) = (watch_topic(view, read, after), read.collection());
-        let can_follow = |latest: &View| {
-            let hides_foreign = || {
-                latest
-                    .indexes
-                    .all_keys(foreign_topic(collection))
-                    .next()
-                    .is_some()
-            };
-            latest.indexes.era == view.indexes.era
-                && latest.indexes.decodes(collection)
-                && (view.is_whole || !hides_foreign())
-        };
-        (self.history).watch_in_group(Some(group_of(collection)), topic, after, can_follow)
-    }
-
-    /// Extends the window back to `revision` if upstream still has those events, and returns a
-    /// view from after the attempt. It waits for as long as upstream is unreachable.
-    pub async fn reach_back(&self, revision: Revision) -> Arc<View> {
-        let mut changes = self.reach.subscribe();
-        loop {
-            let is_extensible = changes.borrow_and_update().is_extensible;
-            match self.history.view() {
-                view if !is_extensible || view.floor <= revision => return view,
-                _ => {}
-            }
-            self.reach.send_if_modified(|reach| {
-                let is_lower = reach.wanted.is_none_or(|wanted| revision < wanted);
-                is_lower.then(|| reach.wanted = Some(revision)).is_some()
-            });
-            changes
-                .changed()
-                .await
-                .expect("the mirror holds the sender");
-        }
-    }
-
-    /// Whether the events that have left the window are known to include none of `collection` after
-    /// `revision`, and at most one in it. That then holds for any view taken before this call.
-    pub fn was_quiet_from(&self, collection: &Collection, revision: Revision) -> bool {
-        self.trimmed.lock().is_quiet_from(collection, revision)
-    }
-
-    /// The published history. Its views hold a state only once a call with [`Need::Everything`] has
+    /// The published history. Its views hold a state only once a call with [`crate::Need::Everything`] has
     /// returned.
     pub fn history(&self) -> &Reader<Index> {
         &self.history
@@ -237,10 +173,14 @@ impl Mirror {
         self.probed.borrow().revision
     }
 
-    /// Counts the histories that the mirror has published, from 1. Clients may still have revisions
-    /// of the earlier ones.
-    pub fn era(&self) -> u64 {
-        self.history.view().indexes.era.max(1)
+    /// The era of the published history. Clients may still have revisions of earlier ones.
+    pub fn era(&self) -> Era {
+        self.history.view().indexes.era.max(Era::FIRST)
+    }
+
+    /// Whether it holds only slices, and never takes a copy.
+    pub fn is_edge(&self) -> bool {
+        self.settings.edge
     }
 
     /// Whether the store behind this mirror takes a new identity for every new history.
@@ -288,9 +228,11 @@ impl Mirror {
                 .count()
         };
         let (malformed_values, foreign_values) = (count(malformed_topic), count(foreign_topic));
+        let (slices, slice_bytes) = self.slices.with(|table| (table.len(), table.bytes()));
+        let filled = self.is_filled();
         let barrier = self.barrier.lock();
         Report {
-            filled: barrier.is_filled(),
+            filled,
             upstream: self.members.preferred().url.clone(),
             home: self.members.home().url.clone(),
             revision: view.revision().0,
@@ -305,12 +247,19 @@ impl Mirror {
             waiting_reads: barrier.waiting(),
             malformed_values,
             foreign_values,
+            edge: self.is_edge(),
+            slices,
+            slice_bytes,
         }
     }
 
-    /// Whether the mirror holds the whole state of the store's present history.
+    /// Whether the mirror holds all that it ever will of the store's present history: the whole
+    /// state, or on an edge just a window.
     pub fn is_filled(&self) -> bool {
-        self.barrier.lock().is_filled()
+        match self.is_edge() {
+            true => self.has_window(),
+            false => self.barrier.lock().is_filled(),
+        }
     }
 
     /// Whether it is filled, and has proven itself fresh within this long.
@@ -329,30 +278,7 @@ impl Mirror {
         self.barrier.lock().staleness() > CUT_OFF
     }
 
-    /// A fresh view of what `read` selects, if the store will send that ahead of the rest.
-    async fn fresh_subset(&self, read: &Read) -> Result<Option<Arc<View>>, Unproven> {
-        if !self.has_window() {
-            self.prove(Wants::Window).await?;
-        }
-        let (subset, topics) = Subset::of(read);
-        let kept = self.demand.recall(&subset, &self.history.view(), read);
-        let fetched = match kept {
-            Some(kept) => kept,
-            None => match self.demand.fetch(subset.clone()).await {
-                Some(Delivery::Objects(fetched)) => fetched,
-                _ => return Ok(None),
-            },
-        };
-        // This probe is sent after the subset was read, so it also brings the window that far.
-        let view = self.prove(Wants::Window).await?;
-        if view.is_whole {
-            return Ok(Some(view));
-        }
-        let view = (fetched.joins(&view, read)).then(|| fetched.into_view(&view, &topics));
-        Ok(view.inspect(|view| self.demand.keep(subset, view)))
-    }
-
-    async fn prove(&self, wants: Wants) -> Result<Arc<View>, Unproven> {
+    pub(crate) async fn prove(&self, wants: Wants) -> Result<Arc<View>, Unproven> {
         let arrived = Instant::now();
         let (release, released) = oneshot::channel();
         self.barrier.lock().arrive(wants, release)?;
@@ -379,10 +305,14 @@ impl Mirror {
 
     /// The most memory that the window may take, which grows with the state even before that is there.
     pub(crate) fn window_limit(&self, view: &View) -> usize {
-        self.settings.window_limit(match view.is_whole {
+        self.settings.window_limit(self.live_bytes(view))
+    }
+
+    pub(crate) fn live_bytes(&self, view: &View) -> usize {
+        match view.is_whole {
             true => view.head.bytes(),
             false => self.expected_bytes.load(Relaxed),
-        })
+        }
     }
 
     pub(crate) fn decoding(&self) -> Arc<Catalog> {
@@ -390,7 +320,7 @@ impl Mirror {
     }
 
     /// Tells the barrier what readers now see.
-    pub(crate) fn note_holding(&self, era: u64, holding: Holding) {
+    pub(crate) fn note_holding(&self, era: Era, holding: Holding) {
         self.release_after(|barrier| barrier.hold(era, holding));
     }
 

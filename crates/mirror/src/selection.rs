@@ -7,6 +7,7 @@ use tidemark_history::{Key, KeyRange, Revision, Topic};
 use tidemark_kube::{Decoded, Read, Selector, Status};
 
 use crate::index::{Postings, Record, Snapshot, View, foreign_topic, malformed_topic, term_topic};
+use crate::slices::Lease;
 
 /// Looking a key up costs about as much as testing this many neighbours in a scan.
 const LOOKUP_COST: usize = 8;
@@ -30,6 +31,8 @@ pub struct Selection {
     indexed: Option<Postings>,
     /// The candidates not yet taken.
     rest: Range<usize>,
+    /// Keeps later readers of its slice on the same copy, for as long as this one is being sent.
+    _lease: Option<Lease>,
 }
 
 impl Selection {
@@ -37,7 +40,7 @@ impl Selection {
     pub fn new(view: &View, snapshot: Snapshot, read: &Read) -> Self {
         let positions = snapshot.positions(&read.keys);
         let indexed = narrowest_term(view, read)
-            .filter(|&(count, _)| view.is_whole && count * LOOKUP_COST < positions.len())
+            .filter(|&(count, _)| view.indexes.has_terms && count * LOOKUP_COST < positions.len())
             .map(|(_, topic)| candidates(view, snapshot.revision, topic, read));
         Self {
             filter: (!read.selector.takes_whole_range()).then(|| read.selector.clone()),
@@ -46,6 +49,7 @@ impl Selection {
                 .map_or(positions, |postings| postings.positions(read.key_bounds())),
             indexed,
             snapshot,
+            _lease: view.indexes.lease.clone(),
         }
     }
 
@@ -269,10 +273,7 @@ fn maybe_on_topic<'a>(
         .indexes
         .all_keys(topic)
         .chain(changed_in(view, healed, topic));
-    // A partial state has no index, and is small.
-    let unindexed = (!view.is_whole).then(|| snapshot.records().iter());
     keys.filter_map(|key| snapshot.get(key))
-        .chain(unindexed.into_iter().flatten())
         .filter(|record| record.key.starts_with(read.collection().prefix.as_bytes()))
 }
 

@@ -21,6 +21,12 @@ pub struct Settings {
     /// The most memory that those changes may take [default: half the live data, at least 1GiB]
     #[arg(long, value_name = "SIZE")]
     pub window_bytes: Option<ByteSize>,
+    /// Never copy the data, but hold only the slices of it that clients read
+    #[arg(long)]
+    pub edge: bool,
+    /// The most memory that slices may take [default: half the live data, at least 1GiB]
+    #[arg(long, value_name = "SIZE")]
+    pub slice_bytes: Option<ByteSize>,
     /// The most reads that may wait for proof of freshness at once
     #[arg(long, default_value_t = 200_000, value_name = "COUNT", value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..))]
     pub max_waiting_reads: usize,
@@ -30,8 +36,16 @@ impl Settings {
     /// The window's limit beside this much live data. More data takes longer to list, and the
     /// window has to hold whatever changes meanwhile.
     pub fn window_limit(&self, live_bytes: usize) -> usize {
-        let by_default = (live_bytes / 2).max(1 << 30);
-        self.window_bytes
-            .map_or(by_default, |limit| limit.as_u64() as usize)
+        limit(self.window_bytes, live_bytes)
     }
+
+    /// The slices' limit beside this much live data.
+    pub(crate) fn slice_limit(&self, live_bytes: usize) -> usize {
+        limit(self.slice_bytes, live_bytes)
+    }
+}
+
+fn limit(given: Option<ByteSize>, live_bytes: usize) -> usize {
+    let by_default = (live_bytes / 2).max(1 << 30);
+    given.map_or(by_default, |limit| limit.as_u64() as usize)
 }

@@ -40,7 +40,7 @@ pub const PROGRESS_RETRY: Duration = Duration::from_millis(20);
 /// etcd serves a watch that is catching up only this often.
 const ETCD_CATCH_UP_INTERVAL: Duration = Duration::from_millis(100);
 
-// Bulk reads: the refill, subsets and older events.
+// Bulk reads: the refill, slices and older events.
 
 /// How long to wait for a member's next message before trying another member.
 pub const BULK_SILENCE: Duration = Duration::from_secs(1);
@@ -65,6 +65,19 @@ pub const REFILL_DELAY: Duration = Duration::from_secs(1);
 pub const OLD_STATE_REST_FACTOR: u32 = 4;
 /// How long such a state is kept for further pages.
 pub const OLD_STATE_LIFETIME: Duration = Duration::from_secs(60);
+
+// Slices.
+
+/// A slice that nobody has used is dropped after between one and two of these.
+pub const SLICE_REVIEW: Ticks = seconds(20);
+/// How long a member that would not serve slices is left alone.
+pub const DECLINE_MEMORY: Duration = Duration::from_millis(500);
+/// How long a reader pauses when no member can cut its slice yet.
+pub const NOT_YET_PAUSE: Duration = Duration::from_millis(100);
+/// A stream that fetches slices is closed when nobody has needed it for this long.
+pub const IDLE_STREAM: Duration = Duration::from_secs(2);
+/// How often a reader that waits for a slice checks that the mirror still hears from the store.
+pub const STALENESS_CHECK: Duration = Duration::from_millis(500);
 
 // The window.
 

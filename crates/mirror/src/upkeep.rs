@@ -9,10 +9,10 @@ use tidemark_history::History;
 use tidemark_net::threads;
 use tokio::time::{Instant, MissedTickBehavior};
 
-use crate::Mirror;
 use crate::index::Index;
 use crate::ticks::{TICK, Ticks};
 use crate::timing::{HEARTBEAT, HOMECOMING_INTERVAL};
+use crate::{Era, Mirror};
 
 /// Ends only if upstream cannot be used at all.
 pub async fn run(mirror: Arc<Mirror>, history: History<Index>, random: SmallRng) -> anyhow::Error {
@@ -38,6 +38,11 @@ async fn send_probes(mirror: Arc<Mirror>) -> anyhow::Error {
             Ok(answer) => answer,
             Err(unsuitable) => return unsuitable.into(),
         };
+        if mirror.is_edge() && !answer.names_history && probe.era == Era::NONE {
+            return anyhow::anyhow!(
+                "--upstream leads to etcd, which serves no slices; --edge needs Tidemark's store"
+            );
+        }
         mirror.congestion.lock().note_probe_answered(Instant::now());
         mirror.names_history.store(answer.names_history, Relaxed);
         let mut probed = mirror.release_after(|barrier| {
@@ -73,6 +78,8 @@ async fn keep_time(mirror: Arc<Mirror>) -> anyhow::Error {
         for (read, why) in expired {
             _ = read.send(Err(why));
         }
+        let live_bytes = mirror.live_bytes(&mirror.history.view());
+        (mirror.slices).with(|table| table.tick(mirror.settings.slice_limit(live_bytes)));
         let in_touch = !mirror.is_cut_off();
         (mirror.in_touch).send_if_modified(|was| std::mem::replace(was, in_touch) != in_touch);
     }

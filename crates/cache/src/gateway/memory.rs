@@ -215,7 +215,7 @@ impl Stored {
 impl State for Stored {
     fn position(&self) -> Position {
         Position {
-            history: self.view.indexes.era,
+            history: self.view.indexes.era.0,
             revision: self.view.revision().0,
         }
     }
@@ -245,7 +245,7 @@ impl State for Stored {
 
     fn changed_keys(&self, prefix: &str, since: Position) -> Option<Vec<String>> {
         let (view, after) = (&self.view, Revision(since.revision));
-        if since.history != view.indexes.era || after < view.floor || after > view.revision() {
+        if since.history != view.indexes.era.0 || after < view.floor || after > view.revision() {
             return None;
         }
         let range = KeyRange::prefix(&self.absolute(prefix));
@@ -284,7 +284,7 @@ fn a_position_means_nothing_after_a_restore_that_kept_the_identity() {
     let catalog = Arc::new(Catalog::new("/registry/", "").unwrap());
     let [before, after] = [1, 2].map(|era| {
         let mut index = Index::assemble(catalog.clone(), Vec::new());
-        index.era = era;
+        index.era = tidemark_mirror::Era(era);
         let history = History::new(HistoryId(7), Snapshot::from_sorted(Revision(5), []), index);
         Stored {
             view: history.reader().view(),

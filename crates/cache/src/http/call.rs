@@ -1,14 +1,15 @@
 //! One read, and its waits for a view that is fresh enough, or old enough, to answer it from.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
-use futures::TryFutureExt;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tidemark_gateway::Withdrawn;
 use tidemark_history::{KeyRange, Revision};
 use tidemark_kube::{Decoded, Freshness, Read, Status, Verb};
 use tidemark_mirror::selection::unreadable;
-use tidemark_mirror::{Need, OwnPast, Record, Snapshot, View};
+use tidemark_mirror::{Need, Record, Snapshot, View};
 use tokio::time::{Instant, timeout};
 
 use super::rights::Rights;
@@ -79,20 +80,36 @@ impl Call {
         if let Some(kind) = &self.shown {
             return Box::pin(self.shown_view(&**kind, true, need)).await;
         }
-        let proof = self.api.mirror.fresh_view(need).inspect_err(|why| {
-            // The client's next attempt should get the chance of another cache.
-            if *why == Unproven::Stale {
-                self.transfer.connection.close_gracefully();
-            }
-        });
-        self.decodable(self.hold(proof).await?)
+        self.wait_for(self.api.mirror.fresh_view(need)).await
     }
 
     pub async fn any_view(&self, need: Need<'_>) -> Result<Arc<View>, Status> {
         if let Some(kind) = &self.shown {
             return Box::pin(self.shown_view(&**kind, false, need)).await;
         }
-        self.decodable(self.hold(self.api.mirror.any_view(need)).await?)
+        self.wait_for(self.api.mirror.any_view(need)).await
+    }
+
+    async fn wait_for(
+        &self,
+        viewing: impl Future<Output = Result<Arc<View>, Unproven>>,
+    ) -> Result<Arc<View>, Status> {
+        match self.hold(viewing.map(Ok::<_, Infallible>)).await? {
+            Ok(view) => self.decodable(view),
+            Err(why) => Err(self.unproven(why)),
+        }
+    }
+
+    /// The refusal of a read that got no view.
+    pub fn unproven(&self, why: Unproven) -> Status {
+        // The client's next attempt should get the chance of another cache.
+        if matches!(why, Unproven::Stale | Unproven::Full) {
+            self.transfer.connection.close_gracefully();
+        }
+        match why {
+            Unproven::TooWide => Status::too_wide(),
+            why => self.retry_later(why),
+        }
     }
 
     /// Every view goes through here. The catalog may have been replaced since the request was parsed.
@@ -128,17 +145,22 @@ impl Call {
         self.fresh_view(need).await
     }
 
-    /// `view`, or a later one whose window has been extended towards `revision` as far as it can be.
+    /// A view that meets `need`, and whose floor is at or below `revision` if that can be had.
     pub async fn view_back_to(
         &self,
-        view: Arc<View>,
+        need: Need<'_>,
         revision: Revision,
     ) -> Result<Arc<View>, Status> {
-        if view.floor <= revision {
-            return Ok(view);
+        let Some(kind) = &self.shown else {
+            return self
+                .wait_for(self.api.mirror.view_back_to(need, revision))
+                .await;
+        };
+        match self.any_view(need).await? {
+            view if view.floor <= revision => return Ok(view),
+            _ => {}
         }
-        drop(view);
-        let extended = timeout(BACKFILL_TIMEOUT, self.reach_back(revision));
+        let extended = timeout(BACKFILL_TIMEOUT, kind.reach_back(revision));
         self.decodable(
             self.hold(async { extended.await.or(Err(STILL_FETCHING)) })
                 .await?,
@@ -160,25 +182,9 @@ impl Call {
         collection.rule_out_misplaced(|range| has_keys(&view, range))
     }
 
-    /// The read's own events after `revision`, if a starting mirror can fetch those by themselves.
-    pub async fn own_past(&self, revision: Revision) -> Result<Option<OwnPast>, Status> {
-        if self.shown.is_some() {
-            return Ok(None);
-        }
-        let fetched = timeout(
-            BACKFILL_TIMEOUT,
-            self.api.mirror.own_past(&self.read, revision),
-        );
-        self.hold(async { fetched.await.or(Err(STILL_FETCHING)) })
-            .await
-    }
-
     /// The state that a get or a list is answered from, and the view that it belongs to.
     pub async fn snapshot(&self, freshness: Freshness) -> Result<(Arc<View>, Snapshot), Status> {
-        let need = match freshness {
-            Freshness::Exact(_) => Need::Everything,
-            _ => Need::ObjectsOf(&self.read),
-        };
+        let need = Need::ObjectsOf(&self.read);
         let view = match freshness {
             Freshness::Consistent => self.fresh_view(need).await?,
             Freshness::Any => self.any_view(need).await?,
@@ -193,7 +199,8 @@ impl Call {
                 _ => (view.clone(), view.head.clone()),
             });
         };
-        let view = self.view_back_to(view, revision).await?;
+        drop(view);
+        let view = self.view_back_to(need, revision).await?;
         let snapshot = view
             .snapshot_at(revision)
             .map_err(|_| Status::too_old(revision, view.floor))?;

@@ -45,6 +45,7 @@ impl Call {
         if self.shown.is_some() {
             return Ok(None);
         }
+        drop(self.any_view(Need::Everything).await?);
         let fetched = timeout(
             BACKFILL_TIMEOUT,
             self.api.mirror.old_state(&self.read.keys, revision),

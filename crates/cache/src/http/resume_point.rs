@@ -20,10 +20,6 @@ use crate::timing::{ADVANCE_GRACE, ADVANCE_TIMEOUT};
 /// No store has an event at this revision.
 pub const FIRST_REVISION: Revision = Revision(1);
 
-/// A starting cache has a subset only at its latest revision, which may be split again. It tries
-/// this often before it makes the read wait for the whole state.
-const SUBSET_ATTEMPTS: usize = 32;
-
 /// The error of a watch from a split revision.
 pub fn refusal(revision: Revision) -> Status {
     Status::expired(format!(
@@ -36,7 +32,7 @@ impl Call {
     pub fn is_resume_point(&self, view: &View, revision: Revision) -> bool {
         let read = &self.read;
         if revision <= view.floor {
-            return revision <= FIRST_REVISION || self.was_quiet_from(revision);
+            return revision <= FIRST_REVISION || self.was_quiet_from(view, revision);
         }
         if view.events(revision - 1, revision).len() <= 1 {
             return true;
@@ -56,7 +52,7 @@ impl Call {
     /// start from instead, if it would be sent nothing between the two.
     pub fn same_point_in_window(&self, view: &View, revision: Revision) -> Option<Revision> {
         let (read, head) = (&self.read, view.revision());
-        let is_quiet = self.was_quiet_from(revision);
+        let is_quiet = self.was_quiet_from(view, revision);
         // As late as possible, because the floor may move on before the watch first reads.
         is_quiet.then(|| {
             let mut events = view.events_on(watch_topic(view, read, view.floor), view.floor, head);
@@ -67,7 +63,8 @@ impl Call {
     /// Waits for a resume point at or after `lowest`, and brings one about if none comes. Gives up
     /// after [`ADVANCE_TIMEOUT`].
     pub async fn resume_point_from(&self, lowest: Revision) -> Option<Revision> {
-        let (mut found, mut next) = (None, lowest);
+        // An edge's window may lack the read's events of `lowest`, if its slice was cut there.
+        let (mut found, mut next) = (None, lowest + i64::from(self.api.mirror.is_edge()));
         let search = self.history().wait_until(|view| {
             let mut candidates = (next.max(view.floor).0..=view.revision().0).map(Revision);
             found = candidates.find(|&revision| self.is_resume_point(view, revision));
@@ -102,27 +99,21 @@ impl Call {
 
     async fn later_resumable_state(&self, first: &View) -> Option<(Arc<View>, Snapshot)> {
         // A mirror that has just started does not know the events of its first revision yet.
-        _ = timeout(ADVANCE_TIMEOUT, self.reach_back(first.revision() - 1)).await;
+        if !first.indexes.is_of_slice() {
+            _ = timeout(ADVANCE_TIMEOUT, self.reach_back(first.revision() - 1)).await;
+        }
         let mut lowest = first.revision();
-        // The last two attempts wait for the whole state, which may take the first of them so long
-        // that its resume point has left the window.
-        for attempt in 0..SUBSET_ATTEMPTS + 2 {
+        // The state may take so long to come that its resume point has left the window.
+        for _ in 0..2 {
             let point = self.resume_point_from(lowest).await?;
-            let need = match attempt < SUBSET_ATTEMPTS {
-                true => Need::ObjectsOf(&self.read),
-                false => Need::Everything,
-            };
-            let view = self.any_view(need).await.ok()?;
+            let view = self.any_view(Need::ObjectsOf(&self.read)).await.ok()?;
             // Only within one history is a later state at least as fresh as the first.
             if view.indexes.era != first.indexes.era || view.revision() < point {
                 return None;
             }
-            let state = match self.is_resume_point(&view, view.revision()) {
-                true => Some(view.head.clone()),
-                false if view.is_whole => view.snapshot_at(point).ok(),
-                false => None,
-            };
-            match state {
+            let mut candidates = [view.revision(), point].into_iter();
+            let found = candidates.find(|&revision| self.is_resume_point(&view, revision));
+            match found.and_then(|revision| view.snapshot_at(revision).ok()) {
                 Some(state) => return Some((view, state)),
                 None => lowest = view.revision(),
             }

@@ -6,10 +6,10 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use tidemark_history::{Cursor, Reader, Revision};
+use tidemark_history::{Reader, Revision};
 use tidemark_kube::{Catalog, Status, Verb};
 use tidemark_mirror::selection::watch_topic;
-use tidemark_mirror::{Index, Need, Unproven, View};
+use tidemark_mirror::{Index, Need, Unproven, View, Watch};
 
 use super::Call;
 
@@ -79,21 +79,23 @@ impl Call {
         }
     }
 
-    pub fn was_quiet_from(&self, revision: Revision) -> bool {
+    pub fn was_quiet_from(&self, view: &View, revision: Revision) -> bool {
         match &self.shown {
             Some(kind) => kind.was_quiet_from(revision),
-            None => (self.api.mirror).was_quiet_from(self.read.collection(), revision),
+            None => (self.api.mirror).was_quiet_from(view, self.read.collection(), revision),
         }
     }
 
     /// Follows the changes after `after` that the read may select.
-    pub fn cursor(&self, view: &View, after: Revision) -> Cursor<Index> {
+    pub fn cursor(&self, view: &View, after: Revision) -> Watch {
         let Some(kind) = &self.shown else {
             return self.api.mirror.watch(view, &self.read, after);
         };
         let topic = watch_topic(view, &self.read, after);
         let can_follow = |latest: &View| latest.indexes.era == view.indexes.era;
-        (kind.history()).watch_in_group(None, topic, after, can_follow)
+        (kind.history())
+            .watch_in_group(None, topic, after, can_follow)
+            .into()
     }
 
     /// Waits for a view of a shown kind. `is_fresh` says whether it must pass the barrier.
@@ -117,12 +119,7 @@ impl Call {
             .await?
         {
             Ok(view) => self.decodable(view),
-            Err(Unshown::Unproven(why)) => {
-                if why == Unproven::Stale {
-                    self.transfer.connection.close_gracefully();
-                }
-                Err(self.retry_later(why))
-            }
+            Err(Unshown::Unproven(why)) => Err(self.unproven(why)),
             Err(Unshown::NotYet) => {
                 Err(self.retry_later("the cache is waiting for kube-apiserver"))
             }

@@ -5,7 +5,6 @@ use tidemark_history::{Indexes, KeyRange, Revision, View};
 use tidemark_kv::validate;
 use tidemark_proto::tidemark::v1::{ProbeRequest, ProbeResponse};
 
-use super::read::fresh_view;
 use crate::access;
 use crate::backend::Backend;
 use crate::call::Call;
@@ -25,7 +24,9 @@ pub async fn probe<B: Backend>(mut call: Call<B>) -> Reply {
                 .await?
         }
         None => {
-            let view = fresh_view(&call.front, false, 0).await?;
+            // Only the window is read, so a cache that is starting can answer.
+            call.front.backend.barrier_for_watches().await?;
+            let view = call.front.view();
             ProbeResponse {
                 header: call.front.header(view.identity, view.revision()),
                 quiet_after: quiet_after(&view, &keys, Revision(request.known)).0,

@@ -33,7 +33,11 @@ pub async fn changes<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -
     }
     let slot = call.front.scans.take(&call.peer, 1).await?;
     view_from(&call.front, through).await?;
-    call.front.backend.reach_back(after).await;
+    let backend = &call.front.backend;
+    backend.reach_back(after).await;
+    if (after + 1..through).contains(&backend.reach()) {
+        backend.reach_back(backend.reach()).await;
+    }
     let view = view_from(&call.front, through).await?;
     // A compaction keeps the events of its own revision, as it does for a watch.
     let after = after

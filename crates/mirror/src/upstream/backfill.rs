@@ -8,9 +8,12 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::FuturesOrdered;
-use tidemark_history::Revision;
+use tidemark_history::{KeyRange, Revision};
 use tidemark_kube::Catalog;
+use tidemark_proto::etcdserverpb::RangeRequest;
+use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::tidemark::v1::{Block, ChangesRequest};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Streaming;
@@ -18,6 +21,7 @@ use tonic::Streaming;
 use super::retry::Patience;
 use super::source::Source;
 use super::watch::{Update, Watch};
+use super::{absent_key, is_compacted};
 use crate::Mirror;
 use crate::barrier::Probed;
 use crate::change::{Change, Changes, paired};
@@ -40,12 +44,21 @@ pub struct Past {
     pub is_oldest: bool,
 }
 
+pub enum Found {
+    Past(Past),
+    /// Upstream has no events from before this revision, or none may be fetched.
+    Oldest(Revision),
+}
+
 /// The segments that are being read, and the connections that read them.
 pub struct Backfill {
     mirror: Arc<Mirror>,
     start: Probed,
     /// Nothing up to this revision is fetched.
     oldest: Revision,
+    /// Upstream has lately had the events after this revision.
+    checked: Revision,
+    checking: Option<AbortOnDropHandle<Result<Revision, Revision>>>,
     /// Everything after this revision is in the window or being read.
     asked_after: Revision,
     /// Newest first. Each gives back its source, with the turn that it was made for.
@@ -60,6 +73,8 @@ impl Backfill {
             mirror: mirror.clone(),
             start,
             oldest,
+            checked: floor,
+            checking: None,
             asked_after: floor,
             reading: FuturesOrdered::new(),
             idle: Vec::new(),
@@ -68,7 +83,12 @@ impl Backfill {
 
     /// Begins to read the next segments on the way back to `wanted`.
     pub fn reach_for(&mut self, wanted: Revision) {
-        while self.asked_after > wanted.max(self.oldest) && self.reading.len() < SEGMENTS_AT_ONCE {
+        if (self.oldest..self.checked).contains(&wanted) && self.checking.is_none() {
+            let source = Source::new(&self.mirror, self.start, self.mirror.members.preferred());
+            self.checking = Some(AbortOnDropHandle::new(tokio::spawn(check(source, wanted))));
+        }
+        let goal = wanted.max(self.checked).max(self.oldest);
+        while self.asked_after > goal && self.reading.len() < SEGMENTS_AT_ONCE {
             let number = (self.asked_after.0 - 1) / SEGMENT_REVISIONS;
             let after = Revision(number * SEGMENT_REVISIONS).max(self.oldest);
             let segment = Segment {
@@ -87,14 +107,54 @@ impl Backfill {
         }
     }
 
-    /// The next piece of the past, once one has been asked for. Cancelling it loses nothing.
-    pub async fn next(&mut self) -> Past {
-        let Some(read) = self.reading.next().await else {
-            return std::future::pending().await;
-        };
-        let (past, turn, source) = read.expect("reading a segment does not panic");
-        self.idle.push((turn, source));
-        past
+    /// The next news, once something has been asked for. Cancelling it loses nothing.
+    pub async fn next(&mut self) -> Found {
+        tokio::select! {
+            biased;
+            Some(checked) = OptionFuture::from(self.checking.as_mut()) => {
+                self.checking = None;
+                match checked.expect("a check does not panic") {
+                    Ok(checked) => self.checked = checked,
+                    Err(oldest) => self.oldest = self.oldest.max(oldest),
+                }
+                Found::Oldest(self.oldest)
+            }
+            Some(read) = self.reading.next() => {
+                let (past, turn, source) = read.expect("reading a segment does not panic");
+                self.idle.push((turn, source));
+                Found::Past(past)
+            }
+            else => std::future::pending().await,
+        }
+    }
+}
+
+/// Fails with the lowest revision that can be resumed from, if upstream says that `wanted` is below
+/// it. Everything since would otherwise be fetched only to find that out.
+async fn check(mut source: Source, wanted: Revision) -> Result<Revision, Revision> {
+    let (mirror, identity) = (source.mirror.clone(), source.start.identity);
+    let key = KeyRange::key(&absent_key(mirror.keys()));
+    let asking = async {
+        let channel = source.channel().await?;
+        // etcd loads every later event for a watch, but only a watch says how far it has compacted.
+        if !mirror.names_history() {
+            let request = RangeRequest {
+                key: key.start.clone(),
+                revision: (wanted + 1).0,
+                serializable: true,
+                ..RangeRequest::default()
+            };
+            let mut client = KvClient::new(channel.clone());
+            let read = source.patience.wait(client.range(request)).await;
+            ensure!(read.is_err_and(|it| is_compacted(&it)), "it may have them");
+        }
+        let opening = Watch::open(channel, &key, identity, wanted, false);
+        let mut watch = source.patience.wait(opening).await?;
+        source.patience.wait(watch.next_or_progress()).await
+    };
+    match asking.await {
+        Ok(Update::Compacted(oldest)) => Err((oldest - 1).max(wanted + 1)),
+        _ => Ok(wanted),
     }
 }
 
@@ -123,7 +183,7 @@ impl Room {
     fn enforce(self, changes: &mut Changes) -> anyhow::Result<()> {
         match self {
             Self::Rest(bytes) => changes.shrink_to(bytes),
-            Self::Share(bytes) => ensure!(changes.replaced_bytes <= bytes, OutgrewShare),
+            Self::Share(bytes) => ensure!(changes.bytes <= bytes, OutgrewShare),
         }
         Ok(())
     }
@@ -161,14 +221,10 @@ impl Segment {
             }
         };
         let floor = changes.incomplete.unwrap_or(self.after);
-        let usable = changes
-            .all
-            .into_iter()
-            .filter(|change| change.record.mod_revision > floor);
         Past {
             floor,
-            events: Vec::from_iter(usable.map(|it| Event::new(&indexes, it.record, it.previous))),
-            catalog: changes.catalog,
+            catalog: changes.catalog.clone(),
+            events: changes.into_events(&indexes, floor),
             is_oldest: self.is_oldest || floor > self.after,
         }
     }

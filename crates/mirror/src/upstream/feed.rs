@@ -13,11 +13,15 @@ use tonic::transport::Channel;
 use super::members::Member;
 use super::pace::{Pace, Step};
 use super::retry::{Failures, Patience};
+use super::slices::{Decline, SliceStream};
 use super::watch::{Update, Watch};
 use crate::Mirror;
 use crate::barrier::Probed;
 use crate::change::{Change, Changes};
-use crate::timing::{FEED_SILENCE, RETRY_PAUSE, TRICKLE_FACTOR};
+use crate::timing::{BULK_SILENCE, FEED_SILENCE, RETRY_PAUSE, TRICKLE_FACTOR};
+
+/// Enough to keep the link busy. An event waits behind only a few of the answers.
+const EDGE_ASKS: usize = 512;
 
 /// All changes since the batch before, up to a revision. They name the versions that they replaced
 /// for as long as the mirror has no state to look those up in.
@@ -28,21 +32,27 @@ pub struct Batch {
     pub through: Revision,
 }
 
-/// The store no longer has the changes that the mirror needs next.
+/// The store no longer has the changes that the mirror needs next, or they are too large to hold.
 #[derive(Debug)]
 pub struct Compacted;
 
-/// Every change after `start`, once and in order. It never ends, but nothing follows an error.
-pub fn feed(mirror: &Mirror, start: Probed) -> impl Stream<Item = Result<Batch, Compacted>> + Send {
+/// Every change after `start`, once and in order: to any key, or on an edge to its slices. It never
+/// ends, but nothing follows an error.
+pub fn feed(
+    mirror: &Arc<Mirror>,
+    start: Probed,
+) -> impl Stream<Item = Result<Batch, Compacted>> + Send {
     async_stream::stream! {
+        // An edge that moves has to join all its slices again.
+        let silence = if mirror.is_edge() { BULK_SILENCE } else { FEED_SILENCE };
         let mut feed = Feed {
             mirror,
             start,
             probed: mirror.probed.subscribe(),
-            pace: Pace::new(start.revision),
+            pace: Pace::new(start.revision, silence),
             member: mirror.members.preferred(),
             channel: None,
-            watch: None,
+            link: None,
             failures: Failures::default(),
         };
         loop {
@@ -55,62 +65,111 @@ pub fn feed(mirror: &Mirror, start: Probed) -> impl Stream<Item = Result<Batch, 
 }
 
 struct Feed<'a> {
-    mirror: &'a Mirror,
+    mirror: &'a Arc<Mirror>,
     start: Probed,
     probed: watch::Receiver<Probed>,
     pace: Pace,
     member: &'a Member,
     channel: Option<Channel>,
-    watch: Option<Watch>,
+    link: Option<Link>,
     /// Those since the last update.
     failures: Failures,
 }
 
-impl Feed<'_> {
-    async fn next(&mut self) -> anyhow::Result<Result<Batch, Compacted>> {
-        // A mirror that has had a state never goes without one again.
-        let with_previous = !self.mirror.history.view().is_whole;
-        let mut watch = match self.watch.take() {
-            Some(watch) if watch.with_previous == with_previous => watch,
-            _ => self.open(with_previous).await?,
+/// The feed's stream from one member.
+enum Link {
+    Watch(Box<Watch>),
+    Slices(Box<SliceStream>),
+}
+
+impl Link {
+    /// It changes whenever the member is heard from without completing a batch.
+    fn activity(&self) -> usize {
+        match self {
+            Self::Watch(watch) => watch.held_events(),
+            Self::Slices(stream) => stream.messages(),
+        }
+    }
+
+    fn request_progress(&mut self, revision: Revision) {
+        match self {
+            Self::Watch(watch) => watch.request_progress(),
+            Self::Slices(stream) => stream.request_progress(revision),
+        }
+    }
+
+    /// The next batch, or `None` after some other activity. Cancelling it loses nothing.
+    async fn next(&mut self, mirror: &Mirror) -> anyhow::Result<Option<Result<Batch, Compacted>>> {
+        let watch = match self {
+            Self::Watch(watch) => watch,
+            Self::Slices(stream) => return Ok(stream.next().await?.map(Ok)),
         };
-        let Update::Events { events, through } = self.wait(&mut watch).await? else {
-            return Ok(Err(Compacted));
+        let Update::Events { events, through } = watch.next().await? else {
+            return Ok(Some(Err(Compacted)));
         };
-        self.watch = Some(watch);
-        self.pace.deliver(through);
-        self.failures.reset();
-        let mut changes = Changes::new(self.mirror.decoding());
-        if with_previous {
+        let mut changes = Changes::new(mirror.decoding());
+        if watch.with_previous {
             events.iter().for_each(|event| changes.push_event(event));
         } else {
             changes.extend_alone(&events);
         }
-        Ok(match changes.incomplete {
+        Ok(Some(match changes.incomplete {
             Some(_) => Err(Compacted),
             None => Ok(Batch {
                 changes: changes.all.into(),
                 catalog: changes.catalog,
                 through,
             }),
-        })
+        }))
+    }
+}
+
+impl Feed<'_> {
+    async fn next(&mut self) -> anyhow::Result<Result<Batch, Compacted>> {
+        // A mirror that has had a state never goes without one again.
+        let with_previous = !self.mirror.history.view().is_whole;
+        let is_outdated =
+            |link: &Link| matches!(link, Link::Watch(it) if it.with_previous != with_previous);
+        let mut link = match self.link.take().filter(|link| !is_outdated(link)) {
+            Some(link) => link,
+            None => match self.open(with_previous).await? {
+                Ok(link) => link,
+                Err(compacted) => return Ok(Err(compacted)),
+            },
+        };
+        let outcome = self.wait(&mut link).await?;
+        if let Ok(batch) = &outcome {
+            self.link = Some(link);
+            self.pace.deliver(batch.through);
+            self.failures.reset();
+        }
+        Ok(outcome)
     }
 
-    async fn open(&mut self, with_previous: bool) -> anyhow::Result<Watch> {
+    async fn open(&mut self, with_previous: bool) -> anyhow::Result<Result<Link, Compacted>> {
         // Another member may be reachable at once, so an outage must not leave this patience long.
         let mut patience = Patience(self.pace.patience.0.min(FEED_SILENCE * TRICKLE_FACTOR));
+        let (mirror, start, after) = (self.mirror, self.start, self.pace.position);
         let opened = async {
             let channel = match self.channel.take() {
                 Some(channel) => channel,
                 None => {
-                    let (mirror, era) = (self.mirror, self.start.era);
-                    mirror.connect(self.member, era, &mut patience).await?
+                    mirror
+                        .connect(self.member, start.era, &mut patience)
+                        .await?
                 }
             };
             self.channel = Some(channel.clone());
-            let (keys, after) = (self.mirror.keys(), self.pace.position);
-            let watch = Watch::open(channel, keys, self.start.identity, after, with_previous);
-            patience.wait(watch).await
+            if !mirror.is_edge() {
+                let watch =
+                    Watch::open(channel, mirror.keys(), start.identity, after, with_previous);
+                return Ok(Ok(Link::Watch(patience.wait(watch).await?.into())));
+            }
+            let source = (self.member.position, channel);
+            let opening = SliceStream::open(mirror, start, source, after, EDGE_ASKS);
+            let mut stream = patience.wait(opening).await?;
+            let rejoined = stream.rejoin(&mut patience).await?;
+            Ok(rejoined.map(|()| Link::Slices(stream.into())))
         };
         let opened = opened.await;
         self.pace.patience.0 = self.pace.patience.0.max(patience.0);
@@ -119,25 +178,26 @@ impl Feed<'_> {
     }
 
     /// Waits for an update, for as long as the member keeps pace with the probes.
-    async fn wait(&mut self, watch: &mut Watch) -> anyhow::Result<Update> {
+    async fn wait(&mut self, link: &mut Link) -> anyhow::Result<Result<Batch, Compacted>> {
         let members = &self.mirror.members;
         self.pace.listen(Instant::now());
-        let mut held = watch.held_events();
+        let mut activity = link.activity();
         loop {
-            // A member that is sending the fragments of a huge revision is not silent.
-            if std::mem::replace(&mut held, watch.held_events()) != held {
+            // A member that is sending slices, or the fragments of a huge revision, is not silent.
+            if std::mem::replace(&mut activity, link.activity()) != activity {
                 self.pace.listen(Instant::now());
             }
             let probed = *self.probed.borrow_and_update();
             let probed = Some(probed.revision).filter(|_| probed.era == self.start.era);
-            let is_suspect =
-                self.failures.count() == 0 && !std::ptr::eq(self.member, &**members.preferred());
+            let is_suspect = matches!(link, Link::Watch(_))
+                && self.failures.count() == 0
+                && !std::ptr::eq(self.member, &**members.preferred());
             let step = (self.pace).step(Instant::now(), probed.unwrap_or_default(), is_suspect);
             let until = match step {
                 Step::WaitForProbe => None,
                 Step::WaitUntil(until) => Some(until),
                 Step::AskForProgress => {
-                    watch.request_progress();
+                    link.request_progress(probed.unwrap_or_default());
                     continue;
                 }
                 Step::Leave(owed) => {
@@ -154,7 +214,9 @@ impl Feed<'_> {
             tokio::select! {
                 biased;
                 () = members.recall_from(self.member) => bail!("the home member is back"),
-                update = watch.next() => return update,
+                next = link.next(self.mirror) => if let Some(outcome) = next? {
+                    return Ok(outcome);
+                },
                 () = pause => {}
             }
         }
@@ -168,6 +230,13 @@ impl Feed<'_> {
         if self.failures.count() > 1 {
             sleep(RETRY_PAUSE).await;
         }
-        self.member = self.mirror.members.instead_of(self.member);
+        let (members, now) = (&self.mirror.members, Instant::now());
+        let mut next = members.instead_of(self.member).position;
+        if self.mirror.is_edge() {
+            let mut sources = members.sources.lock();
+            sources.note(self.member.position, Decline::of(failure), now);
+            next = sources.choose(next, now).unwrap_or(next);
+        }
+        self.member = members.at(next);
     }
 }

@@ -16,14 +16,13 @@ use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::mvccpb::KeyValue;
 use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::time::{Instant, sleep, sleep_until};
-use tonic::{Code, Status};
 
-use super::revision_in;
 use super::source::Source;
-use crate::Mirror;
+use super::{is_compacted, revision_in};
 use crate::barrier::Probed;
 use crate::index::{Index, IndexPart, Snapshot, View, admit};
 use crate::timing::{OLD_STATE_LIFETIME, OLD_STATE_REST_FACTOR, RETRY_PAUSE};
+use crate::{Era, Mirror};
 
 /// A request covers this many of the present keys, or fewer if they are large. It names its last
 /// key, because etcd would otherwise count the whole rest of the range for every request.
@@ -39,7 +38,7 @@ pub struct OldStates {
 }
 
 struct Kept {
-    era: u64,
+    era: Era,
     keys: KeyRange,
     revision: Revision,
     /// `None` if the store has compacted that revision, or too much has changed since.
@@ -50,7 +49,7 @@ struct Kept {
 }
 
 impl Kept {
-    fn answers(&self, era: u64, keys: &KeyRange, revision: Revision) -> bool {
+    fn answers(&self, era: Era, keys: &KeyRange, revision: Revision) -> bool {
         // What could not be had at one revision cannot be had at an earlier one either.
         let is_of_revision = match self.view {
             Some(_) => revision == self.revision,
@@ -74,7 +73,7 @@ impl Mirror {
         loop {
             let start = *self.probed.borrow();
             // The revision may be from a replaced history that had the same identity.
-            if start.era != era || (era > 1 && !self.names_history()) {
+            if start.era != era || (era > Era::FIRST && !self.names_history()) {
                 return None;
             }
             let is_wanted = |kept: &&Kept| kept.answers(start.era, keys, revision);
@@ -246,10 +245,4 @@ async fn read(
         "it sent other keys than were asked for"
     );
     Ok((answer.kvs, answer.more))
-}
-
-fn is_compacted(failure: &anyhow::Error) -> bool {
-    failure.downcast_ref().is_some_and(|status: &Status| {
-        status.code() == Code::OutOfRange && status.message().contains("compacted")
-    })
 }

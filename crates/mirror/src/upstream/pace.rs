@@ -1,10 +1,12 @@
 //! Decides when the feed asks its member for progress, and when it leaves for another member.
 
+use std::time::Duration;
+
 use tidemark_history::Revision;
 use tokio::time::Instant;
 
 use super::retry::Patience;
-use crate::timing::{FEED_SILENCE, PROGRESS_RETRY, SUSPECT_DIVISOR, TRICKLE_FACTOR};
+use crate::timing::{PROGRESS_RETRY, SUSPECT_DIVISOR, TRICKLE_FACTOR};
 
 #[derive(Clone, Copy, Debug)]
 enum State {
@@ -36,14 +38,17 @@ pub struct Pace {
     pub position: Revision,
     /// Grows with each member that is left, and is reset once the feed is level again.
     pub patience: Patience,
+    first_patience: Patience,
 }
 
 impl Pace {
-    pub fn new(position: Revision) -> Self {
+    /// `silence` is how long the first member may stay silent about a revision that it owes.
+    pub fn new(position: Revision, silence: Duration) -> Self {
         Self {
             state: State::Level,
             position,
-            patience: Patience(FEED_SILENCE),
+            patience: Patience(silence),
+            first_patience: Patience(silence),
         }
     }
 
@@ -90,7 +95,7 @@ impl Pace {
     pub fn deliver(&mut self, through: Revision) {
         self.position = through;
         if !matches!(self.state, State::Behind { owed, .. } if owed > through) {
-            (self.state, self.patience) = (State::Level, Patience(FEED_SILENCE));
+            (self.state, self.patience) = (State::Level, self.first_patience);
         }
     }
 
@@ -102,9 +107,8 @@ impl Pace {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
+    use crate::timing::FEED_SILENCE;
 
     /// How long a member that owes revision 1000 is kept, if `trickle` says whether it delivers a little.
     fn time_until_left(pace: &mut Pace, is_suspect: bool, trickle: bool) -> Duration {
@@ -128,7 +132,12 @@ mod tests {
     #[test]
     fn a_suspect_member_is_left_first_then_a_silent_one_then_one_that_trickles() {
         let kept = |is_suspect, trickle| {
-            time_until_left(&mut Pace::new(Revision(1)), is_suspect, trickle).as_millis()
+            time_until_left(
+                &mut Pace::new(Revision(1), FEED_SILENCE),
+                is_suspect,
+                trickle,
+            )
+            .as_millis()
         };
         assert_eq!(kept(true, false), 60);
         assert_eq!(kept(false, false), 320);
@@ -137,7 +146,7 @@ mod tests {
 
     #[test]
     fn each_member_gets_longer_than_the_last_until_one_catches_up() {
-        let mut pace = Pace::new(Revision(1));
+        let mut pace = Pace::new(Revision(1), FEED_SILENCE);
         let kept = [(); 3].map(|()| time_until_left(&mut pace, false, false).as_millis());
         assert_eq!(kept, [320, 620, 1220]);
         pace.deliver(Revision(1000));

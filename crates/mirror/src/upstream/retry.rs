@@ -19,6 +19,15 @@ impl Patience {
         Self((self.0 * 2).min(MAX_SILENCE))
     }
 
+    /// Fails if a member that has been silent for this long is to be given up on.
+    pub fn check(&mut self, silence: Duration) -> anyhow::Result<()> {
+        if silence > self.0 {
+            *self = self.doubled();
+            anyhow::bail!("no answer");
+        }
+        Ok(())
+    }
+
     pub async fn wait<T, E: Into<anyhow::Error>>(
         &mut self,
         answer: impl Future<Output = Result<T, E>>,

@@ -17,6 +17,10 @@ use super::revision_in;
 use crate::change::RawEvent;
 use crate::timing::PROGRESS_RETRY;
 
+/// A revision that replaces more than this, such as a mass delete, is not taken with its previous
+/// versions. Sending those would take far longer than starting again after it.
+const MAX_REPLACED_BYTES: usize = 64 << 20;
+
 pub struct Watch {
     /// Whether events bring the versions that they replaced.
     pub with_previous: bool,
@@ -27,6 +31,8 @@ pub struct Watch {
     through: Revision,
     /// The events of a later revision that the next fragment may add to.
     unfinished: Vec<RawEvent>,
+    /// The length of the values that the events of the latest revision replaced.
+    replaced_bytes: usize,
 }
 
 pub enum Update {
@@ -35,7 +41,7 @@ pub enum Update {
         events: Vec<RawEvent>,
         through: Revision,
     },
-    /// The member has no events from before this revision.
+    /// The events from before this revision cannot be had.
     Compacted(Revision),
 }
 
@@ -77,6 +83,7 @@ impl Watch {
             identity,
             through: after,
             unfinished: Vec::new(),
+            replaced_bytes: 0,
         })
     }
 
@@ -108,6 +115,12 @@ impl Watch {
     /// The next response that adds anything. Cancelling it loses nothing.
     pub async fn next(&mut self) -> anyhow::Result<Update> {
         loop {
+            if let (Some(huge), true) = (
+                self.unfinished.last(),
+                self.replaced_bytes > MAX_REPLACED_BYTES,
+            ) {
+                return Ok(Update::Compacted(Revision(huge.version.mod_revision) + 1));
+            }
             let response = self.responses.message().await?.context("the watch ended")?;
             let header_revision = revision_in(response.header.as_ref(), self.identity)?;
             if response.compact_revision > 0 {
@@ -151,6 +164,10 @@ impl Watch {
                 revision >= lowest,
                 "revision {revision} arrived when {lowest} or later was due"
             );
+            if held != Some(revision) {
+                self.replaced_bytes = 0;
+            }
+            self.replaced_bytes += prev_kv.as_ref().map_or(0, |old| old.value.len());
             last = Some(revision);
             self.unfinished.push(RawEvent {
                 version,

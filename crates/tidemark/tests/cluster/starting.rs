@@ -18,10 +18,11 @@ const ON_N1: &str = "/api/v1/pods?fieldSelector=spec.nodeName=n1";
 async fn start_unfilled_cache(cluster: &mut Cluster) -> Arc<AtomicBool> {
     let is_held = Arc::new(AtomicBool::new(true));
     let (holds, calls) = (is_held.clone(), Arc::new([0, 0].map(AtomicUsize::new)));
-    start_cache_behind(cluster, &[], move |request| {
+    // So that a few thousand pods or events are too many for one slice.
+    start_cache_behind(cluster, &["--slice-bytes", "4MiB"], move |request| {
         let fails = match request.uri().path().rsplit('/').next() {
             Some("Scan") => holds.load(SeqCst),
-            Some("Select") => calls[0].fetch_add(1, SeqCst) < 2,
+            Some("Follow") => calls[0].fetch_add(1, SeqCst) < 2,
             Some("Changes") => calls[1].fetch_add(1, SeqCst) < 2,
             _ => false,
         };
@@ -104,7 +105,7 @@ async fn a_watch_resumes_before_the_state_has_arrived_and_goes_on_after() {
 async fn a_node_gets_its_own_pods_while_a_list_of_all_waits_for_the_state() {
     let mut cluster = Cluster::start(1, 0).await;
     let store = cluster.stores[0].etcd();
-    // More than one subset may hold.
+    // More than one slice may hold.
     for batch in 0..50 {
         let names = (0..100).map(|nth| format!("bulk-{batch}-{nth}"));
         store
@@ -167,6 +168,9 @@ async fn an_encrypted_value_fails_early_lists_and_ends_the_watches_that_could_no
     let held = store.put_pod("a", "n1").await;
     let is_held = start_unfilled_cache(&mut cluster).await;
     let http = cluster.caches[0].http();
+    let resume = format!("watch=true&resourceVersion={held}");
+    let mut pods = http.watch(&format!("{ON_N1}&{resume}")).await;
+    let mut services = http.watch(&format!("/api/v1/services?{resume}")).await;
     let list = http.get(ON_N1).await;
     assert!(
         list.status == 500 && list.text().contains("sealed"),
@@ -174,9 +178,6 @@ async fn an_encrypted_value_fails_early_lists_and_ends_the_watches_that_could_no
         list.text()
     );
 
-    let resume = format!("watch=true&resourceVersion={held}");
-    let mut pods = http.watch(&format!("{ON_N1}&{resume}")).await;
-    let mut services = http.watch(&format!("/api/v1/services?{resume}")).await;
     is_held.store(false, SeqCst);
     assert_eq!(pods.next().await["type"], "ERROR");
     store.put("/registry/services/specs/default/s", "{}").await;

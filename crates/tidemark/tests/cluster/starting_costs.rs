@@ -40,7 +40,7 @@ async fn a_collection_that_every_agent_lists_is_fetched_once_and_stays_exact() {
             (written, deleted, vec![written])
         );
     }
-    assert_eq!(cache.metric("tidemark_cache_subsets_total").await, 1.0);
+    assert_eq!(cache.metric("tidemark_cache_slice_joins_total").await, 1.0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -63,7 +63,7 @@ async fn a_change_to_a_large_object_that_every_agent_watches_is_fetched_once() {
         let event = cache.http().watch(&path).await.next().await;
         assert_eq!(revision_of(&event["object"]), changed);
     }
-    assert_eq!(cache.metric("tidemark_cache_subsets_total").await, 0.0);
+    assert_eq!(cache.metric("tidemark_cache_slice_joins_total").await, 1.0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

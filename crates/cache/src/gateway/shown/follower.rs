@@ -11,7 +11,7 @@ use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use tidemark_gateway::{Archive, Ending, Loss, Replayed, Showing, Supply, Unfetched, Version};
 use tidemark_history::{Cursor, Flow, History, KeyRange, Revision, Topic};
-use tidemark_mirror::{Index, Need, Settings};
+use tidemark_mirror::{Era, Index, Need, Settings};
 use tidemark_net::threads::run_pooled;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, sleep};
@@ -98,7 +98,11 @@ pub async fn follow(
         replay: None,
         is_shown_by_watches,
         // Revisions of a replaced history would mean something else to kube-apiserver.
-        forgotten_below: Revision(if mirror.era() > 1 { i64::MAX } else { 0 }),
+        forgotten_below: Revision(if mirror.era() > Era::FIRST {
+            i64::MAX
+        } else {
+            0
+        }),
         attempts: 0,
         loss: None,
         refused_since: None,

@@ -327,7 +327,7 @@ impl Matcher {
             let (record, previous) = self.admit(&event, !is_whole);
             match is_whole {
                 true => drop(self.history.change(record)),
-                false => self.history.pass_on(record, previous),
+                false => self.history.pass_on(record, previous, false),
             }
             let is_done_with =
                 |old: &Arc<Record>| self.past.is_empty() && old.mod_revision < event.revision;

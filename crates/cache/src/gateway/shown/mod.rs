@@ -19,7 +19,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_history::{History, HistoryId, Reader, Revision};
 use tidemark_kube::Catalog;
-use tidemark_mirror::{Index, Mirror, Need, View};
+use tidemark_mirror::{Era, Index, Mirror, Need, View};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
@@ -108,7 +108,7 @@ impl Shown {
     /// Waits for a view of the mirror's era `era` at or past `revision`.
     async fn view(
         &self,
-        era: u64,
+        era: Era,
         revision: Revision,
         wanted: Wanted,
     ) -> Result<Arc<View>, Unshown> {

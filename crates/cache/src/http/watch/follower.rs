@@ -1,8 +1,8 @@
 //! Reads one watcher's events from the window, and knows whether it could resume from where it is.
 
-use tidemark_history::{Cursor, Flow, Revision};
+use tidemark_history::{Flow, Revision};
 use tidemark_kube::Status;
-use tidemark_mirror::Index;
+use tidemark_mirror::Watch;
 use tidemark_mirror::selection::SCAN_STEP;
 
 use super::change::Change;
@@ -29,9 +29,7 @@ pub enum Failure {
 }
 
 pub struct Follower {
-    cursor: Cursor<Index>,
-    /// While `cursor` reads a past of its own: the cursor in the shared window that takes over.
-    successor: Option<Box<Cursor<Index>>>,
+    cursor: Watch,
     pub output: Output,
     /// The events up to this revision are counted, and not sent.
     start: Revision,
@@ -63,10 +61,9 @@ impl Tally {
 }
 
 impl Follower {
-    pub fn new(cursor: Cursor<Index>, output: Output, after: Revision, start: Start) -> Self {
+    pub fn new(cursor: Watch, output: Output, after: Revision, start: Start) -> Self {
         Self {
             cursor,
-            successor: None,
             output,
             start: after,
             tally: Tally {
@@ -76,16 +73,9 @@ impl Follower {
         }
     }
 
-    /// Goes on with `successor` once the first cursor has reached its position.
-    pub fn continue_with(&mut self, successor: Cursor<Index>) {
-        self.successor = Some(Box::new(successor));
-    }
-
     /// Completes when there may be events to read.
     pub async fn ready(&self) {
-        if self.successor.is_none() {
-            self.cursor.ready().await;
-        }
+        self.cursor.ready().await;
     }
 
     /// Renders about a chunk of the changes up to `through`.
@@ -96,12 +86,6 @@ impl Follower {
             is_caught_up = self.cursor.position() >= head.min(through);
         }
         self.read_deferred().map_err(Failure::Other)?;
-        let has_met = |next: &mut Box<Cursor<Index>>| {
-            !self.cursor.has_deferred() && self.cursor.position() == next.position()
-        };
-        if let Some(successor) = self.successor.take_if(has_met) {
-            (self.cursor, is_caught_up) = (*successor, false);
-        }
         Ok(Progress {
             has_written: !self.output.is_empty(),
             is_caught_up,

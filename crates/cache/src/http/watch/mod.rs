@@ -11,11 +11,11 @@ use std::time::Duration;
 use axum::body::Body;
 use futures::StreamExt;
 use http::Response;
-use tidemark_history::{Cursor, Revision};
+use tidemark_history::Revision;
 use tidemark_kube::WatchStart;
 use tidemark_kube::{EventType, Renderer, Status};
 use tidemark_mirror::selection::{Selection, Unreadable};
-use tidemark_mirror::{Index, Need, Unproven, View};
+use tidemark_mirror::{Need, Unproven, View};
 use tokio::time::sleep;
 
 pub use self::change::concerns;
@@ -73,7 +73,7 @@ async fn with_state(
         return Err(call.unreadable(&record));
     }
     let start = start_at(&call, &view, revision);
-    let cursor = cursor(&call, &view, revision);
+    let cursor = call.cursor(&view, revision);
     let selection = Selection::new(&view, state, &call.read);
     drop(view);
 
@@ -105,7 +105,7 @@ async fn with_state(
 }
 
 async fn from_now(call: Call, bookmarks: bool) -> Result<Response<Body>, Status> {
-    let view = call.fresh_view(Need::Changes).await?;
+    let view = call.fresh_view(Need::EventsOf(&call.read)).await?;
     let start = start_at(&call, &view, view.revision());
     changes_after(call, &view, view.revision(), start, bookmarks)
 }
@@ -119,31 +119,14 @@ async fn resume(call: Call, revision: Revision, bookmarks: bool) -> Result<Respo
             return Err(call.retry_later(Unproven::Stale));
         }
     }
-    let mut view = call.any_view(Need::Changes).await?;
     let is_known_whole = revision <= FIRST_REVISION;
     let (start, oldest_needed) = match is_known_whole {
         true => (Start::Resumable, revision),
         false => (Start::Unverified, revision - 1),
     };
-    if view.floor > oldest_needed && !view.is_whole && !is_known_whole {
-        drop(view);
-        // Boxed, because few resumes get here and all would pay for its size.
-        if let Some(past) = Box::pin(call.own_past(oldest_needed)).await? {
-            call.api.hand_off.note_resume();
-            let later = cursor(&call, &past.view, past.through);
-            return stream_changes(
-                call,
-                &past.view,
-                (past.cursor, Some(later)),
-                revision,
-                start,
-                bookmarks,
-            );
-        }
-        view = call.any_view(Need::Changes).await?;
-    }
     // This comes first, because the history may be replaced while it waits.
-    view = call.view_back_to(view, oldest_needed).await?;
+    let need = Need::EventsOf(&call.read);
+    let view = call.view_back_to(need, oldest_needed).await?;
     if view.floor > oldest_needed {
         let point = call.same_point_in_window(&view, revision);
         let point = point.ok_or_else(|| Status::too_old(revision, view.floor + 1))?;
@@ -152,13 +135,10 @@ async fn resume(call: Call, revision: Revision, bookmarks: bool) -> Result<Respo
     }
     // Either this cache lags, or the revision is from another history, and waiting for it would
     // skip every change until then. The barrier tells which. Only a 410 makes all clients list again.
-    if view.revision() < revision {
-        view = call.fresh_view(Need::Changes).await?;
-        if view.revision() < revision {
-            return Err(Status::expired(format!(
-                "too old resource version: the store has not reached {revision}, so it is from another history"
-            )));
-        }
+    if view.revision() < revision && call.fresh_view(Need::Changes).await?.revision() < revision {
+        return Err(Status::expired(format!(
+            "too old resource version: the store has not reached {revision}, so it is from another history"
+        )));
     }
     call.api.hand_off.note_resume();
     changes_after(call, &view, revision, start, bookmarks)
@@ -172,33 +152,22 @@ fn changes_after(
     bookmarks: bool,
 ) -> Result<Response<Body>, Status> {
     let cursor = match start {
-        Start::Unverified => cursor(&call, view, revision - 1),
-        Start::Resumable | Start::Split => cursor(&call, view, revision),
+        Start::Unverified => call.cursor(view, revision - 1),
+        Start::Resumable | Start::Split => call.cursor(view, revision),
     };
-    stream_changes(call, view, (cursor, None), revision, start, bookmarks)
-}
-
-fn stream_changes(
-    call: Call,
-    view: &View,
-    (cursor, successor): (Cursor<Index>, Option<Cursor<Index>>),
-    revision: Revision,
-    start: Start,
-    bookmarks: bool,
-) -> Result<Response<Body>, Status> {
     let transfer = open_transfer(&call)?;
+    // A slice's past may come without a state, although the mirror has one.
+    let latest = (!view.is_whole).then(|| call.history().view());
+    let state = latest.as_deref().filter(|it| it.is_whole).unwrap_or(view);
     let bad =
-        Unreadable::find(view, &view.head, &call.read).map_err(|bad| call.unreadable(&bad))?;
+        Unreadable::find(state, &state.head, &call.read).map_err(|bad| call.unreadable(&bad))?;
     let passed_over = bad.passed_over.filter(|_| call.may_name_others());
     let renderer = call.read.renderer();
     let content_type = content_type(&renderer);
     // A watch of one node's objects or of one name never gets busy enough to be compressed.
     let is_gzipped = call.may_gzip && !call.read.selector.is_narrow();
     let output = Output::new(call, renderer, is_gzipped);
-    let mut follower = Follower::new(cursor, output, revision, start);
-    if let Some(successor) = successor {
-        follower.continue_with(successor);
-    }
+    let follower = Follower::new(cursor, output, revision, start);
     let mut response = encoding::streamed(
         transfer,
         content_type,
@@ -244,8 +213,4 @@ fn start_at(call: &Call, view: &View, revision: Revision) -> Start {
         true => Start::Resumable,
         false => Start::Split,
     }
-}
-
-fn cursor(call: &Call, view: &View, after: Revision) -> Cursor<Index> {
-    call.cursor(view, after)
 }

@@ -3,26 +3,33 @@
 //! etcd keeps its cluster id when it is restored from a backup, and may have passed the mirror's
 //! revision again by the time they reconnect. So a new connection has to replay the mirror's latest
 //! events. They must be the same, and there must be no others up to the mirror's revision, which
-//! progress notifications may have carried far past its last event.
+//! progress notifications may have carried far past its last event. If those events have been
+//! compacted, its state at that revision has to be the mirror's.
 
 use std::collections::VecDeque;
 
-use tidemark_history::{HistoryId, KeyRange, Revision};
+use tidemark_history::{HistoryId, KeyRange, Revision, ValueRef};
 use tidemark_kv::block::Entry;
+use tidemark_proto::etcdserverpb::RangeRequest;
+use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tonic::transport::Channel;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::upstream::Batch;
+use crate::Era;
+use crate::index::Snapshot;
 use crate::upstream::watch::{Update, Watch};
+use crate::upstream::{Batch, is_compacted};
 
 /// These bound what a replay costs. The latest event is kept whatever its size.
 const MAX_EVENTS: usize = 64;
 const MAX_BYTES: usize = 256 << 10;
+/// etcd may load the values of a page although only its keys are asked for.
+const PAGE_KEYS: usize = 2048;
 
 /// The mirror's latest events, in short.
 #[derive(Clone, Default)]
 pub struct Witness {
-    pub era: u64,
+    pub era: Era,
     /// Oldest first. Only the first revision may lack some of its events.
     events: VecDeque<Digest>,
     bytes: usize,
@@ -42,7 +49,7 @@ struct Digest {
 pub enum Verdict {
     Same,
     Differs,
-    /// The mirror has seen no event that the server has not compacted.
+    /// The server has compacted all that could be compared.
     Unknown,
 }
 
@@ -58,7 +65,7 @@ impl From<Entry<'_>> for Digest {
 }
 
 impl Witness {
-    pub fn new(era: u64, through: Revision) -> Self {
+    pub fn new(era: Era, through: Revision) -> Self {
         Self {
             era,
             through,
@@ -124,6 +131,54 @@ impl Witness {
     }
 }
 
+/// Compares the server's `keys` at the revision of `state` with it: each key's revisions, and the
+/// newest value. Another history may well have written the same keys in the same order.
+pub async fn compare_state(
+    channel: &Channel,
+    keys: &KeyRange,
+    state: &Snapshot,
+) -> anyhow::Result<Verdict> {
+    let records = state.records();
+    let cuts = (PAGE_KEYS..records.len()).step_by(PAGE_KEYS);
+    let cuts = cuts.map(|at| Some(records.get(at).expect("it is there").key.to_vec().into()));
+    let mut start = keys.start.clone();
+    let pages = cuts.chain([keys.end.clone()]).map(|end| {
+        let start = std::mem::replace(&mut start, end.clone().unwrap_or_default());
+        (KeyRange { start, end }, true)
+    });
+    let newest = records.iter().max_by_key(|record| record.mod_revision);
+    let newest = newest.map(|record| (KeyRange::key(&record.key), false));
+    let mut client = KvClient::new(channel.clone()).max_decoding_message_size(usize::MAX);
+    for (page, keys_only) in Vec::from_iter(newest.into_iter().chain(pages)) {
+        let (key, range_end) = page.to_etcd();
+        let request = RangeRequest {
+            key,
+            range_end,
+            revision: state.revision.0,
+            limit: PAGE_KEYS as i64 + 1,
+            keys_only,
+            serializable: true,
+            ..RangeRequest::default()
+        };
+        let theirs = match client.range(request).await.map_err(anyhow::Error::from) {
+            Ok(answer) => answer.into_inner().kvs,
+            Err(failure) if is_compacted(&failure) => return Ok(Verdict::Unknown),
+            Err(failure) => return Err(failure),
+        };
+        let digest = |mut entry: Entry<'_>| {
+            if keys_only {
+                entry.value = ValueRef::Slice(&[]);
+            }
+            Digest::from(entry)
+        };
+        let own = state.range(&page).map(|record| digest((&**record).into()));
+        if !own.eq(theirs.iter().map(|version| digest(version.into()))) {
+            return Ok(Verdict::Differs);
+        }
+    }
+    Ok(Verdict::Same)
+}
+
 #[test]
 fn only_the_same_events_and_no_others_are_the_same_history() {
     let digests = |events: &[(i64, u64)]| {
@@ -133,7 +188,7 @@ fn only_the_same_events_and_no_others_are_the_same_history() {
             bytes: 0,
         }))
     };
-    let mut witness = Witness::new(1, Revision(20));
+    let mut witness = Witness::new(Era::FIRST, Revision(20));
     witness.events = digests(&[(5, 1), (7, 2)]).into();
     for (replayed, verdict) in [
         (&[(5, 1), (7, 2)][..], Verdict::Same),

@@ -17,7 +17,10 @@ use tokio::time::timeout;
 use tonic::Code;
 use tonic::transport::Channel;
 
-use crate::timing::PROBE_TIMEOUT;
+use crate::Era;
+use crate::timing::{PROBE_TIMEOUT, REPLAY_TIMEOUT};
+use crate::upstream::absent_key;
+use crate::upstream::retry::Patience;
 use crate::upstream::unsuitable::{check_members, check_version};
 
 /// What a member said to a probe.
@@ -31,8 +34,8 @@ pub struct Answer {
     pub names_history: bool,
     /// Whether the member is a cache, and no member of the store.
     pub is_cache: bool,
-    /// Counts the histories that such a cache has held, from 1.
-    pub member_era: u64,
+    /// Such a cache's own era.
+    pub member_era: Era,
     /// Whether the history is known, or has to be assumed, to be another under the same identity.
     pub is_replaced: bool,
 }
@@ -43,14 +46,16 @@ pub struct Connection {
     /// Counts the mirror's connections, in the order in which they were made.
     pub serial: u64,
     /// The mirror's era and the member's, when a probe on it was last trusted.
-    pub trusted_at: Mutex<Option<(u64, u64)>>,
+    pub trusted_at: Mutex<Option<(Era, Era)>>,
+    /// How long it may take to show which history it leads to.
+    pub patience: Mutex<Patience>,
     /// The member does not know Tidemark's own probe, as etcd does not.
     lacks_probe: AtomicBool,
 }
 
 pub struct Member {
     pub url: String,
-    pub(super) position: usize,
+    pub position: usize,
     dialer: Dialer,
     /// Shared by all members: the serial number of the latest connection.
     connections: Arc<AtomicU64>,
@@ -102,6 +107,7 @@ impl Member {
             channel,
             serial: self.connections.fetch_add(1, SeqCst) + 1,
             trusted_at: Mutex::default(),
+            patience: Mutex::new(Patience(REPLAY_TIMEOUT)),
             lacks_probe: false.into(),
         })
     }
@@ -148,7 +154,7 @@ impl Member {
                     || !(is_cache || control.lacks_probe.load(Relaxed)),
                 is_cache,
                 // A server that does not count them gives zero.
-                member_era: answer.era.max(1),
+                member_era: Era(answer.era).max(Era::FIRST),
                 is_replaced: false,
             };
             Ok((answer, control))
@@ -180,9 +186,8 @@ impl Connection {
                 answer => return answer.map(tonic::Response::into_inner),
             }
         }
-        // Any one key will do, and an absent one makes the answer small.
         let request = RangeRequest {
-            key: [&keys.start[..], b"tidemark-probe"].concat().into(),
+            key: absent_key(keys),
             count_only: true,
             ..RangeRequest::default()
         };

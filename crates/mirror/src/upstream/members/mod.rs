@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tidemark_history::KeyRange;
+use tidemark_history::{KeyRange, Reader};
 use tidemark_net::Dialer;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
@@ -19,10 +19,11 @@ use tokio::time::{sleep, timeout};
 pub use self::continuity::Witness;
 pub use self::member::{Answer, Member};
 use self::trust::Vouched;
+use super::slices::Sources;
 use super::unsuitable::Unsuitable;
-use crate::Settings;
 use crate::barrier::Probe;
 use crate::timing::{HEDGE_DELAY, PROBE_TIMEOUT};
+use crate::{Era, Index, Settings};
 
 pub struct Members {
     all: Vec<Arc<Member>>,
@@ -38,13 +39,21 @@ pub struct Members {
     /// The serial number of the latest connection to any member.
     connections: Arc<AtomicU64>,
     vouched: watch::Sender<Vouched>,
+    /// What a new connection is compared with: the latest events, and else the state.
+    history: Reader<Index>,
     pub witness: Mutex<Witness>,
+    pub sources: Mutex<Sources>,
     /// The mirrored keys.
     pub keys: KeyRange,
 }
 
 impl Members {
-    pub fn new(settings: &Settings, dialer: Dialer, home: usize) -> anyhow::Result<Self> {
+    pub fn new(
+        settings: &Settings,
+        history: Reader<Index>,
+        dialer: Dialer,
+        home: usize,
+    ) -> anyhow::Result<Self> {
         let (urls, connections) = (&settings.upstream, Arc::default());
         let member = |at: usize| Member::new(&urls[at], at, &dialer, &connections).map(Arc::new);
         let mut by_url = Vec::from_iter(0..urls.len());
@@ -57,7 +66,9 @@ impl Members {
             home_answered: Notify::new(),
             connections,
             vouched: watch::Sender::default(),
+            history,
             witness: Mutex::default(),
+            sources: Mutex::new(Sources::new(urls.len())),
             keys: KeyRange::prefix(settings.prefix.as_bytes()),
         })
     }
@@ -68,6 +79,10 @@ impl Members {
 
     pub fn preferred(&self) -> &Arc<Member> {
         &self.all[self.preferred.load(Relaxed)]
+    }
+
+    pub fn at(&self, position: usize) -> &Arc<Member> {
+        &self.all[position]
     }
 
     pub fn home(&self) -> &Member {
@@ -143,7 +158,7 @@ impl Members {
                             self.preferred.store(member.position, Relaxed);
                             return Ok(answer);
                         }
-                        Err(error) if probe.era == 0 && error.is::<Unsuitable>() => {
+                        Err(error) if probe.era == Era::NONE && error.is::<Unsuitable>() => {
                             return Err(error.downcast().expect("just checked"));
                         }
                         Err(_) => sleep(HEDGE_DELAY).await,

@@ -11,17 +11,17 @@ use tokio::time::timeout;
 use tonic::transport::Channel;
 
 use super::Members;
-use super::continuity::Verdict;
+use super::continuity::{Verdict, compare_state};
 use super::member::{Answer, Connection, Member};
-use crate::Mirror;
 use crate::barrier::Probe;
 use crate::timing::REPLAY_TIMEOUT;
 use crate::upstream::retry::Patience;
+use crate::{Era, Mirror};
 
 /// The connections that a trusted probe has outlasted.
 #[derive(Clone, Copy, Default)]
 pub struct Vouched {
-    era: u64,
+    era: Era,
     /// The serial numbers above `after` and up to `through`.
     after: u64,
     through: u64,
@@ -34,11 +34,11 @@ impl Members {
     }
 
     /// Notes that a probe which was sent after connection `through` was made has found `era`.
-    pub fn vouch(&self, era: u64, through: u64) {
+    pub fn vouch(&self, era: Era, through: u64) {
         self.vouched.send_if_modified(|vouched| {
             let is_news = (era, through) != (vouched.era, vouched.through);
             // Before the first era there is no other history that a connection could lead to.
-            if era != vouched.era && vouched.era != 0 {
+            if era != vouched.era && vouched.era != Era::NONE {
                 vouched.after = self.latest_connection();
                 self.all
                     .iter()
@@ -57,7 +57,7 @@ impl Members {
         probe: Probe,
         mut answer: Answer,
     ) -> anyhow::Result<Answer> {
-        if probe.era > 0 && answer.identity == probe.identity {
+        if probe.era != Era::NONE && answer.identity == probe.identity {
             let verdict = self.compare(connection, probe, answer).await?;
             answer.is_replaced = match verdict {
                 Verdict::Same => false,
@@ -86,16 +86,21 @@ impl Members {
                         .filter(|other| other.position != member.position);
                     let mut others = others.filter_map(|other| other.control.lock().clone());
                     ensure!(
-                        !others.any(|other| self.is_trusted(&other, probe.era, 1)),
+                        !others.any(|other| self.is_trusted(&other, probe.era, Era::FIRST)),
                         "its history cannot be checked before another member has answered"
+                    );
+                    tracing::warn!(
+                        member = member.url,
+                        "it has compacted all that this cache could compare, so a restore cannot be ruled out"
                     );
                     true
                 }
             };
         }
         // The barrier begins a new era for an answer from any other history.
-        let is_same = probe.era > 0 && answer.identity == probe.identity && !answer.is_replaced;
-        let era = probe.era + u64::from(!is_same);
+        let is_same =
+            probe.era != Era::NONE && answer.identity == probe.identity && !answer.is_replaced;
+        let era = if is_same { probe.era } else { probe.era.next() };
         *connection.trusted_at.lock() = Some((era, answer.member_era));
         member.has_diverged.fetch_and(!is_same, Relaxed);
         Ok(answer)
@@ -127,17 +132,38 @@ impl Members {
             return Ok(Verdict::Unknown);
         }
         let replay = witness.compare(&connection.channel, &self.keys, probe.identity);
-        timeout(REPLAY_TIMEOUT, replay)
-            .await
-            .unwrap_or(Ok(Verdict::Unknown))
+        // Our store is believed unless it is shown to differ.
+        if answer.names_history {
+            let verdict = timeout(REPLAY_TIMEOUT, replay).await;
+            return verdict.unwrap_or(Ok(Verdict::Unknown));
+        }
+        let comparing = async {
+            let verdict = replay.await?;
+            let view = Some(self.history.view()).filter(|view| view.indexes.era == probe.era);
+            match view
+                .filter(|view| view.is_whole)
+                .map(|view| view.head.clone())
+            {
+                Some(state) if verdict == Verdict::Unknown => {
+                    compare_state(&connection.channel, &self.keys, &state).await
+                }
+                _ => Ok(verdict),
+            }
+        };
+        // A server that is slow, such as a cache that is starting, has not said that it differs.
+        let mut patience = *connection.patience.lock();
+        let verdict = patience.wait(comparing).await;
+        *connection.patience.lock() = patience;
+        verdict
     }
 
     /// A cache upstream can take on another history without closing its connections, and counts those.
-    fn is_trusted(&self, connection: &Connection, era: u64, member_era: u64) -> bool {
+    fn is_trusted(&self, connection: &Connection, era: Era, member_era: Era) -> bool {
         let vouched = *self.vouched.borrow();
         let is_vouched = vouched.era == era
             && (vouched.after + 1..=vouched.through).contains(&connection.serial);
-        *connection.trusted_at.lock() == Some((era, member_era)) || (is_vouched && member_era == 1)
+        *connection.trusted_at.lock() == Some((era, member_era))
+            || (is_vouched && member_era == Era::FIRST)
     }
 }
 
@@ -147,7 +173,7 @@ impl Mirror {
     pub(in crate::upstream) async fn connect(
         &self,
         member: &Member,
-        era: u64,
+        era: Era,
         patience: &mut Patience,
     ) -> anyhow::Result<Channel> {
         let connection = patience.wait(member.connect()).await?;

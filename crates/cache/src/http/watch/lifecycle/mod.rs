@@ -207,7 +207,8 @@ impl Lifecycle {
         match read.position {
             _ if !self.plan.takes_bookmarks => {}
             Position::Unreached | Position::InsideRevision => {}
-            Position::Resumable => bookmark = owes_bookmark,
+            // client-go lists again if a watch breaks within a second and has brought nothing.
+            Position::Resumable => bookmark = owes_bookmark || !self.has_sent,
             Position::PastSplit => bookmark = true,
             // A break now would cost the client a relist, so look again soon. If nobody has written
             // by then, ask for a write, and look again ever less often.

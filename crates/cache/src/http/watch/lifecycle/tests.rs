@@ -60,8 +60,9 @@ fn progress(position: Position) -> Input {
 }
 
 #[test]
-fn a_watch_bookmarks_when_that_is_due_and_once_more_at_its_end() {
+fn a_watch_bookmarks_at_once_then_when_that_is_due_and_once_more_at_its_end() {
     let mut watch = Story::new(true);
+    assert!(watch.read(0, Input::Woken, Position::Resumable).bookmark);
     let step = watch.read(0, Input::Woken, Position::Resumable);
     assert_eq!(step, watch.wait(4000).into());
     let step = watch.read(4000, Input::Due(None), Position::Resumable);

@@ -1,0 +1,247 @@
+//! The life of a mirror: when it starts to follow upstream, what it serves meanwhile, and when it
+//! starts over.
+//!
+//! This is the decision alone. [`Course::step`] is told what happened, and says what to do next.
+//! `ingest.rs` does it.
+
+use tidemark_history::Revision;
+
+use crate::barrier::{Holding, Probed};
+use crate::era::Era;
+
+/// Each phase but the first follows the feed from the probe that it names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// Serves nothing. A start from the probe that has just failed would probably fail again.
+    Waiting {
+        failed: Option<Probed>,
+        has_state: bool,
+    },
+    /// Serves its window and slices, and takes its first copy.
+    Starting(Probed),
+    /// Serves everything from its copy.
+    Whole(Probed),
+    /// Takes another copy, and serves nothing. The old state stays published meanwhile, so a reader
+    /// that has seen a state never finds a view without one.
+    Recopying(Probed),
+    /// Serves slices, and takes no copy.
+    Edge(Probed),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Input {
+    Probed(Probed),
+    /// No later probe has come for a while, as on an idle store.
+    Rested,
+    /// The copy is exact at this revision, which the feed stands at.
+    Copied(Revision),
+    /// The feed cannot get the changes that come next.
+    Overtaken,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Stay,
+    /// Follow the feed from this probe, as the new phase says.
+    Follow {
+        start: Probed,
+        is_new_era: bool,
+    },
+    /// Put the copy under the window that is being served.
+    AddState,
+    /// Publish the copy, with a new window.
+    Replace,
+    /// Stop following, since the store's history was replaced. Watchers have to list again.
+    Abandon,
+    /// Stop following. If it was serving, other caches may still be able to resume its watchers.
+    GiveUp {
+        evacuates: bool,
+    },
+}
+
+pub struct Course {
+    pub phase: Phase,
+    is_edge: bool,
+    era: Era,
+    /// `None` until the first window of a later era is served.
+    oldest: Option<Revision>,
+}
+
+impl Phase {
+    pub fn start(self) -> Option<Probed> {
+        match self {
+            Self::Waiting { .. } => None,
+            Self::Starting(start) | Self::Whole(start) => Some(start),
+            Self::Recopying(start) | Self::Edge(start) => Some(start),
+        }
+    }
+
+    /// What readers may use, if the feed stands at `through`.
+    pub fn holding(self, through: Revision) -> Holding {
+        match self {
+            Self::Waiting { .. } | Self::Recopying(_) => Holding::Nothing,
+            Self::Starting(_) | Self::Edge(_) => Holding::Window(through),
+            Self::Whole(_) => Holding::State(through),
+        }
+    }
+
+    pub fn is_serving(self) -> bool {
+        self.holding(Revision(0)) != Holding::Nothing
+    }
+}
+
+impl Course {
+    pub fn new(is_edge: bool) -> Self {
+        Self {
+            phase: Phase::Waiting {
+                failed: None,
+                has_state: false,
+            },
+            is_edge,
+            era: Era::FIRST,
+            oldest: Some(Revision(1)),
+        }
+    }
+
+    /// No watch is resumed from before this. After a replacement it is the first revision that was
+    /// served, since a client with a lower one may have it from the replaced history.
+    pub fn oldest(&self) -> Revision {
+        self.oldest.expect("it is asked only while serving")
+    }
+
+    pub fn step(&mut self, input: Input) -> Step {
+        match (self.phase, input) {
+            (Phase::Waiting { failed, has_state }, Input::Probed(start))
+                if start.era != Era::NONE && Some(start) != failed =>
+            {
+                let is_new_era = std::mem::replace(&mut self.era, start.era) != start.era;
+                self.oldest.take_if(|_| is_new_era);
+                self.phase = match (self.is_edge, has_state) {
+                    (true, _) => Phase::Edge(start),
+                    (false, false) => Phase::Starting(start),
+                    (false, true) => Phase::Recopying(start),
+                };
+                if self.phase.is_serving() {
+                    self.oldest.get_or_insert(start.revision);
+                }
+                Step::Follow { start, is_new_era }
+            }
+            (Phase::Waiting { has_state, .. }, Input::Rested) => {
+                let failed = None;
+                self.phase = Phase::Waiting { failed, has_state };
+                Step::Stay
+            }
+            (Phase::Waiting { .. }, _) | (_, Input::Rested) => Step::Stay,
+
+            (_, Input::Probed(probed)) if probed.era == self.era => Step::Stay,
+            (_, Input::Probed(_)) => self.stop(Step::Abandon),
+            (phase, Input::Overtaken) => self.stop(Step::GiveUp {
+                evacuates: phase.is_serving(),
+            }),
+
+            (Phase::Starting(start), Input::Copied(_)) => {
+                self.phase = Phase::Whole(start);
+                Step::AddState
+            }
+            (Phase::Recopying(start), Input::Copied(revision)) => {
+                self.phase = Phase::Whole(start);
+                self.oldest.get_or_insert(revision);
+                Step::Replace
+            }
+            (Phase::Whole(_) | Phase::Edge(_), Input::Copied(_)) => {
+                unreachable!("no copy was being taken")
+            }
+        }
+    }
+
+    fn stop(&mut self, step: Step) -> Step {
+        self.phase = Phase::Waiting {
+            failed: self.phase.start(),
+            has_state: matches!(self.phase, Phase::Whole(_) | Phase::Recopying(_)),
+        };
+        step
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Plays lines of the form `input => step, phase, oldest`. A probe is `ERA@REVISION`.
+    fn play(is_edge: bool, transcript: &str) {
+        let mut course = Course::new(is_edge);
+        for line in transcript.trim().lines().map(str::trim) {
+            let (input, expected) = line.split_once(" => ").unwrap();
+            let input = match (input.split_once('@'), input.strip_prefix("copied ")) {
+                (Some((era, revision)), _) => Input::Probed(Probed {
+                    era: Era(era.parse().unwrap()),
+                    revision: Revision(revision.parse().unwrap()),
+                    ..Probed::default()
+                }),
+                (_, Some(revision)) => Input::Copied(Revision(revision.parse().unwrap())),
+                _ if input == "rested" => Input::Rested,
+                _ if input == "overtaken" => Input::Overtaken,
+                _ => panic!("{input}"),
+            };
+            let step = match course.step(input) {
+                Step::Follow {
+                    is_new_era: true, ..
+                } => "FollowNewEra".into(),
+                Step::Follow { .. } => "Follow".into(),
+                Step::GiveUp { evacuates: true } => "Evacuate".into(),
+                Step::GiveUp { .. } => "GiveUp".into(),
+                step => format!("{step:?}"),
+            };
+            let phase = format!("{:?}", course.phase);
+            let mut outcome = format!("{step}, {}", phase.split([' ', '(']).next().unwrap());
+            if course.phase.is_serving() {
+                outcome += &format!(", {}", course.oldest());
+            }
+            assert_eq!(outcome, expected, "{line}");
+        }
+    }
+
+    #[test]
+    fn a_mirror_serves_before_its_first_copy_and_not_before_a_later_one() {
+        let transcript = "
+            0@0 => Stay, Waiting
+            1@10 => Follow, Starting, 1
+            1@11 => Stay, Starting, 1
+            overtaken => Evacuate, Waiting
+            1@12 => Follow, Starting, 1
+            copied 15 => AddState, Whole, 1
+            overtaken => Evacuate, Waiting
+            1@20 => Follow, Recopying
+            overtaken => GiveUp, Waiting
+            1@30 => Follow, Recopying
+            copied 31 => Replace, Whole, 1";
+        play(false, transcript);
+    }
+
+    #[test]
+    fn the_probe_that_failed_is_tried_again_only_after_a_rest() {
+        let transcript = "
+            1@10 => Follow, Edge, 1
+            overtaken => Evacuate, Waiting
+            1@10 => Stay, Waiting
+            rested => Stay, Waiting
+            1@10 => Follow, Edge, 1";
+        play(true, transcript);
+    }
+
+    #[test]
+    fn after_a_replacement_nothing_resumes_from_before_the_first_revision_served() {
+        let transcript = "
+            1@10 => Follow, Starting, 1
+            2@5 => Abandon, Waiting
+            2@5 => FollowNewEra, Starting, 5
+            copied 6 => AddState, Whole, 5
+            3@2 => Abandon, Waiting
+            3@2 => FollowNewEra, Recopying
+            copied 4 => Replace, Whole, 4
+            overtaken => Evacuate, Waiting
+            3@90 => Follow, Recopying
+            copied 91 => Replace, Whole, 4";
+        play(false, transcript);
+    }
+}

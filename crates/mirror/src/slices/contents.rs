@@ -1,0 +1,186 @@
+//! One slice's small history, and what a reader holds while it reads it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use parking_lot::Mutex;
+use tidemark_history::{History, Revision, ValueRef};
+use tidemark_kube::Read;
+use tidemark_kv::slices::{Slice, SliceId};
+
+use super::cut;
+use crate::change::Change;
+use crate::index::{Event, Index, Record, Snapshot, View};
+
+/// What a history takes before it holds anything.
+const EMPTY_BYTES: usize = 1 << 10;
+
+/// A slice as a source has cut it.
+pub struct Delivered {
+    /// The state is exact here, and the past ends here.
+    pub at: Revision,
+    /// In key order. `None` if it was not asked for.
+    pub state: Option<Vec<Arc<Record>>>,
+    /// The past is every event of the slice after this revision.
+    pub floor: Revision,
+    pub past: Vec<Change>,
+}
+
+/// A slice's events from some revision on, and its state if that was asked for. It catches up from
+/// the mirror's window when it is read, so a write costs nothing for the slices that nobody reads.
+pub struct Contents {
+    history: Mutex<History<Index>>,
+    /// How much less its state took as it arrived, packed, than [`Record::bytes`] says.
+    packed_away: usize,
+    /// Its part of `total`, which it pays for as long as anybody holds it.
+    bytes: AtomicUsize,
+    total: Arc<AtomicUsize>,
+}
+
+/// Says that an edge's feed brings every event of one slice.
+pub struct Membership {
+    /// The slice's name on the stream.
+    pub id: SliceId,
+    /// The window lacks the slice's events up to this revision.
+    pub since: Revision,
+    is_lost: AtomicBool,
+}
+
+/// Keeps a slice in the table for one reader.
+#[derive(Clone)]
+pub struct Lease {
+    /// `None` if the window has all that the reader needs.
+    pub contents: Option<Arc<Contents>>,
+    /// `None` unless the mirror is an edge. Any other's feed brings every event.
+    pub membership: Option<Arc<Membership>>,
+}
+
+impl Contents {
+    /// `blank` is a view with no state, of the history and the catalog that the slice belongs to.
+    pub fn new(blank: &View, delivered: Delivered, total: Arc<AtomicUsize>) -> Self {
+        let (identity, at, mut index) = (blank.identity, delivered.at, blank.indexes.clone());
+        let past = delivered.past.into_iter();
+        let past = Vec::from_iter(past.map(|it| Event::new(&index, it.record, it.previous)));
+        let saving = |record: &Arc<Record>| {
+            let held = ValueRef::Value(&record.value).as_held(|_, held| held.len());
+            record.value.len().saturating_sub(held)
+        };
+        let packed_away = delivered.state.iter().flatten().map(saving).sum();
+        let mut history = match delivered.state {
+            Some(state) => {
+                state.iter().for_each(|record| index.change(None, record));
+                History::new(identity, Snapshot::from_sorted(at, state), index)
+            }
+            None => History::without_state(identity, at, index),
+        };
+        history.prepend_events(delivered.floor, past.into_iter().map(Event::apart));
+        let contents = Self {
+            history: Mutex::new(history),
+            packed_away,
+            bytes: 0.into(),
+            total,
+        };
+        contents.weigh(contents.history.lock().draft());
+        contents
+    }
+
+    /// Whether `window` leads on from it, and it has the events after `after`.
+    pub fn serves(&self, window: &View, after: Option<Revision>) -> bool {
+        let history = self.history.lock();
+        let own = history.draft();
+        leads_on(window, own) && after.is_none_or(|after| own.floor <= after)
+    }
+
+    /// Drops its events up to `floor`.
+    pub fn trim(&self, floor: Revision) {
+        let mut history = self.history.lock();
+        history.trim(floor);
+        self.weigh(history.draft());
+    }
+
+    /// Its view at the revision of `window` or later, unless that does not lead on from it.
+    fn caught_up(&self, window: &View, slice: &Slice, read: &Read) -> Option<View> {
+        let mut history = self.history.lock();
+        let (own, head) = (history.draft(), window.revision());
+        if !leads_on(window, own) {
+            return None;
+        }
+        let (after, has_state) = (own.revision(), own.is_whole);
+        if after < head {
+            let holds = |version: &&Arc<Record>| cut::holds(slice, read, version);
+            for event in window.events_on_any(&cut::topics(slice, read), after, head) {
+                let (new, old) = (event.current().filter(holds), event.previous.as_ref());
+                // To the slice, an object that leaves it is deleted, and one that enters is created.
+                let old = old.filter(holds);
+                let gone = |old: &Arc<Record>| Record::tombstone(old.key.clone(), event.revision);
+                match new.cloned().or_else(|| old.map(gone).map(Arc::new)) {
+                    Some(record) if has_state => drop(history.change(record)),
+                    Some(record) => history.pass_on(record, old.cloned(), true),
+                    None => {}
+                }
+            }
+            history.advance(head);
+            history.publish();
+            self.weigh(history.draft());
+        }
+        Some(history.draft().clone())
+    }
+
+    fn weigh(&self, view: &View) {
+        let bytes =
+            EMPTY_BYTES + view.head.bytes().saturating_sub(self.packed_away) + view.window_bytes;
+        self.total.fetch_add(bytes, Relaxed);
+        (self.total).fetch_sub(self.bytes.swap(bytes, Relaxed), Relaxed);
+    }
+}
+
+impl Drop for Contents {
+    fn drop(&mut self) {
+        self.total.fetch_sub(*self.bytes.get_mut(), Relaxed);
+    }
+}
+
+impl Membership {
+    pub fn new(id: SliceId, since: Revision) -> Self {
+        let is_lost = false.into();
+        Self { id, since, is_lost }
+    }
+
+    /// Call before publishing a window whose feed does not know of this slice.
+    pub fn lose(&self) {
+        self.is_lost.store(true, SeqCst);
+    }
+}
+
+impl Lease {
+    /// Whether the feed brings the slice's events to any window that was loaded before this call.
+    pub fn is_followed(&self) -> bool {
+        (self.membership.as_ref()).is_none_or(|membership| !membership.is_lost.load(SeqCst))
+    }
+
+    /// A view that is exact for `slice`, which is that of `read`, and at least as late as `window`.
+    /// It keeps this lease. `None` if the window has moved on too far.
+    pub fn view(self, window: &View, slice: &Slice, read: &Read) -> Option<Arc<View>> {
+        if !self.is_followed() {
+            return None;
+        }
+        let mut view = match &self.contents {
+            Some(contents) => contents.caught_up(window, slice, read)?,
+            None => {
+                let mut view = window.clone();
+                view.floor = view.floor.max(self.membership.as_ref()?.since);
+                view
+            }
+        };
+        view.indexes.lease = Some(self);
+        Some(Arc::new(view))
+    }
+}
+
+/// Whether `window` holds every event that comes after `slice`, decoded alike.
+fn leads_on(window: &View, slice: &View) -> bool {
+    window.floor <= slice.revision()
+        && window.indexes.era == slice.indexes.era
+        && Arc::ptr_eq(&window.indexes.catalog, &slice.indexes.catalog)
+}

@@ -1,0 +1,92 @@
+//! Which slice a read maps to, and which versions are in it.
+
+use bytes::Bytes;
+use tidemark_history::{KeyRange, Topic};
+use tidemark_kube::{Decoded, Read};
+use tidemark_kv::slices::{Filter, Part, Shard, Slice};
+
+use crate::index::{Record, foreign_topic, malformed_topic, term_topic};
+
+/// The narrowest slice that holds all that `read` can select, on any of its pages.
+pub fn slice_of(read: &Read) -> Slice {
+    let (collection, selector) = (read.collection(), &read.selector);
+    let keys = selector.keys();
+    let (keys, part) = match (selector.owner(), selector.shard()) {
+        _ if keys.single_key().is_some() => (keys, None),
+        (Some(owner), _) => (
+            KeyRange::prefix(collection.prefix.as_bytes()),
+            Some(Part::Owner(Bytes::copy_from_slice(owner.value))),
+        ),
+        // A source cuts shards only of the kinds that it indexes.
+        (None, Some((by_namespace, hashes))) if collection.has_owner_in_value() => {
+            let shard = Shard {
+                by_namespace,
+                hashes,
+            };
+            (keys, Some(Part::Shard(shard)))
+        }
+        (None, _) => (keys, None),
+    };
+    let filter = part.map(|part| Filter {
+        definition: collection.owner_definition(),
+        part,
+    });
+    Slice { keys, filter }
+}
+
+/// Whether it is one key or one owner, and so can be taken to be small without asking.
+pub fn is_narrow(slice: &Slice) -> bool {
+    match &slice.filter {
+        Some(filter) => matches!(filter.part, Part::Owner(_)),
+        None => slice.keys.single_key().is_some(),
+    }
+}
+
+/// Topics that every change to `slice`, which is that of `read`, is on.
+pub fn topics(slice: &Slice, read: &Read) -> Vec<Topic> {
+    let collection = read.collection();
+    let owner = read.selector.owner().filter(|_| slice.filter.is_some());
+    match owner.and_then(|owner| term_topic(collection, owner)) {
+        Some(own) => vec![own, malformed_topic(collection), foreign_topic(collection)],
+        None => vec![Topic::of_range(&slice.keys)],
+    }
+}
+
+/// Whether a live version is in `slice`, which is that of `read`.
+pub fn holds(slice: &Slice, read: &Read, record: &Record) -> bool {
+    let (collection, key) = (read.collection(), &*record.key);
+    slice.keys.contains(key)
+        && match (&slice.filter, &record.note) {
+            (Some(filter), Some(object @ Decoded::Object(_))) => match &filter.part {
+                Part::Owner(name) => object.owner(collection, key) == Some(name),
+                Part::Shard(shard) => shard.contains(match shard.by_namespace {
+                    true => collection.namespace_hash(key),
+                    false => object.uid_hash(),
+                }),
+            },
+            // An unreadable value could be anybody's.
+            _ => true,
+        }
+}
+
+/// The length of all that names `slice`, most of which a client chooses.
+pub fn name_bytes(slice: &Slice) -> usize {
+    let filter = slice.filter.as_ref().map_or(0, |filter| {
+        filter.definition.len()
+            + match &filter.part {
+                Part::Owner(name) => name.len(),
+                Part::Shard(shard) => size_of_val(&*shard.hashes),
+            }
+    });
+    2 * slice.keys.start.len() + filter
+}
+
+/// How large `slice` may be when it is joined, if all slices together may take `room`. It is counted
+/// unpacked, which is about three times the memory.
+pub fn max_bytes(slice: &Slice, room: usize) -> usize {
+    match slice.filter.as_ref().map(|filter| &filter.part) {
+        // A fleet has few shards, and the whole copy that would serve one is many times as large.
+        Some(Part::Shard(_)) => room.saturating_mul(2),
+        _ => room / 16,
+    }
+}

@@ -1,0 +1,162 @@
+//! Turns the table's asks into joins, and the pieces that answer them into whole slices.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use tidemark_history::Revision;
+use tidemark_kv::slices::{Join, Piece, Request, SliceId, State};
+
+use crate::change::Change;
+use crate::index::Record;
+use crate::slices::{Ask, Delivered};
+
+/// The asks that are out on one stream.
+///
+/// The join named as its ask brings the slice's events for as long as the slice is followed. A
+/// state comes with a second join, under the next name, because the events of that one lack the
+/// versions that they replaced.
+#[derive(Default)]
+pub struct Joins(BTreeMap<SliceId, Pending>);
+
+struct Pending {
+    ask: Ask,
+    /// The join that brings its contents.
+    carrier: SliceId,
+    after: Revision,
+    /// Where the stream began to bring its events.
+    since: Option<Revision>,
+    delivered: Option<Delivered>,
+}
+
+/// An ask whose answer is complete.
+pub struct Answered {
+    pub ask: Ask,
+    pub delivered: Delivered,
+    /// Set if the stream goes on following the slice.
+    pub since: Option<Revision>,
+}
+
+impl Joins {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Adds the joins for `ask` to `request`.
+    pub fn begin(&mut self, ask: Ask, max_bytes: usize, request: &mut Request) {
+        // A list at the cut can be resumed from only if the events of that revision are known.
+        let latest = request.reach - 1;
+        let after = ask.want.after.unwrap_or(latest).min(latest).max(ask.oldest);
+        let join = |id, state, after| Join {
+            id,
+            slice: (*ask.slice).clone(),
+            state,
+            after,
+            max_bytes,
+        };
+        let (carrier, state) = match ask.with_state {
+            true => (ask.id + 1, State::Wanted),
+            false => (ask.id, State::Unneeded),
+        };
+        if ask.follows && ask.with_state {
+            request.joins.push(join(ask.id, State::Unneeded, None));
+        }
+        request.joins.push(join(carrier, state, Some(after)));
+        let pending = Pending {
+            carrier,
+            after,
+            since: None,
+            delivered: None,
+            ask,
+        };
+        self.0.insert(pending.ask.id, pending);
+    }
+
+    /// Notes that the join `id` was cut at `at`. Its first piece comes next.
+    pub fn cut(&mut self, id: SliceId, at: Revision, quiet_from: Revision) -> anyhow::Result<()> {
+        let Some(pending) = self.0.get_mut(&(id & !1)) else {
+            return Ok(());
+        };
+        if pending.ask.follows && id == pending.ask.id {
+            pending.since = Some(at);
+        }
+        if id == pending.carrier {
+            ensure!(quiet_from <= pending.after.min(at), "it left out a past");
+            ensure!(
+                pending.since.is_some() || !pending.ask.follows,
+                "it skipped a join"
+            );
+            pending.delivered = Some(Delivered {
+                at,
+                state: pending.ask.with_state.then(Vec::new),
+                floor: quiet_from,
+                past: Vec::new(),
+            });
+        }
+        Ok(())
+    }
+
+    /// Takes a piece, and adds the joins that have done their job to `leaves`.
+    pub fn add(
+        &mut self,
+        piece: Piece<Arc<Record>>,
+        leaves: &mut Vec<SliceId>,
+    ) -> anyhow::Result<Option<Answered>> {
+        let name = piece.id & !1;
+        let Some(pending) = self.0.get_mut(&name).filter(|it| it.carrier == piece.id) else {
+            return Ok(None);
+        };
+        let delivered = pending.delivered.as_mut().context("it skipped a piece")?;
+        if let Some(state) = &mut delivered.state {
+            state.extend(piece.state);
+        }
+        delivered
+            .past
+            .extend(piece.past.into_iter().map(Change::from));
+        if !piece.is_last {
+            return Ok(None);
+        }
+        check(&pending.ask, delivered)?;
+        let pending = self.0.remove(&name).expect("it was just seen");
+        let is_kept = pending.ask.follows && pending.carrier == name;
+        leaves.extend((!is_kept).then_some(pending.carrier));
+        Ok(Some(Answered {
+            ask: pending.ask,
+            delivered: pending.delivered.expect("it was just seen"),
+            since: pending.since,
+        }))
+    }
+
+    /// Ends the ask that the join `id` was for, and adds its other join to `leaves`.
+    pub fn refuse(&mut self, id: SliceId, leaves: &mut Vec<SliceId>) -> Option<Ask> {
+        let ask = self.0.remove(&(id & !1))?.ask;
+        leaves.extend((ask.follows && ask.with_state).then_some(id ^ 1));
+        Some(ask)
+    }
+
+    /// The asks that have had no answer.
+    pub fn drain(&mut self) -> impl Iterator<Item = Ask> + use<> {
+        std::mem::take(&mut self.0).into_values().map(|it| it.ask)
+    }
+}
+
+fn check(ask: &Ask, delivered: &Delivered) -> anyhow::Result<()> {
+    let state = delivered.state.as_deref().unwrap_or_default();
+    let past = delivered.past.iter().map(|change| &change.record);
+    ensure!(
+        (state.iter().chain(past.clone())).all(|record| ask.slice.keys.contains(&record.key)),
+        "it sent other keys"
+    );
+    let revisions = past.map(|record| record.mod_revision);
+    ensure!(
+        state.is_sorted_by(|a, b| a.key < b.key)
+            && ([delivered.floor + 1].into_iter().chain(revisions)).is_sorted()
+            && (delivered.past.last()).is_none_or(|last| last.record.mod_revision <= delivered.at),
+        "it sent a slice out of order"
+    );
+    ensure!(
+        delivered.past.iter().all(Change::is_complete),
+        "it sent no previous version"
+    );
+    Ok(())
+}

@@ -1,0 +1,328 @@
+//! One slice stream to one member: sends what the table asks for, and hands it the answers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use anyhow::{Context, bail, ensure};
+use futures::channel::mpsc;
+use tidemark_history::{History, Revision};
+use tidemark_kv::slices::{self, Join, MAX_JOINS, Request, SliceId, State, Update, read_update};
+use tidemark_proto::tidemark::v1::slices_client::SlicesClient;
+use tidemark_proto::tidemark::v1::{SliceRequest, SliceUpdate};
+use tokio::time::Instant;
+use tonic::Streaming;
+use tonic::transport::Channel;
+
+use super::joins::Joins;
+use super::{Decline, rejoin};
+use crate::Mirror;
+use crate::barrier::Probed;
+use crate::change::Change;
+use crate::index::{Index, Record, View, admit_as};
+use crate::slices::{Ask, Contents, Refusal, max_bytes, name_bytes};
+use crate::upstream::retry::Patience;
+use crate::upstream::{Batch, Compacted, revision_in};
+
+/// Well below what a source takes in one request.
+const MAX_REQUEST_BYTES: usize = 1 << 20;
+/// What a join takes in a request beside its names.
+const JOIN_BYTES: usize = 64;
+
+pub struct SliceStream {
+    mirror: Arc<Mirror>,
+    start: Probed,
+    /// The position of its member.
+    member: usize,
+    /// What its slices' histories start from.
+    blank: View,
+    meter: Arc<AtomicUsize>,
+    requests: mpsc::UnboundedSender<SliceRequest>,
+    responses: Streaming<SliceUpdate>,
+    joins: Joins,
+    max_asks: usize,
+    leaves: Vec<SliceId>,
+    /// The highest position that it has asked for.
+    reach: Revision,
+    /// Every event of the followed slices up to here has been returned, or is in `ready`.
+    through: Revision,
+    /// The events of later revisions, which further messages may add to.
+    unfinished: Vec<Change>,
+    ready: Option<Batch>,
+    messages: usize,
+    total_asks: usize,
+}
+
+impl SliceStream {
+    /// Opens a stream whose events follow `after`, and that has up to `max_asks` out at once.
+    pub async fn open(
+        mirror: &Arc<Mirror>,
+        start: Probed,
+        (member, channel): (usize, Channel),
+        after: Revision,
+        max_asks: usize,
+    ) -> anyhow::Result<Self> {
+        let (requests, outgoing) = mpsc::unbounded();
+        let mut client = SlicesClient::new(channel).max_decoding_message_size(usize::MAX);
+        let index = Index::of_slices(mirror.catalog(), start.era);
+        let blank = History::without_state(start.identity, after, index);
+        Ok(Self {
+            responses: client.follow(outgoing).await?.into_inner(),
+            mirror: mirror.clone(),
+            start,
+            member,
+            blank: blank.draft().clone(),
+            meter: mirror.slices.with(|table| table.meter()),
+            requests,
+            joins: Joins::default(),
+            max_asks,
+            leaves: Vec::new(),
+            reach: Revision(0),
+            through: after,
+            unfinished: Vec::new(),
+            ready: None,
+            messages: 0,
+            total_asks: 0,
+        })
+    }
+
+    /// Joins the slices that an earlier stream followed, and fetches what they have missed since.
+    pub async fn rejoin(
+        &mut self,
+        patience: &mut Patience,
+    ) -> anyhow::Result<Result<(), Compacted>> {
+        let (after, mut pasts) = (self.through, BTreeMap::new());
+        let max_bytes = self.mirror.window_limit(&self.blank);
+        let (mut request, mut bytes) = (self.request(after), 0);
+        for (id, slice) in self.mirror.slices.with(|table| table.followed()) {
+            bytes += JOIN_BYTES + name_bytes(&slice);
+            pasts.insert(id, Vec::new());
+            request.joins.push(Join {
+                id,
+                slice: (*slice).clone(),
+                state: State::Unneeded,
+                after: Some(after),
+                max_bytes,
+            });
+            if bytes >= MAX_REQUEST_BYTES || request.joins.len() == MAX_JOINS {
+                self.send(std::mem::take(&mut request));
+                bytes = 0;
+            }
+        }
+        self.send(request);
+        let (mut runs, mut changes, mut position) = (Vec::new(), Vec::new(), after);
+        while !pasts.is_empty() {
+            let message = patience.wait(self.responses.message()).await?;
+            for update in self.read(message)? {
+                let piece = match update {
+                    Update::Changes { events, through } => {
+                        changes.extend(events.into_iter().map(Change::from));
+                        position = position.max(through);
+                        continue;
+                    }
+                    Update::Joined { piece, .. } | Update::More(piece) => piece,
+                    Update::Refused(_, slices::Refusal::TooOld(_) | slices::Refusal::TooLarge) => {
+                        return Ok(Err(Compacted));
+                    }
+                    Update::Refused(..) => bail!(Decline::NotYet),
+                };
+                let past = pasts.get_mut(&piece.id).context("it sent another slice")?;
+                past.extend(piece.past.into_iter().map(Change::from));
+                if piece.is_last {
+                    runs.extend(pasts.remove(&piece.id).filter(|past| !past.is_empty()));
+                }
+            }
+        }
+        self.take_changes(rejoin::merge(runs.into_iter().chain([changes])), position)?;
+        Ok(Ok(()))
+    }
+
+    /// Asks the source to say when it has reached `revision`.
+    pub fn request_progress(&mut self, revision: Revision) {
+        if revision > self.reach {
+            let request = self.request(revision);
+            self.send(request);
+        }
+    }
+
+    /// How many messages have arrived.
+    pub fn messages(&self) -> usize {
+        self.messages
+    }
+
+    /// How many asks it has sent that have had no answer.
+    pub fn asks(&self) -> usize {
+        self.joins.len()
+    }
+
+    /// How many asks it has ever sent.
+    pub fn total_asks(&self) -> usize {
+        self.total_asks
+    }
+
+    /// Whether it decodes values as the mirror does.
+    pub fn is_current(&self) -> bool {
+        Arc::ptr_eq(&self.blank.indexes.catalog, &self.mirror.catalog())
+    }
+
+    /// Serves the table until the next message has been dealt with, and returns the events that it
+    /// completed, if it moved the stream on. Cancelling it loses nothing.
+    pub async fn next(&mut self) -> anyhow::Result<Option<Batch>> {
+        while self.ready.is_none() {
+            self.ask();
+            let has_room = self.joins.len() < self.max_asks;
+            tokio::select! {
+                biased;
+                message = self.responses.message() => {
+                    for update in self.read(message?)? {
+                        self.apply(update)?;
+                    }
+                    break;
+                }
+                () = self.mirror.slices.news(), if has_room => {}
+            }
+        }
+        Ok(self.ready.take())
+    }
+
+    /// Sends what the table asks for, as far as there is room.
+    fn ask(&mut self) {
+        let room = self.max_asks - self.joins.len();
+        let (mut asks, mut bytes) = (Vec::new(), 0);
+        self.mirror.slices.with(|table| {
+            self.leaves.append(&mut table.take_leaves());
+            while asks.len() < room
+                && bytes < MAX_REQUEST_BYTES
+                && let Some(ask) = table.take_ask(self.start)
+            {
+                bytes += 2 * (JOIN_BYTES + name_bytes(&ask.slice));
+                asks.push(ask);
+            }
+        });
+        if !asks.is_empty() {
+            let head = self.mirror.history.view().revision();
+            let probed = Some(*self.mirror.probed.borrow()).filter(|it| it.era == self.start.era);
+            let latest = head.max(probed.unwrap_or(self.start).revision);
+            let mut request = self.request(latest.max(self.through));
+            self.total_asks += asks.len();
+            for ask in asks {
+                let max_bytes = max_bytes(&ask.slice, self.mirror.settings.slice_limit(0));
+                self.joins.begin(ask, max_bytes, &mut request);
+            }
+            self.send(request);
+        }
+        for leaves in std::mem::take(&mut self.leaves).chunks(MAX_JOINS) {
+            self.send(Request {
+                leaves: leaves.to_vec(),
+                ..Request::default()
+            });
+        }
+    }
+
+    fn request(&mut self, reach: Revision) -> Request {
+        self.reach = self.reach.max(reach);
+        Request {
+            reach,
+            ..Request::default()
+        }
+    }
+
+    fn send(&self, request: Request) {
+        // A stream that has ended shows in its responses.
+        _ = self.requests.unbounded_send(request.into());
+    }
+
+    fn read(&mut self, message: Option<SliceUpdate>) -> anyhow::Result<Vec<Update<Arc<Record>>>> {
+        let message = message.context("the stream of slices ended")?;
+        revision_in(message.header.as_ref(), self.start.identity)?;
+        self.messages += 1;
+        let catalog = &self.blank.indexes.catalog;
+        Ok(read_update(&message, |entry, value| {
+            admit_as(catalog, entry, value)
+        })?)
+    }
+
+    fn apply(&mut self, update: Update<Arc<Record>>) -> anyhow::Result<()> {
+        let piece = match update {
+            Update::Changes { events, through } => {
+                return self.take_changes(events.into_iter().map(Change::from), through);
+            }
+            Update::Refused(id, why) => {
+                let ask = self.joins.refuse(id, &mut self.leaves);
+                return ask.map_or(Ok(()), |ask| self.refused(&ask, why));
+            }
+            Update::Joined {
+                at,
+                quiet_from,
+                piece,
+            } => {
+                self.joins.cut(piece.id, at, quiet_from)?;
+                piece
+            }
+            Update::More(piece) => piece,
+        };
+        if let Some(answered) = self.joins.add(piece, &mut self.leaves)? {
+            let contents = Contents::new(&self.blank, answered.delivered, self.meter.clone());
+            self.mirror.metrics.slice_joins.inc();
+            (self.mirror.slices)
+                .with(|table| table.joined(&answered.ask, contents, answered.since));
+        }
+        Ok(())
+    }
+
+    fn refused(&self, ask: &Ask, why: slices::Refusal) -> anyhow::Result<()> {
+        let (mirror, now) = (&self.mirror, Instant::now());
+        match why {
+            slices::Refusal::TooLarge => mirror.slices.with(|table| table.too_large(ask)),
+            slices::Refusal::TooOld(oldest) => mirror.slices.with(|it| it.too_old(ask, oldest)),
+            slices::Refusal::NotHere | slices::Refusal::Forbidden => {
+                mirror.slices.with(|table| table.not_cut(ask));
+            }
+            slices::Refusal::NotYet => {
+                let mut sources = mirror.members.sources.lock();
+                sources.note(self.member, Decline::NotYet, now);
+                if sources.choose(self.member, now).is_ok() {
+                    mirror.slices.with(|table| table.put_back(ask));
+                    bail!(Decline::NotYet);
+                }
+                mirror.slices.with(|it| it.refuse(ask, Refusal::NotYet));
+            }
+        }
+        Ok(())
+    }
+
+    fn take_changes(
+        &mut self,
+        events: impl IntoIterator<Item = Change>,
+        through: Revision,
+    ) -> anyhow::Result<()> {
+        // An event without its previous version concerns only joins that are about to be left.
+        for change in events.into_iter().filter(Change::is_complete) {
+            let held = self.unfinished.last().map(|it| it.record.mod_revision);
+            let (revision, lowest) = (change.record.mod_revision, held.unwrap_or(self.through + 1));
+            ensure!(
+                revision >= lowest,
+                "revision {revision} arrived when {lowest} or later was due"
+            );
+            self.unfinished.push(change);
+        }
+        if through > self.through {
+            self.through = through;
+            let whole = (self.unfinished).partition_point(|it| it.record.mod_revision <= through);
+            let later = self.unfinished.split_off(whole);
+            self.ready = Some(Batch {
+                changes: std::mem::replace(&mut self.unfinished, later),
+                catalog: self.blank.indexes.catalog.clone(),
+                through,
+            });
+        }
+        Ok(())
+    }
+}
+
+impl Drop for SliceStream {
+    fn drop(&mut self) {
+        let unanswered = self.joins.drain();
+        (self.mirror.slices).with(|table| unanswered.for_each(|ask| table.put_back(&ask)));
+    }
+}

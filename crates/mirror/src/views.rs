@@ -1,0 +1,242 @@
+//! Finds the view that meets a reader's need: the mirror's own, or that of the reader's slice.
+
+use std::sync::Arc;
+
+use futures::{FutureExt, TryFutureExt};
+use tidemark_history::Revision;
+use tidemark_kube::{Collection, Read};
+use tokio::time::{Instant, sleep};
+
+use crate::barrier::{Holding, Unproven, Wants};
+use crate::index::{View, foreign_topic, group_of};
+use crate::selection::watch_topic;
+use crate::slices::{Lease, Refusal, Want, slice_of};
+use crate::timing::{FILL_TIMEOUT, NOT_YET_PAUSE, STALENESS_CHECK, duration_of};
+use crate::{Mirror, Need, Watch};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Age {
+    Fresh,
+    Any,
+}
+
+impl Mirror {
+    /// Waits for a view that meets `need` and holds every write acknowledged before this call.
+    pub async fn fresh_view(&self, need: Need<'_>) -> Result<Arc<View>, Unproven> {
+        self.view(need, Age::Fresh).await
+    }
+
+    /// A view of the store's present history that meets `need`, however stale. It waits only for
+    /// data that the mirror lacks.
+    pub async fn any_view(&self, need: Need<'_>) -> Result<Arc<View>, Unproven> {
+        self.view(need, Age::Any).await
+    }
+
+    /// Like [`Mirror::any_view`], with a floor at or below `revision`. If upstream has no events
+    /// from that far back, the view's floor says so, and it need not meet `need`.
+    pub async fn view_back_to(
+        &self,
+        need: Need<'_>,
+        revision: Revision,
+    ) -> Result<Arc<View>, Unproven> {
+        let (state, after) = (need.has_state(), Some(revision));
+        let own = self.own_view(Wants::Window, Age::Any).await?;
+        let (is_whole, is_late) = (own.is_whole, own.floor > revision);
+        drop(own);
+        let tries_slice = match is_whole {
+            true => is_late && !state && self.reach.borrow().is_extensible,
+            false => is_late || state || self.is_edge(),
+        };
+        let refusal = match need.read().filter(|_| tries_slice) {
+            Some(read) => match self
+                .slice_view(read, Want { state, after }, Age::Any)
+                .await?
+            {
+                Ok(view) => return Ok(view),
+                Err(refusal) => refusal,
+            },
+            None => Refusal::NeedsCopy,
+        };
+        match refusal {
+            Refusal::TooOld(floor) if self.is_edge() => {
+                let mut view = View::clone(&self.history.view());
+                view.floor = floor;
+                return Ok(Arc::new(view));
+            }
+            refusal if self.is_edge() => return Err(on_edge(refusal)),
+            // The widest slice is everything, whose past goes into the mirror's own window.
+            _ if state => drop(self.own_view(Wants::State, Age::Any).await?),
+            _ => {}
+        }
+        match is_late {
+            true => Box::pin(self.while_in_touch(self.reach_back(revision).map(Ok))).await,
+            false => Ok(self.history.view()),
+        }
+    }
+
+    /// Extends the window back to `revision` if upstream still has those events, and returns a
+    /// view from after the attempt. It waits for as long as upstream is unreachable.
+    pub async fn reach_back(&self, revision: Revision) -> Arc<View> {
+        let mut changes = self.reach.subscribe();
+        loop {
+            let reach = *changes.borrow_and_update();
+            let is_within_reach = reach.is_extensible && reach.oldest <= revision;
+            match self.history.view() {
+                view if !is_within_reach || view.floor <= revision => return view,
+                _ => {}
+            }
+            self.reach.send_if_modified(|reach| {
+                let is_lower = reach.wanted.is_none_or(|wanted| revision < wanted);
+                let is_news = is_lower && reach.oldest <= revision;
+                is_news.then(|| reach.wanted = Some(revision)).is_some()
+            });
+            changes
+                .changed()
+                .await
+                .expect("the mirror holds the sender");
+        }
+    }
+
+    /// No events from before this revision are fetched, as far as the mirror has found out.
+    pub fn oldest(&self) -> Revision {
+        self.reach.borrow().oldest
+    }
+
+    /// Follows the changes after `after` that `read` may select. `view` is one that meets the read's
+    /// need back to there, and that the caller has checked for unreadable values.
+    pub fn watch(&self, view: &View, read: &Read, after: Revision) -> Watch {
+        let (collection, lease) = (read.collection(), view.indexes.lease.clone());
+        let has_own_past = lease.as_ref().is_some_and(|it| it.contents.is_some());
+        let (past, topic, after) = match has_own_past {
+            true => {
+                let past = (after < view.revision())
+                    .then(|| view.replay(watch_topic(view, read, after), after));
+                let after = after.max(view.revision());
+                (past, watch_topic(&self.history.view(), read, after), after)
+            }
+            false => (None, watch_topic(view, read, after), after),
+        };
+        let can_follow = |latest: &View| {
+            let mut foreign = latest.indexes.all_keys(foreign_topic(collection));
+            let was_checked = view.is_whole && lease.is_none();
+            latest.indexes.era == view.indexes.era
+                && latest.indexes.decodes(collection)
+                && (was_checked || foreign.next().is_none())
+                && lease.as_ref().map_or(!self.is_edge(), Lease::is_followed)
+        };
+        let group = Some(group_of(collection));
+        let window = self.history.watch_in_group(group, topic, after, can_follow);
+        Watch::new(past, window, lease)
+    }
+
+    /// Whether the events before `view`'s floor are known to include none of `collection` after
+    /// `revision`, and at most one in it.
+    pub fn was_quiet_from(&self, view: &View, collection: &Collection, revision: Revision) -> bool {
+        // A slice's floor says that by itself, and an edge has seen only some of the collection.
+        !view.indexes.is_of_slice()
+            && !self.is_edge()
+            && self.trimmed.lock().is_quiet_from(collection, revision)
+    }
+
+    async fn view(&self, need: Need<'_>, age: Age) -> Result<Arc<View>, Unproven> {
+        let (state, after) = (need.has_state(), None);
+        let is_lacking = self.is_edge() || (state && !self.history.view().is_whole);
+        let refusal = match need.read().filter(|_| is_lacking) {
+            Some(read) => match self.slice_view(read, Want { state, after }, age).await? {
+                Ok(view) => return Ok(view),
+                Err(refusal) => refusal,
+            },
+            None => Refusal::NeedsCopy,
+        };
+        match need {
+            Need::Changes => self.own_view(Wants::Window, age).await,
+            _ if self.is_edge() => Err(on_edge(refusal)),
+            Need::EventsOf(_) => self.own_view(Wants::Window, age).await,
+            Need::ObjectsOf(_) | Need::Everything => self.own_view(Wants::State, age).await,
+        }
+    }
+
+    async fn own_view(&self, wants: Wants, age: Age) -> Result<Arc<View>, Unproven> {
+        let holding = (age == Age::Any).then(|| self.barrier.lock().holding());
+        match (holding, wants) {
+            (Some(Holding::State(_)), _) | (Some(Holding::Window(_)), Wants::Window) => {
+                Ok(self.history.view())
+            }
+            _ => self.prove(wants).await,
+        }
+    }
+
+    /// Boxed, since every read's future would otherwise carry its size for good.
+    fn slice_view<'a>(
+        &'a self,
+        read: &'a Read,
+        want: Want,
+        age: Age,
+    ) -> impl Future<Output = Result<Result<Arc<View>, Refusal>, Unproven>> + 'a {
+        let too_old = move || {
+            let oldest = self.oldest();
+            (want.after.is_some_and(|after| after < oldest)).then_some(Refusal::TooOld(oldest))
+        };
+        Box::pin(self.while_in_touch(async move {
+            let slice = Arc::new(slice_of(read));
+            loop {
+                if let Some(refusal) = too_old() {
+                    return Ok(Err(refusal));
+                }
+                // A slice catches up with the window, so the proof need not wait for it.
+                let proof = self.own_view(Wants::Window, age).map_ok(drop);
+                let lease = self.slices.lease(&slice, want).map(Ok);
+                let lease = match futures::try_join!(proof, lease)?.1 {
+                    Ok(lease) => lease,
+                    // Only a past can be had at once in another way.
+                    Err(Refusal::NotYet) if want.state || self.is_edge() => {
+                        sleep(NOT_YET_PAUSE).await;
+                        continue;
+                    }
+                    Err(refusal) => return Ok(Err(refusal)),
+                };
+                let window = self.history.view();
+                if !window.indexes.decodes(read.collection()) {
+                    return Ok(Ok(window));
+                }
+                // The history may have been replaced meanwhile.
+                let is_usable = |view: &Arc<View>| {
+                    want.after.is_none_or(|after| view.floor <= after) && too_old().is_none()
+                };
+                if let Some(view) = lease.view(&window, &slice, read).filter(is_usable) {
+                    return Ok(Ok(view));
+                }
+            }
+        }))
+    }
+
+    /// Gives up on `wait` if the mirror loses touch with the store, or if it takes too long.
+    async fn while_in_touch<T>(
+        &self,
+        wait: impl Future<Output = Result<T, Unproven>>,
+    ) -> Result<T, Unproven> {
+        let limit = async {
+            let began = Instant::now();
+            while began.elapsed() < duration_of(FILL_TIMEOUT) {
+                sleep(STALENESS_CHECK).await;
+                if self.barrier.lock().is_stale() {
+                    return Unproven::Stale;
+                }
+            }
+            Unproven::Filling
+        };
+        tokio::select! {
+            biased;
+            outcome = wait => outcome,
+            why = limit => Err(why),
+        }
+    }
+}
+
+/// What a refusal means where there is no copy to turn to.
+fn on_edge(refusal: Refusal) -> Unproven {
+    match refusal {
+        Refusal::Full => Unproven::Full,
+        _ => Unproven::TooWide,
+    }
+}
