@@ -5,11 +5,12 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use socket2::{Domain, Socket, Type};
-use tokio::net::{TcpListener, TcpStream};
+use socket2::{Domain, SockRef, Socket, Type};
+use tokio::net::{TcpListener, TcpStream, UnixListener};
 
 use crate::capacity::{CAPACITY, Slot};
 use crate::monitoring::COUNTERS;
@@ -22,14 +23,56 @@ const ACCEPT_ERROR_PAUSE: Duration = Duration::from_millis(100);
 /// A bound port, made by [`Security::bind`](crate::Security::bind).
 pub struct Listener {
     address: SocketAddr,
-    /// Never empty. All are non-blocking, and listen on the port of `address`.
-    pub(crate) queues: Vec<std::net::TcpListener>,
+    /// Never empty. The first listens on `address`.
+    pub(crate) queues: Vec<Queue>,
     pub(crate) tls: Option<Arc<Tls>>,
     pub(crate) is_open: bool,
     /// What this port takes from its clients.
     pub limits: &'static Limits,
     /// A handle on the connections that this port will have.
     pub steering: Steering,
+}
+
+/// A listening socket. Only a supervisor opens Unix ones.
+pub(crate) enum Queue<T = std::net::TcpListener, U = std::os::unix::net::UnixListener> {
+    Tcp(T),
+    Unix(U),
+}
+
+type RegisteredQueue = Queue<TcpListener, UnixListener>;
+
+impl Queue {
+    pub fn socket(&self) -> SockRef<'_> {
+        match self {
+            Self::Tcp(socket) => socket.into(),
+            Self::Unix(socket) => socket.into(),
+        }
+    }
+
+    /// Hands it to the runtime.
+    pub fn register(self) -> io::Result<RegisteredQueue> {
+        self.socket().set_nonblocking(true)?;
+        Ok(match self {
+            Self::Tcp(socket) => Queue::Tcp(socket.try_into()?),
+            Self::Unix(socket) => Queue::Unix(socket.try_into()?),
+        })
+    }
+}
+
+impl RegisteredQueue {
+    async fn accept(&self) -> io::Result<(TcpStream, SocketAddr)> {
+        match self {
+            Self::Tcp(socket) => socket.accept().await,
+            // It reads and writes as a TCP stream does, and its client is as near as one on loopback.
+            Self::Unix(socket) => {
+                let stream = OwnedFd::from(socket.accept().await?.0.into_std()?);
+                Ok((
+                    TcpStream::from_std(stream.into())?,
+                    ([127, 0, 0, 1], 0).into(),
+                ))
+            }
+        }
+    }
 }
 
 pub(crate) struct Accepted {
@@ -39,16 +82,10 @@ pub(crate) struct Accepted {
 }
 
 impl Listener {
-    /// `queues` are listening sockets of one port, and there is at least one.
-    pub(crate) fn new(
-        queues: Vec<std::net::TcpListener>,
-        tls: Option<Arc<Tls>>,
-    ) -> io::Result<Self> {
-        let address = queues.first().expect("a port has a socket").local_addr()?;
-        for queue in &queues {
-            assert_eq!(queue.local_addr()?.port(), address.port());
-            queue.set_nonblocking(true)?;
-        }
+    /// The first of `queues` is a TCP socket.
+    pub(crate) fn new(queues: Vec<Queue>, tls: Option<Arc<Tls>>) -> io::Result<Self> {
+        let address = queues[0].socket().local_addr()?.as_socket();
+        let address = address.expect("it is a TCP socket");
         Ok(Self {
             address,
             queues,
@@ -80,7 +117,7 @@ pub(crate) fn open_queues(address: SocketAddr) -> io::Result<Vec<std::net::TcpLi
     // The first socket agrees to share only once it has the port to itself. A second server
     // therefore fails here, where it would otherwise take half of the clients unnoticed.
     let first = listen(address, false)?;
-    socket2::SockRef::from(&first).set_reuse_port(true)?;
+    SockRef::from(&first).set_reuse_port(true)?;
     let address = first.local_addr()?;
     let others = (1..QUEUES).map(|_| listen(address, true));
     std::iter::once(Ok(first)).chain(others).collect()
@@ -103,7 +140,7 @@ fn listen(address: SocketAddr, shared: bool) -> io::Result<std::net::TcpListener
 }
 
 /// Accepts the next connection that can be served, or at least told why not. Others are just closed.
-pub(crate) async fn next(queue: &TcpListener) -> Accepted {
+pub(crate) async fn next(queue: &RegisteredQueue) -> Accepted {
     loop {
         match queue.accept().await {
             Ok((stream, address)) => {

@@ -95,21 +95,23 @@ impl Security {
             (_, None) => {}
         }
         let address = target.resolve()?;
-        let mut queues = inherited::claim(address);
-        for queue in &queues {
-            self.check_exposure(queue.local_addr()?)?;
+        for inherited in inherited::addresses_with(address.port()) {
+            self.check_exposure(inherited)?;
         }
+        let mut queues = inherited::claim(address);
         if queues.is_empty() {
             self.check_exposure(address)?;
-            queues = accept::open_queues(address)
+            let opened = accept::open_queues(address)
                 .with_context(|| format!("cannot listen on {address}"))?;
+            queues.extend(opened.into_iter().map(accept::Queue::Tcp));
         }
+        queues.extend(inherited::claim_paths());
         Ok(Listener::new(queues, self.tls.clone())?)
     }
 
     fn check_exposure(&self, address: SocketAddr) -> anyhow::Result<()> {
         ensure!(
-            address.ip().is_loopback() || self.tls.is_some() || self.insecure,
+            address.ip().to_canonical().is_loopback() || self.tls.is_some() || self.insecure,
             "refusing to listen on {address} without TLS: give --ca, --cert and --key (see `tidemark certs`), or --insecure"
         );
         Ok(())

@@ -17,7 +17,6 @@ use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::io::AsyncWriteExt;
-use tokio::net::TcpListener;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -98,7 +97,7 @@ pub async fn serve(
     service: impl Service,
     shutdown: CancellationToken,
 ) -> anyhow::Result<()> {
-    inherited::ensure_all_claimed()?;
+    let further = inherited::claim_rest(listener.local_addr().port())?;
     let (stop, steering) = (listener.steering.stop.clone(), listener.steering);
     let cut_off = CancellationToken::new();
     // Dropping this future closes the port and the connections too.
@@ -114,8 +113,8 @@ pub async fn serve(
         cut_off: cut_off.clone(),
     });
 
-    for queue in listener.queues {
-        let queue = TcpListener::from_std(queue)?;
+    for queue in listener.queues.into_iter().chain(further) {
+        let queue = queue.register()?;
         let (port, tracker) = (port.clone(), connections.clone());
         connections.spawn(stop.clone().run_until_cancelled_owned(async move {
             loop {

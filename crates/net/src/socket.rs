@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use rustix::io::Errno;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -75,9 +76,9 @@ impl Socket {
             .with_time(idle)
             .with_interval(Duration::from_secs(1));
         let options = SockRef::from(&stream);
-        options.set_tcp_nodelay(true)?;
-        options.set_tcp_keepalive(&keepalive)?;
-        kernel::bound_backlog(&options, limits.allows_pauses)?;
+        where_supported(options.set_tcp_nodelay(true))?;
+        where_supported(options.set_tcp_keepalive(&keepalive))?;
+        where_supported(kernel::bound_backlog(&options, limits.allows_pauses))?;
         let first_check = CHECK_INTERVAL + Duration::from_millis(u64::from(port % 4000));
         Ok(Self {
             stream,
@@ -112,7 +113,7 @@ impl Socket {
         poll: Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
         while poll.is_pending() && self.is_check_due(cx) {
-            if kernel::peer_is_silent(&self.stream)? {
+            if where_supported(kernel::peer_is_silent(&self.stream))? {
                 self.stream.set_zero_linger()?;
                 return Poll::Ready(Err(io::Error::new(
                     io::ErrorKind::TimedOut,
@@ -124,6 +125,14 @@ impl Socket {
         }
         poll
     }
+}
+
+/// A supervisor may pass a Unix or a multipath socket, which lacks all or some of TCP's options.
+fn where_supported<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
+    outcome.or_else(|error| match Errno::from_io_error(&error) {
+        Some(Errno::OPNOTSUPP | Errno::NOPROTOOPT) => Ok(T::default()),
+        _ => Err(error),
+    })
 }
 
 impl Drop for Socket {

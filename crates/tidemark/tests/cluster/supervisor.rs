@@ -1,17 +1,18 @@
 //! What a service manager does to a server: passing it sockets, and sending it signals.
 
-use std::net::TcpListener;
-use std::os::fd::OwnedFd;
+use std::net::{TcpListener, UdpSocket};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixListener;
 use std::process::Command;
 
 use tidemark_net::Security;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, UnixStream};
 
 use crate::harness::*;
 
 /// `tidemark` with `socket` as descriptor 3, announced the way that systemd does it.
-fn activated(socket: &TcpListener, arguments: &[&str]) -> Command {
+fn activated(socket: &impl AsFd, arguments: &[&str]) -> Command {
     let mut command = Command::new("sh");
     command
         .args([
@@ -19,9 +20,51 @@ fn activated(socket: &TcpListener, arguments: &[&str]) -> Command {
             r#"LISTEN_FDS=1 LISTEN_PID=$$ exec "$@" 3<&0 </dev/null"#,
         ])
         .args(["sh", env!("CARGO_BIN_EXE_tidemark")])
-        .args(arguments)
-        .stdin(OwnedFd::from(socket.try_clone().unwrap()));
+        .args(arguments);
+    command.stdin(socket.as_fd().try_clone_to_owned().unwrap());
     command
+}
+
+async fn is_live(mut client: impl tidemark_net::Io) -> bool {
+    let (request, mut answer) = ("GET /livez HTTP/1.0\r\n\r\n", String::new());
+    client.write_all(request.as_bytes()).await.unwrap();
+    _ = patiently("the answer", client.read_to_string(&mut answer)).await;
+    answer.contains(" 200 ")
+}
+
+#[tokio::test]
+async fn a_unit_may_give_the_port_another_address_or_a_path() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, log) = (
+        directory.path().join("socket"),
+        directory.path().join("log"),
+    );
+    let cache = |socket: &dyn AsFd, port: u16| {
+        let listen = format!("--listen=127.0.0.1:{port}");
+        let arguments = ["cache", "--upstream=127.0.0.1:1", &listen];
+        Process::spawn(&mut activated(&socket, &arguments), &log)
+    };
+    let elsewhere = TcpListener::bind("127.0.0.2:0").unwrap();
+    let address = elsewhere.local_addr().unwrap();
+    let _first = cache(&elsewhere, address.port());
+    assert!(is_live(TcpStream::connect(address).await.unwrap()).await);
+    let _second = cache(&UnixListener::bind(&path).unwrap(), 0);
+    assert!(is_live(UnixStream::connect(&path).await.unwrap()).await);
+}
+
+#[tokio::test]
+async fn a_unit_that_passes_no_listening_stream_is_refused_by_its_setting() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let connected = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let datagrams = UdpSocket::bind("127.0.0.1:0").unwrap();
+    for socket in [connected.as_fd(), datagrams.as_fd()] {
+        let command = activated(
+            &socket,
+            &["cache", "--upstream=127.0.0.1:1", "--listen=127.0.0.1:0"],
+        );
+        let error = Output::of(command).await.failure();
+        assert!(error.contains("Accept=no"), "{error}");
+    }
 }
 
 #[tokio::test]
