@@ -90,7 +90,7 @@ pub fn complete(
         };
         for value in values {
             if argument.get_action().takes_values() {
-                added.push(format!("--{flag}={value}"));
+                added.push(format!("--{flag}={}", tidy(command, flag, &value)));
             } else if is_on(flag, &value)? {
                 added.push(format!("--{flag}"));
             }
@@ -125,7 +125,16 @@ fn take_switch_values(
             }
             // The next argument is this flag's value, even if it looks like a switch.
             Some((flag, None)) if takes_values(command, flag) == Some(true) => {
-                kept.extend(std::iter::once(argument).chain(arguments.next()))
+                let tidied = |value: OsString| {
+                    value
+                        .to_str()
+                        .map_or(value.clone(), |text| tidy(command, flag, text).into())
+                };
+                let value = arguments.next().map(tidied);
+                kept.extend(std::iter::once(argument).chain(value))
+            }
+            Some((_, Some((flag, value)))) => {
+                kept.push(format!("--{flag}={}", tidy(command, flag, value)).into())
             }
             _ => {
                 command = command.find_subcommand(&argument).unwrap_or(command);
@@ -134,6 +143,19 @@ fn take_switch_values(
         }
     }
     Ok((kept, turned_off))
+}
+
+/// If the flag takes a list, drops the spaces around its items and the empty items, as a script's
+/// last comma leaves one. Any other value stays as it is.
+fn tidy(command: &Command, flag: &str, value: &str) -> String {
+    let is_list = |argument: &Arg| {
+        argument.get_long() == Some(flag) && argument.get_value_delimiter().is_some()
+    };
+    if !command.get_arguments().any(is_list) {
+        return value.to_owned();
+    }
+    let items = value.split(',').map(str::trim);
+    Vec::from_iter(items.filter(|item| !item.is_empty())).join(",")
 }
 
 /// `None` if the command has no such flag.
@@ -263,6 +285,29 @@ mod tests {
             let error = format!("{:#}", added("tidemark up", file, &[]).unwrap_err());
             assert!(error.contains(name), "{error}");
         }
+    }
+
+    #[test]
+    fn a_list_may_have_spaces_and_empty_items() {
+        let line = [
+            "tidemark",
+            "cache",
+            "--upstream",
+            "a:1, b:2,",
+            "--apiservers=,c",
+            "--prefix=a, b,",
+        ];
+        let environment = [("authorization-mode".into(), "Node, RBAC".into())].into();
+        let completed = complete(Cli::command(), line.map(Into::into).into(), &environment);
+        assert_eq!(
+            completed.unwrap()[3..],
+            [
+                "a:1,b:2",
+                "--apiservers=c",
+                "--prefix=a, b,",
+                "--authorization-mode=Node,RBAC"
+            ]
+        );
     }
 
     #[test]

@@ -160,11 +160,18 @@ impl Server {
             "kube-apiserver's address takes no user or password"
         );
         let malformed = || format!("kube-apiserver's address {url:?} is not https://HOST[:PORT]");
-        let uri: Uri = url.trim().parse().with_context(malformed)?;
+        // As kubectl does, take an address with no scheme for one with TLS.
+        let scheme = if url.contains("://") { "" } else { "https://" };
+        let uri: Uri = format!("{scheme}{}", url.trim())
+            .parse()
+            .with_context(malformed)?;
         let is_plain = uri.path() == "/" && uri.query().is_none();
         ensure!(uri.scheme_str() == Some("https") && is_plain, malformed());
         let host = uri.host().with_context(malformed)?;
-        let authority = format!("{host}:{}", uri.port_u16().unwrap_or(443));
+        let has_no_port = uri.authority().is_some_and(|it| it.as_str() == host);
+        let port = uri.port_u16().or(has_no_port.then_some(443));
+        ensure!(!host.is_empty() && !host.contains(';'), malformed());
+        let authority = format!("{host}:{}", port.with_context(malformed)?);
         Ok(Self {
             url: format!("https://{authority}"),
             authority: authority.parse()?,

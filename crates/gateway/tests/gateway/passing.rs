@@ -7,6 +7,7 @@ use std::time::Duration;
 use axum::body::Body;
 use futures::StreamExt;
 use http::{Request, Version};
+use tidemark_gateway::Gateway;
 use tidemark_net::{Peer, Security, serve};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_util::sync::CancellationToken;
@@ -105,6 +106,24 @@ async fn requests_spread_over_the_servers_and_leave_a_dead_one() {
         sources().await,
         BTreeSet::from([world.servers[0].url.clone()])
     );
+}
+
+#[tokio::test]
+async fn an_address_is_taken_as_kubectl_takes_it_or_refused_by_name() {
+    let mut world = World::new(1);
+    let url = world.servers[0].url.clone();
+    world.options.apiservers = vec![url.replace("https://", "")];
+    assert_eq!(world.start().report().apiservers[0].url, url);
+    for bad in [
+        "https://127.0.0.1:99999",
+        "https://127.0.0.1:x",
+        "127.0.0.1;127.0.0.2",
+    ] {
+        world.options.apiservers = vec![bad.into()];
+        let (authorities, memory) = (world.directory.path().join("ca.crt"), world.memory.clone());
+        let started = Gateway::start(&world.options, &Security::default(), &authorities, memory);
+        assert!(started.err().unwrap().to_string().contains(bad));
+    }
 }
 
 #[tokio::test]
