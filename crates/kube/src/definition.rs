@@ -10,6 +10,7 @@ use crate::catalog::CatalogError;
 use crate::collection::{Collection, CollectionId, Field, FieldId};
 use crate::convert::Converter;
 use crate::json::PathTree;
+use crate::member_path;
 use crate::protobuf::{MessageId, Routes};
 use crate::table::{self, Column};
 
@@ -305,10 +306,18 @@ impl Definition {
         let mut fields = Vec::new();
         for (name, indexed) in indexed.chain(selectable) {
             if FieldId::find(&fields, name).is_none() {
-                let path = self.paths.get(name).unwrap_or(name);
+                let path = self
+                    .paths
+                    .get(name)
+                    .map_or(&**name, |path| member_path::bare(path));
+                if name.contains('\\') {
+                    return Err(format!(
+                        "no selector can name {name:?}: give it a plain name, and its path in paths"
+                    ));
+                }
                 fields.push(Field {
                     name: name.clone(),
-                    path: path.clone(),
+                    path: path.to_owned(),
                     fallback: None,
                     indexed,
                     default: self.defaults.get(name).cloned().unwrap_or_default(),

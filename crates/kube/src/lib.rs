@@ -36,6 +36,7 @@ mod definition;
 mod discovery;
 mod format;
 mod json;
+mod member_path;
 mod owner;
 mod protobuf;
 mod render;

@@ -1,5 +1,7 @@
 //! The members that decoding looks at, as a tree to follow while scanning.
 
+use crate::member_path;
+
 /// One member of interest, and those inside it.
 #[derive(Debug, Default)]
 pub(crate) struct PathTree {
@@ -56,14 +58,7 @@ impl PathTree {
             root.insert(path, &mut count).role = role;
         }
         for (position, path) in fields.enumerate() {
-            if path
-                .split('.')
-                .any(|name| name.is_empty() || name.contains(['[', ',', '=', '!', ' ']))
-            {
-                return Err(format!(
-                    "field {path:?} must be member names joined by dots, like spec.nodeName"
-                ));
-            }
+            member_path::check(path).map_err(|why| format!("field {why}"))?;
             let node = root.insert(path, &mut count);
             if !matches!(node.role, Role::None | Role::Uid)
                 || path.starts_with("metadata.labels.")
@@ -84,22 +79,24 @@ impl PathTree {
     }
 
     fn insert(&mut self, path: &str, count: &mut usize) -> &mut Self {
-        path.split('.').fold(self, |node, name| {
-            let position = node
-                .children
-                .iter()
-                .position(|child| child.name == name)
-                .unwrap_or_else(|| {
-                    node.children.push(Self {
-                        name: name.into(),
-                        id: *count,
-                        ..Self::default()
+        member_path::names(path)
+            .into_iter()
+            .fold(self, |node, name| {
+                let position = node
+                    .children
+                    .iter()
+                    .position(|child| child.name == name)
+                    .unwrap_or_else(|| {
+                        node.children.push(Self {
+                            name,
+                            id: *count,
+                            ..Self::default()
+                        });
+                        *count += 1;
+                        node.children.len() - 1
                     });
-                    *count += 1;
-                    node.children.len() - 1
-                });
-            &mut node.children[position]
-        })
+                &mut node.children[position]
+            })
     }
 
     pub(super) fn child(&self, name: &[u8]) -> Option<&Self> {

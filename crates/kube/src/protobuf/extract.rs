@@ -25,7 +25,7 @@ pub(crate) fn decode(
         (Err(invalid), _) => Err(invalid.into()),
         (Ok(()), Some(routes)) => routes.follow(object, &mut found.fields).map_err(Into::into),
         (Ok(()), None) => {
-            json = to_json(message, object).map_err(|_| Defect::Protobuf)?;
+            json = to_json(message, object, true).map_err(|_| Defect::Protobuf)?;
             json::read_fields(collection, &json).map(|fields| found.fields = fields)
         }
     };

@@ -168,6 +168,11 @@ impl Schema {
                     let message = self.id(name);
                     self.kinds.insert((api_version, kind), message);
                 }
+                ["retired", number, ..] => {
+                    let number: usize = number.parse().expect("it is a field's number");
+                    let numbers = &mut self.messages[usize::from(message.0)].by_number;
+                    numbers.resize(numbers.len().max(number + 1), None);
+                }
                 words => {
                     let field = self.field(words);
                     self.add(message, field);

@@ -12,11 +12,13 @@ use crate::json;
 type Outcome<T = ()> = Result<T, Mismatch>;
 
 /// The JSON of `object`, without `kind` and `apiVersion`. It must have passed the check of its
-/// message, which bounds how deep it nests.
-pub(crate) fn to_json(message: MessageId, object: &[u8]) -> Outcome<Vec<u8>> {
+/// message, which bounds how deep it nests. With `drops_retired`, it leaves out the fields that
+/// Kubernetes has removed, as a newer kube-apiserver does. Otherwise one that holds anything fails it.
+pub(crate) fn to_json(message: MessageId, object: &[u8], drops_retired: bool) -> Outcome<Vec<u8>> {
     let mut writer = Writer {
         out: Vec::with_capacity(object.len() * 2 + 64),
         found: Vec::with_capacity(256),
+        drops_retired,
     };
     writer.object(message.get(), object)?;
     Ok(writer.out)
@@ -27,6 +29,7 @@ struct Writer<'a> {
     /// A slot for each field of each message that is being written, outermost first. JSON has the
     /// fields in another order than protobuf, so a message's are all found before any is written.
     found: Vec<Option<Found<'a>>>,
+    drops_retired: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -75,7 +78,7 @@ impl<'a> Writer<'a> {
             let Some(position) = message.position(number) else {
                 // Numbers are never used again, so a gap is a field that was retired. Older
                 // releases wrote those even when they held nothing.
-                if number < message.by_number.len() && payload.is_zero() {
+                if number < message.by_number.len() && (self.drops_retired || payload.is_zero()) {
                     continue;
                 }
                 return Err(unknown(message, number));

@@ -9,6 +9,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::collection::Collection;
+use crate::member_path;
 
 const NONE: &str = "<none>";
 
@@ -58,6 +59,12 @@ pub(crate) fn complete_columns(declared: &[Column]) -> Result<Vec<Column>, Strin
         ));
     }
     let mut columns = declared.to_vec();
+    for Column { name, path, .. } in &mut columns {
+        if let Some(path) = path {
+            *path = member_path::bare(path).to_owned();
+            member_path::check(path).map_err(|why| format!("column {name:?}: {why}"))?;
+        }
+    }
     if columns
         .iter()
         .all(|column| column.computed != Some(Computed::Age))
@@ -103,7 +110,12 @@ impl Column {
     fn cell(&self, object: &Value, now: i64) -> Value {
         let Some(computed) = self.computed else {
             let path = self.path.as_deref().unwrap_or_default();
-            return show(path.split('.').fold(object, |value, name| &value[name])).into();
+            return show(
+                member_path::names(path)
+                    .iter()
+                    .fold(object, |value, name| &value[name]),
+            )
+            .into();
         };
         Value::String(match computed {
             Computed::DataCount => {

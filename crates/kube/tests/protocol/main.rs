@@ -11,6 +11,7 @@ mod responses;
 mod selector_model;
 mod selectors;
 mod shards;
+mod spellings;
 mod tables;
 
 use std::sync::{Arc, LazyLock};

@@ -1,0 +1,90 @@
+//! Paths as people copy them from other tools, and objects as older releases stored them.
+
+use serde_json::{Value, json};
+use tidemark_kube::{Catalog, Definition, Encoding, Shape, decode};
+
+use crate::protobuf_model::served;
+use crate::tables::row_from;
+use crate::{POD_KEY, pods, read_from};
+
+fn declaring(path: &str) -> Result<Catalog, String> {
+    let declared = format!(
+        "[[collection]]\nplural = 'pods'\nselectable = ['mine']\npaths = {{ mine = '''{path}''' }}
+         columns = [{{ name = 'Mine', path = '''{path}''' }}]"
+    );
+    Catalog::new("/registry/", &declared).map_err(|error| error.to_string())
+}
+
+#[test]
+fn a_path_is_read_as_kubectl_reads_it() {
+    let pod = json!({"metadata": {"annotations": {"a.b/c": "x"}}, "spec": {"hostname": "x"}});
+    let json = pod.to_string().into_bytes();
+    let protobuf = served(pods(), &json, Shape::Object, Encoding::Protobuf).unwrap();
+    for path in [
+        ".spec.hostname",
+        "$.spec.hostname",
+        "{.spec.hostname}",
+        r".metadata.annotations.a\.b/c",
+    ] {
+        let catalog = declaring(path).unwrap();
+        let list = read_from(&catalog, "/api/v1/pods?fieldSelector=mine=x", "");
+        for value in [&json, &protobuf] {
+            let decoded = decode(list.collection(), value);
+            assert!(list.selector.matches(POD_KEY, &decoded), "{path}");
+        }
+        let row = row_from(&catalog, "/api/v1/namespaces/shop/pods/web", pod.clone(), 1);
+        assert_eq!(row[1], "Mine=x", "{path}");
+    }
+}
+
+#[test]
+fn a_path_that_would_find_nothing_is_refused_by_name() {
+    for path in [
+        "spec.containers[0].name",
+        "spec.*",
+        "spec/hostname",
+        "/spec/hostname",
+        "spec.{a}",
+        "metadata.annotations.a.b/c",
+    ] {
+        let error = declaring(path).err().unwrap();
+        assert!(error.contains(path), "{error}");
+    }
+}
+
+/// A field of fewer than 128 bytes.
+fn field(number: u16, bytes: &[u8]) -> Vec<u8> {
+    let key = match number << 3 | 2 {
+        key @ ..128 => vec![key as u8],
+        key => vec![key as u8 | 128, (key >> 7) as u8],
+    };
+    [&key, &[bytes.len() as u8][..], bytes].concat()
+}
+
+#[test]
+fn a_removed_field_is_left_out_unless_a_running_release_has_shown_it() {
+    let in_json = |is_behind_gateway, spec: &[u8]| {
+        let pods = Definition::built_in("", "pods").unwrap().clone();
+        let definition = Definition {
+            is_behind_gateway,
+            ..pods
+        };
+        let catalog = Catalog::of("/registry/", vec![definition]).unwrap();
+        let kind = field(1, &[field(1, b"v1"), field(2, b"Pod")].concat());
+        let value = [b"k8s\0".to_vec(), kind, field(2, &field(2, spec))].concat();
+        let pods = catalog.collection_of(POD_KEY).unwrap();
+        let json = served(pods, &value, Shape::Object, Encoding::Json).ok()?;
+        Some(serde_json::from_slice::<Value>(&json).unwrap())
+    };
+    let workload_ref = field(42, &field(1, b"workload"));
+    // An ephemeral volume's readOnly had the last number of its message.
+    let volume = |more: &[u8]| field(1, &field(2, &field(29, more)));
+    for (old, new) in [
+        (workload_ref, Vec::new()),
+        (volume(&[0x10, 1]), volume(&[])),
+    ] {
+        assert_eq!(in_json(false, &old).unwrap(), in_json(false, &new).unwrap());
+        assert_eq!(in_json(true, &old), None);
+    }
+    assert_eq!(in_json(false, &field(120, b"from a newer release")), None);
+}
