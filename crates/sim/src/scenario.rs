@@ -15,7 +15,11 @@ pub struct Scenario {
     pub stores: Range<Host>,
     pub membership: Membership,
     pub caches: Range<Host>,
-    /// Whether the last cache is fed by the other caches.
+    /// The last of the caches, which hold only slices and have no etcd port.
+    pub edges: Range<Host>,
+    /// The memory for an edge's slices, if so little that it passes some lists and watches on.
+    pub slice_bytes: Option<u64>,
+    /// Whether the last full cache is fed by the others.
     pub is_chained: bool,
     /// The least time that any message takes.
     pub tick: Duration,
@@ -47,6 +51,8 @@ pub enum Emphasis {
     None,
     /// Caches restart often, and their copies take seconds, so they answer much without a state.
     StartingCaches,
+    /// There are edges too, and their streams often break. Readers also ask for names and shards.
+    Edges,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -108,7 +114,7 @@ impl Scenario {
             faults.extend(vec![Fault::RestartAllCaches; faults.len()]);
         }
         let faults_begin = millis(random, &[0, 2000, 2000, 2000]);
-        Self {
+        let mut scenario = Self {
             stores: 0..stores,
             membership: match random.random_range(0..10) {
                 0..2 if stores > 1 => Membership::Changing,
@@ -116,6 +122,8 @@ impl Scenario {
                 _ => Membership::Fixed,
             },
             caches: stores..stores + caches,
+            edges: stores + caches..stores + caches,
+            slice_bytes: None,
             is_chained: caches > 1 && random.random_bool(0.4),
             tick: millis(random, &[1, 2, 4, 4]),
             weather: Weather {
@@ -147,7 +155,23 @@ impl Scenario {
             emphasis,
             fault_gap: millis(random, &[500, 1500, 4000]),
             fault_time: faults_begin..faults_begin + millis(random, &[5000, 10_000, 20_000]),
+        };
+        if emphasis == Emphasis::Edges {
+            scenario.add_edges(random);
         }
+        scenario
+    }
+
+    fn add_edges(&mut self, random: &mut StdRng) {
+        self.edges.end += random.random_range(1..=3);
+        self.caches.end = self.edges.end;
+        self.slice_bytes = pick(random, &[None, None, Some(256 << 10)]);
+        self.faults.push(Fault::Restart);
+    }
+
+    /// Whether a slice stream that opens at this time may break after any of its messages.
+    pub fn breaks_slice_streams(&self, now: Duration) -> bool {
+        self.emphasis == Emphasis::Edges && self.fault_time.contains(&now)
     }
 
     /// Whether servers refuse to be copied from at this time.
@@ -158,6 +182,15 @@ impl Scenario {
 
     pub fn servers(&self) -> Range<Host> {
         0..self.caches.end
+    }
+
+    pub fn full_caches(&self) -> Range<Host> {
+        self.caches.start..self.edges.start
+    }
+
+    /// Those with an etcd port.
+    pub fn etcd_servers(&self) -> Range<Host> {
+        0..self.edges.start
     }
 
     /// The most bad disks at once that are sure to be a minority of the voters'.
@@ -176,7 +209,7 @@ impl Scenario {
 
     /// Whom a cache is fed by.
     pub fn upstream_of(&self, cache: Host) -> Range<Host> {
-        if self.is_chained && cache + 1 == self.caches.end {
+        if self.is_chained && cache + 1 == self.edges.start {
             self.caches.start..cache
         } else {
             self.stores.clone()
@@ -186,6 +219,7 @@ impl Scenario {
     pub fn name(&self, host: Host) -> String {
         match host {
             _ if self.stores.contains(&host) => format!("store-{host}"),
+            _ if self.edges.contains(&host) => format!("edge-{host}"),
             _ if self.caches.contains(&host) => format!("cache-{host}"),
             _ => "clients".to_owned(),
         }

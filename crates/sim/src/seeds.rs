@@ -17,7 +17,8 @@ use crate::world::{self, Summary};
 
 const DEFAULT_SEEDS: Range<u64> = 0..300;
 const STARTING_SEEDS: Range<u64> = 1000..1200;
-const REPLAYED_SEEDS: Range<u64> = 0..36;
+const EDGE_SEEDS: Range<u64> = 2000..2200;
+const REPLAYED_SEEDS: Range<u64> = 0..48;
 
 #[test]
 fn the_promises_hold() {
@@ -28,6 +29,11 @@ fn the_promises_hold() {
 fn the_promises_hold_while_caches_start() {
     let test = "the_promises_hold_while_caches_start";
     check_seeds(test, Emphasis::StartingCaches, STARTING_SEEDS);
+}
+
+#[test]
+fn the_promises_hold_on_edges() {
+    check_seeds("the_promises_hold_on_edges", Emphasis::Edges, EDGE_SEEDS);
 }
 
 fn check_seeds(test: &str, emphasis: Emphasis, default_seeds: Range<u64>) {
@@ -74,7 +80,11 @@ fn a_seed_replays_byte_for_byte() {
     let seeds = seeds_from_environment().unwrap_or(REPLAYED_SEEDS);
     let play = || {
         in_parallel(seeds.clone(), |seed| {
-            let emphasis = [Emphasis::None, Emphasis::StartingCaches][usize::from(seed % 36 >= 24)];
+            let emphasis = match seed % 48 {
+                ..24 => Emphasis::None,
+                24..36 => Emphasis::StartingCaches,
+                _ => Emphasis::Edges,
+            };
             run(seed, emphasis).map_err(|error| format!("{error:#}"))
         })
     };

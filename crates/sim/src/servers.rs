@@ -10,6 +10,12 @@ use axum::Router;
 use axum::body::Body;
 use axum::middleware::Next;
 use clap::Parser;
+use futures::StreamExt;
+use futures::future::ready;
+use http_body_util::{BodyStream, StreamBody};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use http::header::DATE;
 use http::{HeaderValue, Request, Response};
 use prometheus_client::registry::Registry;
@@ -27,7 +33,7 @@ use tower::ServiceExt;
 
 use crate::ledger;
 use crate::network::{Host, Network, url};
-use crate::scenario::{Forgetting, Scenario};
+use crate::scenario::{Forgetting, Scenario, spread};
 
 pub const ETCD_PORT: u16 = 2379;
 pub const HTTP_PORT: u16 = 8080;
@@ -107,6 +113,11 @@ impl Boot {
         settings.mirror.window_bytes = Some(bytesize::ByteSize(forgetting.window_bytes as u64));
         settings.stall_timeout = scenario.stall_timeout;
         settings.rebalance_period = scenario.rebalance_period;
+        if scenario.edges.contains(&self.host) {
+            settings.mirror.edge = true;
+            settings.mirror.slice_bytes = scenario.slice_bytes.map(bytesize::ByteSize);
+            settings.full_caches = (scenario.full_caches().map(|it| url(it, HTTP_PORT))).collect();
+        }
         let catalog = Catalog::new("/registry/", "")?;
         let (cache, upkeep) =
             Cache::new(settings, catalog, self.network.dialer(self.host), self.seed)?;
@@ -135,15 +146,29 @@ impl Boot {
 
     async fn serve(&self, port: u16, routes: Router, shutdown: &CancellationToken) {
         let scenario = self.scenario.clone();
+        let random = Arc::new(Mutex::new(StdRng::seed_from_u64(self.seed)));
         let routes = routes.layer(axum::middleware::from_fn(
             move |request: Request<Body>, next: Next| {
-                let is_refused = request.uri().path().ends_with("/Scan")
-                    && scenario.refuses_scans(crate::process::now());
+                let (path, now) = (request.uri().path(), crate::process::now());
+                let is_refused = path.ends_with("/Scan") && scenario.refuses_scans(now);
+                let frames = (path.ends_with("/Follow") && scenario.breaks_slice_streams(now))
+                    .then(|| spread(&mut random.lock(), 1..512).as_millis() as usize);
+                let scenario = scenario.clone();
                 async move {
-                    match is_refused {
-                        true => tonic::Status::unavailable("").into_http(),
-                        false => next.run(request).await,
+                    if is_refused {
+                        return tonic::Status::unavailable("").into_http();
                     }
+                    let response = next.run(request).await;
+                    let Some(frames) = frames else {
+                        return response;
+                    };
+                    let goes_on = move |(nth, _): &(usize, _)| {
+                        ready(*nth < frames || !scenario.breaks_slice_streams(crate::process::now()))
+                    };
+                    response.map(|body| {
+                        let kept = BodyStream::new(body).enumerate().take_while(goes_on);
+                        Body::new(StreamBody::new(kept.map(|(_, frame)| frame)))
+                    })
                 }
             },
         ));

@@ -49,7 +49,7 @@ impl Actor {
             })
             .collect();
         loop {
-            self.choose_server(self.scenario.servers());
+            self.choose_server(self.scenario.etcd_servers());
             let setback = self.follow_etcd(&mut watches).await.err();
             self.suffer(&setback.unwrap_or(Setback::Retry)).await;
         }

@@ -9,7 +9,7 @@ use crate::check::{
     Change, ChangeKind, Count, Demand, Item, Message, Page, Protocol, Query, Revision, Source,
 };
 use crate::network::Host;
-use crate::scenario::pick;
+use crate::scenario::{Emphasis, pick};
 
 /// A selection, as the checker and as the cache are told it.
 struct Selection {
@@ -69,6 +69,9 @@ impl Actor {
             Query::prefix(Protocol::Http, prefix),
             format!("/api/v1/{resource}?"),
         );
+        if self.scenario.emphasis == Emphasis::Edges && self.random.random_bool(0.4) {
+            return self.name_or_shard(prefix, query, target);
+        }
         if self.random.random_bool(0.3) {
             let namespace = self.namespace();
             query = Query::prefix(Protocol::Http, &format!("{prefix}{namespace}/"));
@@ -85,6 +88,27 @@ impl Actor {
             target += &format!(
                 "&labelSelector=app{}%3Da{app}",
                 if is_wanted { "" } else { "!" }
+            );
+        }
+        Selection { query, target }
+    }
+
+    /// Narrows a selection of a whole collection to one object, or to the shard of one uid.
+    fn name_or_shard(&mut self, prefix: &str, mut query: Query, mut target: String) -> Selection {
+        if self.random.random() {
+            let key = self.key(prefix);
+            let (namespace, name) = key[prefix.len()..].split_once('/').expect("it has both");
+            target += &format!(
+                "&fieldSelector=metadata.namespace%3D{namespace},metadata.name%3D{name}"
+            );
+            query = Query::key(Protocol::Http, &key);
+        } else {
+            let (app, _) = *query.app.insert((self.random.random_range(0..APPS), true));
+            let fnv = |hash: u64, byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+            let start = format!("a{app}").bytes().fold(0xcbf2_9ce4_8422_2325, fnv);
+            let end = start + 1;
+            target += &format!(
+                "&shardSelector=shardRange(object.metadata.uid,%27{start:#018x}%27,%27{end:#018x}%27)"
             );
         }
         Selection { query, target }

@@ -23,7 +23,7 @@ impl Actor {
     pub(super) async fn hold_lease(mut self) {
         let mut safe_until = Duration::ZERO;
         loop {
-            self.choose_server(self.scenario.servers());
+            self.choose_server(self.scenario.etcd_servers());
             let start = self.log.start();
             match patiently(self.renew(&mut safe_until)).await {
                 Ok(()) => self.log.succeed(start),

@@ -92,7 +92,7 @@ pub async fn run(stage: Stage, seed: u64) {
         tokio::spawn(actor("lease holder").hold_lease());
     }
     // Readers stay with one server each, so that every server has to recover.
-    for server in scenario.servers() {
+    for server in scenario.etcd_servers() {
         tokio::spawn(actor("etcd reader").read_etcd(server));
     }
     for cache in scenario.caches.clone() {

@@ -15,6 +15,7 @@ use tokio::time::sleep;
 
 use super::lease::LEASE;
 use super::{APPS, Actor, CONFIG_MAPS, NODES, OUTSIDE, PODS, Setback, Stage, patiently};
+use crate::scenario::Emphasis;
 use crate::check::{Count, Ledger, Object, Operation, Protocol, Query, Revision, Write};
 use crate::ledger::{ADVANCES, LEDGER, put};
 use crate::network::url;
@@ -38,14 +39,10 @@ impl Actor {
         let mut last_written = BTreeMap::new();
         loop {
             let through_cache = self.random.random_bool(0.2);
-            self.choose_server(
-                if through_cache {
-                    &self.scenario.caches
-                } else {
-                    &self.scenario.stores
-                }
-                .clone(),
-            );
+            self.choose_server(match through_cache {
+                true => self.scenario.full_caches(),
+                false => self.scenario.stores.clone(),
+            });
             let mut client = KvClient::new(self.channel(None));
             while self.random.random_bool(0.98) {
                 let draft = self.draft(&last_written);
@@ -154,6 +151,10 @@ impl Actor {
             "stamp": self.random.random::<u32>(),
             "padding": "x".repeat(if is_large { 40_000 } else { 0 }),
         });
+        if self.scenario.emphasis == Emphasis::Edges {
+            // So a shard holds what a label selects, and objects move between shards.
+            object["metadata"]["uid"] = format!("a{app}").into();
+        }
         object.sort_all_objects();
         let value = object.to_string().into_bytes();
         draft.write.operations.push(Operation::Put(

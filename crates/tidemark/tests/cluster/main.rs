@@ -9,6 +9,7 @@ mod certs;
 mod cli;
 mod crowds;
 mod deploy;
+mod edges;
 mod etcd_api;
 mod etcd_rights;
 mod http_api;

@@ -186,6 +186,24 @@ async fn a_dead_node_stays_dead_and_its_argv_brings_it_back_with_an_empty_disk()
 }
 
 #[tokio::test]
+async fn edges_follow_the_full_caches_and_answer_every_request() {
+    let up = Up::start(&["--stores", "1", "--caches", "1", "--edges", "2"]).await;
+    let plain = Security::default();
+    let store = Etcd::new(&plain, up.text("/stores/0/endpoint"));
+    let revision = store.put_pod("a", "n1").await;
+    let caches = up.manifest["caches"].as_array().unwrap();
+    let kinds = caches.iter().map(|it| (it["edge"] == true, it.get("etcd").is_some()));
+    assert!(kinds.eq([(false, true), (true, false), (true, false)]));
+    let exact = format!("resourceVersion={revision}&resourceVersionMatch=Exact");
+    for cache in caches {
+        let http = Http::new(&plain, cache["http"].as_str().unwrap());
+        for query in ["", "fieldSelector=spec.nodeName=n1", &exact] {
+            assert_eq!(http.names(&format!("/api/v1/pods?{query}")).await, ["a"]);
+        }
+    }
+}
+
+#[tokio::test]
 async fn the_demo_keeps_changing_over_tls() {
     let up = Up::start(&["--tls", "--demo", "--stores", "1"]).await;
     let file = |pointer| Some(PathBuf::from(up.text(pointer)));

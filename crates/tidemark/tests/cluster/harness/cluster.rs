@@ -186,6 +186,21 @@ impl Cluster {
         self.caches.push_mut(node)
     }
 
+    /// Lays out an edge, not yet started, that follows the stores and passes wide reads on to the
+    /// first `full_caches` of the caches. It joins [`Cluster::caches`].
+    pub fn add_edge(&mut self, full_caches: usize, arguments: &[&str]) -> &Node {
+        let name = format!("edge-{}", self.caches.len() + 1);
+        let node = self.node(name, CACHE_ETCD_PORT, Subject::cache);
+        let urls = |nodes: &[Node]| Vec::from_iter(nodes.iter().map(|it| &*it.proxied_url)).join(",");
+        let (stores, caches) = (urls(&self.stores), urls(&self.caches[..full_caches]));
+        let mut own = vec!["cache", "--edge", "--upstream", &stores];
+        if full_caches > 0 {
+            own.extend(["--full-caches", &caches]);
+        }
+        (node.arguments.lock()).splice(..0, owned(&[&own, arguments].concat()));
+        self.caches.push_mut(node)
+    }
+
     fn node(&self, name: String, etcd_port: u16, subject: fn(&str, &[String]) -> Subject) -> Node {
         let IpAddr::V4(subnet) = self.subnet.local_addr().unwrap().ip() else {
             unreachable!()

@@ -1,0 +1,222 @@
+//! Edges: what they serve themselves, and what they have a full cache serve.
+
+use std::io::Read;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use serde_json::Value;
+use tidemark_net::pki::Subject;
+use tidemark_net::{Role, Security};
+
+use crate::harness::*;
+
+const PODS: &str = "/api/v1/pods";
+const ON_N1: &str = "/api/v1/pods?fieldSelector=spec.nodeName=n1";
+const PASSED_ON: &str = "tidemark_cache_passed_on_reads_total";
+/// With this, the pods of [`load`] are too many for an edge, and so are those of the node `big`.
+const LITTLE_MEMORY: &str = "--slice-bytes=1MiB";
+const LOADED: usize = 400;
+
+/// Writes 3 MB of pods, all on the node `big`.
+async fn load(store: &Etcd) {
+    for batch in 0..LOADED / 100 {
+        let pods = (0..100).map(|nth| {
+            let name = format!("big-{batch}-{nth}");
+            let mut pod = pod(&name, "big");
+            pod["padding"] = "x".repeat(8000).into();
+            (pod_key(&name), pod.to_string())
+        });
+        store.put_all(pods).await;
+    }
+    store.put_pod("a", "n1").await;
+}
+
+/// Adds `edges` edges to the cluster's full caches, and loads it.
+async fn start(builder: Builder, edges: usize, arguments: &[&str]) -> Cluster {
+    let mut cluster = builder.start().await;
+    load(&cluster.stores[0].etcd()).await;
+    let full_caches = cluster.caches.len();
+    for _ in 0..edges {
+        let arguments = [arguments, &[LITTLE_MEMORY]].concat();
+        cluster.add_edge(full_caches, &arguments).start();
+    }
+    cluster.ready().await;
+    cluster
+}
+
+fn summary(event: &Value) -> (&str, String, i64) {
+    let (kind, object) = (event["type"].as_str().unwrap(), &event["object"]);
+    (kind, name_of(object), revision_of(object))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_agent_needs_no_full_cache_and_does_not_notice_the_death_of_a_member() {
+    let cluster = start(Cluster::builder().stores(3), 1, &[]).await;
+    let edge = &cluster.caches[1];
+    cluster.caches[0].kill();
+    let mut watch = edge.http().stream(ON_N1).await;
+    assert_eq!(watch.initial_state().await.0.len(), 1);
+
+    // Whichever member the edge follows is among them.
+    for member in &cluster.stores {
+        let other = cluster.stores_except(member)[0].etcd();
+        member.kill();
+        let put = async |node| {
+            let value = pod("b", node).to_string();
+            other.put_eventually(&pod_key("b"), value).await
+        };
+        for (node, kind) in [("n1", "ADDED"), ("n2", "DELETED")] {
+            put(node).await;
+            // A write that was tried again may have been applied twice.
+            let change = eventually("the move", async || {
+                Some(watch.next_change().await).filter(|it| it["type"] != "MODIFIED")
+            });
+            assert_eq!(change.await["type"], kind);
+        }
+        member.start();
+        member.ready().await;
+    }
+    assert_eq!(edge.http().names(ON_N1).await, ["a"]);
+    assert_eq!(edge.metric(PASSED_ON).await, 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wide_read_comes_from_a_full_cache_as_that_compressed_it() {
+    let gzip = ["--gzip=always"];
+    let cluster = start(Cluster::builder().cache_args(&gzip), 1, &gzip).await;
+    let (full, edge) = (&cluster.caches[0], &cluster.caches[1]);
+    let plain = edge.http().get(PODS).await;
+    assert_eq!(plain.json()["items"].as_array().unwrap().len(), LOADED + 1);
+    assert!(plain.body == full.http().get(PODS).await.body);
+
+    let zipped = edge.http().header("accept-encoding", "gzip").get(PODS).await;
+    assert_eq!(zipped.headers["content-encoding"], "gzip");
+    let mut inflated = Vec::new();
+    let mut decoder = flate2::read::GzDecoder::new(&zipped.body[..]);
+    decoder.read_to_end(&mut inflated).unwrap();
+    assert!(inflated == plain.body && zipped.body.len() < inflated.len() / 10);
+    assert_eq!(edge.metric(PASSED_ON).await, 2.0);
+    assert!(edge.metric("tidemark_cache_blocks_made_total").await == 0.0);
+
+    let (mut names, mut token) = (Vec::new(), String::new());
+    loop {
+        let page = (edge.http().json(&format!("{PODS}?limit=150&continue={token}"))).await;
+        names.extend(page["items"].as_array().unwrap().iter().map(name_of));
+        match page["metadata"]["continue"].as_str() {
+            Some(next) if !next.is_empty() => token = next.into(),
+            _ => break,
+        }
+    }
+    assert_eq!(names, full.http().names(PODS).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn controllers_that_come_together_through_many_edges_are_spread_evenly() {
+    let cluster = start(Cluster::builder().caches(3), 4, &[]).await;
+    let (full, edges) = cluster.caches.split_at(3);
+    let watch = async |edge: &Node| {
+        let mut watch = edge.http().stream(PODS).await;
+        watch.initial_state().await;
+        watch
+    };
+    let _watches = join_all(edges.iter().cycle().take(12).map(watch)).await;
+    for cache in full {
+        let watchers = cache.metric("tidemark_cache_watchers").await;
+        assert!((3.0..=5.0).contains(&watchers), "{watchers} of 12");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_passed_on_watch_ends_cleanly_only_if_its_full_cache_ended_it() {
+    let cluster = start(Cluster::builder().caches(2), 1, &[]).await;
+    let (store, edge) = (cluster.stores[0].etcd(), &cluster.caches[2]);
+    cluster.caches[1].kill();
+    for http in [edge.http(), edge.http().http2()] {
+        let mut watch = http.stream(PODS).await;
+        let (_, listed) = watch.initial_state().await;
+        cluster.caches[0].kill();
+        let error = loop {
+            match watch.try_next().await {
+                Ok(event) => assert_eq!(event.expect("no clean end")["type"], "BOOKMARK"),
+                Err(error) => break format!("{error:?}"),
+            }
+        };
+        // After a reset of the stream alone, client-go would list again.
+        assert!(error.contains("ConnectionReset"), "{error}");
+
+        let written = store.put_pod("a", "n1").await;
+        let resume = format!("{PODS}?watch=true&allowWatchBookmarks=true&resourceVersion={listed}");
+        let (mut watch, ()) = tokio::join!(http.watch(&resume), async { cluster.caches[0].start() });
+        let change = watch.next_change().await;
+        assert_eq!(summary(&change), ("MODIFIED", "a".into(), written));
+        cluster.caches[0].stop().await;
+        while let Some(event) = watch.try_next().await.expect("a clean end") {
+            assert_eq!(event["type"], "BOOKMARK");
+        }
+        cluster.caches[0].start();
+        cluster.caches[0].ready().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wide_watch_works_over_a_websocket() {
+    let cluster = start(Cluster::builder(), 1, &[]).await;
+    let edge = &cluster.caches[1];
+    let store = cluster.stores[0].etcd();
+    let written = store.put_pod("b", "n2").await;
+    let url = format!("ws://edge{PODS}?watch=true&resourceVersion={}", written - 1);
+    let stream = Security::default().connect(&edge.url).await.unwrap();
+    let (mut socket, _) = tokio_tungstenite::client_async(url, stream).await.unwrap();
+    let message = patiently("an event", socket.next()).await.unwrap().unwrap();
+    let event = serde_json::from_str(message.to_text().unwrap()).unwrap();
+    assert_eq!(summary(&event), ("ADDED", "b".into(), written));
+    assert_eq!(edge.metric(PASSED_ON).await, 1.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edge_lends_nobody_its_rights() {
+    let cluster = start(Cluster::builder().tls(), 1, &[]).await;
+    let (full, edge) = (&cluster.caches[0], &cluster.caches[1]);
+    let store = cluster.stores[0].etcd();
+    store.put(&pod_key("private-name"), "broken").await;
+    let client = |subject: &Subject, cache: &Node| Http::new(&cluster.credentials(subject), &cache.url);
+    let (node, reader) = (Subject::node("big"), Subject::client("r", &[Role::Reader]));
+    let on_big = "/api/v1/pods?fieldSelector=spec.nodeName=big";
+
+    assert_eq!(client(&node, edge).get(PODS).await.status, 403);
+    let stranger = Subject::client("stranger", &[]);
+    assert_eq!(client(&stranger, edge).get(on_big).await.status, 403);
+    assert_eq!(edge.metric(PASSED_ON).await, 0.0);
+
+    let told = client(&reader, edge).get(on_big).await;
+    assert!(told.headers["warning"].to_str().unwrap().contains("private-name"));
+    let own = client(&node, edge).get(on_big).await;
+    assert_eq!(own.json()["items"].as_array().unwrap().len(), LOADED);
+    assert!(!own.headers.contains_key("warning"));
+    assert_eq!(edge.metric(PASSED_ON).await, 2.0);
+
+    // "system:node:big" and "r", in base64. Naming another caller can only take rights away.
+    let on_behalf = |http: Http, name| http.header("tidemark-on-behalf-of", name);
+    let narrowed = on_behalf(client(&reader, full), "c3lzdGVtOm5vZGU6Ymln");
+    assert_eq!(narrowed.get(PODS).await.status, 403);
+    for cache in [full, edge] {
+        let widened = on_behalf(client(&node, cache), "cg==");
+        assert_eq!(widened.get(PODS).await.status, 403);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edge_with_no_full_cache_says_why_it_cannot_answer() {
+    let mut cluster = start(Cluster::builder().caches(0), 1, &[]).await;
+    let alone = cluster.caches[0].http().get(PODS).await;
+    assert_eq!(alone.status, 421);
+    assert!(alone.text().contains("--full-caches"), "{}", alone.text());
+
+    let misled = cluster.add_edge(1, &[LITTLE_MEMORY]);
+    misled.start();
+    misled.ready().await;
+    let refused = misled.http().get(PODS).await;
+    assert_eq!(refused.status, 429);
+    assert!(refused.text().contains("is an edge too"), "{}", refused.text());
+    assert_eq!(misled.http().names(ON_N1).await, ["a"]);
+}
