@@ -23,6 +23,9 @@ import (
 // directly, and other nodes through the proxy.
 const etcdPort, proxyPort, httpPort = ":7700", ":7701", ":7720"
 
+// The caches after these are edges.
+const fullCaches = 3
+
 type node struct {
 	name, ip, data, log string
 	argv                []string
@@ -64,11 +67,18 @@ func startCluster(ctx context.Context, binary, directory string, s Scenario) *cl
 		n.argv = append(append(n.argv, "--name", n.name, "--listen", n.ip+etcdPort, "--data-dir", n.data, "--members", strings.Join(members, ",")), s.StoreFlags...)
 	}
 	// The second cache cannot leave its member, so it shows what a stale member lets through. The third is behind the other two.
-	for i := range 3 {
+	for i := range fullCaches {
 		upstream := [][]*node{c.stores, c.stores[:1], c.caches}[i]
 		n := add(&c.caches, "cache")
 		n.argv = append(append(n.argv, "--listen", n.ip+httpPort, "--etcd-listen", n.ip+etcdPort, "--gzip", "always",
 			"--upstream", strings.Join(urls(upstream, proxyPort), ",")), s.CacheFlags...)
+	}
+	// The second edge has so little memory that it passes most lists and watches on. The third cannot leave its member.
+	for i := range s.Edges {
+		upstream := [][]*node{c.stores, c.stores, c.stores[1:2]}[i]
+		n := add(&c.caches, "cache")
+		n.argv = append(append(n.argv, "--edge", "--listen", n.ip+httpPort, "--gzip", "always", "--slice-bytes", []string{"1GiB", "1MiB", "1GiB"}[i],
+			"--full-caches", strings.Join(urls(c.caches[:fullCaches], httpPort), ","), "--upstream", strings.Join(urls(upstream, proxyPort), ",")), s.CacheFlags...)
 	}
 	each(c.nodes(), (*node).start)
 	return c

@@ -18,7 +18,7 @@ import (
 // Scenario is a cluster, a load and the faults to draw from.
 type Scenario struct {
 	Name                   string
-	Members                int
+	Members, Edges         int
 	StoreFlags, CacheFlags []string
 	CompactEvery           time.Duration
 	Length, LongestFault   time.Duration
@@ -48,6 +48,7 @@ var Sets = map[string][]Scenario{
 		{Name: "disks", Members: 3, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{diskFaults}},
 		{Name: "tight-network", Members: 5, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 300 * time.Millisecond, lanes: [][]fault{networkFaults, cacheFaults}},
 		{Name: "starting", Members: 3, BallastMiB: 24, lanes: [][]fault{{startSlowly}, {killMembers}}},
+		{Name: "edges", Members: 3, Edges: 2, lanes: [][]fault{memberFaults, {killCaches, stopCaches, pauseCaches}}},
 	}),
 	"long": sized(3*time.Minute, 600, []Scenario{
 		{Name: "alone", Members: 1, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{{killAllMembers, stopMembers, pauseMembers}, cacheFaults}},
@@ -60,6 +61,8 @@ var Sets = map[string][]Scenario{
 		{Name: "tight-caches", Members: 3, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 100 * time.Millisecond, lanes: [][]fault{cacheFaults, {cutOffCaches}}},
 		{Name: "starting", Members: 3, BallastMiB: 48, lanes: [][]fault{{startSlowly}, memberFaults}},
 		{Name: "tight-starting", Members: 3, BallastMiB: 48, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 300 * time.Millisecond, lanes: [][]fault{{startSlowly, startSlowly, outlastHistory}, slices.Concat(memberFaults, diskFaults), networkFaults}},
+		{Name: "edges", Members: 3, Edges: 3, lanes: [][]fault{memberFaults, cacheFaults, networkFaults}},
+		{Name: "tight-edges", Members: 3, Edges: 3, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 300 * time.Millisecond, lanes: allFaults},
 		{Name: "long-outages", Members: 3, CompactEvery: 20 * time.Second, LongestFault: 30 * time.Second, lanes: allFaults},
 		{Name: "everything", Members: 3, StoreFlags: smallLog, CompactEvery: 3 * time.Second, lanes: allFaults},
 		{Name: "tight-everything-five", Members: 5, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 300 * time.Millisecond, lanes: allFaults},
@@ -94,7 +97,7 @@ func (s Scenario) Run(binary, directory string, seed uint64) (*record.Record, er
 	c := startCluster(ctx, cmp.Or(s.From, binary), directory, s)
 	logger.Println("the record begins, with", c.nodes(), "at", urls(c.nodes(), ""))
 	r, err := clients.Run(clients.Options{
-		Stores: urls(c.stores, etcdPort), CacheEtcd: urls(c.caches, etcdPort), CacheHTTP: urls(c.caches, httpPort),
+		Stores: urls(c.stores, etcdPort), CacheEtcd: urls(c.caches[:fullCaches], etcdPort), CacheHTTP: urls(c.caches, httpPort),
 		Seed: seed, WritesPerSecond: s.WritesPerSecond, CompactEvery: s.CompactEvery, BallastMiB: s.BallastMiB, Earlier: s.From != "",
 	}, func() {
 		ctx, cancel := context.WithTimeout(ctx, s.Length)
