@@ -96,7 +96,7 @@ async fn a_wide_read_comes_from_a_full_cache_as_that_compressed_it() {
     decoder.read_to_end(&mut inflated).unwrap();
     assert!(inflated == plain.body && zipped.body.len() < inflated.len() / 10);
     assert_eq!(edge.metric(PASSED_ON).await, 2.0);
-    assert!(edge.metric("tidemark_cache_blocks_made_total").await == 0.0);
+    assert!(edge.metric("tidemark_cache_bulk_blocks_made_total").await == 0.0);
 
     let (mut names, mut token) = (Vec::new(), String::new());
     loop {
