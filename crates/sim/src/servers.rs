@@ -12,13 +12,13 @@ use axum::middleware::Next;
 use clap::Parser;
 use futures::StreamExt;
 use futures::future::ready;
-use http_body_util::{BodyStream, StreamBody};
-use parking_lot::Mutex;
-use rand::SeedableRng;
-use rand::rngs::StdRng;
 use http::header::DATE;
 use http::{HeaderValue, Request, Response};
+use http_body_util::{BodyStream, StreamBody};
+use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use tidemark_cache::{Cache, Settings};
 use tidemark_consensus::{Config, MemoryDisk};
 use tidemark_kube::Catalog;
@@ -163,7 +163,9 @@ impl Boot {
                         return response;
                     };
                     let goes_on = move |(nth, _): &(usize, _)| {
-                        ready(*nth < frames || !scenario.breaks_slice_streams(crate::process::now()))
+                        ready(
+                            *nth < frames || !scenario.breaks_slice_streams(crate::process::now()),
+                        )
                     };
                     response.map(|body| {
                         let kept = BodyStream::new(body).enumerate().take_while(goes_on);

@@ -98,9 +98,8 @@ impl Actor {
         if self.random.random() {
             let key = self.key(prefix);
             let (namespace, name) = key[prefix.len()..].split_once('/').expect("it has both");
-            target += &format!(
-                "&fieldSelector=metadata.namespace%3D{namespace},metadata.name%3D{name}"
-            );
+            target +=
+                &format!("&fieldSelector=metadata.namespace%3D{namespace},metadata.name%3D{name}");
             query = Query::key(Protocol::Http, &key);
         } else {
             let (app, _) = *query.app.insert((self.random.random_range(0..APPS), true));

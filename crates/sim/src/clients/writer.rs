@@ -15,11 +15,11 @@ use tokio::time::sleep;
 
 use super::lease::LEASE;
 use super::{APPS, Actor, CONFIG_MAPS, NODES, OUTSIDE, PODS, Setback, Stage, patiently};
-use crate::scenario::Emphasis;
 use crate::check::{Count, Ledger, Object, Operation, Protocol, Query, Revision, Write};
 use crate::ledger::{ADVANCES, LEDGER, put};
 use crate::network::url;
 use crate::process::now;
+use crate::scenario::Emphasis;
 use crate::servers::ETCD_PORT;
 
 /// For the last part of each such period nothing that is cached changes.

@@ -89,7 +89,11 @@ async fn a_wide_read_comes_from_a_full_cache_as_that_compressed_it() {
     assert_eq!(plain.json()["items"].as_array().unwrap().len(), LOADED + 1);
     assert!(plain.body == full.http().get(PODS).await.body);
 
-    let zipped = edge.http().header("accept-encoding", "gzip").get(PODS).await;
+    let zipped = edge
+        .http()
+        .header("accept-encoding", "gzip")
+        .get(PODS)
+        .await;
     assert_eq!(zipped.headers["content-encoding"], "gzip");
     let mut inflated = Vec::new();
     let mut decoder = flate2::read::GzDecoder::new(&zipped.body[..]);
@@ -100,7 +104,10 @@ async fn a_wide_read_comes_from_a_full_cache_as_that_compressed_it() {
 
     let (mut names, mut token) = (Vec::new(), String::new());
     loop {
-        let page = (edge.http().json(&format!("{PODS}?limit=150&continue={token}"))).await;
+        let page = (edge
+            .http()
+            .json(&format!("{PODS}?limit=150&continue={token}")))
+        .await;
         names.extend(page["items"].as_array().unwrap().iter().map(name_of));
         match page["metadata"]["continue"].as_str() {
             Some(next) if !next.is_empty() => token = next.into(),
@@ -146,7 +153,8 @@ async fn a_passed_on_watch_ends_cleanly_only_if_its_full_cache_ended_it() {
 
         let written = store.put_pod("a", "n1").await;
         let resume = format!("{PODS}?watch=true&allowWatchBookmarks=true&resourceVersion={listed}");
-        let (mut watch, ()) = tokio::join!(http.watch(&resume), async { cluster.caches[0].start() });
+        let (mut watch, ()) =
+            tokio::join!(http.watch(&resume), async { cluster.caches[0].start() });
         let change = watch.next_change().await;
         assert_eq!(summary(&change), ("MODIFIED", "a".into(), written));
         cluster.caches[0].stop().await;
@@ -179,7 +187,8 @@ async fn an_edge_lends_nobody_its_rights() {
     let (full, edge) = (&cluster.caches[0], &cluster.caches[1]);
     let store = cluster.stores[0].etcd();
     store.put(&pod_key("private-name"), "broken").await;
-    let client = |subject: &Subject, cache: &Node| Http::new(&cluster.credentials(subject), &cache.url);
+    let client =
+        |subject: &Subject, cache: &Node| Http::new(&cluster.credentials(subject), &cache.url);
     let (node, reader) = (Subject::node("big"), Subject::client("r", &[Role::Reader]));
     let on_big = "/api/v1/pods?fieldSelector=spec.nodeName=big";
 
@@ -189,7 +198,12 @@ async fn an_edge_lends_nobody_its_rights() {
     assert_eq!(edge.metric(PASSED_ON).await, 0.0);
 
     let told = client(&reader, edge).get(on_big).await;
-    assert!(told.headers["warning"].to_str().unwrap().contains("private-name"));
+    assert!(
+        told.headers["warning"]
+            .to_str()
+            .unwrap()
+            .contains("private-name")
+    );
     let own = client(&node, edge).get(on_big).await;
     assert_eq!(own.json()["items"].as_array().unwrap().len(), LOADED);
     assert!(!own.headers.contains_key("warning"));
@@ -217,6 +231,10 @@ async fn an_edge_with_no_full_cache_says_why_it_cannot_answer() {
     misled.ready().await;
     let refused = misled.http().get(PODS).await;
     assert_eq!(refused.status, 429);
-    assert!(refused.text().contains("is an edge too"), "{}", refused.text());
+    assert!(
+        refused.text().contains("is an edge too"),
+        "{}",
+        refused.text()
+    );
     assert_eq!(misled.http().names(ON_N1).await, ["a"]);
 }

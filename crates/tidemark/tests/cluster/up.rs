@@ -192,7 +192,9 @@ async fn edges_follow_the_full_caches_and_answer_every_request() {
     let store = Etcd::new(&plain, up.text("/stores/0/endpoint"));
     let revision = store.put_pod("a", "n1").await;
     let caches = up.manifest["caches"].as_array().unwrap();
-    let kinds = caches.iter().map(|it| (it["edge"] == true, it.get("etcd").is_some()));
+    let kinds = caches
+        .iter()
+        .map(|it| (it["edge"] == true, it.get("etcd").is_some()));
     assert!(kinds.eq([(false, true), (true, false), (true, false)]));
     let exact = format!("resourceVersion={revision}&resourceVersionMatch=Exact");
     for cache in caches {

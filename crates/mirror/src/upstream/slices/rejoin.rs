@@ -1,6 +1,6 @@
 //! Makes one run of events out of what an edge's slices missed between two streams.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
 use tidemark_history::Revision;
 
@@ -21,13 +21,31 @@ pub fn merge(runs: impl IntoIterator<Item = Vec<Change>>) -> Vec<Change> {
             parts.last_mut().expect("it has begun").push(change);
         }
     }
-    let mut merged = Vec::new();
-    for mut parts in revisions.into_values() {
-        // Where one slice lies within another, the wider one knows the order of all their events.
-        parts.sort_by_key(|part| std::cmp::Reverse(part.len()));
-        let mut seen = HashSet::new();
-        let is_new = |it: &Change| seen.insert((it.record.key.clone(), it.record.version));
-        merged.extend(parts.into_iter().flatten().filter(is_new));
+    revisions.into_values().flat_map(interleave).collect()
+}
+
+/// The events of one revision, each once, in an order that agrees with every one of `parts`. So a
+/// watcher of any slice sees the store's order.
+fn interleave(parts: Vec<Vec<Change>>) -> Vec<Change> {
+    let name = |it: &Change| (it.record.key.clone(), it.record.version);
+    // For each event, how many parts have yet to reach it, and those that wait at it.
+    let mut meetings = HashMap::<_, (usize, Vec<_>)>::new();
+    for change in parts.iter().flatten() {
+        meetings.entry(name(change)).or_default().0 += 1;
+    }
+    let (mut going, mut merged) = (
+        Vec::from_iter(parts.into_iter().map(Vec::into_iter)),
+        vec![],
+    );
+    while let Some(mut part) = going.pop() {
+        let Some(change) = part.next() else { continue };
+        let (missing, waiting) = meetings.get_mut(&name(&change)).expect("it was counted");
+        *missing -= 1;
+        waiting.push(part);
+        if *missing == 0 {
+            going.append(waiting);
+            merged.push(change);
+        }
     }
     merged
 }

@@ -191,7 +191,8 @@ impl Cluster {
     pub fn add_edge(&mut self, full_caches: usize, arguments: &[&str]) -> &Node {
         let name = format!("edge-{}", self.caches.len() + 1);
         let node = self.node(name, CACHE_ETCD_PORT, Subject::cache);
-        let urls = |nodes: &[Node]| Vec::from_iter(nodes.iter().map(|it| &*it.proxied_url)).join(",");
+        let urls =
+            |nodes: &[Node]| Vec::from_iter(nodes.iter().map(|it| &*it.proxied_url)).join(",");
         let (stores, caches) = (urls(&self.stores), urls(&self.caches[..full_caches]));
         let mut own = vec!["cache", "--edge", "--upstream", &stores];
         if full_caches > 0 {
