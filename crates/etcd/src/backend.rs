@@ -5,11 +5,10 @@ use std::sync::{Arc, LazyLock};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use tidemark_history::{HistoryId, Indexes, KeyRange, Reader, Record, Revision};
+use tidemark_history::{Indexes, KeyRange, Reader, Revision};
 use tidemark_kube::{Catalog, Decoded};
 use tidemark_kv::TxnOutcome;
 use tidemark_proto::etcdserverpb as pb;
-use tidemark_proto::tidemark::v1::Subset;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -109,26 +108,8 @@ pub trait Backend: Send + Sync + 'static {
         None
     }
 
-    /// For each subset, at the latest revision: its owner's objects, and the values of their kind that
-    /// cannot be decoded; or their events, if it names revisions. `None` if there are more than `most`, or no index has its definition.
-    async fn owned(
-        &self,
-        subsets: &[&Subset],
-        _most: usize,
-    ) -> Vec<Option<Found<<Self::Indexes as Indexes>::Note>>> {
-        subsets.iter().map(|_| None).collect()
-    }
-
     /// Who decides writes.
     fn authority(&self) -> Authority;
-}
-
-/// Some of the records that are live at one revision, or the versions of some events up to it.
-#[allow(missing_docs)]
-pub struct Found<N> {
-    pub identity: HistoryId,
-    pub revision: Revision,
-    pub records: Vec<Arc<Record<N>>>,
 }
 
 /// The parts of a response header that name the server.

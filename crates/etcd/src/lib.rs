@@ -1,7 +1,7 @@
 //! The etcd v3 front end, written once for the store and the cache.
 //!
-//! [`routes`] serves KV, Watch, Lease, Cluster, Maintenance and Tidemark's own refill over a
-//! [`Backend`]. Reads and watches are answered here, from the backend's history. Everything else
+//! [`routes`] serves KV, Watch, Lease, Cluster, Maintenance and Tidemark's own refill and slices
+//! over a [`Backend`]. Reads and watches are answered here, from the backend's history. Everything else
 //! is validated, authorized and handed to the backend's [`Authority`].
 
 mod access;
@@ -28,7 +28,7 @@ mod unsent;
 mod waiting_line;
 mod watch;
 
-pub use backend::{Authority, Backend, Found, Responder, StopDelay, Store, Upstream};
+pub use backend::{Authority, Backend, Responder, StopDelay, Store, Upstream};
 pub use routes::routes;
 pub use tidemark_kv::Error;
 pub use unsent::{never_arrived, not_serving};

@@ -59,7 +59,6 @@ pub fn routes<B: Backend>(
             let frames = frames.clone();
             move |call| refill::scan(call, frames.clone())
         }),
-        front.method(Other, "/tidemark.v1.Refill/Select", refill::select),
         front.method(Other, "/tidemark.v1.Refill/Changes", move |call| {
             refill::changes(call, frames.clone())
         }),

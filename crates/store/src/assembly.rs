@@ -52,8 +52,6 @@ pub fn assemble(
     let member = Arc::new(Member::new(node, published));
     let service = Service::new(member.clone(), limits.quota_bytes, seed, substitutes);
 
-    let indexing = tidemark_net::threads::run_pooled(service.0.owners.clone().keep_up());
-
     let mut registry = Registry::default();
     member.node.register_metrics(&mut registry);
     metrics::register(&mut registry, &service);
@@ -87,7 +85,6 @@ pub fn assemble(
             never = member.watch_quorum(election_timeout) => match never {},
             never = expiry::run(&member, service.countdowns()) => match never {},
             never = packing => match never {},
-            never = indexing => match never {},
             never = retention::run(member.clone(), limits) => match never {},
         }
     };

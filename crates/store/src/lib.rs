@@ -12,7 +12,6 @@ mod lookahead;
 mod member;
 mod metrics;
 mod operator;
-mod owners;
 mod process;
 mod replica;
 pub mod restore;

@@ -11,7 +11,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_consensus::{self as consensus, Patience, Phase};
-use tidemark_etcd::{Authority, Backend, Error, Found, Responder, StopDelay, Store, Upstream};
+use tidemark_etcd::{Authority, Backend, Error, Responder, StopDelay, Store, Upstream};
 use tidemark_history::{Reader, Revision};
 use tidemark_kv::TxnOutcome;
 use tidemark_kv::query::header;
@@ -19,7 +19,6 @@ use tidemark_kv::secrets::SECRETS_PREFIX;
 use tidemark_mvcc::{Command, GuardedRevoke, Outcome};
 use tidemark_net::parse_url;
 use tidemark_proto::etcdserverpb as pb;
-use tidemark_proto::tidemark::v1::Subset;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
@@ -30,7 +29,6 @@ use crate::admission::{Admission, BYTES_PER_ITEM, live_bytes};
 use crate::backup;
 use crate::expiry::Countdowns;
 use crate::member::Member;
-use crate::owners::Owners;
 use crate::replica::Reply;
 use crate::substitutes::Substitutes;
 
@@ -45,7 +43,6 @@ pub(crate) struct Service(pub Arc<Requests>);
 pub(crate) struct Requests {
     pub member: Arc<Member>,
     pub admission: Admission,
-    pub owners: Arc<Owners>,
     pub write_seconds: Histogram,
     countdowns: Mutex<Countdowns>,
     lease_ids: Mutex<SmallRng>,
@@ -63,7 +60,6 @@ impl Service {
         substitutes: Arc<Substitutes>,
     ) -> Self {
         Self(Arc::new(Requests {
-            owners: Arc::new(Owners::new(member.published.history().clone())),
             admission: Admission::new(member.published.clone(), quota_bytes),
             member,
             write_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 15)),
@@ -113,10 +109,6 @@ impl Backend for Service {
 
     async fn barrier(&self) -> Result<(), Status> {
         self.0.member.barrier().await
-    }
-
-    async fn owned(&self, subsets: &[&Subset], most: usize) -> Vec<Option<Found<()>>> {
-        self.0.owners.find(subsets, most).await
     }
 
     fn has_leader(&self) -> watch::Receiver<bool> {

@@ -2,7 +2,6 @@
 
 mod changes;
 mod frames;
-mod select;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -25,7 +24,6 @@ use crate::grpc::{self, Reply, ResponseWriter};
 use crate::{access, bulk};
 pub use changes::changes;
 pub use frames::{Contents, Frame, Frames, SharedFrames, ends_block};
-pub use select::select;
 
 const MAX_PARTS: u32 = 4096;
 /// `Block.payload`.
