@@ -38,11 +38,15 @@ pub const PARK_AFTER: Ticks = 2;
 pub const EVICT_AFTER: Ticks = seconds(2);
 /// An answer that has not got its turn after this long is refused.
 pub const QUEUE_TIMEOUT: Ticks = seconds(10);
+/// The same for a copy that a whole fleet takes. A link needs that long for them all.
+pub const COPY_QUEUE_TIMEOUT: Ticks = seconds(40);
+/// Such a copy gives way to clients' own answers until it is this old.
+pub const MAX_COURTESY_OF_COPIES: Duration = Duration::from_secs(2);
 /// A part of this is added, so that a crowd that came together is not refused together.
 pub const QUEUE_TIMEOUT_SPREAD: Ticks = seconds(4);
 /// A lane stays slowed for this long after a flood, because refused clients come back.
 pub const FLOOD_MEMORY: Ticks = seconds(5);
-/// How often a bulk answer that gives way to smaller ones checks whether they are done.
+/// How often an answer that gives way to smaller ones checks whether they are done.
 pub const CROWD_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 // Watches.

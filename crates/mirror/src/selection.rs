@@ -58,6 +58,15 @@ impl Selection {
         self.filter.is_none().then(|| self.rest.len())
     }
 
+    /// The key of the next candidate, which need not match.
+    pub fn first_candidate(&self) -> Option<&[u8]> {
+        let at = self.rest.clone().next()?;
+        match &self.indexed {
+            Some(postings) => postings.keys(at..at + 1).next(),
+            None => Some(&self.snapshot.records().get(at)?.key),
+        }
+    }
+
     /// All the matches, if finding and writing them is no more work than a get.
     pub fn if_tiny(&self) -> Option<Vec<Arc<Record>>> {
         const MAX_CANDIDATES: usize = 32;

@@ -17,12 +17,14 @@ use crate::http::transfers::OpenTransfer;
 /// It says that deflate follows, and gives no file name, time or operating system.
 const GZIP_HEADER: &[u8] = &[0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
 const EMPTY_FINAL_BLOCK: [u8; 2] = [3, 0];
+/// The head or the tail of an answer is shorter, and would hardly shrink.
+const MIN_DEFLATED_BYTES: usize = 1 << 10;
 
 /// The next part of an answer.
 pub enum Piece {
     /// Part of a list or an initial state.
     Own(Vec<u8>),
-    /// A few changes, which somebody is waiting for. They are not worth compressing.
+    /// A few objects or changes, which somebody is waiting for. They are not worth compressing.
     Live(Vec<u8>),
     /// A block that other answers use too. It is compressed exactly if this answer is gzipped.
     Shared(Arc<Block>),
@@ -78,14 +80,17 @@ fn gzip_member(pieces: impl Stream<Item = Piece>) -> impl Stream<Item = Bytes> {
         let mut checksum = crc32fast::Hasher::new();
         let mut length = 0;
         for await piece in pieces {
+            if piece.is_empty() {
+                continue;
+            }
             let block = match piece {
-                Piece::Live(bytes) => {
+                Piece::Own(bytes) if bytes.len() >= MIN_DEFLATED_BYTES => Arc::new(Block::compress(&bytes)),
+                Piece::Own(bytes) | Piece::Live(bytes) => {
                     checksum.update(&bytes);
                     length += bytes.len();
                     yield stored_blocks(&bytes);
                     continue;
                 }
-                Piece::Own(bytes) => Arc::new(Block::compress(&bytes)),
                 Piece::Shared(block) => block,
             };
             let (its_checksum, its_length) = block.inflated.as_ref().expect("it is compressed");

@@ -10,6 +10,7 @@ mod list;
 mod objects;
 mod pages;
 mod prepare;
+mod readers;
 mod resume_point;
 mod rights;
 mod source;
@@ -39,6 +40,7 @@ use self::advance::Advancer;
 use self::blocks::SharedBlocks;
 use self::call::Call;
 pub use self::full_caches::FullCaches;
+use self::readers::Readers;
 pub use self::source::{ShownKind, Unshown, Wanted};
 use self::transfers::Transfers;
 use crate::Settings;
@@ -57,6 +59,7 @@ pub struct HttpApi {
     hand_off: Arc<HandOff>,
     admission: Admission,
     transfers: Transfers,
+    readers: Readers,
     blocks: SharedBlocks,
     advancer: Advancer,
     full_caches: FullCaches,
@@ -80,6 +83,7 @@ impl HttpApi {
             mirror,
             hand_off,
             admission: Admission::default(),
+            readers: Readers::default(),
             blocks: SharedBlocks::default(),
             clock: CoarseClock::default(),
             advancer: Advancer::default(),
@@ -100,6 +104,7 @@ impl HttpApi {
         let dropped = self.transfers.tick(now, self.snapshot_allowance());
         self.metrics.stalled_dropped.inc_by(dropped);
         self.admission.tick(now);
+        self.readers.tick(now);
         self.blocks.tick(now);
     }
 

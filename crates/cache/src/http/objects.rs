@@ -2,9 +2,9 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use futures::{Stream, StreamExt};
+use futures::Stream;
 use tidemark_history::{Revision, ValueRef};
-use tidemark_kube::{EventType, Renderer, Status, Stored};
+use tidemark_kube::{EventType, Renderer, Status, Stored, Verb};
 use tidemark_mirror::Record;
 use tidemark_mirror::selection::{SCAN_STEP, Selection};
 
@@ -19,9 +19,11 @@ pub const CHUNK_BYTES: usize = 60 << 10;
 /// This leaves room for the object that fills a chunk. It is also the largest size that the
 /// allocator serves from its per-thread lists.
 const CHUNK_CAPACITY: usize = 80 << 10;
-/// A smaller answer is probably one client's own objects, so nobody would reuse its blocks.
-const MIN_SHARED_BYTES: usize = 4 << 20;
-/// A smaller answer fits in a few packets, and compressing it would only delay it.
+/// An answer is made of shared blocks once this many clients have lately read the same.
+const MANY_READERS: usize = 8;
+/// So is a larger one from its first reader on. Few clients read that much, and they come together.
+const ALWAYS_SHARED_BYTES: usize = 4 << 20;
+/// One client's smaller answer fits in a few packets, and compressing it would only delay it.
 const MIN_GZIP_BYTES: usize = 64 << 10;
 /// An answer sends this many chunks before it lets other tasks run, which is enough for most agents.
 /// If it yielded after each chunk, a thousand answers would be half sent at once, and their buffers
@@ -47,11 +49,16 @@ pub struct Objects {
     pub is_gzipped: bool,
     is_shared: bool,
     bytes: usize,
-    permit: Permit,
+    /// A tiny answer needs none.
+    permit: Option<Permit>,
 }
 
-async fn wait_for_turn(call: &Call, bytes: usize) -> Result<Permit, Status> {
-    let admitted = call.api.admission.admit(&call.transfer, bytes);
+async fn wait_for_turn(
+    call: &Call,
+    bytes: usize,
+    has_many_readers: bool,
+) -> Result<Permit, Status> {
+    let admitted = (call.api.admission).admit(&call.transfer, bytes, has_many_readers);
     let why = "the cache is sending too many answers of this size";
     call.hold(async { admitted.await.map_err(|Overloaded| why) })
         .await
@@ -64,7 +71,7 @@ pub async fn large_object(
     mut renderer: Renderer,
     record: &Record,
 ) -> Result<impl Stream<Item = Piece> + Send + use<>, Status> {
-    let mut permit = wait_for_turn(call, record.value.len()).await?;
+    let mut permit = wait_for_turn(call, record.value.len(), false).await?;
     let mut out = Vec::with_capacity(record.value.len() + 128);
     let object = stored(record, record.mod_revision);
     renderer.object(&mut out, object, unix_time())?;
@@ -81,14 +88,26 @@ pub async fn large_object(
 impl Objects {
     /// Waits until the answer may be sent.
     pub async fn admit(call: &Call, selection: Selection, limit: usize) -> Result<Self, Status> {
-        let bytes = selection.cost_bytes(limit);
-        call.api.transfers.hold_snapshot(&call.transfer);
-        let permit = wait_for_turn(call, bytes).await?;
+        let (api, read) = (&call.api, &call.read);
+        // A crowd may be about to watch it, however little it holds now.
+        let is_wide_watch = matches!(read.verb, Verb::Watch { .. }) && !read.selector.is_narrow();
+        let (bytes, has_many_readers, permit) = match selection.if_tiny() {
+            Some(all) => (all.iter().map(|it| it.value.len()).sum(), false, None),
+            None => {
+                let bytes = selection.cost_bytes(limit);
+                let count = |key| api.readers.count(key, call.transfer.connection.id());
+                let are_many = selection.first_candidate().map_or(0, count) >= MANY_READERS;
+                api.transfers.hold_snapshot(&call.transfer);
+                let permit = wait_for_turn(call, bytes, are_many).await?;
+                (bytes, are_many, Some(permit))
+            }
+        };
         // A table's ages depend on the time, so its blocks cannot be shared.
-        let is_shared = bytes >= MIN_SHARED_BYTES && !call.read.format.is_table();
+        let is_shared =
+            (has_many_readers || bytes >= ALWAYS_SHARED_BYTES) && !read.format.is_table();
         Ok(Self {
             selection,
-            is_gzipped: call.may_gzip && bytes >= MIN_GZIP_BYTES,
+            is_gzipped: call.may_gzip && (is_shared || is_wide_watch || bytes >= MIN_GZIP_BYTES),
             is_shared,
             bytes,
             permit,
@@ -111,26 +130,26 @@ impl Objects {
             bytes,
             mut permit,
         } = self;
-        let capacity = (bytes * 9 / 8 + tail.len()).min(CHUNK_CAPACITY);
+        let capacity = (bytes * 9 / 8 + tail.len() + 256).min(CHUNK_CAPACITY);
         let (api, transfer, format) = (call.api.clone(), call.transfer.clone(), renderer.format());
         async_stream::stream! {
             let mut out = head;
-            let first = selection.take_one().await;
+            let mut pay = async |bytes| {
+                if let Some(permit) = &mut permit {
+                    permit.pay(bytes).await;
+                }
+            };
             if is_shared {
                 yield Piece::Own(std::mem::take(&mut out));
-                let first = first.map(|first| {
-                    blocks::find_or_make(&api, &[(&first, framing.first())], &renderer, is_gzipped)
-                });
-                let rest = blocks::of(&api, selection, renderer, framing, is_gzipped);
-                for await block in futures::stream::iter(first).buffered(1).chain(rest) {
-                    permit.pay(block.bytes.len()).await;
+                for await block in blocks::of(&api, selection, renderer, framing, is_gzipped) {
+                    pay(block.bytes.len()).await;
                     yield Piece::Shared(block);
                     tokio::task::coop::consume_budget().await;
                 }
             } else {
                 // Compressing a chunk or computing its cells takes long enough to yield after each.
                 let is_slow = is_gzipped || format.is_table();
-                if let Some(first) = first {
+                if let Some(first) = selection.take_one().await {
                     framing.first().write(&mut out, &mut renderer, &first);
                 }
                 for step in 1_usize.. {
@@ -143,7 +162,7 @@ impl Objects {
                     }
                     let is_full = out.len() >= CHUNK_BYTES;
                     if is_full {
-                        permit.pay(out.len()).await;
+                        pay(out.len()).await;
                         yield Piece::Own(std::mem::take(&mut out));
                     }
                     if selection.is_exhausted() {
@@ -157,14 +176,17 @@ impl Objects {
             }
             transfer.release_snapshot();
             out.extend(tail);
-            yield Piece::Own(out);
+            yield match permit {
+                Some(_) => Piece::Own(out),
+                None => Piece::Live(out),
+            };
             drop(permit);
         }
     }
 }
 
 impl Framing {
-    fn first(self) -> Self {
+    pub fn first(self) -> Self {
         match self {
             Self::Item => Self::FirstItem,
             other => other,

@@ -195,6 +195,7 @@ impl HttpApi {
 }
 
 async fn dispatch(mut call: Call, request: &Parts) -> Result<Response<Body>, Status> {
+    let _awaited = (call.read.selector.is_narrow()).then(|| call.api.admission.await_own());
     call.rule_out_misplaced().await?;
     match call.read.verb {
         Verb::Get(freshness) => list::get(&call, freshness).await,

@@ -1,15 +1,17 @@
-//! Decides when a list or an initial state may start, by its size in bytes.
+//! Decides when a list or an initial state may start, by its size and by how many read the same.
 //!
-//! Each size has its own lane, so a small answer never waits for a large one. A lane runs a few
-//! answers at full speed instead of all of them slowly, and takes waiting clients in turns. The
-//! largest answers also pause while a crowd of smaller ones is being sent. The crowd then finishes
-//! much sooner, and the large answers no later than if all had shared the processor.
+//! Each size has its own lane, and so have the copies that a whole fleet takes. A client's own small
+//! answer therefore never waits for either. A lane runs a few answers at full speed instead of all of
+//! them slowly, and takes waiting clients in turns. Copies and the largest answers also pause while a
+//! crowd of own ones is under way. The crowd then finishes much sooner, and the others no later than
+//! if all had shared the processor.
 
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,8 +21,8 @@ use tokio::time::Instant;
 
 use crate::http::transfers::{Client, Transfer};
 use crate::timing::{
-    CROWD_CHECK_INTERVAL, EVICT_AFTER, FLOOD_MEMORY, PARK_AFTER, QUEUE_TIMEOUT,
-    QUEUE_TIMEOUT_SPREAD,
+    COPY_QUEUE_TIMEOUT, CROWD_CHECK_INTERVAL, EVICT_AFTER, FLOOD_MEMORY, MAX_COURTESY_OF_COPIES,
+    PARK_AFTER, QUEUE_TIMEOUT, QUEUE_TIMEOUT_SPREAD,
 };
 
 #[derive(Clone, Copy)]
@@ -36,15 +38,21 @@ struct Limits {
     /// A quiet lane saves up this much time at [`FLOODED_BYTES_PER_SECOND`], so that a short flood,
     /// such as a fleet that lists once, is not slowed.
     burst: Duration,
+    /// How long an answer may wait for its turn.
+    patience: Ticks,
 }
 
-const LANES: [Limits; 3] = [
+/// The lane of answers that many clients read alike, and that are neither small nor bulk.
+const COPIES: usize = 2;
+const BULK: usize = 3;
+const LANES: [Limits; 4] = [
     Limits {
         max_bytes: 256 << 10,
         running: 1024,
         open: 4096,
         waiting: 200_000,
         burst: Duration::from_secs(16),
+        patience: QUEUE_TIMEOUT,
     },
     Limits {
         max_bytes: 32 << 20,
@@ -52,6 +60,15 @@ const LANES: [Limits; 3] = [
         open: 1024,
         waiting: 100_000,
         burst: Duration::from_secs(16),
+        patience: QUEUE_TIMEOUT,
+    },
+    Limits {
+        max_bytes: 32 << 20,
+        running: 256,
+        open: 1024,
+        waiting: 100_000,
+        burst: Duration::from_secs(64),
+        patience: COPY_QUEUE_TIMEOUT,
     },
     Limits {
         max_bytes: usize::MAX,
@@ -59,6 +76,7 @@ const LANES: [Limits; 3] = [
         open: 512,
         waiting: 20_000,
         burst: Duration::ZERO,
+        patience: QUEUE_TIMEOUT,
     },
 ];
 /// A lane is flooded when twice as many answers wait as it runs. No speed would satisfy such a
@@ -69,8 +87,10 @@ const FLOODED_BYTES_PER_SECOND: f64 = 500e6;
 const HELD_BYTES_PER_ANSWER: usize = 512 << 10;
 /// This many smaller answers at once are a crowd.
 const CROWD: usize = 4;
+/// So are this many narrow reads that have no answer yet. A few are always at the barrier.
+const AWAITED_CROWD: usize = 32;
 /// A bulk answer gives way to smaller ones for at most as long as it would take at this speed,
-/// which is about the best that it can reach.
+/// which is about the best that it can reach. For a copy it is the time of all that are in its lane.
 const COURTESY_BYTES_PER_SECOND: f64 = 2e9;
 
 /// The lane is full, or stayed full for too long.
@@ -79,7 +99,14 @@ pub struct Overloaded;
 
 pub struct Admission(Arc<Lanes>);
 
-type Lanes = [Mutex<Lane>; LANES.len()];
+struct Lanes {
+    each: [Mutex<Lane>; LANES.len()],
+    /// How many [`Awaited`] there are.
+    awaited: AtomicUsize,
+}
+
+/// A narrow read that has no answer yet, as while a starting cache fetches its objects.
+pub struct Awaited(Arc<Lanes>);
 
 /// The right to send one answer.
 pub struct Permit {
@@ -135,7 +162,7 @@ enum State {
 
 impl Default for Admission {
     fn default() -> Self {
-        Self(Arc::new(LANES.map(|limits| {
+        let each = LANES.map(|limits| {
             Mutex::new(Lane {
                 limits,
                 answers: BTreeMap::new(),
@@ -149,7 +176,9 @@ impl Default for Admission {
                 paid_until: None,
                 flooded_until: 0,
             })
-        })))
+        });
+        let awaited = AtomicUsize::new(0);
+        Self(Arc::new(Lanes { each, awaited }))
     }
 }
 
@@ -159,25 +188,46 @@ impl Admission {
         &self,
         transfer: &Arc<Transfer>,
         bytes: usize,
+        has_many_readers: bool,
     ) -> Result<Permit, Overloaded> {
-        let lane = LANES.partition_point(|limits| limits.max_bytes < bytes);
-        let (start, started) = oneshot::channel();
-        let serial = self.0[lane].lock().arrive(transfer.clone(), start)?;
-        let courtesy = match lane == LANES.len() - 1 {
-            true => Duration::from_secs_f64(bytes as f64 / COURTESY_BYTES_PER_SECOND),
-            false => Duration::ZERO,
+        let lane = match LANES.partition_point(|limits| limits.max_bytes < bytes) {
+            1 if has_many_readers => COPIES,
+            lane => lane,
         };
-        let permit = Permit {
+        let ((start, started), arrived) = (oneshot::channel(), Instant::now());
+        let serial = self.0.each[lane].lock().arrive(transfer.clone(), start)?;
+        let mut permit = Permit {
             lanes: self.0.clone(),
             lane,
             serial,
-            courtesy,
+            courtesy: Duration::ZERO,
         };
-        started.await.map(|()| permit).map_err(|_| Overloaded)
+        started.await.map_err(|_| Overloaded)?;
+        let at_best = Duration::from_secs_f64(bytes as f64 / COURTESY_BYTES_PER_SECOND);
+        permit.courtesy = match lane {
+            BULK => at_best,
+            COPIES => (at_best * self.0.each[lane].lock().answers.len() as u32)
+                .min(MAX_COURTESY_OF_COPIES)
+                .saturating_sub(arrived.elapsed()),
+            _ => Duration::ZERO,
+        };
+        Ok(permit)
+    }
+
+    /// Has copies and bulk answers give way to a narrow read, from its arrival on.
+    pub fn await_own(&self) -> Awaited {
+        self.0.awaited.fetch_add(1, Relaxed);
+        Awaited(self.0.clone())
     }
 
     pub fn tick(&self, now: Ticks) {
-        self.0.iter().for_each(|lane| lane.lock().tick(now));
+        self.0.each.iter().for_each(|lane| lane.lock().tick(now));
+    }
+}
+
+impl Drop for Awaited {
+    fn drop(&mut self) {
+        self.0.awaited.fetch_sub(1, Relaxed);
     }
 }
 
@@ -186,28 +236,29 @@ impl Permit {
     pub async fn pay(&mut self, bytes: usize) {
         let now = Instant::now();
         let paid_until = {
-            let mut lane = self.lanes[self.lane].lock();
+            let mut lane = self.lanes.each[self.lane].lock();
             lane.hold(self.serial, bytes);
             lane.charge(bytes, now)
         };
         if paid_until > now {
             tokio::time::sleep_until(paid_until).await;
         }
-        while self.courtesy >= CROWD_CHECK_INTERVAL && self.smaller_running() >= CROWD {
+        while self.courtesy >= CROWD_CHECK_INTERVAL && self.is_in_a_crowds_way() {
             self.courtesy -= CROWD_CHECK_INTERVAL;
             tokio::time::sleep(CROWD_CHECK_INTERVAL).await;
         }
     }
 
-    fn smaller_running(&self) -> usize {
-        let smaller = self.lanes[..self.lane].iter();
-        smaller.map(|lane| lane.lock().running).sum()
+    fn is_in_a_crowds_way(&self) -> bool {
+        let earlier = self.lanes.each[..self.lane].iter();
+        self.lanes.awaited.load(Relaxed) >= AWAITED_CROWD
+            || earlier.map(|lane| lane.lock().running).sum::<usize>() >= CROWD
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let mut lane = self.lanes[self.lane].lock();
+        let mut lane = self.lanes.each[self.lane].lock();
         lane.remove(self.serial);
         lane.start_waiting();
     }
@@ -238,7 +289,7 @@ impl Lane {
             .waiting
             .push_back(self.next_serial);
         let state = State::Waiting {
-            until: self.now + QUEUE_TIMEOUT + self.next_serial % QUEUE_TIMEOUT_SPREAD,
+            until: self.now + self.limits.patience + self.next_serial % QUEUE_TIMEOUT_SPREAD,
             start,
         };
         self.answers.insert(

@@ -25,12 +25,18 @@ pub struct Name {
 
 #[derive(Default)]
 pub struct Kept {
-    blocks: HashMap<Arc<Name>, FutureBlock>,
+    blocks: HashMap<Arc<Name>, Entry>,
     /// One entry for each of `blocks`.
     oldest_first: VecDeque<Made>,
     /// The sum over `oldest_first`.
     value_bytes: usize,
     now: Ticks,
+}
+
+pub struct Entry {
+    pub block: FutureBlock,
+    /// How many have asked for it.
+    pub readers: usize,
 }
 
 struct Made {
@@ -53,8 +59,11 @@ impl Name {
 }
 
 impl Kept {
-    pub fn get(&self, name: &Name) -> Option<FutureBlock> {
-        self.blocks.get(name).cloned()
+    /// Counts one more reader of the block, if it is here.
+    pub fn read(&mut self, name: &Name) -> Option<&mut Entry> {
+        let entry = self.blocks.get_mut(name)?;
+        entry.readers += 1;
+        Some(entry)
     }
 
     /// Adds the block of `parts`, and forgets others until all their values would fit in `room`.
@@ -69,7 +78,8 @@ impl Kept {
                 .collect(),
         };
         self.value_bytes += made.value_bytes;
-        self.blocks.insert(made.name.clone(), block);
+        self.blocks
+            .insert(made.name.clone(), Entry { block, readers: 1 });
         self.oldest_first.push_back(made);
         self.forget_while(|_, value_bytes| value_bytes > room);
     }

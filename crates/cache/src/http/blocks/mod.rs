@@ -31,6 +31,12 @@ use super::{HttpApi, on_other_cores};
 const AVERAGE_BLOCK_BYTES: usize = 128 << 10;
 const MAX_BLOCK_BYTES: usize = 4 * AVERAGE_BLOCK_BYTES;
 const LEVEL: u32 = 2;
+/// A block is compressed again once this many have asked for it. That takes ten times as long, and
+/// saves an eighth of its bytes for all later readers.
+const READERS_FOR_BEST: usize = 128;
+/// Both are tried, because level 9 searches in another way and loses on some kinds, such as pods.
+const BEST_LEVELS: [u32; 2] = [6, 9];
+
 /// How much is kept compressed, as a multiple of the live data. It is counted before compression,
 /// so the memory is about a quarter of the live data.
 const DEFLATED_PER_LIVE_BYTE: f64 = 1.25;
@@ -78,7 +84,6 @@ impl Block {
         thread_local! {
             static COMPRESSOR: RefCell<Compress> = RefCell::new(Compress::new(Compression::new(LEVEL), false));
         }
-        let mut deflated = Vec::with_capacity(raw.len() + raw.len() / 8 + 64);
         COMPRESSOR.with_borrow_mut(|compressor| {
             compressor.reset();
             if !earlier.is_empty() {
@@ -86,10 +91,22 @@ impl Block {
                     .set_dictionary(earlier)
                     .expect("a raw deflate stream takes a dictionary");
             }
-            compressor
-                .compress_vec(raw, &mut deflated, FlushCompress::Sync)
-                .expect("any bytes compress");
-        });
+            Self::compress_with(compressor, raw)
+        })
+    }
+
+    fn compress_best(raw: &[u8]) -> Self {
+        let at =
+            |level| Self::compress_with(&mut Compress::new(Compression::new(level), false), raw);
+        let tried = BEST_LEVELS.map(at).into_iter();
+        (tried.min_by_key(|block| block.bytes.len())).expect("there are levels")
+    }
+
+    fn compress_with(compressor: &mut Compress, raw: &[u8]) -> Self {
+        let mut deflated = Vec::with_capacity(raw.len() + raw.len() / 8 + 64);
+        compressor
+            .compress_vec(raw, &mut deflated, FlushCompress::Sync)
+            .expect("any bytes compress");
         assert!(
             deflated.len() < deflated.capacity(),
             "deflate outgrew its worst case"
@@ -134,26 +151,40 @@ pub fn find_or_make(
         true => (&api.blocks.deflated, DEFLATED_PER_LIVE_BYTE),
         false => (&api.blocks.plain, PLAIN_PER_LIVE_BYTE),
     };
-    find_or(api, kept, parts, renderer, || {
+    let deflate = |compress: fn(&[u8]) -> Block| {
         let render = render_later(parts, renderer);
-        let block = match is_deflated {
-            // Compressing a run takes most of a millisecond.
-            true => on_other_cores(|| Arc::new(Block::compress(&render()))).boxed(),
-            // It is rendered by the first task that needs it.
-            false => async {
-                Arc::new(Block {
-                    bytes: render().into(),
-                    inflated: None,
-                })
-            }
-            .boxed(),
+        // Compressing a run takes most of a millisecond, or more.
+        on_other_cores(move || Arc::new(compress(&render())))
+            .boxed()
+            .shared()
+    };
+    let name = Name::new(renderer, parts);
+    let mut kept = kept.lock();
+    if let Some(entry) = kept.read(&name) {
+        api.metrics.blocks_shared.inc();
+        if is_deflated && entry.readers == READERS_FOR_BEST {
+            entry.block = deflate(Block::compress_best);
+        }
+        return entry.block.clone();
+    }
+    api.metrics.blocks_made.inc();
+    let block = if is_deflated {
+        deflate(Block::compress)
+    } else {
+        let render = render_later(parts, renderer);
+        // It is rendered by the first task that needs it.
+        let plain = async {
+            Arc::new(Block {
+                bytes: render().into(),
+                inflated: None,
+            })
         };
-        let live = api.mirror.history().view().head.bytes();
-        (
-            block.shared(),
-            MIN_KEPT_BYTES.max((live as f64 * share_of_live) as usize),
-        )
-    })
+        plain.boxed().shared()
+    };
+    let live = api.mirror.history().view().head.bytes();
+    let room = MIN_KEPT_BYTES.max((live as f64 * share_of_live) as usize);
+    kept.insert(name, parts, block.clone(), room);
+    block
 }
 
 /// The compressed block of one small event. `previous` is the event that the stream carries right
@@ -184,9 +215,9 @@ fn find_or(
 ) -> FutureBlock {
     let name = Name::new(renderer, parts);
     let mut kept = kept.lock();
-    if let Some(block) = kept.get(&name) {
+    if let Some(entry) = kept.read(&name) {
         api.metrics.blocks_shared.inc();
-        return block;
+        return entry.block.clone();
     }
     api.metrics.blocks_made.inc();
     let (block, room) = make();

@@ -55,10 +55,11 @@ fn cut(
     async_stream::stream! {
         // Borrowed, since readers that go side by side would fight over the reference counts.
         let (mut parts, mut bytes, mut tested) = (Vec::new(), 0, 0);
+        let mut next_framing = framing.first();
         while tested < selection.candidates() {
             let mut is_complete = false;
             tested += selection.look_at(tested..tested + SCAN_STEP, |record| {
-                parts.push((record, framing));
+                parts.push((record, std::mem::replace(&mut next_framing, framing)));
                 bytes += record.value.len();
                 is_complete = ends_block((record, framing), bytes);
                 !is_complete

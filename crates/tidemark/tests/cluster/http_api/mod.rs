@@ -4,6 +4,7 @@ mod bad_values;
 mod busy_streams;
 mod collections;
 mod encodings;
+mod fleets;
 mod lists;
 mod old_revisions;
 mod pages;
