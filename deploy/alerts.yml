@@ -71,3 +71,41 @@ groups:
         expr: tidemark_certificate_expiry_time_seconds - time() < 14 * 86400
         labels: {severity: ticket}
         annotations: {summary: "A certificate in {{ $labels.file }} on {{ $labels.instance }} expires within two weeks"}
+  # Only for caches in front of kube-apiserver. docs/kubernetes-operations.md says what to do about each.
+  - name: tidemark-kubernetes
+    rules:
+      - alert: TidemarkNoKubeAPIServer
+        expr: max without (url) (tidemark_gateway_apiserver_up) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has no kube-apiserver that is ready and takes its credentials"}
+      - alert: TidemarkKubeAPIServerUnusable
+        expr: tidemark_gateway_apiserver_up == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot use {{ $labels.url }}"}
+      - alert: TidemarkKindPassedOn
+        expr: tidemark_gateway_kind{reason=~"checking|elsewhere|unlistable"} == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot serve {{ $labels.resource }}: {{ $labels.reason }}"}
+      - alert: TidemarkReadsPassedOn
+        # The floor keeps a quiet cluster, where one kubectl is most of the traffic, from alerting.
+        expr: >-
+          rate(tidemark_gateway_read_bytes_total{way="passed-on"}[10m]) > 1e6
+          and ignoring (way) rate(tidemark_gateway_read_bytes_total{way="passed-on"}[10m])
+          > ignoring (way) sum without (way) (rate(tidemark_gateway_read_bytes_total[10m])) / 2
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "kube-apiserver answers most of the lists and watches of {{ $labels.instance }}"}
+      - alert: TidemarkRefusingRequests
+        expr: >-
+          sum without (why, resource)
+          (rate(tidemark_gateway_requests_total{way="refused", why=~"Too Many Requests|Bad Gateway|Loop Detected"}[5m])) > 1
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} can neither answer requests nor pass them on"}
+      - alert: TidemarkAuditEventsLost
+        expr: increase(tidemark_gateway_audit_events_lost_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The audit log of {{ $labels.instance }} has gaps"}

@@ -31,3 +31,31 @@ tests:
           - exp_labels: {severity: ticket, instance: out-of-memory}
             exp_annotations: {summary: out-of-memory keeps copying the whole store}
       - {alertname: TidemarkRefillLoop, eval_time: 30m, exp_alerts: []}
+
+  - name: NoKubeAPIServer waits for the last one
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_gateway_apiserver_up{instance="spared", url="a"}', values: "0x5"}
+      - {series: 'tidemark_gateway_apiserver_up{instance="spared", url="b"}', values: "1x5"}
+      - {series: 'tidemark_gateway_apiserver_up{instance="stranded", url="a"}', values: "0x5"}
+    alert_rule_test:
+      - alertname: TidemarkNoKubeAPIServer
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: stranded}
+            exp_annotations: {summary: stranded has no kube-apiserver that is ready and takes its credentials}
+
+  - name: ReadsPassedOn needs both a large share and a large amount
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_gateway_read_bytes_total{instance="quiet", way="passed-on"}', values: "0+1000x30"}
+      - {series: 'tidemark_gateway_read_bytes_total{instance="busy", way="passed-on"}', values: "0+600000000x30"}
+      - {series: 'tidemark_gateway_read_bytes_total{instance="busy", way="memory"}', values: "0+6000000000x30"}
+      # It has never answered from memory, so it has no such series.
+      - {series: 'tidemark_gateway_read_bytes_total{instance="useless", way="passed-on"}', values: "0+600000000x30"}
+    alert_rule_test:
+      - alertname: TidemarkReadsPassedOn
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: useless, way: passed-on}
+            exp_annotations: {summary: kube-apiserver answers most of the lists and watches of useless}

@@ -18,7 +18,10 @@ async fn every_metric_in_the_alert_rules_is_exported() {
     }
     let rules = std::fs::read_to_string(format!("{DEPLOY}/alerts.yml")).unwrap();
     let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
-    let names: Vec<_> = words.filter(|word| word.starts_with("tidemark_")).collect();
+    // compat/suite checks a gateway's, which need a kube-apiserver.
+    let is_own =
+        |word: &&str| word.starts_with("tidemark_") && !word.starts_with("tidemark_gateway_");
+    let names: Vec<_> = words.filter(is_own).collect();
     assert!(names.len() > 10);
     for name in names {
         assert!(

@@ -1,0 +1,61 @@
+# A cache on a kubeadm control-plane node. See docs/kubernetes-operations.md.
+# Put in your nodes' addresses and your image, and save it as /etc/kubernetes/manifests/tidemark.yaml.
+apiVersion: v1
+kind: Pod
+metadata:
+  name: tidemark
+  namespace: kube-system
+  labels: {component: tidemark, tier: control-plane}
+spec:
+  hostNetwork: true
+  priorityClassName: system-node-critical
+  # The shutdown delay, and then up to 70 s for open requests.
+  terminationGracePeriodSeconds: 80
+  containers:
+    - name: tidemark
+      image: localhost/tidemark
+      imagePullPolicy: IfNotPresent
+      args:
+        - cache
+        - --listen=0.0.0.0:7443
+        - --ca=/etc/kubernetes/pki/ca.crt
+        - --cert=/etc/kubernetes/pki/apiserver.crt
+        - --key=/etc/kubernetes/pki/apiserver.key
+        - --kubeconfig=/etc/kubernetes/tidemark.conf
+        - --apiservers=https://10.0.0.1:6443,https://10.0.0.2:6443,https://10.0.0.3:6443
+        - --proxy-client-cert=/etc/kubernetes/pki/front-proxy-client.crt
+        - --proxy-client-key=/etc/kubernetes/pki/front-proxy-client.key
+        - --upstream=https://10.0.0.1:2379,https://10.0.0.2:2379,https://10.0.0.3:2379
+        - --upstream-ca=/etc/kubernetes/pki/etcd/ca.crt
+        - --upstream-cert=/etc/kubernetes/pki/apiserver-etcd-client.crt
+        - --upstream-key=/etc/kubernetes/pki/apiserver-etcd-client.key
+        # Only if these are kube-apiserver's only authorizers.
+        - --authorization-mode=Node,RBAC
+        # To the container's log, which the kubelet rotates.
+        - --audit-log-path=-
+      livenessProbe:
+        httpGet: {scheme: HTTPS, host: 127.0.0.1, port: 7443, path: /livez}
+        timeoutSeconds: 15
+        failureThreshold: 8
+      readinessProbe:
+        httpGet: {scheme: HTTPS, host: 127.0.0.1, port: 7443, path: /readyz}
+        periodSeconds: 1
+        timeoutSeconds: 2
+      resources:
+        requests: {cpu: 250m}
+      securityContext:
+        # kubeadm lets only root read its keys.
+        runAsUser: 0
+        allowPrivilegeEscalation: false
+        capabilities: {drop: [ALL]}
+        readOnlyRootFilesystem: true
+        seccompProfile: {type: RuntimeDefault}
+      volumeMounts:
+        # The whole directory, so that the cache sees certificates that are replaced.
+        - {name: certificates, mountPath: /etc/kubernetes/pki, readOnly: true}
+        - {name: kubeconfig, mountPath: /etc/kubernetes/tidemark.conf, readOnly: true}
+  volumes:
+    - name: certificates
+      hostPath: {path: /etc/kubernetes/pki, type: Directory}
+    - name: kubeconfig
+      hostPath: {path: /etc/kubernetes/tidemark.conf, type: File}
