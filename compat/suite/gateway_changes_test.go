@@ -91,6 +91,7 @@ func TestGatewayFollowsAKindThatBecomesEncrypted(t *testing.T) {
 	require.Contains(t, string(stored.Kvs[0].Value), "k8s:enc:aesgcm")
 
 	assert.Equal(t, "hidden", kubectl("", "get secret password -o go-template={{.data.word|base64decode}}"))
+	awaitFromMemory(t, z.client, gateway, []string{"v1/secrets"})
 	assert.Equal(t, map[string]int{"v1/secrets": 1}, z.compareAll(z.kindsNamed("v1/secrets")))
 	harness.Eventually(t, func() error {
 		if held := informer.GetStore().List(); len(held) != 1 || held[0].(metav1.Object).GetResourceVersion() != fmt.Sprint(stored.Kvs[0].ModRevision) {

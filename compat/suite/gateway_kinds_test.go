@@ -14,7 +14,8 @@ import (
 var mustComeFromMemory = strings.Fields(`
 	v1/pods v1/nodes v1/services v1/configmaps v1/secrets coordination.k8s.io/v1/leases discovery.k8s.io/v1/endpointslices
 	apps/v1/deployments apps/v1/replicasets apps/v1/statefulsets apps/v1/daemonsets batch/v1/jobs batch/v1/cronjobs
-	example.com/v1/plains example.k8s.io/v1/globals`)
+	example.com/v1/plains example.k8s.io/v1/globals example.com/v1/shifties example.com/v2/shifties
+	v1/persistentvolumeclaims apiextensions.k8s.io/v1/customresourcedefinitions apiregistration.k8s.io/v1/apiservices`)
 
 func TestGatewayServesEveryKindAsKubeAPIServerDoes(t *testing.T) {
 	eachControlPlane(t, func(t *testing.T, plane *harness.ControlPlane) {

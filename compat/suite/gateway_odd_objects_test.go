@@ -45,28 +45,25 @@ func (z *zoo) open(url string) *http.Response {
 	return response
 }
 
-// kube-apiserver takes objects that are nested ten times as deep as the cache reads.
-func TestGatewayNeitherHidesNorNamesAnObjectThatItCannotRead(t *testing.T) {
+// kube-apiserver takes objects that are nested ten times as deep as a cache on its own reads.
+func TestGatewayServesADeeplyNestedObjectAndItsKindFromMemory(t *testing.T) {
 	t.Parallel()
 	z, cache := startWithGadgets(t, `{"name":"v1","served":true,"storage":true,
 		"schema":{"openAPIV3Schema":{"type":"object","x-kubernetes-preserve-unknown-fields":true}}}`)
 	awaitFromMemory(t, z.client, cache, []string{"example.com/v1/gadgets"})
 	selected := cache.HTTP + gadgets("v1", "default") + "?labelSelector=a%3Db"
 	elsewhere := cache.HTTP + gadgets("v1", "kube-public")
-	watch, otherWatch := z.open(selected+"&watch=1"), z.open(elsewhere+"?watch=1")
+	watch := z.open(selected + "&watch=1")
 
 	z.createGadget("v1", "confidential", strings.Repeat("[", 1500)+strings.Repeat("]", 1500))
 	_, list := fetch(t, z.client, "GET", selected, "")
 	assert.True(t, strings.Contains(list, `"name":"confidential"`), "the list leaves it out: %.300s", list)
+	assert.NotEmpty(t, z.open(selected).Header.Get(fromMemoryHeader))
 	assert.Empty(t, z.open(elsewhere).Header.Values("Warning"))
 
-	// After an error an informer lists again. After a clean end it would resume past the object.
 	var event struct{ Type string }
 	assert.NoError(t, json.NewDecoder(watch.Body).Decode(&event), "the watch passes over it")
-	assert.Contains(t, []string{"ADDED", "ERROR"}, event.Type)
-	var other json.RawMessage
-	_ = json.NewDecoder(otherWatch.Body).Decode(&other)
-	assert.NotContains(t, string(other), "confidential")
+	assert.Equal(t, "ADDED", event.Type)
 }
 
 // A write gets the defaults of its own version, and a read those of the stored one.

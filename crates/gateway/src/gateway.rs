@@ -161,7 +161,7 @@ impl Gateway {
         report
     }
 
-    /// Ready means that callers can be passed on, and that no read waits for a comparison.
+    /// Ready means that callers can be passed on, and that kube-apiserver's kinds are known.
     pub fn check_ready(&self) -> Result<(), String> {
         let servers = self.servers.reports.borrow();
         let problems: Option<Vec<_>> = servers

@@ -1,10 +1,11 @@
 //! The part of `tidemark status` about caches that stand in front of kube-apiserver.
 
+use std::collections::BTreeMap;
 use std::io::{Write, stdout};
 
 use futures::future::join_all;
 use serde_json::Value;
-use tidemark_gateway::{Report, Way};
+use tidemark_gateway::{KindReport, Report, Way};
 use tidemark_net::Security;
 
 use crate::endpoints::fetch;
@@ -27,25 +28,51 @@ pub async fn fetch_all(security: &Security, caches: &[String]) -> Vec<(String, R
         .collect()
 }
 
-/// Prints each cache's kube-apiservers and kinds. Caches that agree share their tables.
+/// What an operator may have to mend, one line each.
+pub fn problems(caches: &[(String, Report)]) -> Vec<String> {
+    let of_cache = |(url, report): &(String, Report)| {
+        let servers = report.apiservers.iter().filter_map(|server| {
+            let problem = server.problem.as_ref()?;
+            Some(format!("{url} cannot use {}: {problem}", server.url))
+        });
+        let kinds = report.kinds.iter().filter(|kind| kind.is_a_problem);
+        let kinds = by_reason(kinds).into_iter();
+        let kinds =
+            kinds.map(|(why, kinds)| format!("{url} passes on {}: {why}", kinds.join(", ")));
+        Vec::from_iter(servers.chain(kinds))
+    };
+    caches.iter().flat_map(of_cache).collect()
+}
+
+fn by_reason<'a>(kinds: impl Iterator<Item = &'a KindReport>) -> BTreeMap<String, Vec<String>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for kind in kinds {
+        let why = format!("{} ({})", kind.reason, kind.explanation);
+        let name = format!("{}/{}", kind.resource, kind.version);
+        groups.entry(why).or_default().push(name);
+    }
+    groups
+}
+
+/// Prints each cache's kube-apiservers, and the kinds that do not come from memory. Caches that
+/// agree share their tables.
 pub fn print_all(caches: &[(String, Report)]) -> std::io::Result<()> {
     for alike in caches.chunk_by(|(_, one), (_, other)| one == other) {
-        let (urls, report) = (
-            Vec::from_iter(alike.iter().map(|(url, _)| url.as_str())),
-            &alike[0].1,
-        );
-        let from_memory = report
-            .kinds
+        let urls = Vec::from_iter(alike.iter().map(|(url, _)| url.as_str())).join(", ");
+        let Report { apiservers, kinds } = &alike[0].1;
+        let (from_memory, others): (Vec<_>, Vec<_>) =
+            kinds.iter().partition(|kind| kind.way == Way::Memory);
+        let in_use = from_memory
             .iter()
-            .filter(|kind| kind.way == Way::Memory)
+            .filter(|kind| kind.reason == "shown")
             .count();
         writeln!(
             stdout(),
-            "\n{}: {from_memory} of {} kinds from memory\n",
-            urls.join(", "),
-            report.kinds.len()
+            "\n{urls}: {} of {} kinds from memory, {in_use} of them in use\n",
+            from_memory.len(),
+            kinds.len()
         )?;
-        let servers = report.apiservers.iter().cloned().map(|server| {
+        let servers = apiservers.iter().cloned().map(|server| {
             [
                 server.url,
                 server.version,
@@ -56,17 +83,14 @@ pub fn print_all(caches: &[(String, Report)]) -> std::io::Result<()> {
             ["KUBE-APISERVER", "RELEASE", "STATE"],
             &Vec::from_iter(servers),
         )?;
-        writeln!(stdout())?;
-        let kinds = report.kinds.iter().cloned().map(|kind| {
-            let why = format!("{} ({})", kind.reason, kind.explanation);
-            [
-                kind.resource,
-                kind.version,
-                kind.way.as_str().to_owned(),
-                why,
-            ]
-        });
-        print(["KIND", "VERSION", "WAY", "REASON"], &Vec::from_iter(kinds))?;
+        let rows = by_reason(others.into_iter())
+            .into_iter()
+            .flat_map(|(why, kinds)| kinds.into_iter().map(move |kind| [kind, why.clone()]));
+        let rows = Vec::from_iter(rows);
+        if !rows.is_empty() {
+            writeln!(stdout())?;
+            print(["NOT FROM MEMORY", "REASON"], &rows)?;
+        }
     }
     Ok(())
 }

@@ -47,8 +47,12 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     );
     stores.sort_by(|one, other| one.cells.cmp(&other.cells));
     // A closed pipe counts as success in `main`, so its error is returned only after the verdict.
-    let printed =
-        print_tables(&stores, &caches).and_then(|()| gateway_status::print_all(&gateways));
+    let printed = print_problems(
+        stores.iter().chain(&caches),
+        gateway_status::problems(&gateways),
+    )
+    .and_then(|()| print_tables(&stores, &caches))
+    .and_then(|()| gateway_status::print_all(&gateways));
     let unready = stores
         .iter()
         .chain(&caches)
@@ -60,6 +64,23 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         stores.len() + caches.len()
     );
     Ok(printed?)
+}
+
+/// What is wrong comes first, so that nobody has to find it in the tables.
+fn print_problems<'a>(
+    nodes: impl Iterator<Item = &'a Row>,
+    others: Vec<String>,
+) -> std::io::Result<()> {
+    let unready = nodes.filter(|row| row.health.state != State::Ready);
+    let unready = unready.map(|row| format!("{}: {}", row.cells[0], row.health.state));
+    let problems = Vec::from_iter(unready.chain(others));
+    for problem in &problems {
+        writeln!(stdout(), "PROBLEM  {}", problem.trim_end())?;
+    }
+    if !problems.is_empty() {
+        writeln!(stdout())?;
+    }
+    Ok(())
 }
 
 fn print_tables(stores: &[Row], caches: &[Row]) -> std::io::Result<()> {

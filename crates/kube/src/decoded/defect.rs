@@ -52,6 +52,6 @@ pub enum ForeignEncoding {
     #[error("encrypted data, and only JSON and protobuf are read")]
     Encrypted,
     /// Behind a gateway, any value that does not parse. kube-apiserver reads more than we do.
-    #[error("data that is damaged, or nested more than {MAX_NESTING} deep")]
+    #[error("data that the cache cannot parse")]
     Unparsed,
 }

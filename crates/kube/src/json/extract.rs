@@ -55,6 +55,8 @@ struct Pass<'a> {
 impl<'a> Pass<'a> {
     fn over(collection: &Collection, value: &'a [u8]) -> Scan<Self> {
         let mut scanner = Scanner::new(value);
+        // kube-apiserver takes ten times our depth, and one such object must not fail its whole kind.
+        scanner.skips_any_depth = collection.is_behind_gateway;
         if value.starts_with(BYTE_ORDER_MARK) {
             scanner.at = BYTE_ORDER_MARK.len();
         }

@@ -6,6 +6,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
+use serde::de::IgnoredAny;
 use wide::u8x16;
 
 use crate::decoded::Defect;
@@ -21,6 +22,8 @@ pub(crate) struct Scanner<'a> {
     pub at: usize,
     /// Whether a line break has been passed.
     pub multiline: bool,
+    /// Whether a value that is only passed may nest deeper than [`MAX_NESTING`].
+    pub skips_any_depth: bool,
     depth: usize,
 }
 
@@ -30,6 +33,7 @@ impl<'a> Scanner<'a> {
             bytes,
             at: 0,
             multiline: false,
+            skips_any_depth: false,
             depth: 0,
         }
     }
@@ -109,6 +113,7 @@ impl<'a> Scanner<'a> {
     fn skip_any(&mut self) -> Scan {
         match self.peek() {
             b'"' => self.skip(),
+            b'{' | b'[' if self.depth == MAX_NESTING && self.skips_any_depth => self.skip_deep(),
             b'{' => self.sequence(
                 b'}',
                 #[inline(always)]
@@ -122,6 +127,17 @@ impl<'a> Scanner<'a> {
             b'[' => self.sequence(b']', Self::skip),
             _ => self.scalar(),
         }
+    }
+
+    /// serde_json passes a value without recursion, though more slowly.
+    #[cold]
+    fn skip_deep(&mut self) -> Scan {
+        let rest = &self.bytes[self.at..];
+        let mut values = serde_json::Deserializer::from_slice(rest).into_iter::<IgnoredAny>();
+        self.require(matches!(values.next(), Some(Ok(_))))?;
+        self.multiline |= memchr::memchr2(b'\n', b'\r', &rest[..values.byte_offset()]).is_some();
+        self.at += values.byte_offset();
+        Ok(())
     }
 
     /// Passes the literal or number that begins right here.

@@ -1,1 +1,493 @@
+//! Transcripts of what the store names and kube-apiserver shows, and of what a history makes of it.
 
+use std::sync::Arc;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tidemark_gateway::{Ending, List, Unfetched, Version};
+use tidemark_history::{History, HistoryId, Key, Revision, Value};
+use tidemark_kube::Catalog;
+use tidemark_mirror::{Event, Index, Record, Snapshot};
+
+use super::admit::Admitter;
+use super::matcher::{Matcher, OVERDUE_TICKS, STALLED_TICKS, Want};
+
+const PREFIX: &str = "/registry/pods/a/";
+
+/// A store whose values must never be served, and a kube-apiserver that shows others for them.
+struct Cluster {
+    store: History<Index>,
+    admitter: Admitter,
+    /// The matcher has been told of the store's events up to here.
+    named: Revision,
+}
+
+impl Cluster {
+    /// It stands at revision 10, and holds `x`, which was written at 2.
+    fn new() -> Self {
+        let pods = tidemark_kube::Definition::built_in("", "pods").cloned();
+        let catalog = Arc::new(Catalog::of("/registry", pods).unwrap());
+        let index = Index::assemble(catalog.clone(), Vec::new());
+        let store = History::new(HistoryId(1), Snapshot::from_sorted(Revision(1), []), index);
+        let (admitter, named) = (Admitter { catalog }, Revision(0));
+        let mut cluster = Self {
+            store,
+            admitter,
+            named,
+        };
+        cluster.put("x");
+        cluster.store.advance(Revision(10));
+        cluster
+    }
+
+    fn head(&self) -> Revision {
+        self.store.draft().revision()
+    }
+
+    fn put(&mut self, name: &str) -> Revision {
+        let tombstone = Record::tombstone(key(name), self.head() + 1);
+        let value = Value::from(&b"k8s:enc:stored"[..]);
+        self.write(Record {
+            value,
+            version: 1,
+            ..tombstone
+        })
+    }
+
+    fn delete(&mut self, name: &str) -> Revision {
+        self.write(Record::tombstone(key(name), self.head() + 1))
+    }
+
+    fn write(&mut self, record: Record) -> Revision {
+        self.store.change(Arc::new(record));
+        self.head()
+    }
+
+    fn events(&self, after: Revision, through: Revision) -> Vec<Event> {
+        self.store.draft().events(after, through).cloned().collect()
+    }
+
+    /// A matcher that starts now, with the watch open.
+    fn follow(&mut self) -> Matcher {
+        let index = Index::assemble(self.admitter.catalog.clone(), Vec::new());
+        let history = History::without_state(HistoryId(0), Revision(0), index);
+        self.named = self.head();
+        let mut matcher = Matcher::new(
+            history,
+            self.admitter.clone(),
+            self.store.draft(),
+            self.head(),
+        );
+        matcher.watch_after(Some(self.head()));
+        self.name(&mut matcher);
+        matcher
+    }
+
+    /// The same, once its list has come.
+    fn follow_with_state(&mut self) -> Matcher {
+        let mut matcher = self.follow();
+        self.give(&mut matcher, self.list(self.head()));
+        assert_eq!(self.step(&mut matcher), Ok(self.head().0));
+        matcher
+    }
+
+    fn name(&mut self, matcher: &mut Matcher) {
+        matcher.name(
+            self.events(self.named, self.head()),
+            self.store.draft().head.clone(),
+        );
+        self.named = self.head();
+    }
+
+    /// Tells the matcher all that is in the store, and returns the revision that it reaches.
+    fn step(&mut self, matcher: &mut Matcher) -> Result<i64, Ending> {
+        self.name(matcher);
+        matcher.advance()?;
+        matcher.publish();
+        Ok(matcher.draft().revision().0)
+    }
+
+    fn list(&self, revision: Revision) -> List {
+        let state = self.store.draft().snapshot_at(revision).unwrap();
+        let items = state.records().iter().map(|it| shown(it)).collect();
+        List {
+            revision: revision.0,
+            items,
+        }
+    }
+
+    fn give(&self, matcher: &mut Matcher, list: List) {
+        matcher.take_list(self.admitter.list(list, &self.store.draft().head));
+    }
+
+    /// What a watch shows at `revision`.
+    fn event(&self, revision: Revision) -> Option<Version> {
+        let event = self.events(revision - 1, revision).pop()?;
+        let version = shown(event.current().or(event.previous.as_ref())?);
+        Some(Version {
+            revision: revision.0,
+            ..version
+        })
+    }
+
+    fn fetch(&self, want: &Want) -> Result<Version, Unfetched> {
+        let state = self.store.draft().snapshot_at(want.at).unwrap();
+        state
+            .get(&want.key)
+            .map(|it| shown(it))
+            .ok_or(Unfetched::Absent)
+    }
+
+    /// Fetches all that the matcher wants, and returns that as `NAME@REVISION`.
+    fn fetch_all(&mut self, matcher: &mut Matcher) -> Vec<String> {
+        self.step(matcher).unwrap();
+        let mut fetched = Vec::new();
+        while let Some(want) = matcher.next_want(false).or_else(|| matcher.next_want(true)) {
+            fetched.push(format!("{}@{}", name_in(&want.key), want.revision));
+            matcher
+                .take_fetched(want.clone(), self.fetch(&want))
+                .unwrap();
+        }
+        self.step(matcher).unwrap();
+        fetched
+    }
+
+    /// The history has exactly the store's events and keys, and only kube-apiserver's bytes.
+    fn check(&self, matcher: &Matcher) {
+        let view = matcher.draft();
+        let held = |it: &Arc<Record>| (it.key.clone(), it.mod_revision, it.value.to_bytes());
+        let right = |it: &Arc<Record>| {
+            let value = if it.is_tombstone() {
+                Default::default()
+            } else {
+                shown(it).object
+            };
+            (it.key.clone(), it.mod_revision, value)
+        };
+        let (ours, theirs) = (
+            view.events(view.floor, view.revision()),
+            self.events(view.floor, view.revision()),
+        );
+        let ours = ours.map(|event| Vec::from_iter(event.versions().map(held)));
+        let theirs = theirs
+            .iter()
+            .map(|event| Vec::from_iter(event.versions().map(right)));
+        assert_eq!(Vec::from_iter(ours), Vec::from_iter(theirs));
+        if view.is_whole {
+            let state = self.store.draft().snapshot_at(view.revision()).unwrap();
+            assert!(
+                view.head
+                    .records()
+                    .iter()
+                    .map(held)
+                    .eq(state.records().iter().map(right))
+            );
+        }
+        let quiet = matcher.quiet().from;
+        assert!(quiet > view.floor || self.events(quiet, view.floor).is_empty());
+    }
+}
+
+fn key(name: &str) -> Key {
+    format!("{PREFIX}{name}").into_bytes().into()
+}
+
+fn name_in(key: &[u8]) -> &str {
+    str::from_utf8(&key[PREFIX.len()..]).unwrap()
+}
+
+fn shown(stored: &Record) -> Version {
+    let (name, revision) = (name_in(&stored.key), stored.mod_revision.0);
+    Version {
+        namespace: "a".into(),
+        name: name.into(),
+        revision,
+        object: format!(r#"{{"shown":"{name}@{revision}"}}"#).into(),
+    }
+}
+
+#[test]
+fn the_history_stops_before_the_first_version_that_has_not_been_shown() {
+    let mut cluster = Cluster::new();
+    let mut matcher = cluster.follow_with_state();
+    let [first, second] = ["x", "y"].map(|name| cluster.put(name));
+    cluster.store.advance(Revision(20));
+    matcher.take_event(cluster.event(second).unwrap());
+    assert_eq!(cluster.step(&mut matcher), Ok(10));
+    assert_eq!(matcher.next_want(false), None);
+    matcher.take_event(cluster.event(first).unwrap());
+    assert_eq!(cluster.step(&mut matcher), Ok(20));
+    cluster.check(&matcher);
+}
+
+#[test]
+fn a_version_that_the_watch_is_late_with_is_fetched() {
+    let mut cluster = Cluster::new();
+    let mut matcher = cluster.follow_with_state();
+    let revision = cluster.put("x");
+    for _ in 0..=OVERDUE_TICKS {
+        assert_eq!(cluster.fetch_all(&mut matcher), [""; 0]);
+        matcher.tick().unwrap();
+    }
+    assert_eq!(cluster.fetch_all(&mut matcher), ["x@11"]);
+    matcher.take_event(cluster.event(revision).unwrap());
+    assert_eq!(cluster.step(&mut matcher), Ok(11));
+    cluster.check(&matcher);
+}
+
+#[test]
+fn a_resume_waits_for_no_list_and_costs_one_fetch_for_each_key() {
+    let mut cluster = Cluster::new();
+    cluster.put("gone");
+    let mut matcher = cluster.follow();
+    for revision in [
+        cluster.put("x"),
+        cluster.put("x"),
+        cluster.put("new"),
+        cluster.delete("gone"),
+    ] {
+        matcher.take_event(cluster.event(revision).unwrap());
+    }
+    assert_eq!(cluster.fetch_all(&mut matcher), [""; 0]);
+    matcher.want_window();
+    assert_eq!(cluster.fetch_all(&mut matcher), ["x@2"]);
+    assert_eq!(
+        (matcher.draft().revision(), matcher.draft().is_whole),
+        (cluster.head(), false)
+    );
+    cluster.check(&matcher);
+}
+
+#[test]
+fn the_past_is_fetched_newest_first_and_ends_where_the_store_has_compacted() {
+    let mut cluster = Cluster::new();
+    let [.., last] = ["x", "x", "y"].map(|name| cluster.put(name));
+    let mut matcher = cluster.follow();
+    matcher.name_past(Revision(10), cluster.events(Revision(10), last));
+    let wants = Vec::from_iter(std::iter::from_fn(|| matcher.next_want(true)));
+    assert_eq!(
+        Vec::from_iter(wants.iter().map(|it| it.revision.0)),
+        [13, 12, 11, 2]
+    );
+    for want in wants {
+        let fetched = if want.at.0 < 11 {
+            Err(Unfetched::Compacted)
+        } else {
+            cluster.fetch(&want)
+        };
+        matcher.take_fetched(want, fetched).unwrap();
+    }
+    cluster.step(&mut matcher).unwrap();
+    assert_eq!(
+        (matcher.draft().floor, matcher.lowest()),
+        (Revision(11), Revision(11))
+    );
+    cluster.check(&matcher);
+}
+
+#[test]
+fn a_list_that_names_other_keys_or_revisions_than_the_store_is_never_served() {
+    let changes: [fn(&mut Vec<Version>); 3] = [
+        |items| items.clear(),
+        |items| items[0].revision += 1,
+        |items| {
+            items.push(Version {
+                name: "z".into(),
+                ..items[0].clone()
+            })
+        },
+    ];
+    for change in changes {
+        let mut cluster = Cluster::new();
+        let (mut matcher, mut list) = (cluster.follow(), cluster.list(cluster.head()));
+        change(&mut list.items);
+        cluster.give(&mut matcher, list);
+        assert_eq!(cluster.step(&mut matcher), Err(Ending::Elsewhere));
+        assert!(!matcher.draft().is_whole);
+    }
+}
+
+#[test]
+fn an_event_that_the_store_does_not_have_shows_the_kind_to_lie_elsewhere() {
+    let mut cluster = Cluster::new();
+    let mut matcher = cluster.follow_with_state();
+    matcher.take_event(Version {
+        revision: 12,
+        ..cluster.event(Revision(2)).unwrap()
+    });
+    assert_eq!(cluster.step(&mut matcher), Ok(10));
+    cluster.store.advance(Revision(12));
+    assert_eq!(cluster.step(&mut matcher), Err(Ending::Elsewhere));
+}
+
+#[test]
+fn another_process_replaces_the_state_and_keeps_the_window() {
+    let mut cluster = Cluster::new();
+    let mut matcher = cluster.follow_with_state();
+    let revision = cluster.put("y");
+    matcher.await_list(revision);
+    assert_eq!(cluster.fetch_all(&mut matcher), ["y@11"]);
+    assert!(!matcher.is_listed());
+    let mut list = cluster.list(revision);
+    list.items[0].object = "{}".into();
+    cluster.give(&mut matcher, list);
+    cluster.step(&mut matcher).unwrap();
+    assert!(matcher.is_listed());
+    assert_eq!(matcher.draft().floor, Revision(10));
+    assert_eq!(
+        matcher
+            .draft()
+            .head
+            .get(&key("x"))
+            .unwrap()
+            .value
+            .to_bytes(),
+        "{}"
+    );
+}
+
+#[test]
+fn only_a_working_kube_apiserver_that_cannot_show_an_event_breaks_the_history() {
+    let mut cluster = Cluster::new();
+    let mut matcher = cluster.follow_with_state();
+    cluster.put("damaged");
+    matcher.lose_supply();
+    cluster.step(&mut matcher).unwrap();
+    assert!((0..10 * STALLED_TICKS).all(|_| matcher.tick().is_ok()));
+    cluster.give(&mut matcher, cluster.list(cluster.head()));
+    assert_eq!(
+        (0..=STALLED_TICKS).try_for_each(|_| matcher.tick()),
+        Err(Ending::Broken)
+    );
+}
+
+#[test]
+fn a_record_is_shared_with_the_mirror_only_if_it_is_served_as_it_was_shown() {
+    let admitter = Cluster::new().admitter;
+    // Metadata with a name, a namespace and a revision, and a spec with a node's name.
+    let pod = |revision: &[u8], node: u8| {
+        let head = [
+            0x0a,
+            8 + revision.len() as u8,
+            0x0a,
+            1,
+            b'x',
+            0x1a,
+            1,
+            b'a',
+            0x32,
+            revision.len() as u8,
+        ];
+        [&head, revision, &[0x12, 3, 0x52, 1, node]].concat()
+    };
+    let value = admitter
+        .collection()
+        .as_stored(&pod(b"", b'n'))
+        .into_owned();
+    let stored = Arc::new(Record {
+        note: Some(tidemark_kube::decode(admitter.collection(), &value)),
+        value: Value::from(&value[..]),
+        version: 1,
+        ..Record::tombstone(key("x"), Revision(7))
+    });
+    assert!(Arc::ptr_eq(
+        &stored,
+        &admitter.record(&stored, &pod(b"7", b'n'))
+    ));
+    assert!(!Arc::ptr_eq(
+        &stored,
+        &admitter.record(&stored, &pod(b"7", b'm'))
+    ));
+}
+
+#[test]
+fn whatever_comes_in_whatever_order_the_history_is_exact_and_catches_up() {
+    for seed in 0..500 {
+        let (mut random, mut cluster) = (SmallRng::seed_from_u64(seed), Cluster::new());
+        let write = |cluster: &mut Cluster, random: &mut SmallRng| {
+            let name = *["x", "y", "z"].choose(random).unwrap();
+            match random.random_range(0..4) {
+                0 => cluster.store.advance(cluster.head() + 1),
+                1 if cluster.store.draft().head.get(&key(name)).is_some() => {
+                    _ = cluster.delete(name)
+                }
+                _ => _ = cluster.put(name),
+            }
+        };
+        (0..10).for_each(|_| write(&mut cluster, &mut random));
+        let mut matcher = cluster.follow();
+        // Where the watch stands, the list that is on its way, and the fetches that are.
+        let (mut watched, mut list, mut wants) =
+            (Some(cluster.head()), Some(cluster.head()), Vec::new());
+        for _ in 0..150 {
+            match random.random_range(0..24) {
+                0..4 => write(&mut cluster, &mut random),
+                4..7 => cluster.name(&mut matcher),
+                7..10 if let Some(at) = watched.as_mut().filter(|at| **at < cluster.head()) => {
+                    *at = *at + 1;
+                    cluster
+                        .event(*at)
+                        .into_iter()
+                        .for_each(|it| matcher.take_event(it));
+                }
+                10..14 => wants.extend(matcher.next_want(random.random())),
+                14..18 if !wants.is_empty() => {
+                    let want = wants.swap_remove(random.random_range(0..wants.len()));
+                    let fetched = if random.random_ratio(1, 5) {
+                        Err(Unfetched::Failed)
+                    } else {
+                        cluster.fetch(&want)
+                    };
+                    matcher.take_fetched(want, fetched).unwrap();
+                }
+                18 if let Some(from) = list.take() => {
+                    let revision = Revision(random.random_range(from.0..=cluster.head().0));
+                    cluster.give(&mut matcher, cluster.list(revision));
+                }
+                19 if random.random_ratio(1, 3) => {
+                    (watched, list) = (
+                        random.random_bool(0.7).then(|| cluster.head()),
+                        Some(cluster.head()),
+                    );
+                    matcher.await_list(cluster.head());
+                    matcher.watch_after(watched);
+                }
+                20 => matcher.want_window(),
+                21 if matcher.lowest() < matcher.past_floor() => {
+                    let floor = (matcher.past_floor() - 3)
+                        .max(matcher.lowest())
+                        .max(Revision(1));
+                    matcher.name_past(floor, cluster.events(floor, matcher.past_floor()));
+                }
+                22 if random.random_ratio(1, 4) => matcher.trim(matcher.draft().floor + 2),
+                23 => matcher.tick().unwrap(),
+                _ => {}
+            }
+            matcher
+                .advance()
+                .unwrap_or_else(|why| panic!("{why:?} with seed {seed}"));
+            matcher.publish();
+            cluster.check(&matcher);
+        }
+        for want in wants {
+            matcher
+                .take_fetched(want.clone(), cluster.fetch(&want))
+                .unwrap();
+        }
+        list.into_iter()
+            .for_each(|from| cluster.give(&mut matcher, cluster.list(from)));
+        for _ in 0..=OVERDUE_TICKS + 2 {
+            cluster.fetch_all(&mut matcher);
+            matcher.tick().unwrap();
+        }
+        let view = matcher.draft();
+        assert_eq!(
+            (view.floor, view.revision()),
+            (matcher.past_floor(), cluster.head()),
+            "seed {seed}"
+        );
+        assert!(matcher.is_listed(), "seed {seed}");
+        cluster.check(&matcher);
+    }
+}
