@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"k8s.io/client-go/rest"
@@ -63,6 +64,16 @@ func readAdded(watch *bufio.Reader, limit int) (added int, end error) {
 		}
 	}
 	return added, nil
+}
+
+func readAddedFromSocket(t *testing.T, socket *websocket.Conn) (added int, isClean bool) {
+	for ; ; added++ {
+		var event struct{ Type string }
+		if err := socket.ReadJSON(&event); err != nil {
+			return added, websocket.IsCloseError(err, websocket.CloseNormalClosure)
+		}
+		assert.Equal(t, "ADDED", event.Type)
+	}
 }
 
 // A client resumes after a clean end, and would never get the rest of a state.
@@ -122,6 +133,15 @@ func TestGatewayEndsAWatchCleanlyOnlyAfterItsState(t *testing.T) {
 					}
 				}
 			}
+			dialer := websocket.Dialer{TLSClientConfig: sure(rest.TLSConfigFor(plane.AdminConfig(plane.URL())))}
+			openSocket := func(path string) *websocket.Conn {
+				socket, _, err := dialer.Dial("wss://"+cache.Address()+path+"?watch=1&timeoutSeconds=8", http.Header{"Origin": {cache.HTTP}})
+				require.NoError(t, err)
+				t.Cleanup(func() { socket.Close() })
+				require.NoError(t, socket.SetReadDeadline(time.Now().Add(harness.Patience)))
+				return socket
+			}
+			unreadSocket, finishedSocket := openSocket(bulkyThings), openSocket("/api/v1/namespaces")
 			time.Sleep(time.Second)
 			disturb(t, plane, cache)
 			time.Sleep(2 * time.Second)
@@ -129,6 +149,10 @@ func TestGatewayEndsAWatchCleanlyOnlyAfterItsState(t *testing.T) {
 				added, end := readAdded(watch, count)
 				assert.NotEqual(t, io.EOF, end, "%s ended cleanly after %d of %d objects", name, added, count)
 			}
+			added, isClean := readAddedFromSocket(t, unreadSocket)
+			assert.False(t, isClean && added < count, "a WebSocket ended cleanly after %d of %d objects", added, count)
+			_, isClean = readAddedFromSocket(t, finishedSocket)
+			assert.True(t, isClean, "a WebSocket that could resume was broken off")
 			for _, watch := range finished {
 				_, end := readAdded(watch, count)
 				assert.Equal(t, io.EOF, end, "a watch that could resume was broken off")

@@ -42,3 +42,24 @@ spec:
         - {apiGroups: ["*"], resources: ["*"], verbs: ["*"], clusterScope: true, namespaces: ["*"]}
       nonResourceRules:
         - {nonResourceURLs: ["*"], verbs: ["*"]}
+---
+# Each new connection starts with these small requests. If other callers' load could hold them up,
+# the cache would take a busy kube-apiserver for a dead one.
+apiVersion: flowcontrol.apiserver.k8s.io/v1
+kind: FlowSchema
+metadata:
+  name: tidemark-connections
+spec:
+  matchingPrecedence: 799
+  priorityLevelConfiguration: {name: exempt}
+  rules:
+    - subjects:
+        - {kind: User, user: {name: tidemark}}
+      resourceRules:
+        - {apiGroups: [""], resources: [configmaps], verbs: [get], namespaces: [kube-system]}
+      nonResourceRules:
+        - {nonResourceURLs: [/metrics/slis, /version], verbs: [get]}
+    - subjects:
+        - {kind: User, user: {name: "tidemark:front-proxy-check"}}
+      resourceRules:
+        - {apiGroups: [authentication.k8s.io], resources: [selfsubjectreviews], verbs: [create], clusterScope: true}

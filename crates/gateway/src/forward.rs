@@ -128,11 +128,11 @@ impl Errand<'_> {
             if shared.is_none() {
                 server.recycle(sender);
             }
-            return Ok((relay(response), None));
+            return Ok((self.relay(response), None));
         }
         let shared = shared.expect("there is one connection or the other");
         let response = server.send_on(&shared, request).await?;
-        Ok((relay(response), Some(shared)))
+        Ok((self.relay(response), Some(shared)))
     }
 
     fn head(
@@ -186,29 +186,45 @@ impl Errand<'_> {
         *head.headers_mut() = headers;
         Ok(head)
     }
-}
 
-fn relay(mut response: Response<Incoming>) -> Response<Body> {
-    let is_switching = response.status() == StatusCode::SWITCHING_PROTOCOLS;
-    let switch = is_switching.then(|| hyper::upgrade::on(&mut response));
-    let (head, body) = response.into_parts();
-    // As text, or hyper would copy a cause of NO_ERROR into its reset, which clients take for an end.
-    let body = body.map_err(|cause| std::io::Error::other(cause.to_string()));
-    let mut relayed = Response::new(Body::new(body));
-    *relayed.status_mut() = head.status;
-    *relayed.headers_mut() = head.headers;
-    let Some(switch) = switch else {
-        remove_hop_by_hop(relayed.headers_mut());
-        return relayed;
-    };
-    let tunnel = Upgrade::new(async move |mut caller| {
-        if let Ok(server) = switch.await {
-            // Either end may hang up in any way, and the other learns of it by being closed.
-            _ = tokio::io::copy_bidirectional(&mut caller, &mut TokioIo::new(server)).await;
-        }
-    });
-    relayed.extensions_mut().insert(tunnel);
-    relayed
+    fn relay(&self, mut response: Response<Incoming>) -> Response<Body> {
+        let is_switching = response.status() == StatusCode::SWITCHING_PROTOCOLS;
+        let switch = is_switching.then(|| hyper::upgrade::on(&mut response));
+        let (head, body) = response.into_parts();
+        // As text, or hyper would copy a cause of NO_ERROR into its reset, which clients take for an end.
+        let body = body.map_err(|cause| std::io::Error::other(cause.to_string()));
+        let mut relayed = Response::new(Body::new(body));
+        *relayed.status_mut() = head.status;
+        *relayed.headers_mut() = head.headers;
+        let Some(switch) = switch else {
+            remove_hop_by_hop(relayed.headers_mut());
+            return relayed;
+        };
+        let is_websocket = relayed
+            .headers()
+            .get(UPGRADE)
+            .is_some_and(|name| name == "websocket");
+        let (watch, connection) = (
+            self.watch.filter(|_| is_websocket),
+            self.peer.connection.clone(),
+        );
+        let tunnel = Upgrade::new(async move |mut caller| {
+            let Ok(mut server) = switch.await.map(TokioIo::new) else {
+                return;
+            };
+            match watch {
+                Some(watch) => {
+                    watch
+                        .relay_websocket(caller, server, connection.closing())
+                        .await
+                }
+                // Either end may hang up in any way, and the other learns of it by being closed.
+                None => _ = tokio::io::copy_bidirectional(&mut caller, &mut server).await,
+            }
+        });
+        relayed.extensions_mut().insert(tunnel);
+        relayed
+    }
 }
 
 fn connection_options(headers: &HeaderMap) -> impl Iterator<Item = &str> {
