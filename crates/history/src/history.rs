@@ -43,13 +43,13 @@ impl<I: Indexes> History<I> {
         )
     }
 
-    fn starting(identity: HistoryId, head: Snapshot<I::Note>, is_whole: bool, indexes: I) -> Self {
+    fn starting(identity: HistoryId, head: Snapshot<I::Note>, has_state: bool, indexes: I) -> Self {
         let draft = View {
             identity,
             floor: head.revision,
             compacted: Revision(0),
             head,
-            is_whole,
+            has_state,
             indexes,
             window_bytes: 0,
             window: Tree::default(),
@@ -92,7 +92,10 @@ impl<I: Indexes> History<I> {
     /// Applies a new version or a tombstone, and returns the version that it replaced. Its
     /// revision is either above the head, or that of the unpublished change before it.
     pub fn change(&mut self, record: Arc<Record<I::Note>>) -> Option<Arc<Record<I::Note>>> {
-        assert!(self.draft.is_whole, "a history without a state was changed");
+        assert!(
+            self.draft.has_state,
+            "a history without a state was changed"
+        );
         self.open(record.mod_revision);
         let version = (!record.is_tombstone()).then(|| record.clone());
         let previous = self.draft.head.set(&record.key, version);
@@ -109,7 +112,10 @@ impl<I: Indexes> History<I> {
         previous: Option<Arc<Record<I::Note>>>,
         is_apart: bool,
     ) {
-        assert!(!self.draft.is_whole, "a change would have missed the state");
+        assert!(
+            !self.draft.has_state,
+            "a change would have missed the state"
+        );
         self.open(record.mod_revision);
         self.push(record, previous, is_apart);
     }
@@ -148,7 +154,7 @@ impl<I: Indexes> History<I> {
             self.touched.push((topic, revision));
         });
         let event = if is_apart { event.apart() } else { event };
-        if view.is_whole {
+        if view.has_state {
             view.indexes.update(&event);
         }
         view.indexes.remember(&event);
@@ -164,30 +170,8 @@ impl<I: Indexes> History<I> {
             view.revision(),
             "the state is of another revision"
         );
-        (view.head, view.indexes, view.is_whole) = (head, indexes, true);
+        (view.head, view.indexes, view.has_state) = (head, indexes, true);
         (view.checkpoints, view.rewound) = Default::default();
-    }
-
-    /// Replaces the indexes, and those of the window's events for which `revise` gives another of
-    /// the same revision. It is for changes to what is noted of values, not to the values.
-    pub fn revise(
-        &mut self,
-        head: Snapshot<I::Note>,
-        indexes: I,
-        mut revise: impl FnMut(&I, &Event<I::Note>) -> Option<Event<I::Note>>,
-    ) {
-        let is_whole = self.draft.is_whole;
-        self.set_state(head, indexes);
-        let view = &mut self.draft;
-        (view.is_whole, view.blocks) = (is_whole, Arc::default());
-        for (position, old) in view.window.clone().iter().enumerate() {
-            if let Some(new) = revise(&view.indexes, old) {
-                assert_eq!(new.revision, old.revision, "an event was moved");
-                view.indexes.remember(&new);
-                view.window_bytes = view.window_bytes + new.bytes() - old.bytes();
-                view.window.replace(position, new);
-            }
-        }
     }
 
     /// Records that nothing else changed up to `revision`.

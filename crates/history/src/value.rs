@@ -162,8 +162,8 @@ impl Form {
             Self::Packed { base, code } => {
                 let start = out.len();
                 out.resize(start + length, 0);
-                let is_whole = base.unpack(code, &mut out[start..]);
-                assert!(is_whole, "a packed value was damaged in memory");
+                let has_state = base.unpack(code, &mut out[start..]);
+                assert!(has_state, "a packed value was damaged in memory");
             }
         }
     }

@@ -39,7 +39,7 @@ pub struct View<I: Indexes = ()> {
     pub head: Snapshot<I::Note>,
     /// Whether there is a state at all. If not, `head` is empty but for its revision, and only the
     /// window says anything.
-    pub is_whole: bool,
+    pub has_state: bool,
     /// Derived from `head`.
     pub indexes: I,
     /// The window holds every event after this revision.
@@ -156,7 +156,7 @@ impl<I: Indexes> View<I> {
             return Ok(self.head.clone());
         }
         assert!(
-            self.is_whole,
+            self.has_state,
             "revision {revision} was asked of a history without a state"
         );
         let mut state = self.nearest_state_from(revision);

@@ -9,7 +9,7 @@ use tidemark_history::{HistoryId, Revision};
 
 use crate::Era;
 use crate::ticks::Ticks;
-use crate::timing::{FILL_TIMEOUT, PROOF_TIMEOUT};
+use crate::timing::{PROOF_TIMEOUT, REFILL_TIMEOUT};
 
 /// At this many, every other answer is forgotten. That is safe, since the next releases the same reads.
 const MAX_ANSWERS: usize = 4096;
@@ -70,6 +70,13 @@ pub enum Holding {
 }
 
 impl Holding {
+    pub fn meets(self, wants: Wants) -> bool {
+        matches!(
+            (self, wants),
+            (Self::State(_), _) | (Self::Window(_), Wants::Window)
+        )
+    }
+
     fn revision(self) -> Option<Revision> {
         match self {
             Self::Nothing => None,
@@ -160,7 +167,7 @@ impl<W> Barrier<W> {
     }
 
     /// Takes a probe's answer. One from another history starts a new era, which the mirror must
-    /// fill again for. `is_replaced` says that it is another although the identity is the same.
+    /// refill for. `is_replaced` says that it is another although the identity is the same.
     pub fn answer(
         &mut self,
         probe: Probe,
@@ -206,7 +213,7 @@ impl<W> Barrier<W> {
         let proven = self.proven.map_or(0, |probe| probe.number);
         let mut released = Vec::new();
         for wants in [Wants::Window, Wants::State] {
-            if self.meets(wants) {
+            if self.holding.meets(wants) {
                 released.extend(self.take_while(wants, |waiter| waiter.probe <= proven));
             }
         }
@@ -217,11 +224,11 @@ impl<W> Barrier<W> {
     pub fn tick(&mut self) -> Vec<(W, Unproven)> {
         self.now += 1;
         let now = self.now;
-        // A read held through a fill gets the usual time for the catch-up after it.
+        // A read held through a refill gets the usual time for the catch-up after it.
         let (timeout, why) = match self.is_filled() {
             _ if self.is_stale() => (PROOF_TIMEOUT, Unproven::Stale),
-            true => (FILL_TIMEOUT, Unproven::Stale),
-            false => (FILL_TIMEOUT, Unproven::Filling),
+            true => (REFILL_TIMEOUT, Unproven::Stale),
+            false => (REFILL_TIMEOUT, Unproven::Filling),
         };
         let mut expired = Vec::new();
         for wants in [Wants::Window, Wants::State] {
@@ -236,8 +243,8 @@ impl<W> Barrier<W> {
     }
 
     /// Whether the mirror holds a state of the store's present history.
-    pub fn is_filled(&self) -> bool {
-        self.meets(Wants::State)
+    fn is_filled(&self) -> bool {
+        self.holding.meets(Wants::State)
     }
 
     /// Whether the mirror serves, but has gone so long without proof that no read should wait for one.
@@ -252,13 +259,6 @@ impl<W> Barrier<W> {
 
     pub fn waiting(&self) -> usize {
         self.waiting.iter().map(VecDeque::len).sum()
-    }
-
-    fn meets(&self, wants: Wants) -> bool {
-        matches!(
-            (self.holding, wants),
-            (Holding::State(_), _) | (Holding::Window(_), Wants::Window)
-        )
     }
 
     fn take_while(
@@ -359,7 +359,7 @@ mod tests {
         let mut barrier = Barrier::new(MAX_WAITING);
         (0..MAX_WAITING).for_each(|read| barrier.arrive(Wants::State, read).unwrap());
         assert_eq!(barrier.arrive(Wants::State, 0), Err(Unproven::Crowded));
-        assert!((0..FILL_TIMEOUT).all(|_| barrier.tick().is_empty()));
+        assert!((0..REFILL_TIMEOUT).all(|_| barrier.tick().is_empty()));
         let expired = (0..MAX_WAITING).map(|read| (read, Unproven::Filling));
         assert_eq!(barrier.tick(), Vec::from_iter(expired));
     }

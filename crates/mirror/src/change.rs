@@ -44,7 +44,7 @@ impl From<slices::Change<Arc<Record>>> for Change {
 
 /// A run of changes, oldest first.
 pub struct Changes {
-    pub catalog: Arc<Catalog>,
+    catalog: Arc<Catalog>,
     pub all: VecDeque<Change>,
     /// The latest revision with an update or a deletion whose previous version is unknown.
     /// Compaction takes those away before it takes the events, and a selector needs them.

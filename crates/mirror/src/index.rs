@@ -158,13 +158,6 @@ impl Index {
         self.lease.is_some()
     }
 
-    /// Whether the view's records were decoded as `collection` says. They are not once it has been
-    /// removed from the catalog, or redefined.
-    pub fn decodes(&self, collection: &Collection) -> bool {
-        let held = self.catalog.collection_of(collection.prefix.as_bytes());
-        held.is_some_and(|held| held.id == collection.id)
-    }
-
     /// Takes over what `other` knows of the window, when this index replaces it.
     pub fn take_over_window(&mut self, other: &Self) {
         self.last_healed = other.last_healed;

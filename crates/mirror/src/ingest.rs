@@ -7,22 +7,19 @@ use std::sync::Arc;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use tidemark_history::{History, Revision};
-use tidemark_kube::Catalog;
 use tokio::time::{Instant, Interval, MissedTickBehavior, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Mirror;
 use crate::barrier::{Holding, Probed};
 use crate::change::Change;
-use crate::fill::Fill;
 use crate::index::{Index, group_of};
-use crate::mirror::Reach;
 use crate::phase::{Course, Input, Phase, Step};
-use crate::redecode::Redecoder;
+use crate::refill::Refill;
 use crate::timing::{REFILL_DELAY, TRIM_INTERVAL};
 use crate::trimmed::Trimmed;
 use crate::upstream::{
-    Backfill, Batch, Compacted, Copy, Found, Past, Witness, fetch_slices, intake,
+    Backfill, Batch, Compacted, Copy, Found, Past, Upstream, Witness, fetch_slices, intake,
 };
 
 /// A mirror that is catching up publishes at least this often, and lets other tasks run.
@@ -30,7 +27,8 @@ const MAX_UNPUBLISHED_EVENTS: usize = 512;
 
 /// Keeps `history` in step with upstream's for good, starting over whenever it must.
 pub async fn run(mirror: Arc<Mirror>, mut history: History<Index>) -> anyhow::Error {
-    let mut probed = mirror.probed.subscribe();
+    let proof = &mirror.upstream.proof;
+    let mut probed = proof.probed();
     let mut course = Course::new(mirror.is_edge());
     loop {
         let latest = *probed.borrow_and_update();
@@ -75,15 +73,16 @@ pub async fn run(mirror: Arc<Mirror>, mut history: History<Index>) -> anyhow::Er
             }
         }
         drop(ingest);
-        mirror.note_holding(start.era, Holding::Nothing);
+        proof.hold(start.era, Holding::Nothing);
         mirror.slices.with(|table| table.close());
-        mirror.request_probe();
+        proof.request_probe();
     }
 }
 
-/// The following of one feed, with the copy and the pasts that are fetched beside it.
+/// The following of one feed, with the refill and the backfill that run beside it.
 struct Ingest<'a> {
-    mirror: &'a Arc<Mirror>,
+    mirror: &'a Mirror,
+    upstream: &'a Arc<Upstream>,
     history: &'a mut History<Index>,
     phase: Phase,
     start: Probed,
@@ -91,8 +90,8 @@ struct Ingest<'a> {
     feed: BoxStream<'static, Result<Batch, Compacted>>,
     /// Every change up to here has been taken from the feed.
     through: Revision,
-    /// `None` unless a copy is being taken.
-    fill: Option<Fill>,
+    /// `None` unless one is under way.
+    refill: Option<Refill>,
     /// The finished copy, until the next step publishes it.
     copy: Option<Copy>,
     /// An edge's slices come with its feed.
@@ -106,34 +105,37 @@ struct Ingest<'a> {
 
 impl<'a> Ingest<'a> {
     fn begin(
-        mirror: &'a Arc<Mirror>,
+        mirror: &'a Mirror,
         history: &'a mut History<Index>,
         course: &Course,
         start: Probed,
     ) -> Self {
-        *mirror.members.witness.lock() = Witness::new(start.era, start.revision);
+        let (upstream, slices) = (&mirror.upstream, &mirror.slices);
+        *upstream.members.witness.lock() = Witness::new(start.era, start.revision);
         *mirror.trimmed.lock() = Trimmed::default();
-        let takes_copy = !matches!(course.phase, Phase::Edge(_));
+        let refills = !matches!(course.phase, Phase::Edge(_));
         let mut trims = tokio::time::interval(TRIM_INTERVAL);
         trims.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let fetch = || AbortOnDropHandle::new(tokio::spawn(fetch_slices(mirror.clone(), start)));
+        let fetching = fetch_slices(upstream.clone(), slices.clone(), start);
+        let fetch = || AbortOnDropHandle::new(tokio::spawn(fetching));
         let mut ingest = Self {
             mirror,
+            upstream,
             history,
             phase: course.phase,
             start,
             began: Instant::now(),
-            feed: intake(mirror, start).boxed(),
+            feed: intake(upstream, slices, start).boxed(),
             through: start.revision,
-            fill: takes_copy.then(|| Fill::begin(mirror, start)),
+            refill: refills.then(|| Refill::begin(upstream, start)),
             copy: None,
-            _fetching_slices: takes_copy.then(fetch),
+            _fetching_slices: refills.then(fetch),
             backfill: None,
             trims,
             ages: VecDeque::new(),
         };
         if course.phase.is_serving() {
-            let mut index = Index::assemble(mirror.decoding(), Vec::new());
+            let mut index = Index::assemble(upstream.catalog.clone(), Vec::new());
             index.era = start.era;
             let window = History::without_state(start.identity, start.revision, index);
             ingest.serve(window, course);
@@ -149,12 +151,10 @@ impl<'a> Ingest<'a> {
     /// Applies the feed until something happens that the course has to decide on.
     async fn follow(&mut self) -> Input {
         let mut reach = self.mirror.reach.subscribe();
-        let mut decoding = self.mirror.decoding.subscribe();
-        decoding.mark_changed();
         loop {
-            self.copy = (self.fill.as_mut()).and_then(|fill| fill.finish(self.through));
+            self.copy = (self.refill.as_mut()).and_then(|refill| refill.finish(self.through));
             if self.copy.is_some() {
-                return Input::Copied(self.through);
+                return Input::Refilled(self.through);
             }
             if let (Some(backfill), Some(wanted)) =
                 (&mut self.backfill, reach.borrow_and_update().wanted)
@@ -164,21 +164,15 @@ impl<'a> Ingest<'a> {
             tokio::select! {
                 biased;
                 _ = self.trims.tick(), if self.phase.is_serving() => self.trim(),
-                () = when_present(self.fill.as_mut().map(Fill::worked)) => {
+                () = when_present(self.refill.as_mut().map(Refill::worked)) => {
                     // Its answer makes the feed ask for progress, should the range be quiet.
-                    self.mirror.request_probe();
+                    self.upstream.proof.request_probe();
                 }
                 found = when_present(self.backfill.as_mut().map(Backfill::next)) => match found {
                     Found::Past(past) => self.prepend(past),
-                    Found::Oldest(oldest) => self.note_oldest(oldest),
+                    Found::Oldest(oldest) => self.mirror.reach.raise_oldest(oldest),
                 },
                 _ = reach.changed() => {}
-                _ = decoding.changed() => {
-                    let (from, to) = (&self.catalog(), &self.mirror.decoding());
-                    if !Arc::ptr_eq(from, to) {
-                        Redecoder { from, to }.history(self.history);
-                    }
-                }
                 batch = self.feed.next() => if self.apply(batch).await.is_err() {
                     return Input::Overtaken;
                 },
@@ -186,21 +180,13 @@ impl<'a> Ingest<'a> {
         }
     }
 
-    fn catalog(&self) -> Arc<Catalog> {
-        self.history.draft().indexes.catalog.clone()
-    }
-
     /// Publishes a history that does not continue the last one.
     fn serve(&mut self, history: History<Index>, course: &Course) {
         let (oldest, floor) = (course.oldest(), history.draft().floor);
         let is_extensible = oldest < floor && !matches!(self.phase, Phase::Edge(_));
         self.backfill =
-            is_extensible.then(|| Backfill::new(self.mirror, self.start, oldest, floor));
-        self.mirror.reach.send_replace(Reach {
-            wanted: None,
-            oldest,
-            is_extensible,
-        });
+            is_extensible.then(|| Backfill::new(self.upstream, self.start, oldest, floor));
+        self.mirror.reach.open(oldest, is_extensible);
         self.history.restart(history);
         self.note_holding();
     }
@@ -227,11 +213,9 @@ impl<'a> Ingest<'a> {
 
     fn take_copy(&mut self, course: &Course) -> Copy {
         let mut copy = self.copy.take().expect("it has just been finished");
-        let (from, to) = (&copy.index.catalog.clone(), &self.catalog());
-        Redecoder { from, to }.state(&mut copy.state, &mut copy.index);
         copy.index.era = self.start.era;
-        (self.phase, self.fill) = (course.phase, None);
-        self.mirror.metrics.refills.inc();
+        (self.phase, self.refill) = (course.phase, None);
+        self.upstream.metrics.refills.inc();
         let (objects, bytes) = (copy.state.records().len(), copy.state.bytes());
         tracing::info!(revision = self.through.0, objects, bytes, took = ?self.began.elapsed(), "filled");
         copy
@@ -239,7 +223,7 @@ impl<'a> Ingest<'a> {
 
     fn note_holding(&self) {
         let holding = self.phase.holding(self.history.draft().revision());
-        self.mirror.note_holding(self.start.era, holding);
+        self.upstream.proof.hold(self.start.era, holding);
     }
 
     /// Applies a batch and those that are ready behind it, then publishes them together.
@@ -251,10 +235,9 @@ impl<'a> Ingest<'a> {
             events += batch.changes.len();
             // An edge sees only some of the events, so it could not compare a replay with them.
             if !matches!(self.phase, Phase::Edge(_)) {
-                self.mirror.members.witness.lock().extend(&batch);
+                self.upstream.members.witness.lock().extend(&batch);
             }
-            let (from, to) = (&batch.catalog, &self.catalog());
-            self.change_all(batch.changes, Redecoder { from, to });
+            self.change_all(batch.changes);
             self.through = batch.through;
             next = (events < MAX_UNPUBLISHED_EVENTS)
                 .then(|| self.feed.next().now_or_never().flatten())
@@ -265,8 +248,8 @@ impl<'a> Ingest<'a> {
             self.history.publish();
             self.note_holding();
             let replaced = self.history.draft().window_bytes - window_bytes;
-            self.mirror.metrics.events.inc_by(events as u64);
-            self.mirror.metrics.replaced_bytes.inc_by(replaced as u64);
+            self.upstream.metrics.events.inc_by(events as u64);
+            self.upstream.metrics.replaced_bytes.inc_by(replaced as u64);
         }
         if events >= MAX_UNPUBLISHED_EVENTS {
             tokio::task::yield_now().await;
@@ -274,50 +257,36 @@ impl<'a> Ingest<'a> {
         next.transpose().map(drop)
     }
 
-    fn change_all(&mut self, changes: Vec<Change>, to_history: Redecoder) {
+    fn change_all(&mut self, changes: Vec<Change>) {
         let mut changes = changes.into_iter().peekable();
-        while let Some(change) = changes.next() {
-            if !matches!(self.phase, Phase::Whole(_)) || !change.record.is_tombstone() {
-                self.change(change, to_history);
-                continue;
-            }
-            let revision = change.record.mod_revision;
-            let is_alike =
-                |next: &Change| next.record.is_tombstone() && next.record.mod_revision == revision;
-            let run = [change]
-                .into_iter()
-                .chain(std::iter::from_fn(|| changes.next_if(is_alike)));
-            self.history
-                .delete_all(&Vec::from_iter(run.map(|change| change.record)));
-        }
-    }
-
-    fn change(&mut self, Change { record, previous }: Change, to_history: Redecoder) {
-        let Some(fill) = &mut self.fill else {
+        while let Some(Change { record, previous }) = changes.next() {
+            let held = (self.refill.as_mut()).and_then(|refill| refill.note(record.clone()));
             match self.phase {
+                Phase::Whole(_) if record.is_tombstone() => {
+                    let revision = record.mod_revision;
+                    let is_alike = |next: &Change| {
+                        next.record.is_tombstone() && next.record.mod_revision == revision
+                    };
+                    let more = std::iter::from_fn(|| changes.next_if(is_alike));
+                    let run = [record].into_iter().chain(more.map(|change| change.record));
+                    self.history.delete_all(&Vec::from_iter(run));
+                }
+                Phase::Whole(_) => drop(self.history.change(record)),
+                Phase::Starting(_) => {
+                    // Both are the same version, and the one that is held is in the window already.
+                    let previous = previous.map(|sent| held.unwrap_or(sent));
+                    self.history.pass_on(record, previous, false);
+                }
                 Phase::Edge(_) => self.history.pass_on(record, previous, true),
-                _ => drop(self.history.change(to_history.record(record))),
+                Phase::Refilling(_) | Phase::Waiting { .. } => {}
             }
-            return;
-        };
-        let to_fill = Redecoder {
-            to: &fill.catalog,
-            ..to_history
-        };
-        let held = fill.note(to_fill.record(record.clone()));
-        if self.phase.is_serving() {
-            // Both are the same version, and the one that is held is in the window already.
-            let held = held.filter(|_| Arc::ptr_eq(&fill.catalog, to_history.to));
-            let previous = previous.map(|sent| held.unwrap_or_else(|| to_history.record(sent)));
-            self.history
-                .pass_on(to_history.record(record), previous, false);
         }
     }
 
     fn trim(&mut self) {
-        let (now, settings) = (Instant::now(), &self.mirror.settings);
+        let (now, settings) = (Instant::now(), &self.upstream.settings);
         let (view, head) = (self.history.draft(), self.history.draft().revision());
-        let mut floor = view.floor_to_fit(self.mirror.window_limit(view));
+        let mut floor = view.floor_to_fit(self.upstream.window_limit(view));
         while let Some((_, aged)) = self
             .ages
             .pop_front_if(|(at, _)| now - *at >= settings.window_age)
@@ -339,40 +308,18 @@ impl<'a> Ingest<'a> {
     }
 
     fn prepend(&mut self, past: Past) {
-        self.mirror
-            .metrics
-            .backfilled
-            .inc_by(past.events.len() as u64);
-        let (from, to) = (&past.catalog, &self.catalog());
-        let index = self.history.draft().indexes.clone();
-        let current = |event| {
-            Redecoder { from, to }
-                .event(&index, &event)
-                .unwrap_or(event)
-        };
-        self.history
-            .prepend_events(past.floor, past.events.into_iter().map(current));
+        (self.upstream.metrics.backfilled).inc_by(past.events.len() as u64);
+        self.history.prepend_events(past.floor, past.events);
         self.history.publish();
-        // Wakes the clients that wait, to see whether the window has reached them.
-        self.mirror.reach.send_modify(|_| {});
+        self.mirror.reach.note_extended();
         if past.is_oldest {
             self.stop_backfill();
         }
     }
 
-    /// Those who want more give up, and the others say again what they want.
-    fn note_oldest(&self, oldest: Revision) {
-        self.mirror.reach.send_if_modified(|reach| {
-            reach.wanted.take_if(|wanted| *wanted < oldest);
-            std::mem::replace(&mut reach.oldest, oldest) != oldest
-        });
-    }
-
     fn stop_backfill(&mut self) {
         if self.backfill.take().is_some() {
-            self.mirror
-                .reach
-                .send_modify(|reach| reach.is_extensible = false);
+            self.mirror.reach.close();
         }
     }
 }

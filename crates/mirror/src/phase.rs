@@ -17,14 +17,14 @@ pub enum Phase {
         failed: Option<Probed>,
         has_state: bool,
     },
-    /// Serves its window and slices, and takes its first copy.
+    /// Serves its window and slices, while its first refill runs.
     Starting(Probed),
     /// Serves everything from its copy.
     Whole(Probed),
-    /// Takes another copy, and serves nothing. The old state stays published meanwhile, so a reader
+    /// Refills again, and serves nothing. The old state stays published meanwhile, so a reader
     /// that has seen a state never finds a view without one.
-    Recopying(Probed),
-    /// Serves slices, and takes no copy.
+    Refilling(Probed),
+    /// Serves slices, and never refills.
     Edge(Probed),
 }
 
@@ -33,8 +33,8 @@ pub enum Input {
     Probed(Probed),
     /// No later probe has come for a while, as on an idle store.
     Rested,
-    /// The copy is exact at this revision, which the feed stands at.
-    Copied(Revision),
+    /// The refill has made a copy that is exact at this revision, which the feed stands at.
+    Refilled(Revision),
     /// The feed cannot get the changes that come next.
     Overtaken,
 }
@@ -72,14 +72,14 @@ impl Phase {
         match self {
             Self::Waiting { .. } => None,
             Self::Starting(start) | Self::Whole(start) => Some(start),
-            Self::Recopying(start) | Self::Edge(start) => Some(start),
+            Self::Refilling(start) | Self::Edge(start) => Some(start),
         }
     }
 
     /// What readers may use, if the feed stands at `through`.
     pub fn holding(self, through: Revision) -> Holding {
         match self {
-            Self::Waiting { .. } | Self::Recopying(_) => Holding::Nothing,
+            Self::Waiting { .. } | Self::Refilling(_) => Holding::Nothing,
             Self::Starting(_) | Self::Edge(_) => Holding::Window(through),
             Self::Whole(_) => Holding::State(through),
         }
@@ -119,7 +119,7 @@ impl Course {
                 self.phase = match (self.is_edge, has_state) {
                     (true, _) => Phase::Edge(start),
                     (false, false) => Phase::Starting(start),
-                    (false, true) => Phase::Recopying(start),
+                    (false, true) => Phase::Refilling(start),
                 };
                 if self.phase.is_serving() {
                     self.oldest.get_or_insert(start.revision);
@@ -139,17 +139,17 @@ impl Course {
                 evacuates: phase.is_serving(),
             }),
 
-            (Phase::Starting(start), Input::Copied(_)) => {
+            (Phase::Starting(start), Input::Refilled(_)) => {
                 self.phase = Phase::Whole(start);
                 Step::AddState
             }
-            (Phase::Recopying(start), Input::Copied(revision)) => {
+            (Phase::Refilling(start), Input::Refilled(revision)) => {
                 self.phase = Phase::Whole(start);
                 self.oldest.get_or_insert(revision);
                 Step::Replace
             }
-            (Phase::Whole(_) | Phase::Edge(_), Input::Copied(_)) => {
-                unreachable!("no copy was being taken")
+            (Phase::Whole(_) | Phase::Edge(_), Input::Refilled(_)) => {
+                unreachable!("no refill was under way")
             }
         }
     }
@@ -157,7 +157,7 @@ impl Course {
     fn stop(&mut self, step: Step) -> Step {
         self.phase = Phase::Waiting {
             failed: self.phase.start(),
-            has_state: matches!(self.phase, Phase::Whole(_) | Phase::Recopying(_)),
+            has_state: matches!(self.phase, Phase::Whole(_) | Phase::Refilling(_)),
         };
         step
     }
@@ -172,13 +172,13 @@ mod tests {
         let mut course = Course::new(is_edge);
         for line in transcript.trim().lines().map(str::trim) {
             let (input, expected) = line.split_once(" => ").unwrap();
-            let input = match (input.split_once('@'), input.strip_prefix("copied ")) {
+            let input = match (input.split_once('@'), input.strip_prefix("refilled ")) {
                 (Some((era, revision)), _) => Input::Probed(Probed {
                     era: Era(era.parse().unwrap()),
                     revision: Revision(revision.parse().unwrap()),
                     ..Probed::default()
                 }),
-                (_, Some(revision)) => Input::Copied(Revision(revision.parse().unwrap())),
+                (_, Some(revision)) => Input::Refilled(Revision(revision.parse().unwrap())),
                 _ if input == "rested" => Input::Rested,
                 _ if input == "overtaken" => Input::Overtaken,
                 _ => panic!("{input}"),
@@ -202,19 +202,19 @@ mod tests {
     }
 
     #[test]
-    fn a_mirror_serves_before_its_first_copy_and_not_before_a_later_one() {
+    fn a_mirror_serves_during_its_first_refill_and_not_during_a_later_one() {
         let transcript = "
             0@0 => Stay, Waiting
             1@10 => Follow, Starting, 1
             1@11 => Stay, Starting, 1
             overtaken => Evacuate, Waiting
             1@12 => Follow, Starting, 1
-            copied 15 => AddState, Whole, 1
+            refilled 15 => AddState, Whole, 1
             overtaken => Evacuate, Waiting
-            1@20 => Follow, Recopying
+            1@20 => Follow, Refilling
             overtaken => GiveUp, Waiting
-            1@30 => Follow, Recopying
-            copied 31 => Replace, Whole, 1";
+            1@30 => Follow, Refilling
+            refilled 31 => Replace, Whole, 1";
         play(false, transcript);
     }
 
@@ -235,13 +235,13 @@ mod tests {
             1@10 => Follow, Starting, 1
             2@5 => Abandon, Waiting
             2@5 => FollowNewEra, Starting, 5
-            copied 6 => AddState, Whole, 5
+            refilled 6 => AddState, Whole, 5
             3@2 => Abandon, Waiting
-            3@2 => FollowNewEra, Recopying
-            copied 4 => Replace, Whole, 4
+            3@2 => FollowNewEra, Refilling
+            refilled 4 => Replace, Whole, 4
             overtaken => Evacuate, Waiting
-            3@90 => Follow, Recopying
-            copied 91 => Replace, Whole, 4";
+            3@90 => Follow, Refilling
+            refilled 91 => Replace, Whole, 4";
         play(false, transcript);
     }
 }

@@ -9,8 +9,8 @@ use crate::ticks::{TICK, Ticks, seconds};
 
 /// How long a read waits for proof. It outlasts an election, and the feed's move after that.
 pub const PROOF_TIMEOUT: Ticks = seconds(3);
-/// A refused client backs off for longer than most fills take, so a filling mirror holds it instead.
-pub const FILL_TIMEOUT: Ticks = seconds(15);
+/// A refused client backs off for longer than most refills take, so a filling mirror holds it instead.
+pub const REFILL_TIMEOUT: Ticks = seconds(15);
 /// After this long without proof, the mirror's watchers are better off elsewhere.
 pub const CUT_OFF: Ticks = seconds(10);
 
@@ -58,7 +58,7 @@ pub const TOLERATED_PROBE_DELAY: Duration = Duration::from_millis(15);
 pub const MAX_REFILL_REST: Duration = Duration::from_secs(4);
 /// How often a long refill sends a probe, and changes its pace.
 pub const THROTTLE_INTERVAL: Duration = Duration::from_millis(10);
-/// A fill from the same revision would probably fail as the last did, so the next one waits this
+/// A refill from the same revision would probably fail as the last did, so the next one waits this
 /// long for a later revision. An idle store gives none.
 pub const REFILL_DELAY: Duration = Duration::from_secs(1);
 /// After fetching an old state, the mirror leaves the store alone for this many times as long.
@@ -93,8 +93,8 @@ const _: () = {
     let proof_timeout = duration_of(PROOF_TIMEOUT).as_millis();
     // An idle mirror proves itself many times before it would count as stale.
     assert!(HEARTBEAT * 10 <= PROOF_TIMEOUT);
-    // Reads are refused before watchers are sent away, and held longest during a fill.
-    assert!(PROOF_TIMEOUT < CUT_OFF && PROOF_TIMEOUT < FILL_TIMEOUT);
+    // Reads are refused before watchers are sent away, and held longest during a refill.
+    assert!(PROOF_TIMEOUT < CUT_OFF && PROOF_TIMEOUT < REFILL_TIMEOUT);
     // A read outlasts the move away from a member that only trickles.
     assert!(FEED_SILENCE.as_millis() * (TRICKLE_FACTOR as u128) < proof_timeout);
     // A healthy etcd member is not left for its slow way of catching up.

@@ -7,11 +7,11 @@ use tidemark_history::Revision;
 use tidemark_kube::{Collection, Read};
 use tokio::time::{Instant, sleep};
 
-use crate::barrier::{Holding, Unproven, Wants};
+use crate::barrier::{Unproven, Wants};
 use crate::index::{View, foreign_topic, group_of};
 use crate::selection::watch_topic;
 use crate::slices::{Lease, Refusal, Want, slice_of};
-use crate::timing::{FILL_TIMEOUT, NOT_YET_PAUSE, STALENESS_CHECK, duration_of};
+use crate::timing::{NOT_YET_PAUSE, REFILL_TIMEOUT, STALENESS_CHECK, duration_of};
 use crate::{Mirror, Need, Watch};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,10 +41,10 @@ impl Mirror {
     ) -> Result<Arc<View>, Unproven> {
         let (state, after) = (need.has_state(), Some(revision));
         let own = self.own_view(Wants::Window, Age::Any).await?;
-        let (is_whole, is_late) = (own.is_whole, own.floor > revision);
+        let (has_state, is_late) = (own.has_state, own.floor > revision);
         drop(own);
-        let tries_slice = match is_whole {
-            true => is_late && !state && self.reach.borrow().is_extensible,
+        let tries_slice = match has_state {
+            true => is_late && !state && self.reach.extent().is_extensible,
             false => is_late || state || self.is_edge(),
         };
         let refusal = match need.read().filter(|_| tries_slice) {
@@ -59,7 +59,7 @@ impl Mirror {
         };
         match refusal {
             Refusal::TooOld(floor) if self.is_edge() => {
-                let mut view = View::clone(&self.history.view());
+                let mut view = View::clone(&self.history().view());
                 view.floor = floor;
                 return Ok(Arc::new(view));
             }
@@ -70,36 +70,21 @@ impl Mirror {
         }
         match is_late {
             true => Box::pin(self.while_in_touch(self.reach_back(revision).map(Ok))).await,
-            false => Ok(self.history.view()),
+            false => Ok(self.history().view()),
         }
     }
 
     /// Extends the window back to `revision` if upstream still has those events, and returns a
     /// view from after the attempt. It waits for as long as upstream is unreachable.
     pub async fn reach_back(&self, revision: Revision) -> Arc<View> {
-        let mut changes = self.reach.subscribe();
-        loop {
-            let reach = *changes.borrow_and_update();
-            let is_within_reach = reach.is_extensible && reach.oldest <= revision;
-            match self.history.view() {
-                view if !is_within_reach || view.floor <= revision => return view,
-                _ => {}
-            }
-            self.reach.send_if_modified(|reach| {
-                let is_lower = reach.wanted.is_none_or(|wanted| revision < wanted);
-                let is_news = is_lower && reach.oldest <= revision;
-                is_news.then(|| reach.wanted = Some(revision)).is_some()
-            });
-            changes
-                .changed()
-                .await
-                .expect("the mirror holds the sender");
-        }
+        let floor = || self.history().view().floor;
+        self.reach.extend_to(revision, floor).await;
+        self.history().view()
     }
 
     /// No events from before this revision are fetched, as far as the mirror has found out.
     pub fn oldest(&self) -> Revision {
-        self.reach.borrow().oldest
+        self.reach.extent().oldest
     }
 
     /// Follows the changes after `after` that `read` may select. `view` is one that meets the read's
@@ -112,20 +97,25 @@ impl Mirror {
                 let past = (after < view.revision())
                     .then(|| view.replay(watch_topic(view, read, after), after));
                 let after = after.max(view.revision());
-                (past, watch_topic(&self.history.view(), read, after), after)
+                (
+                    past,
+                    watch_topic(&self.history().view(), read, after),
+                    after,
+                )
             }
             false => (None, watch_topic(view, read, after), after),
         };
         let can_follow = |latest: &View| {
             let mut foreign = latest.indexes.all_keys(foreign_topic(collection));
-            let was_checked = view.is_whole && lease.is_none();
+            let was_checked = view.has_state && lease.is_none();
             latest.indexes.era == view.indexes.era
-                && latest.indexes.decodes(collection)
                 && (was_checked || foreign.next().is_none())
                 && lease.as_ref().map_or(!self.is_edge(), Lease::is_followed)
         };
         let group = Some(group_of(collection));
-        let window = self.history.watch_in_group(group, topic, after, can_follow);
+        let window = self
+            .history()
+            .watch_in_group(group, topic, after, can_follow);
         Watch::new(past, window, lease)
     }
 
@@ -140,7 +130,7 @@ impl Mirror {
 
     async fn view(&self, need: Need<'_>, age: Age) -> Result<Arc<View>, Unproven> {
         let (state, after) = (need.has_state(), None);
-        let is_lacking = self.is_edge() || (state && !self.history.view().is_whole);
+        let is_lacking = self.is_edge() || (state && !self.history().view().has_state);
         let refusal = match need.read().filter(|_| is_lacking) {
             Some(read) => match self.slice_view(read, Want { state, after }, age).await? {
                 Ok(view) => return Ok(view),
@@ -157,13 +147,19 @@ impl Mirror {
     }
 
     async fn own_view(&self, wants: Wants, age: Age) -> Result<Arc<View>, Unproven> {
-        let holding = (age == Age::Any).then(|| self.barrier.lock().holding());
-        match (holding, wants) {
-            (Some(Holding::State(_)), _) | (Some(Holding::Window(_)), Wants::Window) => {
-                Ok(self.history.view())
-            }
-            _ => self.prove(wants).await,
+        let holding = (age == Age::Any).then(|| self.upstream.proof.holding());
+        if !holding.is_some_and(|holding| holding.meets(wants)) {
+            let arrived = Instant::now();
+            let outcome = self.upstream.proof.pass(wants).await;
+            (self.metrics().barrier_wait).observe(arrived.elapsed().as_secs_f64());
+            outcome?;
         }
+        let view = self.history().view();
+        assert!(
+            view.has_state || wants == Wants::Window,
+            "a read was released before the refill"
+        );
+        Ok(view)
     }
 
     /// Boxed, since every read's future would otherwise carry its size for good.
@@ -195,10 +191,7 @@ impl Mirror {
                     }
                     Err(refusal) => return Ok(Err(refusal)),
                 };
-                let window = self.history.view();
-                if !window.indexes.decodes(read.collection()) {
-                    return Ok(Ok(window));
-                }
+                let window = self.history().view();
                 // The history may have been replaced meanwhile.
                 let is_usable = |view: &Arc<View>| {
                     want.after.is_none_or(|after| view.floor <= after) && too_old().is_none()
@@ -217,9 +210,9 @@ impl Mirror {
     ) -> Result<T, Unproven> {
         let limit = async {
             let began = Instant::now();
-            while began.elapsed() < duration_of(FILL_TIMEOUT) {
+            while began.elapsed() < duration_of(REFILL_TIMEOUT) {
                 sleep(STALENESS_CHECK).await;
-                if self.barrier.lock().is_stale() {
+                if self.upstream.proof.is_stale() {
                     return Unproven::Stale;
                 }
             }

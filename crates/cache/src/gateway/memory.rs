@@ -168,7 +168,7 @@ impl Memory for GatewayMemory {
     fn state(&self) -> Option<Box<dyn State>> {
         let mirror = &self.cache.mirror;
         let is_current = mirror.is_current_within(MAX_STALENESS);
-        let view = Some(mirror.history().view()).filter(|view| is_current && view.is_whole)?;
+        let view = Some(mirror.history().view()).filter(|view| is_current && view.has_state)?;
         Some(Box::new(Stored {
             view,
             catalog: mirror.catalog(),

@@ -95,7 +95,7 @@ impl Call {
         viewing: impl Future<Output = Result<Arc<View>, Unproven>>,
     ) -> Result<Arc<View>, Status> {
         match self.hold(viewing.map(Ok::<_, Infallible>)).await? {
-            Ok(view) => self.decodable(view),
+            Ok(view) => Ok(self.noted(view)),
             Err(why) => Err(self.unproven(why)),
         }
     }
@@ -112,15 +112,12 @@ impl Call {
         }
     }
 
-    /// Every view goes through here. The catalog may have been replaced since the request was parsed.
-    pub fn decodable(&self, view: Arc<View>) -> Result<Arc<View>, Status> {
+    /// Every view goes through here.
+    pub fn noted(&self, view: Arc<View>) -> Arc<View> {
         if self.api.mirror.has_window() {
             *self.viewed.lock() = Instant::now();
         }
-        match view.indexes.decodes(self.read.collection()) {
-            true => Ok(view),
-            false => Err(self.retry_later("the collection's definition has just changed")),
-        }
+        view
     }
 
     /// `view`, or a later one if that has not reached `revision`.
@@ -161,10 +158,8 @@ impl Call {
             _ => {}
         }
         let extended = timeout(BACKFILL_TIMEOUT, kind.reach_back(revision));
-        self.decodable(
-            self.hold(async { extended.await.or(Err(STILL_FETCHING)) })
-                .await?,
-        )
+        let view = self.hold(async { extended.await.or(Err(STILL_FETCHING)) });
+        Ok(self.noted(view.await?))
     }
 
     /// Fails if the collection is empty only because its keys lie under an earlier default prefix.

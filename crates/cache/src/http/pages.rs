@@ -55,6 +55,6 @@ impl Call {
             return Ok(None);
         };
         let state = view.head.clone();
-        Ok(Some((self.decodable(view)?, state)))
+        Ok(Some((self.noted(view), state)))
     }
 }

@@ -118,7 +118,7 @@ impl Call {
             .hold(async { Ok::<_, Infallible>(viewing.await) })
             .await?
         {
-            Ok(view) => self.decodable(view),
+            Ok(view) => Ok(self.noted(view)),
             Err(Unshown::Unproven(why)) => Err(self.unproven(why)),
             Err(Unshown::NotYet) => {
                 Err(self.retry_later("the cache is waiting for kube-apiserver"))

@@ -124,7 +124,7 @@ pub async fn fresh_view<B: Backend>(
     }
     let view = front.view();
     assert!(
-        view.is_whole,
+        view.has_state,
         "a read was let through before there was a state"
     );
     if revision > 0 && (front.compacted(&view)..view.floor).contains(&Revision(revision)) {

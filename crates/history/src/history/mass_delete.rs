@@ -74,7 +74,10 @@ impl<I: Indexes> History<I> {
     }
 
     fn delete_neighbours(&mut self, start: usize, tombstones: &[Arc<Record<I::Note>>]) {
-        assert!(self.draft.is_whole, "a history without a state was changed");
+        assert!(
+            self.draft.has_state,
+            "a history without a state was changed"
+        );
         let revision = tombstones[0].mod_revision;
         self.open(revision);
         let parts = tombstones.par_chunks(KEYS_PER_PART).enumerate();

@@ -106,7 +106,7 @@ impl Contents {
         if !leads_on(window, own) {
             return None;
         }
-        let (after, has_state) = (own.revision(), own.is_whole);
+        let (after, has_state) = (own.revision(), own.has_state);
         if after < head {
             let holds = |version: &&Arc<Record>| cut::holds(slice, read, version);
             for event in window.events_on_any(&cut::topics(slice, read), after, head) {
@@ -178,9 +178,7 @@ impl Lease {
     }
 }
 
-/// Whether `window` holds every event that comes after `slice`, decoded alike.
+/// Whether `window` holds every event that comes after `slice`.
 fn leads_on(window: &View, slice: &View) -> bool {
-    window.floor <= slice.revision()
-        && window.indexes.era == slice.indexes.era
-        && Arc::ptr_eq(&window.indexes.catalog, &slice.indexes.catalog)
+    window.floor <= slice.revision() && window.indexes.era == slice.indexes.era
 }

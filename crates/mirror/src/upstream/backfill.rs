@@ -11,7 +11,6 @@ use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesOrdered;
 use tidemark_history::{KeyRange, Revision};
-use tidemark_kube::Catalog;
 use tidemark_proto::etcdserverpb::RangeRequest;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::tidemark::v1::{Block, ChangesRequest};
@@ -22,11 +21,11 @@ use super::retry::Patience;
 use super::source::Source;
 use super::watch::{Update, Watch};
 use super::{absent_key, is_compacted};
-use crate::Mirror;
 use crate::barrier::Probed;
 use crate::change::{Change, Changes, paired};
 use crate::index::{Event, View};
 use crate::timing::ETCD_PAST_SILENCE;
+use crate::upstream::Upstream;
 
 /// etcd sends a watch that is catching up this many revisions at a time, ten times a second.
 const SEGMENT_REVISIONS: i64 = 1000;
@@ -38,8 +37,6 @@ const MAX_PLAIN_ATTEMPTS: u32 = 3;
 pub struct Past {
     pub floor: Revision,
     pub events: Vec<Event>,
-    /// What they were decoded under.
-    pub catalog: Arc<Catalog>,
     /// Upstream has nothing usable before `floor`, or the window has no room for it.
     pub is_oldest: bool,
 }
@@ -52,7 +49,7 @@ pub enum Found {
 
 /// The segments that are being read, and the connections that read them.
 pub struct Backfill {
-    mirror: Arc<Mirror>,
+    upstream: Arc<Upstream>,
     start: Probed,
     /// Nothing up to this revision is fetched.
     oldest: Revision,
@@ -68,9 +65,9 @@ pub struct Backfill {
 
 impl Backfill {
     /// For a window that now starts after `floor`.
-    pub fn new(mirror: &Arc<Mirror>, start: Probed, oldest: Revision, floor: Revision) -> Self {
+    pub fn new(upstream: &Arc<Upstream>, start: Probed, oldest: Revision, floor: Revision) -> Self {
         Self {
-            mirror: mirror.clone(),
+            upstream: upstream.clone(),
             start,
             oldest,
             checked: floor,
@@ -84,7 +81,11 @@ impl Backfill {
     /// Begins to read the next segments on the way back to `wanted`.
     pub fn reach_for(&mut self, wanted: Revision) {
         if (self.oldest..self.checked).contains(&wanted) && self.checking.is_none() {
-            let source = Source::new(&self.mirror, self.start, self.mirror.members.preferred());
+            let source = Source::new(
+                &self.upstream,
+                self.start,
+                self.upstream.members.preferred(),
+            );
             self.checking = Some(AbortOnDropHandle::new(tokio::spawn(check(source, wanted))));
         }
         let goal = wanted.max(self.checked).max(self.oldest);
@@ -97,10 +98,14 @@ impl Backfill {
                 is_oldest: after == self.oldest,
                 plain_attempts: 0,
             };
-            let turn = number as usize % self.mirror.members.count();
+            let turn = number as usize % self.upstream.members.count();
             let mut source = match self.idle.iter().position(|(own, _)| *own == turn) {
                 Some(position) => self.idle.swap_remove(position).1,
-                None => Source::new(&self.mirror, self.start, self.mirror.members.in_turn(turn)),
+                None => Source::new(
+                    &self.upstream,
+                    self.start,
+                    self.upstream.members.in_turn(turn),
+                ),
             };
             let reading = async move { (segment.read(&mut source).await, turn, source) };
             (self.reading).push_back(AbortOnDropHandle::new(tokio::spawn(reading)));
@@ -132,12 +137,12 @@ impl Backfill {
 /// Fails with the lowest revision that can be resumed from, if upstream says that `wanted` is below
 /// it. Everything since would otherwise be fetched only to find that out.
 async fn check(mut source: Source, wanted: Revision) -> Result<Revision, Revision> {
-    let (mirror, identity) = (source.mirror.clone(), source.start.identity);
-    let key = KeyRange::key(&absent_key(mirror.keys()));
+    let (upstream, identity) = (source.upstream.clone(), source.start.identity);
+    let key = KeyRange::key(&absent_key(upstream.keys()));
     let asking = async {
         let channel = source.channel().await?;
         // etcd loads every later event for a watch, but only a watch says how far it has compacted.
-        if !mirror.names_history() {
+        if !upstream.proof.names_history() {
             let request = RangeRequest {
                 key: key.start.clone(),
                 revision: (wanted + 1).0,
@@ -191,11 +196,11 @@ impl Room {
 
 impl Segment {
     async fn read(mut self, source: &mut Source) -> Past {
-        let (mirror, through) = (source.mirror.clone(), self.through);
+        let (upstream, through) = (source.upstream.clone(), self.through);
         let is_next = |view: &View| view.floor <= through;
         let (changes, indexes) = loop {
-            let view = mirror.history.view();
-            let limit = mirror.window_limit(&view);
+            let view = upstream.history.view();
+            let limit = upstream.window_limit(&view);
             let free = limit.saturating_sub(view.window_bytes);
             let room = match is_next(&view) {
                 true => Room::Rest(free),
@@ -209,7 +214,7 @@ impl Segment {
                 Err(failure) if failure.is::<OutgrewShare>() => {
                     drop(changes);
                     self.plain_attempts = 0;
-                    mirror.history.wait_until(is_next).await;
+                    upstream.history.wait_until(is_next).await;
                 }
                 Err(failure) if self.plain_attempts == MAX_PLAIN_ATTEMPTS => {
                     let through = self.through.0;
@@ -223,7 +228,6 @@ impl Segment {
         let floor = changes.incomplete.unwrap_or(self.after);
         Past {
             floor,
-            catalog: changes.catalog.clone(),
             events: changes.into_events(&indexes, floor),
             is_oldest: self.is_oldest || floor > self.after,
         }
@@ -235,7 +239,7 @@ impl Segment {
         changes: &mut Changes,
         room: Room,
     ) -> anyhow::Result<()> {
-        let (key, range_end) = source.mirror.keys().to_etcd();
+        let (key, range_end) = source.upstream.keys().to_etcd();
         let request = ChangesRequest {
             key,
             range_end,
@@ -263,7 +267,7 @@ impl Segment {
                 let compacted = Revision(block.revision).min(self.through);
                 changes.incomplete = changes.incomplete.max(Some(compacted));
             }
-            let records = source.read_block(&block, &changes.catalog)?;
+            let records = source.read_block(&block)?;
             let lowest = changes
                 .all
                 .back()
@@ -272,7 +276,7 @@ impl Segment {
                 changes.push(record, |_| previous);
             }
             room.enforce(changes)?;
-            source.mirror.note_backlog();
+            source.upstream.note_backlog();
             tokio::task::yield_now().await;
         }
         Ok(())
@@ -284,10 +288,10 @@ impl Segment {
         changes: &mut Changes,
         room: Room,
     ) -> anyhow::Result<()> {
-        let (mirror, mut after) = (source.mirror.clone(), self.after);
+        let (upstream, mut after) = (source.upstream.clone(), self.after);
         let (channel, identity) = (source.channel().await?, source.start.identity);
         while after < self.through {
-            let opening = Watch::open(channel.clone(), mirror.keys(), identity, after, true);
+            let opening = Watch::open(channel.clone(), upstream.keys(), identity, after, true);
             let mut watch = source.patience.wait(opening).await?;
             self.plain_attempts += u32::from(after == self.after);
             while after < self.through {
@@ -306,7 +310,7 @@ impl Segment {
                             changes.push_event(event);
                             room.enforce(changes)?;
                         }
-                        mirror.note_backlog();
+                        upstream.note_backlog();
                         after = through;
                     }
                 }

@@ -5,20 +5,20 @@ use std::sync::Arc;
 use anyhow::bail;
 use futures::Stream;
 use tidemark_history::Revision;
-use tidemark_kube::Catalog;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 use tonic::transport::Channel;
 
+use super::lag::{Lag, Step};
 use super::members::Member;
-use super::pace::{Pace, Step};
 use super::retry::{Failures, Patience};
 use super::slices::{Decline, SliceStream};
 use super::watch::{Update, Watch};
-use crate::Mirror;
 use crate::barrier::Probed;
 use crate::change::{Change, Changes};
+use crate::slices::Slices;
 use crate::timing::{BULK_SILENCE, FEED_SILENCE, RETRY_PAUSE, TRICKLE_FACTOR};
+use crate::upstream::Upstream;
 
 /// Enough to keep the link busy. An event waits behind only a few of the answers.
 const EDGE_ASKS: usize = 512;
@@ -27,8 +27,6 @@ const EDGE_ASKS: usize = 512;
 /// for as long as the mirror has no state to look those up in.
 pub struct Batch {
     pub changes: Vec<Change>,
-    /// What they were decoded under.
-    pub catalog: Arc<Catalog>,
     pub through: Revision,
 }
 
@@ -38,19 +36,21 @@ pub struct Compacted;
 
 /// Every change after `start`, once and in order: to any key, or on an edge to its slices. It never
 /// ends, but nothing follows an error.
-pub fn feed(
-    mirror: &Arc<Mirror>,
+pub fn feed<'a>(
+    upstream: &'a Arc<Upstream>,
+    slices: &'a Arc<Slices>,
     start: Probed,
 ) -> impl Stream<Item = Result<Batch, Compacted>> + Send {
     async_stream::stream! {
         // An edge that moves has to join all its slices again.
-        let silence = if mirror.is_edge() { BULK_SILENCE } else { FEED_SILENCE };
+        let silence = if upstream.settings.edge { BULK_SILENCE } else { FEED_SILENCE };
         let mut feed = Feed {
-            mirror,
+            upstream,
+            slices,
             start,
-            probed: mirror.probed.subscribe(),
-            pace: Pace::new(start.revision, silence),
-            member: mirror.members.preferred(),
+            probed: upstream.proof.probed(),
+            lag: Lag::new(start.revision, silence),
+            member: upstream.members.preferred(),
             channel: None,
             link: None,
             failures: Failures::default(),
@@ -65,10 +65,11 @@ pub fn feed(
 }
 
 struct Feed<'a> {
-    mirror: &'a Arc<Mirror>,
+    upstream: &'a Arc<Upstream>,
+    slices: &'a Arc<Slices>,
     start: Probed,
     probed: watch::Receiver<Probed>,
-    pace: Pace,
+    lag: Lag,
     member: &'a Member,
     channel: Option<Channel>,
     link: Option<Link>,
@@ -99,7 +100,10 @@ impl Link {
     }
 
     /// The next batch, or `None` after some other activity. Cancelling it loses nothing.
-    async fn next(&mut self, mirror: &Mirror) -> anyhow::Result<Option<Result<Batch, Compacted>>> {
+    async fn next(
+        &mut self,
+        upstream: &Upstream,
+    ) -> anyhow::Result<Option<Result<Batch, Compacted>>> {
         let watch = match self {
             Self::Watch(watch) => watch,
             Self::Slices(stream) => return Ok(stream.next().await?.map(Ok)),
@@ -107,7 +111,7 @@ impl Link {
         let Update::Events { events, through } = watch.next().await? else {
             return Ok(Some(Err(Compacted)));
         };
-        let mut changes = Changes::new(mirror.decoding());
+        let mut changes = Changes::new(upstream.catalog.clone());
         if watch.with_previous {
             events.iter().for_each(|event| changes.push_event(event));
         } else {
@@ -117,7 +121,6 @@ impl Link {
             Some(_) => Err(Compacted),
             None => Ok(Batch {
                 changes: changes.all.into(),
-                catalog: changes.catalog,
                 through,
             }),
         }))
@@ -127,7 +130,7 @@ impl Link {
 impl Feed<'_> {
     async fn next(&mut self) -> anyhow::Result<Result<Batch, Compacted>> {
         // A mirror that has had a state never goes without one again.
-        let with_previous = !self.mirror.history.view().is_whole;
+        let with_previous = !self.upstream.history.view().has_state;
         let is_outdated =
             |link: &Link| matches!(link, Link::Watch(it) if it.with_previous != with_previous);
         let mut link = match self.link.take().filter(|link| !is_outdated(link)) {
@@ -140,7 +143,7 @@ impl Feed<'_> {
         let outcome = self.wait(&mut link).await?;
         if let Ok(batch) = &outcome {
             self.link = Some(link);
-            self.pace.deliver(batch.through);
+            self.lag.deliver(batch.through);
             self.failures.reset();
         }
         Ok(outcome)
@@ -148,51 +151,56 @@ impl Feed<'_> {
 
     async fn open(&mut self, with_previous: bool) -> anyhow::Result<Result<Link, Compacted>> {
         // Another member may be reachable at once, so an outage must not leave this patience long.
-        let mut patience = Patience(self.pace.patience.0.min(FEED_SILENCE * TRICKLE_FACTOR));
-        let (mirror, start, after) = (self.mirror, self.start, self.pace.position);
+        let mut patience = Patience(self.lag.patience.0.min(FEED_SILENCE * TRICKLE_FACTOR));
+        let (upstream, start, after) = (self.upstream, self.start, self.lag.position);
         let opened = async {
             let channel = match self.channel.take() {
                 Some(channel) => channel,
                 None => {
-                    mirror
+                    upstream
                         .connect(self.member, start.era, &mut patience)
                         .await?
                 }
             };
             self.channel = Some(channel.clone());
-            if !mirror.is_edge() {
-                let watch =
-                    Watch::open(channel, mirror.keys(), start.identity, after, with_previous);
+            if !upstream.settings.edge {
+                let watch = Watch::open(
+                    channel,
+                    upstream.keys(),
+                    start.identity,
+                    after,
+                    with_previous,
+                );
                 return Ok(Ok(Link::Watch(patience.wait(watch).await?.into())));
             }
             let source = (self.member.position, channel);
-            let opening = SliceStream::open(mirror, start, source, after, EDGE_ASKS);
+            let opening = SliceStream::open(upstream, self.slices, start, source, after, EDGE_ASKS);
             let mut stream = patience.wait(opening).await?;
             let rejoined = stream.rejoin(&mut patience).await?;
             Ok(rejoined.map(|()| Link::Slices(stream.into())))
         };
         let opened = opened.await;
-        self.pace.patience.0 = self.pace.patience.0.max(patience.0);
-        self.pace.reopen();
+        self.lag.patience.0 = self.lag.patience.0.max(patience.0);
+        self.lag.reopen();
         opened
     }
 
     /// Waits for an update, for as long as the member keeps pace with the probes.
     async fn wait(&mut self, link: &mut Link) -> anyhow::Result<Result<Batch, Compacted>> {
-        let members = &self.mirror.members;
-        self.pace.listen(Instant::now());
+        let members = &self.upstream.members;
+        self.lag.listen(Instant::now());
         let mut activity = link.activity();
         loop {
             // A member that is sending slices, or the fragments of a huge revision, is not silent.
             if std::mem::replace(&mut activity, link.activity()) != activity {
-                self.pace.listen(Instant::now());
+                self.lag.listen(Instant::now());
             }
             let probed = *self.probed.borrow_and_update();
             let probed = Some(probed.revision).filter(|_| probed.era == self.start.era);
             let is_suspect = matches!(link, Link::Watch(_))
                 && self.failures.count() == 0
                 && !std::ptr::eq(self.member, &**members.preferred());
-            let step = (self.pace).step(Instant::now(), probed.unwrap_or_default(), is_suspect);
+            let step = (self.lag).step(Instant::now(), probed.unwrap_or_default(), is_suspect);
             let until = match step {
                 Step::WaitForProbe => None,
                 Step::WaitUntil(until) => Some(until),
@@ -214,7 +222,7 @@ impl Feed<'_> {
             tokio::select! {
                 biased;
                 () = members.recall_from(self.member) => bail!("the home member is back"),
-                next = link.next(self.mirror) => if let Some(outcome) = next? {
+                next = link.next(self.upstream) => if let Some(outcome) = next? {
                     return Ok(outcome);
                 },
                 () = pause => {}
@@ -224,15 +232,15 @@ impl Feed<'_> {
 
     async fn move_on(&mut self, failure: &anyhow::Error) {
         (self.failures).note("follow the store", &self.member.url, failure);
-        self.mirror.metrics.feed_moves.inc();
+        self.upstream.metrics.feed_moves.inc();
         self.channel = None;
         // Only a second failure in a row suggests that the next member may be down too.
         if self.failures.count() > 1 {
             sleep(RETRY_PAUSE).await;
         }
-        let (members, now) = (&self.mirror.members, Instant::now());
+        let (members, now) = (&self.upstream.members, Instant::now());
         let mut next = members.instead_of(self.member).position;
-        if self.mirror.is_edge() {
+        if self.upstream.settings.edge {
             let mut sources = members.sources.lock();
             sources.note(self.member.position, Decline::of(failure), now);
             next = sources.choose(next, now).unwrap_or(next);

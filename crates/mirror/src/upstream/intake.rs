@@ -8,23 +8,25 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::feed::{Batch, Compacted, feed};
-use crate::Mirror;
 use crate::barrier::Probed;
+use crate::slices::Slices;
+use crate::upstream::Upstream;
 
 /// A batch is about 64 KiB, or one revision.
 const BATCHES_AHEAD: usize = 32;
 
 /// Every change after `start`, once and in order. It never ends, but nothing follows an error.
 pub fn intake(
-    mirror: &Arc<Mirror>,
+    upstream: &Arc<Upstream>,
+    slices: &Arc<Slices>,
     start: Probed,
 ) -> impl Stream<Item = Result<Batch, Compacted>> + Send + use<> {
     let (sender, mut batches) = mpsc::channel(BATCHES_AHEAD);
-    let catalog = mirror.decoding.subscribe();
-    let (mut probes, mirror) = (mirror.probed.subscribe(), mirror.clone());
+    let (mut probes, upstream) = (upstream.proof.probed(), upstream.clone());
+    let slices = slices.clone();
     // A task of its own, so that one batch is decoded while the one before is applied.
     let decoder = AbortOnDropHandle::new(tokio::spawn(async move {
-        let mut feed = pin!(feed(&mirror, start));
+        let mut feed = pin!(feed(&upstream, &slices, start));
         while let Some(batch) = feed.next().await {
             let is_last = batch.is_err();
             if sender.send(batch).await.is_err() || is_last {
@@ -44,7 +46,6 @@ pub fn intake(
                 batch = batches.recv() => batch.expect("the feed has no end"),
                 Ok(probed) = probes.wait_for(is_within_reach).map_ok(|probed| *probed) => Ok(Batch {
                     changes: Vec::new(),
-                    catalog: catalog.borrow().clone(),
                     through: probed.revision,
                 }),
             };

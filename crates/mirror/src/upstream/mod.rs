@@ -6,9 +6,9 @@
 mod backfill;
 mod feed;
 mod intake;
+mod lag;
 mod members;
 mod old_states;
-mod pace;
 mod refill;
 mod retry;
 mod slices;
@@ -19,16 +19,87 @@ mod watch;
 pub use backfill::{Backfill, Found, Past};
 pub use feed::{Batch, Compacted};
 pub use intake::intake;
-pub use members::{Members, Witness};
+pub use members::{Answer, Members, Witness};
 pub use old_states::OldStates;
 pub use refill::{Copy, refill};
 pub use slices::fetch_slices;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use tidemark_history::{HistoryId, KeyRange, Revision};
+use parking_lot::Mutex;
+use tidemark_history::{HistoryId, KeyRange, Reader, Revision};
+use tidemark_kube::Catalog;
+use tidemark_net::Dialer;
 use tidemark_proto::etcdserverpb::ResponseHeader;
+use tokio::time::Instant;
 use tonic::{Code, Status};
+
+use crate::index::{Index, View};
+use crate::proof::Proof;
+use crate::throttle::Congestion;
+use crate::{Metrics, Settings};
+
+/// What all that reads from upstream has to go by. Whatever it reads, it returns: only the ingest
+/// writes the history.
+pub struct Upstream {
+    pub settings: Settings,
+    /// What values are decoded under as they arrive.
+    pub catalog: Arc<Catalog>,
+    /// Until the first probe is answered it shows a window of no history, which is never served.
+    pub history: Reader<Index>,
+    pub members: Members,
+    pub proof: Proof,
+    pub congestion: Mutex<Congestion>,
+    pub metrics: Metrics,
+    /// The size of the state that the refill is reading, if upstream has said.
+    expected_bytes: AtomicUsize,
+}
+
+impl Upstream {
+    /// `home` is the position of the member that it returns to.
+    pub fn new(
+        settings: Settings,
+        history: Reader<Index>,
+        dialer: Dialer,
+        home: usize,
+    ) -> anyhow::Result<Self> {
+        Ok(Self {
+            members: Members::new(&settings, history.clone(), dialer, home)?,
+            proof: Proof::new(settings.max_waiting_reads),
+            catalog: history.view().indexes.catalog.clone(),
+            settings,
+            history,
+            congestion: Mutex::default(),
+            metrics: Metrics::default(),
+            expected_bytes: 0.into(),
+        })
+    }
+
+    /// The size of the state, even before that is there.
+    pub fn live_bytes(&self, view: &View) -> usize {
+        match view.has_state {
+            true => view.head.bytes(),
+            false => self.expected_bytes.load(Relaxed),
+        }
+    }
+
+    /// The most memory that the window may take.
+    pub fn window_limit(&self, view: &View) -> usize {
+        self.settings.window_limit(self.live_bytes(view))
+    }
+
+    fn keys(&self) -> &KeyRange {
+        &self.members.keys
+    }
+
+    /// Notes that clients are queueing for the store, so that the refill should give way.
+    fn note_backlog(&self) {
+        self.congestion.lock().note_backlog(Instant::now());
+    }
+}
 
 /// The revision in a response's header, if it comes from the history that is being followed.
 fn revision_in(header: Option<&ResponseHeader>, identity: HistoryId) -> anyhow::Result<Revision> {

@@ -19,10 +19,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::source::Source;
 use super::{is_compacted, revision_in};
+use crate::Era;
 use crate::barrier::Probed;
 use crate::index::{Index, IndexPart, Snapshot, View, admit};
 use crate::timing::{OLD_STATE_LIFETIME, OLD_STATE_REST_FACTOR, RETRY_PAUSE};
-use crate::{Era, Mirror};
+use crate::upstream::Upstream;
 
 /// A request covers this many of the present keys, or fewer if they are large. It names its last
 /// key, because etcd would otherwise count the whole rest of the range for every request.
@@ -31,8 +32,8 @@ const PAGE_BYTES: usize = 4 << 20;
 const MAX_KEPT: usize = 64;
 
 /// The outcomes of recent fetches, oldest first, and the turn to make the next one.
-#[derive(Default)]
 pub struct OldStates {
+    upstream: Arc<Upstream>,
     kept: watch::Sender<VecDeque<Kept>>,
     turn: Arc<Mutex<()>>,
 }
@@ -59,21 +60,23 @@ impl Kept {
     }
 }
 
-impl Mirror {
-    /// A view that holds `keys` as they were at `revision`, and maybe nothing else. It is `None` if
-    /// they cannot be had any more. The mirror must be filled, and must have passed that revision.
-    /// This waits for as long as the store does not answer.
-    pub async fn old_state(
-        self: &Arc<Self>,
-        keys: &KeyRange,
-        revision: Revision,
-    ) -> Option<Arc<View>> {
-        let mut kept = self.old_states.kept.subscribe();
-        let era = self.history.view().indexes.era;
+impl OldStates {
+    pub fn new(upstream: Arc<Upstream>) -> Self {
+        Self {
+            upstream,
+            kept: watch::Sender::default(),
+            turn: Arc::default(),
+        }
+    }
+
+    /// See [`crate::Mirror::old_state`].
+    pub async fn get(self: &Arc<Self>, keys: &KeyRange, revision: Revision) -> Option<Arc<View>> {
+        let mut kept = self.kept.subscribe();
+        let era = self.upstream.history.view().indexes.era;
         loop {
-            let start = *self.probed.borrow();
+            let start = self.upstream.proof.latest();
             // The revision may be from a replaced history that had the same identity.
-            if start.era != era || (era > Era::FIRST && !self.names_history()) {
+            if start.era != era || (era > Era::FIRST && !self.upstream.proof.names_history()) {
                 return None;
             }
             let is_wanted = |kept: &&Kept| kept.answers(start.era, keys, revision);
@@ -83,7 +86,7 @@ impl Mirror {
             tokio::select! {
                 biased;
                 _ = kept.changed() => {}
-                turn = self.old_states.turn.clone().lock_owned() => {
+                turn = self.turn.clone().lock_owned() => {
                     // In a task of its own, so that a client that gives up wastes nothing.
                     tokio::spawn(self.clone().fetch_and_keep(turn, start, keys.clone(), revision));
                 }
@@ -98,9 +101,9 @@ impl Mirror {
         keys: KeyRange,
         revision: Revision,
     ) {
-        let room = (self.settings).window_limit(self.history.view().head.bytes());
-        let source = Source::new(&self, start, self.members.preferred());
-        let (rest, mut probed) = (keys.clone(), self.probed.subscribe());
+        let room = (self.upstream.settings).window_limit(self.upstream.history.view().head.bytes());
+        let source = Source::new(&self.upstream, start, self.upstream.members.preferred());
+        let (rest, mut probed) = (keys.clone(), self.upstream.proof.probed());
         let fetching = threads::run_alone(async move {
             let mut busy = Duration::ZERO;
             (fetch(source, rest, revision, room, &mut busy).await, busy)
@@ -114,10 +117,10 @@ impl Mirror {
             fetched = fetching => fetched,
         };
         let expires = Instant::now() + OLD_STATE_LIFETIME;
-        self.metrics.old_states.inc();
+        self.upstream.metrics.old_states.inc();
         if let Ok(fetched) = outcome {
             let (view, own_bytes) = fetched.unzip();
-            self.old_states.kept.send_modify(|kept| {
+            self.kept.send_modify(|kept| {
                 kept.push_back(Kept {
                     era: start.era,
                     keys,
@@ -136,7 +139,7 @@ impl Mirror {
         sleep(RETRY_PAUSE.max(busy * OLD_STATE_REST_FACTOR)).await;
         drop(turn);
         sleep_until(expires).await;
-        (self.old_states.kept).send_modify(|kept| kept.retain(|it| it.expires > expires));
+        (self.kept).send_modify(|kept| kept.retain(|it| it.expires > expires));
     }
 }
 
@@ -152,7 +155,7 @@ async fn fetch(
     room: usize,
     busy: &mut Duration,
 ) -> Result<Option<(Arc<View>, usize)>, Unanswered> {
-    let latest = source.mirror.history.view();
+    let latest = source.upstream.history.view();
     let (present, catalog) = (latest.head.clone(), latest.indexes.catalog.clone());
     if latest.identity != source.start.identity {
         return Err(Unanswered);
@@ -168,7 +171,7 @@ async fn fetch(
             Err(failure) => {
                 source.move_on("read an old state", &failure).await;
                 failures += 1;
-                if failures > source.mirror.members.count() {
+                if failures > source.upstream.members.count() {
                     return Err(Unanswered);
                 }
                 continue;

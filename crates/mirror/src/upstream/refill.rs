@@ -23,11 +23,11 @@ use tokio::time::{Instant, sleep};
 
 use super::revision_in;
 use super::source::Source;
-use crate::Mirror;
 use crate::barrier::Probed;
 use crate::index::{Index, IndexPart, Record, Snapshot, admit};
 use crate::throttle::Throttle;
 use crate::timing::THROTTLE_INTERVAL;
+use crate::upstream::Upstream;
 
 /// One for each core, within these. One decodes about 1 GB/s, and a member prepares one block at a
 /// time for each. A small machine needs more than it has cores, to fill its link.
@@ -65,8 +65,8 @@ struct Part {
 }
 
 /// Copies the range at `start` or later. It keeps trying until it has all of it.
-pub async fn refill(mirror: Arc<Mirror>, start: Probed, catalog: Arc<Catalog>) -> Copy {
-    let mut source = Source::new(&mirror, start, mirror.members.preferred());
+pub async fn refill(upstream: Arc<Upstream>, start: Probed) -> Copy {
+    let mut source = Source::new(&upstream, start, upstream.members.preferred());
     let cuts = loop {
         match survey(&mut source).await {
             Ok(cuts) => break cuts,
@@ -74,7 +74,7 @@ pub async fn refill(mirror: Arc<Mirror>, start: Probed, catalog: Arc<Catalog>) -
         }
     };
     drop(source);
-    let range = mirror.keys();
+    let range = upstream.keys();
     let starts = [range.start.clone()].into_iter().chain(cuts.clone());
     let ends = cuts.into_iter().map(Some).chain([range.end.clone()]);
     let ranges = starts.zip(ends).map(|(start, end)| KeyRange { start, end });
@@ -82,30 +82,26 @@ pub async fn refill(mirror: Arc<Mirror>, start: Probed, catalog: Arc<Catalog>) -
     let streams = queue
         .len()
         .min(threads::cores().clamp(MIN_STREAMS, MAX_STREAMS));
-    // A short copy is over before it could hold anyone up, and everyone waits for a later fill.
-    let is_throttled = queue.len() as u64 > MIN_PARTS && !mirror.history.view().is_whole;
+    // A short copy is over before it could hold anyone up, and everyone waits for a later one.
+    let is_throttled = queue.len() as u64 > MIN_PARTS && !upstream.history.view().has_state;
     let throttle = Arc::new(Throttle::new(
         if is_throttled { 0 } else { streams },
         streams,
     ));
     let queue = Arc::new(Mutex::new(queue));
-    let streams = mirror.members.rotation().take(streams).map(|member| {
-        let source = Source::new(&mirror, start, member);
+    let streams = upstream.members.rotation().take(streams).map(|member| {
+        let source = Source::new(&upstream, start, member);
         // A block is then still in one core's cache from the socket to the index.
-        threads::run_alone(copy_parts(
-            source,
-            catalog.clone(),
-            queue.clone(),
-            throttle.clone(),
-        ))
+        threads::run_alone(copy_parts(source, queue.clone(), throttle.clone()))
     });
     let parts = tokio::select! {
         biased;
         parts = join_all(streams) => parts,
-        never = steer(&mirror, &throttle), if is_throttled => match never {},
+        never = steer(&upstream, &throttle), if is_throttled => match never {},
     };
     let mut parts = Vec::from_iter(parts.into_iter().flatten());
     parts.sort_by_key(|part| part.position);
+    let catalog = upstream.catalog.clone();
     threads::run_alone(async move { assemble(catalog, parts) }).await
 }
 
@@ -128,20 +124,19 @@ fn assemble(catalog: Arc<Catalog>, parts: Vec<Part>) -> Copy {
     }
 }
 
-async fn steer(mirror: &Mirror, throttle: &Throttle) -> Infallible {
+async fn steer(upstream: &Upstream, throttle: &Throttle) -> Infallible {
     // The first clients get to ask for their own objects before the copy takes the links.
-    mirror.note_backlog();
+    upstream.note_backlog();
     loop {
-        mirror.request_probe();
+        upstream.proof.request_probe();
         sleep(THROTTLE_INTERVAL).await;
-        throttle.adjust(mirror.congestion.lock().is_present(Instant::now()));
+        throttle.adjust(upstream.congestion.lock().is_present(Instant::now()));
     }
 }
 
 /// One stream's work.
 async fn copy_parts(
     mut source: Source,
-    catalog: Arc<Catalog>,
     queue: Arc<Mutex<Vec<(usize, KeyRange)>>>,
     throttle: Arc<Throttle>,
 ) -> Vec<Part> {
@@ -156,7 +151,7 @@ async fn copy_parts(
             rest,
             ..Part::default()
         };
-        while let Err(failure) = read(&mut source, &catalog, &mut part).await {
+        while let Err(failure) = read(&mut source, &mut part).await {
             source.move_on("copy the keys", &failure).await;
         }
         copied.push(part);
@@ -166,7 +161,7 @@ async fn copy_parts(
 /// Every mirror asks the same member for the same parts, so that it compresses them only once.
 /// A stream whose member has none left helps the others, from the far end.
 fn take_part(source: &Source, queue: &mut Vec<(usize, KeyRange)>) -> Option<(usize, KeyRange)> {
-    let members = &source.mirror.members;
+    let members = &source.upstream.members;
     let is_own = |&(turn, _): &(usize, _)| std::ptr::eq(source.member(), &**members.in_turn(turn));
     match queue.iter().position(is_own) {
         Some(own) => Some(queue.remove(own)),
@@ -176,7 +171,7 @@ fn take_part(source: &Source, queue: &mut Vec<(usize, KeyRange)>) -> Option<(usi
 
 /// Finds the keys to cut the range at. They only balance the work, so any member's will do.
 async fn survey(source: &mut Source) -> anyhow::Result<Vec<Bytes>> {
-    let mut rest = source.mirror.keys().clone();
+    let mut rest = source.upstream.keys().clone();
     let (key, range_end) = rest.to_etcd();
     let request = SplitRequest {
         key,
@@ -185,7 +180,7 @@ async fn survey(source: &mut Source) -> anyhow::Result<Vec<Bytes>> {
     };
     let split = source.call(|mut client| async move { client.split(request).await });
     if let Some(split) = split.await? {
-        (source.mirror.expected_bytes).store(split.bytes as usize, Relaxed);
+        (source.upstream.expected_bytes).store(split.bytes as usize, Relaxed);
         let part_keys = (split.count / MIN_PARTS).clamp(MIN_PART_KEYS, MAX_PART_KEYS);
         let stride = (part_keys * split.keys.len() as u64).div_ceil(split.count.max(1));
         let stride = stride.max(1) as usize;
@@ -213,10 +208,11 @@ async fn survey(source: &mut Source) -> anyhow::Result<Vec<Bytes>> {
     }
 }
 
-async fn read(source: &mut Source, catalog: &Catalog, part: &mut Part) -> anyhow::Result<()> {
+async fn read(source: &mut Source, part: &mut Part) -> anyhow::Result<()> {
     if part.rest.is_empty() {
         return Ok(());
     }
+    let catalog = &source.upstream.catalog.clone();
     let (start, (key, range_end)) = (source.start, part.rest.to_etcd());
     let request = ScanRequest {
         key,
@@ -228,7 +224,7 @@ async fn read(source: &mut Source, catalog: &Catalog, part: &mut Part) -> anyhow
         let first = source.patience.wait(blocks.message()).await?;
         let mut next = Some(first.context("a scan sent nothing")?);
         while let Some(block) = next {
-            let records = source.read_block(&block, catalog)?;
+            let records = source.read_block(&block)?;
             part.extend(catalog, start, Revision(block.revision), records)?;
             next = source.patience.wait(blocks.message()).await?;
         }

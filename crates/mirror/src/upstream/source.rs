@@ -11,14 +11,13 @@ use tonic::{Code, Response, Status};
 use super::members::Member;
 use super::retry::{Failures, Patience};
 use super::revision_in;
-use crate::Mirror;
 use crate::barrier::Probed;
 use crate::index::{Record, admit_as};
 use crate::timing::{BULK_SILENCE, RETRY_PAUSE};
-use tidemark_kube::Catalog;
+use crate::upstream::Upstream;
 
 pub struct Source {
-    pub mirror: Arc<Mirror>,
+    pub upstream: Arc<Upstream>,
     pub start: Probed,
     pub patience: Patience,
     /// Whether the member has answered one of Tidemark's own calls with `Unimplemented`. It is
@@ -31,9 +30,9 @@ pub struct Source {
 }
 
 impl Source {
-    pub fn new(mirror: &Arc<Mirror>, start: Probed, member: &Arc<Member>) -> Self {
+    pub fn new(upstream: &Arc<Upstream>, start: Probed, member: &Arc<Member>) -> Self {
         Self {
-            mirror: mirror.clone(),
+            upstream: upstream.clone(),
             start,
             patience: Patience(BULK_SILENCE),
             is_plain: false,
@@ -52,7 +51,7 @@ impl Source {
         if let Some(channel) = &self.channel {
             return Ok(channel.clone());
         }
-        let connecting = (self.mirror).connect(&self.member, self.start.era, &mut self.patience);
+        let connecting = (self.upstream).connect(&self.member, self.start.era, &mut self.patience);
         Ok(self.channel.insert(connecting.await?).clone())
     }
 
@@ -81,13 +80,10 @@ impl Source {
     }
 
     /// Unpacks and decodes a block's records.
-    pub fn read_block(
-        &mut self,
-        block: &Block,
-        catalog: &Catalog,
-    ) -> anyhow::Result<Vec<Arc<Record>>> {
+    pub fn read_block(&mut self, block: &Block) -> anyhow::Result<Vec<Arc<Record>>> {
         revision_in(block.header.as_ref(), self.start.identity)?;
         let payload = block::unpack(block)?;
+        let catalog = &self.upstream.catalog;
         let admit = |entry: block::Entry<'_>, value| admit_as(catalog, entry, value);
         let records = self.packed.read(&payload, admit)?;
         self.failures.reset();
@@ -104,6 +100,6 @@ impl Source {
         self.failures.note(task, &self.member.url, failure);
         (self.channel, self.is_plain) = (None, false);
         tokio::time::sleep(RETRY_PAUSE).await;
-        self.member = self.mirror.members.instead_of(&self.member).clone();
+        self.member = self.upstream.members.instead_of(&self.member).clone();
     }
 }

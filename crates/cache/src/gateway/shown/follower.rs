@@ -253,7 +253,7 @@ impl Follower {
             None if self.matcher.is_listed() => Standing::Served,
             Some(Loss::Refused) if is_refused => Standing::Refused,
             // No running kube-apiserver shows it otherwise than the last one did.
-            Some(Loss::Unanswered) if view.is_whole => Standing::Served,
+            Some(Loss::Unanswered) if view.has_state => Standing::Served,
             _ => Standing::Loading,
         };
         // Under the lock, so that nobody sees the view without what is known of its past.

@@ -237,7 +237,7 @@ impl Matcher {
     pub fn take_version(&mut self, version: Version) {
         let id = (Revision(version.revision), self.admitter.key(&version));
         let view = self.draft();
-        if id.0 > view.revision() || !view.is_whole || !self.past.is_empty() {
+        if id.0 > view.revision() || !view.has_state || !self.past.is_empty() {
             self.shown.entry(id).or_insert(Shown::Bytes(version.object));
         }
     }
@@ -290,7 +290,7 @@ impl Matcher {
                 return Err(Ending::Elsewhere);
             }
         }
-        if view.is_whole && self.past.is_empty() {
+        if view.has_state && self.past.is_empty() {
             while let Some(oldest) = self.shown.first_entry()
                 && oldest.key().0 <= view.revision()
             {
@@ -312,20 +312,20 @@ impl Matcher {
     }
 
     fn take_next_revision(&mut self) -> bool {
-        let is_whole = self.draft().is_whole;
+        let has_state = self.draft().has_state;
         let first = self.pending.front().map(|event| event.revision);
         let events = || {
             self.pending
                 .iter()
                 .take_while(|it| Some(it.revision) == first)
         };
-        if first.is_none() || !events().all(|event| self.is_shown(event, !is_whole)) {
+        if first.is_none() || !events().all(|event| self.is_shown(event, !has_state)) {
             return false;
         }
         for _ in 0..events().count() {
             let event = self.pending.pop_front().expect("it was counted");
-            let (record, previous) = self.admit(&event, !is_whole);
-            match is_whole {
+            let (record, previous) = self.admit(&event, !has_state);
+            match has_state {
                 true => drop(self.history.change(record)),
                 false => self.history.pass_on(record, previous, false),
             }
@@ -477,7 +477,7 @@ impl Matcher {
             })
         };
         let needs_previous = is_for_past
-            || !self.draft().is_whole
+            || !self.draft().has_state
                 && (self.listed.as_ref()).map_or(self.is_window_wanted, |it| {
                     event.revision <= it.state.revision
                 });

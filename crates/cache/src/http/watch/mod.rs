@@ -157,8 +157,8 @@ fn changes_after(
     };
     let transfer = open_transfer(&call)?;
     // A slice's past may come without a state, although the mirror has one.
-    let latest = (!view.is_whole).then(|| call.history().view());
-    let state = latest.as_deref().filter(|it| it.is_whole).unwrap_or(view);
+    let latest = (!view.has_state).then(|| call.history().view());
+    let state = latest.as_deref().filter(|it| it.has_state).unwrap_or(view);
     let bad =
         Unreadable::find(state, &state.head, &call.read).map_err(|bad| call.unreadable(&bad))?;
     let passed_over = bad.passed_over.filter(|_| call.may_name_others());

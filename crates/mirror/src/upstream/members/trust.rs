@@ -13,10 +13,11 @@ use tonic::transport::Channel;
 use super::Members;
 use super::continuity::{Verdict, compare_state};
 use super::member::{Answer, Connection, Member};
+use crate::Era;
 use crate::barrier::Probe;
 use crate::timing::REPLAY_TIMEOUT;
+use crate::upstream::Upstream;
 use crate::upstream::retry::Patience;
-use crate::{Era, Mirror};
 
 /// The connections that a trusted probe has outlasted.
 #[derive(Clone, Copy, Default)]
@@ -141,7 +142,7 @@ impl Members {
             let verdict = replay.await?;
             let view = Some(self.history.view()).filter(|view| view.indexes.era == probe.era);
             match view
-                .filter(|view| view.is_whole)
+                .filter(|view| view.has_state)
                 .map(|view| view.head.clone())
             {
                 Some(state) if verdict == Verdict::Unknown => {
@@ -167,9 +168,9 @@ impl Members {
     }
 }
 
-impl Mirror {
+impl Upstream {
     /// A new connection to `member` that leads to the history of `era`. If the history has been
-    /// replaced it never completes, and the caller's fill is ended instead.
+    /// replaced it never completes, and the caller's refill is ended instead.
     pub(in crate::upstream) async fn connect(
         &self,
         member: &Member,
@@ -178,7 +179,7 @@ impl Mirror {
     ) -> anyhow::Result<Channel> {
         let connection = patience.wait(member.connect()).await?;
         let mut vouched = self.members.vouched.subscribe();
-        self.request_probe();
+        self.proof.request_probe();
         _ = vouched
             .wait_for(|vouched| vouched.era == era && vouched.through >= connection.serial)
             .await;

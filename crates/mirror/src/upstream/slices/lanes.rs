@@ -8,9 +8,10 @@ use tidemark_net::threads;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Decline, SliceStream};
-use crate::Mirror;
 use crate::barrier::Probed;
+use crate::slices::Slices;
 use crate::timing::{BULK_SILENCE, IDLE_STREAM, RETRY_PAUSE};
+use crate::upstream::Upstream;
 use crate::upstream::retry::{Failures, Patience};
 
 /// These two bound what a mirror's clients can cost the store. One core decodes about 1 GB/s.
@@ -18,24 +19,34 @@ const LANES: usize = 9;
 const ASKS_PER_LANE: usize = 64;
 
 /// Runs until it is dropped.
-pub async fn fetch_slices(mirror: Arc<Mirror>, start: Probed) -> Infallible {
-    let first = mirror.members.preferred().position;
-    let lanes = (first..first + LANES).map(|turn| Box::pin(keep_lane(&mirror, start, turn)));
+pub async fn fetch_slices(
+    upstream: Arc<Upstream>,
+    slices: Arc<Slices>,
+    start: Probed,
+) -> Infallible {
+    let first = upstream.members.preferred().position;
+    let lanes =
+        (first..first + LANES).map(|turn| Box::pin(keep_lane(&upstream, &slices, start, turn)));
     select_all(lanes).await.0
 }
 
 /// Opens a stream whenever readers wait, to the member in `turn` or else to another.
-async fn keep_lane(mirror: &Arc<Mirror>, start: Probed, mut turn: usize) -> Infallible {
+async fn keep_lane(
+    upstream: &Arc<Upstream>,
+    slices: &Arc<Slices>,
+    start: Probed,
+    mut turn: usize,
+) -> Infallible {
     let (mut failures, mut patience) = (Failures::default(), Patience(BULK_SILENCE));
     loop {
-        while !mirror.slices.with(|table| table.has_asks()) {
-            mirror.slices.news().await;
+        while !slices.with(|table| table.has_asks()) {
+            slices.news().await;
         }
-        let chosen = mirror.members.sources.lock().choose(turn, Instant::now());
+        let chosen = upstream.members.sources.lock().choose(turn, Instant::now());
         let member = match chosen {
             Ok(member) => member,
             Err(why) => {
-                mirror.slices.with(|table| {
+                slices.with(|table| {
                     while let Some(ask) = table.take_ask(start) {
                         table.refuse(&ask, why);
                     }
@@ -43,11 +54,14 @@ async fn keep_lane(mirror: &Arc<Mirror>, start: Probed, mut turn: usize) -> Infa
                 continue;
             }
         };
-        let own = mirror.clone();
+        let shared = (upstream.clone(), slices.clone());
         // A thread of its own keeps it ahead of the thousands of tasks that wait for it.
         let outcome;
         (outcome, patience) = threads::run_alone(async move {
-            (serve(&own, start, member, &mut patience).await, patience)
+            (
+                serve(&shared.0, &shared.1, start, member, &mut patience).await,
+                patience,
+            )
         })
         .await;
         let Err(failure) = outcome else {
@@ -55,10 +69,10 @@ async fn keep_lane(mirror: &Arc<Mirror>, start: Probed, mut turn: usize) -> Infa
             continue;
         };
         let decline = Decline::of(&failure);
-        (mirror.members.sources.lock()).note(member, decline, Instant::now());
+        (upstream.members.sources.lock()).note(member, decline, Instant::now());
         turn = member + 1;
         if decline == Decline::Unreachable {
-            failures.note("fetch slices", &mirror.members.at(member).url, &failure);
+            failures.note("fetch slices", &upstream.members.at(member).url, &failure);
             sleep(RETRY_PAUSE).await;
         }
     }
@@ -66,17 +80,25 @@ async fn keep_lane(mirror: &Arc<Mirror>, start: Probed, mut turn: usize) -> Infa
 
 /// Returns once nobody has needed the stream for a while.
 async fn serve(
-    mirror: &Arc<Mirror>,
+    upstream: &Arc<Upstream>,
+    slices: &Arc<Slices>,
     start: Probed,
     member: usize,
     patience: &mut Patience,
 ) -> anyhow::Result<()> {
-    let connecting = mirror.connect(mirror.members.at(member), start.era, patience);
+    let connecting = upstream.connect(upstream.members.at(member), start.era, patience);
     let source = (member, connecting.await?);
-    let opening = SliceStream::open(mirror, start, source, start.revision, ASKS_PER_LANE);
+    let opening = SliceStream::open(
+        upstream,
+        slices,
+        start,
+        source,
+        start.revision,
+        ASKS_PER_LANE,
+    );
     let mut stream = patience.wait(opening).await?;
     let (mut heard, mut needed) = (Instant::now(), (0, Instant::now()));
-    while stream.is_current() {
+    loop {
         let was_owed = stream.asks() > 0;
         let next = timeout(RETRY_PAUSE, stream.next()).await.ok().transpose()?;
         let now = Instant::now();
@@ -88,11 +110,10 @@ async fn serve(
             needed = (stream.total_asks(), now);
         }
         if now - needed.1 > IDLE_STREAM {
-            break;
+            return Ok(());
         }
         if stream.asks() > 1 {
-            mirror.note_backlog();
+            upstream.note_backlog();
         }
     }
-    Ok(())
 }

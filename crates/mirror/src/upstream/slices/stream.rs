@@ -16,11 +16,11 @@ use tonic::transport::Channel;
 
 use super::joins::Joins;
 use super::{Decline, rejoin};
-use crate::Mirror;
 use crate::barrier::Probed;
 use crate::change::Change;
 use crate::index::{Index, Record, View, admit_as};
-use crate::slices::{Ask, Contents, Refusal, max_bytes, name_bytes};
+use crate::slices::{Ask, Contents, Refusal, Slices, max_bytes, name_bytes};
+use crate::upstream::Upstream;
 use crate::upstream::retry::Patience;
 use crate::upstream::{Batch, Compacted, revision_in};
 
@@ -30,7 +30,8 @@ const MAX_REQUEST_BYTES: usize = 1 << 20;
 const JOIN_BYTES: usize = 64;
 
 pub struct SliceStream {
-    mirror: Arc<Mirror>,
+    upstream: Arc<Upstream>,
+    slices: Arc<Slices>,
     start: Probed,
     /// The position of its member.
     member: usize,
@@ -56,7 +57,8 @@ pub struct SliceStream {
 impl SliceStream {
     /// Opens a stream whose events follow `after`, and that has up to `max_asks` out at once.
     pub async fn open(
-        mirror: &Arc<Mirror>,
+        upstream: &Arc<Upstream>,
+        slices: &Arc<Slices>,
         start: Probed,
         (member, channel): (usize, Channel),
         after: Revision,
@@ -64,15 +66,16 @@ impl SliceStream {
     ) -> anyhow::Result<Self> {
         let (requests, outgoing) = mpsc::unbounded();
         let mut client = SlicesClient::new(channel).max_decoding_message_size(usize::MAX);
-        let index = Index::of_slices(mirror.catalog(), start.era);
+        let index = Index::of_slices(upstream.catalog.clone(), start.era);
         let blank = History::without_state(start.identity, after, index);
         Ok(Self {
             responses: client.follow(outgoing).await?.into_inner(),
-            mirror: mirror.clone(),
+            upstream: upstream.clone(),
+            slices: slices.clone(),
             start,
             member,
             blank: blank.draft().clone(),
-            meter: mirror.slices.with(|table| table.meter()),
+            meter: slices.with(|table| table.meter()),
             requests,
             joins: Joins::default(),
             max_asks,
@@ -92,9 +95,9 @@ impl SliceStream {
         patience: &mut Patience,
     ) -> anyhow::Result<Result<(), Compacted>> {
         let (after, mut pasts) = (self.through, BTreeMap::new());
-        let max_bytes = self.mirror.window_limit(&self.blank);
+        let max_bytes = self.upstream.window_limit(&self.blank);
         let (mut request, mut bytes) = (self.request(after), 0);
-        for (id, slice) in self.mirror.slices.with(|table| table.followed()) {
+        for (id, slice) in self.slices.with(|table| table.followed()) {
             bytes += JOIN_BYTES + name_bytes(&slice);
             pasts.insert(id, Vec::new());
             request.joins.push(Join {
@@ -160,11 +163,6 @@ impl SliceStream {
         self.total_asks
     }
 
-    /// Whether it decodes values as the mirror does.
-    pub fn is_current(&self) -> bool {
-        Arc::ptr_eq(&self.blank.indexes.catalog, &self.mirror.catalog())
-    }
-
     /// Serves the table until the next message has been dealt with, and returns the events that it
     /// completed, if it moved the stream on. Cancelling it loses nothing.
     pub async fn next(&mut self) -> anyhow::Result<Option<Batch>> {
@@ -179,7 +177,7 @@ impl SliceStream {
                     }
                     break;
                 }
-                () = self.mirror.slices.news(), if has_room => {}
+                () = self.slices.news(), if has_room => {}
             }
         }
         Ok(self.ready.take())
@@ -189,7 +187,7 @@ impl SliceStream {
     fn ask(&mut self) {
         let room = self.max_asks - self.joins.len();
         let (mut asks, mut bytes) = (Vec::new(), 0);
-        self.mirror.slices.with(|table| {
+        self.slices.with(|table| {
             self.leaves.append(&mut table.take_leaves());
             while asks.len() < room
                 && bytes < MAX_REQUEST_BYTES
@@ -200,13 +198,13 @@ impl SliceStream {
             }
         });
         if !asks.is_empty() {
-            let head = self.mirror.history.view().revision();
-            let probed = Some(*self.mirror.probed.borrow()).filter(|it| it.era == self.start.era);
+            let head = self.upstream.history.view().revision();
+            let probed = Some(self.upstream.proof.latest()).filter(|it| it.era == self.start.era);
             let latest = head.max(probed.unwrap_or(self.start).revision);
             let mut request = self.request(latest.max(self.through));
             self.total_asks += asks.len();
             for ask in asks {
-                let max_bytes = max_bytes(&ask.slice, self.mirror.settings.slice_limit(0));
+                let max_bytes = max_bytes(&ask.slice, self.upstream.settings.slice_limit(0));
                 self.joins.begin(ask, max_bytes, &mut request);
             }
             self.send(request);
@@ -263,29 +261,28 @@ impl SliceStream {
         };
         if let Some(answered) = self.joins.add(piece, &mut self.leaves)? {
             let contents = Contents::new(&self.blank, answered.delivered, self.meter.clone());
-            self.mirror.metrics.slice_joins.inc();
-            (self.mirror.slices)
-                .with(|table| table.joined(&answered.ask, contents, answered.since));
+            self.upstream.metrics.slice_joins.inc();
+            (self.slices).with(|table| table.joined(&answered.ask, contents, answered.since));
         }
         Ok(())
     }
 
     fn refused(&self, ask: &Ask, why: slices::Refusal) -> anyhow::Result<()> {
-        let (mirror, now) = (&self.mirror, Instant::now());
+        let now = Instant::now();
         match why {
-            slices::Refusal::TooLarge => mirror.slices.with(|table| table.too_large(ask)),
-            slices::Refusal::TooOld(oldest) => mirror.slices.with(|it| it.too_old(ask, oldest)),
+            slices::Refusal::TooLarge => self.slices.with(|table| table.too_large(ask)),
+            slices::Refusal::TooOld(oldest) => self.slices.with(|it| it.too_old(ask, oldest)),
             slices::Refusal::NotHere | slices::Refusal::Forbidden => {
-                mirror.slices.with(|table| table.not_cut(ask));
+                self.slices.with(|table| table.not_cut(ask));
             }
             slices::Refusal::NotYet => {
-                let mut sources = mirror.members.sources.lock();
+                let mut sources = self.upstream.members.sources.lock();
                 sources.note(self.member, Decline::NotYet, now);
                 if sources.choose(self.member, now).is_ok() {
-                    mirror.slices.with(|table| table.put_back(ask));
+                    self.slices.with(|table| table.put_back(ask));
                     bail!(Decline::NotYet);
                 }
-                mirror.slices.with(|it| it.refuse(ask, Refusal::NotYet));
+                self.slices.with(|it| it.refuse(ask, Refusal::NotYet));
             }
         }
         Ok(())
@@ -312,7 +309,6 @@ impl SliceStream {
             let later = self.unfinished.split_off(whole);
             self.ready = Some(Batch {
                 changes: std::mem::replace(&mut self.unfinished, later),
-                catalog: self.blank.indexes.catalog.clone(),
                 through,
             });
         }
@@ -323,6 +319,6 @@ impl SliceStream {
 impl Drop for SliceStream {
     fn drop(&mut self) {
         let unanswered = self.joins.drain();
-        (self.mirror.slices).with(|table| unanswered.for_each(|ask| table.put_back(&ask)));
+        (self.slices).with(|table| unanswered.for_each(|ask| table.put_back(&ask)));
     }
 }

@@ -4,14 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_history::{Key, Revision};
-use tidemark_kube::Catalog;
 use tidemark_net::threads;
 use tokio::task::JoinSet;
 
-use crate::Mirror;
 use crate::barrier::Probed;
 use crate::index::Record;
-use crate::upstream::{Copy, refill};
+use crate::upstream::{Copy, Upstream, refill};
 
 /// The feed waits while the last changes are replayed over the copy, for about 2 µs each.
 const MAX_FINAL_CHANGES: usize = 2048;
@@ -20,10 +18,8 @@ const MAX_ROUNDS: usize = 8;
 
 type LastChanges = BTreeMap<Key, Arc<Record>>;
 
-/// One fill, from its start until its state is exact.
-pub struct Fill {
-    /// The copy and the changes stay decoded under this, even if the mirror takes on another.
-    pub catalog: Arc<Catalog>,
+/// One refill, from its start until its state is exact.
+pub struct Refill {
     /// Each key's last change that the copy has not had yet. Only the last, since a copy may take
     /// any time while the feed goes on.
     changes: LastChanges,
@@ -33,12 +29,11 @@ pub struct Fill {
     rounds: usize,
 }
 
-impl Fill {
-    pub fn begin(mirror: &Arc<Mirror>, start: Probed) -> Self {
-        let (catalog, mut working) = (mirror.decoding(), JoinSet::new());
-        working.spawn(refill(mirror.clone(), start, catalog.clone()));
+impl Refill {
+    pub fn begin(upstream: &Arc<Upstream>, start: Probed) -> Self {
+        let mut working = JoinSet::new();
+        working.spawn(refill(upstream.clone(), start));
         Self {
-            catalog,
             changes: LastChanges::new(),
             working,
             copy: None,

@@ -32,7 +32,7 @@ pub enum Step {
 }
 
 /// How the feed's member is keeping up. It reads no clock.
-pub struct Pace {
+pub struct Lag {
     state: State,
     /// Every change up to here has arrived.
     pub position: Revision,
@@ -41,7 +41,7 @@ pub struct Pace {
     first_patience: Patience,
 }
 
-impl Pace {
+impl Lag {
     /// `silence` is how long the first member may stay silent about a revision that it owes.
     pub fn new(position: Revision, silence: Duration) -> Self {
         Self {
@@ -111,17 +111,17 @@ mod tests {
     use crate::timing::FEED_SILENCE;
 
     /// How long a member that owes revision 1000 is kept, if `trickle` says whether it delivers a little.
-    fn time_until_left(pace: &mut Pace, is_suspect: bool, trickle: bool) -> Duration {
+    fn time_until_left(lag: &mut Lag, is_suspect: bool, trickle: bool) -> Duration {
         let began = Instant::now();
         let mut now = began;
-        pace.reopen();
+        lag.reopen();
         loop {
-            match pace.step(now, Revision(1000), is_suspect) {
+            match lag.step(now, Revision(1000), is_suspect) {
                 Step::WaitForProbe => panic!("it is behind"),
                 Step::WaitUntil(later) => now = later,
                 Step::AskForProgress if trickle => {
-                    pace.deliver(pace.position + 1);
-                    pace.listen(now);
+                    lag.deliver(lag.position + 1);
+                    lag.listen(now);
                 }
                 Step::AskForProgress => {}
                 Step::Leave(_) => return now - began,
@@ -133,7 +133,7 @@ mod tests {
     fn a_suspect_member_is_left_first_then_a_silent_one_then_one_that_trickles() {
         let kept = |is_suspect, trickle| {
             time_until_left(
-                &mut Pace::new(Revision(1), FEED_SILENCE),
+                &mut Lag::new(Revision(1), FEED_SILENCE),
                 is_suspect,
                 trickle,
             )
@@ -146,12 +146,12 @@ mod tests {
 
     #[test]
     fn each_member_gets_longer_than_the_last_until_one_catches_up() {
-        let mut pace = Pace::new(Revision(1), FEED_SILENCE);
-        let kept = [(); 3].map(|()| time_until_left(&mut pace, false, false).as_millis());
+        let mut lag = Lag::new(Revision(1), FEED_SILENCE);
+        let kept = [(); 3].map(|()| time_until_left(&mut lag, false, false).as_millis());
         assert_eq!(kept, [320, 620, 1220]);
-        pace.deliver(Revision(1000));
-        assert_eq!(pace.patience, Patience(FEED_SILENCE));
-        let step = pace.step(Instant::now(), Revision(1000), true);
+        lag.deliver(Revision(1000));
+        assert_eq!(lag.patience, Patience(FEED_SILENCE));
+        let step = lag.step(Instant::now(), Revision(1000), true);
         assert_eq!(step, Step::WaitForProbe);
     }
 }

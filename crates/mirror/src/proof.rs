@@ -1,0 +1,144 @@
+//! Holds reads at the [`Barrier`], and tells the mirror's other parts what the probes have found.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot, watch};
+
+use crate::Era;
+use crate::barrier::{Barrier, Holding, Probe, Probed, Unproven, Wants};
+use crate::ticks::Ticks;
+use crate::timing::CUT_OFF;
+use crate::upstream::Answer;
+
+/// Waking a read can cost a system call, so a longer run is split between tasks.
+const WOKEN_BY_ONE_TASK: usize = 16;
+
+type Release = oneshot::Sender<Result<(), Unproven>>;
+
+/// Its inputs are reads, the probes' answers, what the ingest holds, and ticks.
+pub struct Proof {
+    barrier: Mutex<Barrier<Release>>,
+    probe_wanted: Notify,
+    /// The answer to the latest probe.
+    probed: watch::Sender<Probed>,
+    names_history: AtomicBool,
+    /// The opposite of [`Proof::is_cut_off`] as of the last tick, for streams that wait on it.
+    in_touch: watch::Sender<bool>,
+}
+
+impl Proof {
+    pub fn new(max_waiting: usize) -> Self {
+        Self {
+            barrier: Mutex::new(Barrier::new(max_waiting)),
+            probe_wanted: Notify::new(),
+            probed: watch::Sender::default(),
+            names_history: false.into(),
+            in_touch: watch::Sender::new(true),
+        }
+    }
+
+    /// Waits until the mirror holds what a read `wants`, with every write acknowledged before this call.
+    pub async fn pass(&self, wants: Wants) -> Result<(), Unproven> {
+        let (release, released) = oneshot::channel();
+        self.barrier.lock().arrive(wants, release)?;
+        self.request_probe();
+        released.await.unwrap_or(Err(Unproven::Stale))
+    }
+
+    /// Has the next probe sent as soon as the one in flight is answered.
+    pub fn request_probe(&self) {
+        self.probe_wanted.notify_one();
+    }
+
+    pub async fn probe_wanted(&self) {
+        self.probe_wanted.notified().await;
+    }
+
+    pub fn begin_probe(&self) -> Probe {
+        self.barrier.lock().begin_probe()
+    }
+
+    pub fn trial_probe(&self) -> Probe {
+        self.barrier.lock().trial_probe()
+    }
+
+    /// Takes a probe's answer. `vouch` is told its era before anybody else can act on it.
+    pub fn answer(&self, probe: Probe, answer: Answer, vouch: impl FnOnce(Era)) {
+        self.names_history.store(answer.names_history, Relaxed);
+        let mut probed = self.release_after(|barrier| {
+            barrier.answer(probe, answer.identity, answer.revision, answer.is_replaced)
+        });
+        probed.quiet_after = answer.quiet_after;
+        vouch(probed.era);
+        (self.probed).send_if_modified(|known| std::mem::replace(known, probed) != probed);
+    }
+
+    /// Notes what readers now see.
+    pub fn hold(&self, era: Era, holding: Holding) {
+        self.release_after(|barrier| barrier.hold(era, holding));
+    }
+
+    pub fn tick(&self) {
+        let expired = self.barrier.lock().tick();
+        for (read, why) in expired {
+            _ = read.send(Err(why));
+        }
+        let in_touch = !self.is_cut_off();
+        (self.in_touch).send_if_modified(|was| std::mem::replace(was, in_touch) != in_touch);
+    }
+
+    pub fn latest(&self) -> Probed {
+        *self.probed.borrow()
+    }
+
+    pub fn probed(&self) -> watch::Receiver<Probed> {
+        self.probed.subscribe()
+    }
+
+    pub fn names_history(&self) -> bool {
+        self.names_history.load(Relaxed)
+    }
+
+    pub fn in_touch(&self) -> watch::Receiver<bool> {
+        self.in_touch.subscribe()
+    }
+
+    pub fn holding(&self) -> Holding {
+        self.barrier.lock().holding()
+    }
+
+    pub fn staleness(&self) -> Ticks {
+        self.barrier.lock().staleness()
+    }
+
+    pub fn is_stale(&self) -> bool {
+        self.barrier.lock().is_stale()
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.staleness() > CUT_OFF
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.barrier.lock().waiting()
+    }
+
+    fn release_after<T>(&self, change: impl FnOnce(&mut Barrier<Release>) -> T) -> T {
+        let mut barrier = self.barrier.lock();
+        let result = change(&mut barrier);
+        let released = barrier.release();
+        drop(barrier);
+        wake(released);
+        result
+    }
+}
+
+/// Lets proven reads go, without holding up the next probe or the ingest for long.
+fn wake(mut reads: Vec<Release>) {
+    while reads.len() > WOKEN_BY_ONE_TASK {
+        let later = reads.split_off(reads.len() / 2);
+        tokio::spawn(async move { wake(later) });
+    }
+    reads.into_iter().for_each(|read| _ = read.send(Ok(())));
+}

@@ -1,0 +1,85 @@
+//! What a mirror says of itself.
+
+use tidemark_history::Topic;
+use tidemark_kube::Collection;
+
+use crate::Mirror;
+use crate::index::{foreign_topic, malformed_topic};
+use crate::timing::duration_of;
+use crate::upstream::Upstream;
+
+/// A cache's condition, as `/tidemark/status` gives it.
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+#[allow(missing_docs)] // Each is described as the metric of the same name.
+pub struct Report {
+    /// See [`Mirror::is_filled`].
+    pub filled: bool,
+    /// The member that answered the latest probe.
+    pub upstream: String,
+    /// The member that it returns to, drawn at random so that caches spread over the members.
+    pub home: String,
+    pub revision: i64,
+    pub lag_revisions: i64,
+    pub staleness_seconds: f64,
+    pub objects: usize,
+    pub live_bytes: usize,
+    pub window_floor: i64,
+    pub window_events: usize,
+    pub window_bytes: usize,
+    pub watchers: usize,
+    pub waiting_reads: usize,
+    // A cache of version 0.1.0 reports neither of these.
+    #[serde(default)]
+    pub malformed_values: usize,
+    #[serde(default)]
+    pub foreign_values: usize,
+    // Nor does a cache without slices report these.
+    #[serde(default)]
+    pub edge: bool,
+    #[serde(default)]
+    pub slices: usize,
+    #[serde(default)]
+    pub slice_bytes: usize,
+}
+
+impl Report {
+    pub(crate) fn of(mirror: &Mirror) -> Self {
+        let view = mirror.history().view();
+        let (probed, watchers) = (mirror.probed_revision(), mirror.history().cursors());
+        let count = |topic_of: fn(&Collection) -> Topic| {
+            let topics = view
+                .indexes
+                .catalog
+                .collections()
+                .iter()
+                .filter(|collection| !collection.is_behind_gateway)
+                .map(|collection| topic_of(collection));
+            topics
+                .flat_map(|topic| view.indexes.all_keys(topic))
+                .count()
+        };
+        let (malformed_values, foreign_values) = (count(malformed_topic), count(foreign_topic));
+        let (slices, slice_bytes) = mirror.slices.with(|table| (table.len(), table.bytes()));
+        let Upstream { members, proof, .. } = &*mirror.upstream;
+        Self {
+            filled: mirror.is_filled(),
+            upstream: members.preferred().url.clone(),
+            home: members.home().url.clone(),
+            revision: view.revision().0,
+            lag_revisions: (probed.0 - view.revision().0).max(0),
+            staleness_seconds: duration_of(proof.staleness()).as_secs_f64(),
+            objects: view.head.records().len(),
+            live_bytes: view.head.bytes(),
+            window_floor: view.floor.0,
+            window_events: view.events(view.floor, view.revision()).len(),
+            window_bytes: view.window_bytes,
+            watchers,
+            waiting_reads: proof.waiting(),
+            malformed_values,
+            foreign_values,
+            edge: mirror.is_edge(),
+            slices,
+            slice_bytes,
+        }
+    }
+}
