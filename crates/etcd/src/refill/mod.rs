@@ -76,6 +76,7 @@ pub async fn scan<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -> R
         return call.pipe(&*upstream, request).await;
     }
     let slot = call.front.scans.take(&call.peer, 1).await?;
+    call.front.backend.ready().await?;
     let view = view_from(&call.front, Revision(request.min_revision)).await?;
     let (snapshot, header) = (
         view.head.clone(),
@@ -102,16 +103,16 @@ pub async fn scan<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -> R
     Ok(response)
 }
 
-/// A view at `revision` or later. It needs no leader if replication brings the revision anyway.
+/// A view at `revision` or later, with or without a state. It needs no leader if replication brings the revision anyway.
 async fn view_from<B: Backend>(
     front: &Front<B>,
     revision: Revision,
 ) -> Result<Arc<View<B::Indexes>>, Status> {
-    front.backend.ready().await?;
+    front.backend.ready_to_watch().await?;
     tokio::select! {
         biased;
         view = front.backend.history().wait_until(|view| view.revision() >= revision) => Ok(view),
-        passed = front.backend.barrier() => {
+        passed = front.backend.barrier_for_watches() => {
             passed?;
             Some(front.view()).filter(|view| view.revision() >= revision).ok_or(Error::FutureRevision.into())
         }

@@ -40,6 +40,9 @@ pub struct Ask {
     pub follows: bool,
     /// The source is known to have nothing from before this.
     pub oldest: Revision,
+    /// Whether to fetch the events of the latest revision, although no reader has asked for them.
+    /// A list can be resumed from only if those are known.
+    pub with_latest: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -60,6 +63,8 @@ struct Entry {
     /// For each of those, the latest start from which it is known to be too large.
     too_large: [Option<Revision>; 2],
     oldest: Revision,
+    /// It was too large with the events of the latest revision, which may have been a mass delete.
+    spares_latest: bool,
     membership: Option<Arc<Membership>>,
     /// Whether anybody has read it since its last review.
     is_used: bool,
@@ -213,6 +218,7 @@ impl Table {
             with_state: state || (follows && !cut::is_narrow(&slice)),
             follows,
             oldest: entry.oldest,
+            with_latest: after.is_none() && !entry.spares_latest,
             slice,
         })
     }
@@ -254,6 +260,7 @@ impl Table {
         // A shorter past may fit. Giving up on the older half of this one soon finds out.
         let from = match ask.want.after {
             Some(after) => after + (head.0 - after.0).max(0) / 2,
+            None if ask.with_latest => return self.learn(ask, |entry| entry.spares_latest = true),
             None => Revision(i64::MAX),
         };
         self.learn(ask, |entry| {
@@ -357,7 +364,7 @@ impl Table {
     fn review(&mut self, slice: &Arc<Slice>, earlier: Revision) {
         let entry = self.entries.get_mut(slice).expect("it is under review");
         let is_used = std::mem::take(&mut entry.is_used) || entry.turn != Turn::Idle;
-        (entry.too_large, entry.oldest) = Default::default();
+        (entry.too_large, entry.oldest, entry.spares_latest) = Default::default();
         if is_used || entry.is_being_read() {
             // Whoever asked for its past has had until now to read that.
             let contents = entry.contents.iter().flatten();

@@ -22,6 +22,7 @@ mod runbook;
 mod security;
 mod starting;
 mod starting_costs;
+mod starting_faults;
 mod store;
 mod supervisor;
 mod up;

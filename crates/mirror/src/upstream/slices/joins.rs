@@ -44,8 +44,7 @@ impl Joins {
 
     /// Adds the joins for `ask` to `request`.
     pub fn begin(&mut self, ask: Ask, max_bytes: usize, request: &mut Request) {
-        // A list at the cut can be resumed from only if the events of that revision are known.
-        let latest = request.reach - 1;
+        let latest = request.reach - i64::from(ask.with_latest);
         let after = ask.want.after.unwrap_or(latest).min(latest).max(ask.oldest);
         let join = |id, state, after| Join {
             id,

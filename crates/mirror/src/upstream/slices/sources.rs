@@ -25,6 +25,7 @@ impl Decline {
         match failure.downcast_ref() {
             Some(decline) => *decline,
             None if code == Some(tonic::Code::Unimplemented) => Self::Never,
+            None if code == Some(tonic::Code::FailedPrecondition) => Self::NotYet,
             None => Self::Unreachable,
         }
     }
@@ -37,6 +38,11 @@ impl Sources {
 
     pub fn note(&mut self, member: usize, decline: Decline, now: Instant) {
         self.0[member] = Some((decline, now));
+    }
+
+    /// Notes that `member` has served a slice.
+    pub fn forgive(&mut self, member: usize) {
+        self.0[member] = None;
     }
 
     /// The first member from position `from` on that has not declined lately. If all have, it says

@@ -262,6 +262,7 @@ impl SliceStream {
         if let Some(answered) = self.joins.add(piece, &mut self.leaves)? {
             let contents = Contents::new(&self.blank, answered.delivered, self.meter.clone());
             self.upstream.metrics.slice_joins.inc();
+            self.upstream.members.sources.lock().forgive(self.member);
             (self.slices).with(|table| table.joined(&answered.ask, contents, answered.since));
         }
         Ok(())

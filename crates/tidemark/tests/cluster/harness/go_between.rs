@@ -24,6 +24,18 @@ pub async fn start_cache_behind(
     + Send
     + 'static,
 ) {
+    let url = go_between(cluster, answer).await;
+    cluster.add_cache(&url, arguments).start();
+}
+
+/// Starts such a server, and returns its URL.
+pub async fn go_between(
+    cluster: &Cluster,
+    answer: impl Fn(http::Request<Body>) -> ControlFlow<Answer, http::Request<Body>>
+    + Clone
+    + Send
+    + 'static,
+) -> String {
     let store = &cluster.stores[0];
     let channel = store.etcd().channel;
     let listener = TcpListener::bind((store.ip, 0)).await.unwrap();
@@ -45,7 +57,7 @@ pub async fn start_cache_behind(
             tokio::spawn(server.serve_connection(TokioIo::new(socket), service.clone()));
         }
     });
-    cluster.add_cache(&url, arguments).start();
+    url
 }
 
 /// Refuses a call with `status`.
