@@ -174,7 +174,7 @@ impl Cluster {
             .iter()
             .map(|event| Vec::from_iter(event.versions().map(right)));
         assert_eq!(Vec::from_iter(ours), Vec::from_iter(theirs));
-        if view.is_whole {
+        if view.has_state {
             let state = self.store.draft().snapshot_at(view.revision()).unwrap();
             assert!(
                 view.head
@@ -253,7 +253,7 @@ fn a_resume_waits_for_no_list_and_costs_one_fetch_for_each_key() {
     matcher.want_window();
     assert_eq!(cluster.fetch_all(&mut matcher), ["x@2"]);
     assert_eq!(
-        (matcher.draft().revision(), matcher.draft().is_whole),
+        (matcher.draft().revision(), matcher.draft().has_state),
         (cluster.head(), false)
     );
     cluster.check(&matcher);
@@ -304,7 +304,7 @@ fn a_list_that_names_other_keys_or_revisions_than_the_store_is_never_served() {
         change(&mut list.items);
         cluster.give(&mut matcher, list);
         assert_eq!(cluster.step(&mut matcher), Err(Ending::Elsewhere));
-        assert!(!matcher.draft().is_whole);
+        assert!(!matcher.draft().has_state);
     }
 }
 
