@@ -331,6 +331,21 @@ async fn whole_nodes_come_back_from_both_restarts_in_either_encoding() {
 }
 
 #[tokio::test]
+async fn whole_nodes_and_their_controllers_come_back_on_edges() {
+    run(&[
+        "nodes",
+        "--edges=2",
+        "--set=phase.steady.seconds=2",
+        "--set=phase.settle.seconds=1",
+    ])
+    .await
+    .promises_kept()
+    .expect("steady.edges.max_peak_mb", |mb| mb > 0.0)
+    .expect("resume.whole-nodes.synced", |synced| synced == AGENTS)
+    .expect("relist.whole-nodes.synced", |synced| synced == AGENTS);
+}
+
+#[tokio::test]
 async fn a_run_stops_and_says_so_if_the_caches_lack_one_of_its_kinds() {
     let cluster = Cluster::start(1, 1).await;
     let (store, cache) = (
