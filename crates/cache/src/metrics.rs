@@ -79,6 +79,11 @@ impl Collector for Exporter {
                 "Time since the state was last proven fresh.",
                 &ConstGauge::new(now.staleness_seconds),
             ),
+            (
+                "pace_bytes_per_second",
+                "The most that large answers and crowds' changes may take of the link.",
+                &ConstGauge::new(self.0.http().pacer.rate()),
+            ),
             ("objects", "Keys held.", &gauge(now.objects)),
             (
                 "malformed_values",

@@ -57,11 +57,14 @@ pub const BOOKMARK_INTERVAL: Duration = Duration::from_secs(4);
 pub const DEFAULT_WATCH_LIFETIME: Duration = Duration::from_secs(60 * 60);
 /// A watch that has sent nothing is kept open at least this long.
 pub const MIN_SILENT_LIFETIME: Duration = Duration::from_millis(1200);
-/// After a write, a watcher rests this long for each one that shares its topic. That bounds a
-/// topic's writes at 250,000 a second, and what arrives meanwhile goes out together.
-pub const REST_PER_WATCHER: Duration = Duration::from_micros(4);
-/// The timer's resolution. A shorter rest is skipped.
-pub const MIN_REST: Duration = Duration::from_millis(1);
+/// Watchers that share a topic write once in a period of this much for each of them, and what arrives
+/// meanwhile goes out together. Below [`TIMER_RESOLUTION`] they are no crowd, and write at once.
+const PERIOD_PER_WATCHER: Duration = Duration::from_micros(32);
+/// The period stops growing here, so that nearly every change reaches its crowd within 75 ms.
+const LONG_PERIOD: Duration = Duration::from_millis(56);
+/// Except that no topic makes more than 250,000 writes a second.
+const MIN_PERIOD_PER_WATCHER: Duration = Duration::from_micros(4);
+pub const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// How long a WebSocket's client has to read the last events and answer the closing message.
 pub const WEBSOCKET_CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -90,6 +93,12 @@ pub const ROUND_AFTER_STARTUP: Ticks = seconds(180);
 pub const DEPARTURE_GAP: Duration = Duration::from_micros(250);
 /// However many watchers there are, all have been told to leave after this long.
 pub const LONGEST_DRAIN: Duration = Duration::from_secs(2);
+
+/// How often each of the `audience` of one topic writes at most, if they are a crowd.
+pub fn period_of_crowd(audience: usize) -> Option<Duration> {
+    let period = LONG_PERIOD.min(PERIOD_PER_WATCHER * audience as u32);
+    Some(period.max(MIN_PERIOD_PER_WATCHER * audience as u32)).filter(|it| *it >= TIMER_RESOLUTION)
+}
 
 const fn millis(time: Duration) -> u128 {
     time.as_millis()

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio_util::sync::CancellationToken;
 
+use crate::wire::{Sent, Wire};
 use crate::{Caller, Chain};
 
 /// The other end of a connection. [`serve`](crate::serve) puts one in every request's extensions.
@@ -39,6 +40,8 @@ pub struct Connection {
     id: u64,
     pub(crate) closing: CancellationToken,
     pub(crate) aborted: CancellationToken,
+    /// Only if the peer is on another machine.
+    pub(crate) wire: Option<Arc<Wire>>,
 }
 
 impl Connection {
@@ -48,12 +51,28 @@ impl Connection {
             id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
             closing,
             aborted: cut_off.child_token(),
+            wire: None,
         }
     }
 
     /// A number that no other connection of this process has.
     pub fn id(&self) -> u64 {
         self.id
+    }
+
+    /// Whether its bytes cross a network.
+    pub fn is_remote(&self) -> bool {
+        self.wire.is_some()
+    }
+
+    /// What it has just sent across a network, if the acknowledgement of that will show the network's delay.
+    pub fn sent(&self) -> Option<Sent> {
+        self.wire.as_ref()?.lock().and_then(Sent::on)
+    }
+
+    /// Whether the peer has acknowledged `sent`. `None` once the connection has ended.
+    pub fn has_arrived(&self, sent: Sent) -> Option<bool> {
+        (self.wire.as_ref()?.lock()).and_then(|socket| sent.has_arrived(socket))
     }
 
     /// Resets the connection now, discarding whatever the peer has not read.

@@ -31,6 +31,7 @@ pub mod threads;
 mod tls;
 mod upgrade;
 mod verifier;
+mod wire;
 
 pub use accept::Listener;
 pub use address::{parse_endpoint, parse_url};
@@ -48,5 +49,6 @@ pub use socket::Io;
 pub use steering::Steering;
 pub use upgrade::Upgrade;
 pub use verifier::{Authorities, Chain, Subject};
+pub use wire::Sent;
 
 type BoxError = Box<dyn std::error::Error + Send + Sync>;

@@ -173,7 +173,9 @@ struct Port<S> {
 impl<S: Service> Port<S> {
     async fn run(self: Arc<Self>, accepted: Accepted) {
         let address = accepted.address;
-        let connection = Connection::new(self.steering.closing_of_new_connection(), &self.cut_off);
+        let mut connection =
+            Connection::new(self.steering.closing_of_new_connection(), &self.cut_off);
+        connection.wire = (!address.ip().to_canonical().is_loopback()).then(Arc::default);
         let outcome = tokio::select! {
             biased;
             () = connection.aborted.cancelled() => Ok(()),
@@ -190,8 +192,7 @@ impl<S: Service> Port<S> {
             address,
             mut slot,
         } = accepted;
-        let socket = Socket::new(stream, address.port(), self.limits)?
-            .reset_when(connection.aborted.clone());
+        let socket = Socket::new(stream, address.port(), self.limits)?.serving(connection.clone());
         // Each phase is boxed apart, so that an idle watcher holds memory only for the one it is in.
         let patience = if slot.refused {
             REFUSAL_TIMEOUT

@@ -1,6 +1,7 @@
 //! A TCP stream that holds little kernel memory and tells a dead peer from a slow one.
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::LazyLock;
 use std::task::{Context, Poll};
@@ -11,9 +12,8 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep};
-use tokio_util::sync::CancellationToken;
 
-use crate::{CoarseClock, Limits};
+use crate::{CoarseClock, Connection, Limits};
 
 /// How often each connection asks the kernel whether its peer still acknowledges anything.
 /// It is a little longer than the time between a watch's bookmarks.
@@ -64,7 +64,7 @@ pub(crate) use forward_writes;
 pub(crate) struct Socket {
     stream: TcpStream,
     next_check: Pin<Box<Sleep>>,
-    aborted: Option<CancellationToken>,
+    connection: Option<Connection>,
 }
 
 impl Socket {
@@ -83,14 +83,17 @@ impl Socket {
         Ok(Self {
             stream,
             next_check: Box::pin(tokio::time::sleep(first_check)),
-            aborted: None,
+            connection: None,
         })
     }
 
-    /// Once `aborted` is cancelled, closing resets the connection. An orderly close would leave the unsent
+    /// Once `connection` is aborted, closing resets it. An orderly close would leave the unsent
     /// bytes in the kernel for as long as a stalled reader stays alive.
-    pub fn reset_when(mut self, aborted: CancellationToken) -> Self {
-        self.aborted = Some(aborted);
+    pub fn serving(mut self, connection: Connection) -> Self {
+        if let Some(wire) = &connection.wire {
+            *wire.lock() = Some(self.stream.as_raw_fd());
+        }
+        self.connection = Some(connection);
         self
     }
 
@@ -137,11 +140,13 @@ fn where_supported<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
 
 impl Drop for Socket {
     fn drop(&mut self) {
-        if self
-            .aborted
-            .as_ref()
-            .is_some_and(CancellationToken::is_cancelled)
-        {
+        let Some(connection) = &self.connection else {
+            return;
+        };
+        if let Some(wire) = &connection.wire {
+            *wire.lock() = None;
+        }
+        if connection.aborted.is_cancelled() {
             // Fails only if the connection is already gone.
             let _ = self.stream.set_zero_linger();
         }
@@ -192,8 +197,8 @@ impl AsyncWrite for Socket {
 }
 
 #[cfg(target_os = "linux")]
-mod kernel {
-    use std::os::fd::AsRawFd;
+pub(crate) mod kernel {
+    use std::os::fd::{AsRawFd, RawFd};
 
     use super::{Duration, SockRef, TcpStream, io};
 
@@ -212,14 +217,21 @@ mod kernel {
 
     /// Whether retransmissions or probes have gone unanswered for seconds. A short user timeout
     /// would be simpler, but it also fires on a slow reader whose kernel answers every probe.
-    #[allow(unsafe_code, reason = "no dependency wraps TCP_INFO")]
     pub fn peer_is_silent(stream: &TcpStream) -> io::Result<bool> {
+        let info = info(stream.as_raw_fd())?;
+        let unanswered = info.tcpi_retransmits.max(info.tcpi_probes);
+        Ok(unanswered >= UNANSWERED_LIMIT && info.tcpi_last_ack_recv >= SILENCE_LIMIT_MS)
+    }
+
+    /// The fields that an old kernel does not know are zero.
+    #[allow(unsafe_code, reason = "no dependency wraps TCP_INFO")]
+    pub fn info(socket: RawFd) -> io::Result<libc::tcp_info> {
         let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
         // SAFETY: `tcp_info` is plain integers, and the kernel writes at most `length` bytes of it.
         let (status, info) = unsafe {
             let mut info: libc::tcp_info = std::mem::zeroed();
             let status = libc::getsockopt(
-                stream.as_raw_fd(),
+                socket,
                 libc::IPPROTO_TCP,
                 libc::TCP_INFO,
                 (&raw mut info).cast(),
@@ -230,8 +242,7 @@ mod kernel {
         if status != 0 {
             return Err(io::Error::last_os_error());
         }
-        let unanswered = info.tcpi_retransmits.max(info.tcpi_probes);
-        Ok(unanswered >= UNANSWERED_LIMIT && info.tcpi_last_ack_recv >= SILENCE_LIMIT_MS)
+        Ok(info)
     }
 }
 

@@ -11,6 +11,7 @@ use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 use http::{HeaderMap, HeaderValue, Response};
 
 use super::blocks::Block;
+use super::objects::CHUNK_BYTES;
 use super::response;
 use crate::http::transfers::OpenTransfer;
 
@@ -28,6 +29,8 @@ pub enum Piece {
     Live(Vec<u8>),
     /// A block that other answers use too. It is compressed exactly if this answer is gzipped.
     Shared(Arc<Block>),
+    /// The compressed blocks of small changes, which other watchers use too. They go out together.
+    Events(Vec<Arc<Block>>),
 }
 
 impl Piece {
@@ -64,6 +67,7 @@ pub fn streamed(
             transfer.body(pieces.map(|piece| match piece {
                 Piece::Own(bytes) | Piece::Live(bytes) => bytes.into(),
                 Piece::Shared(block) => block.bytes.clone(),
+                Piece::Events(_) => unreachable!("only a gzipped stream shares its small events"),
             })),
         );
     }
@@ -77,30 +81,64 @@ pub fn streamed(
 fn gzip_member(pieces: impl Stream<Item = Piece>) -> impl Stream<Item = Bytes> {
     async_stream::stream! {
         yield Bytes::from_static(GZIP_HEADER);
-        let mut checksum = crc32fast::Hasher::new();
-        let mut length = 0;
+        let mut inflated = Inflated::default();
         for await piece in pieces {
-            if piece.is_empty() {
-                continue;
-            }
-            let block = match piece {
-                Piece::Own(bytes) if bytes.len() >= MIN_DEFLATED_BYTES => Arc::new(Block::compress(&bytes)),
+            yield match piece {
+                piece if piece.is_empty() => continue,
+                Piece::Own(bytes) if bytes.len() >= MIN_DEFLATED_BYTES => {
+                    inflated.add(&Block::compress(&bytes)).clone()
+                }
                 Piece::Own(bytes) | Piece::Live(bytes) => {
-                    checksum.update(&bytes);
-                    length += bytes.len();
-                    yield stored_blocks(&bytes);
+                    inflated.checksum.update(&bytes);
+                    inflated.length += bytes.len();
+                    stored_blocks(&bytes)
+                }
+                Piece::Shared(block) => inflated.add(&block).clone(),
+                Piece::Events(blocks) => {
+                    let mut rest = &blocks[..];
+                    while !rest.is_empty() {
+                        yield inflated.join(&mut rest);
+                    }
                     continue;
                 }
-                Piece::Shared(block) => block,
             };
-            let (its_checksum, its_length) = block.inflated.as_ref().expect("it is compressed");
-            checksum.combine(its_checksum);
-            length += its_length;
-            yield block.bytes.clone();
         }
         // gzip keeps the length modulo 2^32.
-        let trailer = [checksum.finalize(), length as u32].map(u32::to_le_bytes);
+        let trailer = [inflated.checksum.finalize(), inflated.length as u32].map(u32::to_le_bytes);
         yield [&EMPTY_FINAL_BLOCK, trailer.as_flattened()].concat().into();
+    }
+}
+
+/// What a gzip member stands for so far.
+#[derive(Default)]
+struct Inflated {
+    checksum: crc32fast::Hasher,
+    length: usize,
+}
+
+impl Inflated {
+    fn add<'a>(&mut self, block: &'a Block) -> &'a Bytes {
+        let (checksum, length) = block.inflated.as_ref().expect("it is compressed");
+        self.checksum.combine(checksum);
+        self.length += length;
+        &block.bytes
+    }
+
+    /// Takes the first few of `blocks` as one chunk. A stalled watcher keeps that copy, so it is small.
+    fn join(&mut self, blocks: &mut &[Arc<Block>]) -> Bytes {
+        let mut bytes = 0;
+        let fitting = blocks.iter().take_while(|block| {
+            bytes += block.bytes.len();
+            bytes <= CHUNK_BYTES
+        });
+        let taken;
+        (taken, *blocks) = blocks.split_at(fitting.count().max(1));
+        match taken {
+            [only] => self.add(only).clone(),
+            _ => Vec::from_iter(taken.iter().map(|block| &self.add(block)[..]))
+                .concat()
+                .into(),
+        }
     }
 }
 
@@ -132,14 +170,14 @@ mod tests {
             Piece::Live(b"short".to_vec()),
             Piece::Shared(block.clone()),
             Piece::Own(long.clone()),
-            Piece::Shared(block),
+            Piece::Events(vec![block; 1000]),
         ];
         let body: Vec<Bytes> = gzip_member(futures::stream::iter(pieces)).collect().await;
         let mut decoded = Vec::new();
         flate2::read::GzDecoder::new(&body.concat()[..])
             .read_to_end(&mut decoded)
             .unwrap();
-        assert!(decoded == [&b"short"[..], &shared, &long, &shared].concat());
+        assert!(decoded == [&b"short"[..], &shared, &long, &shared.repeat(1000)].concat());
     }
 
     #[tokio::test]

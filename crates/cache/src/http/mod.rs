@@ -8,6 +8,7 @@ mod encoding;
 mod full_caches;
 mod list;
 mod objects;
+mod pacer;
 mod pages;
 mod prepare;
 mod readers;
@@ -40,6 +41,7 @@ use self::advance::Advancer;
 use self::blocks::SharedBlocks;
 use self::call::Call;
 pub use self::full_caches::FullCaches;
+use self::pacer::Pacer;
 use self::readers::Readers;
 pub use self::source::{ShownKind, Unshown, Wanted};
 use self::transfers::Transfers;
@@ -59,6 +61,7 @@ pub struct HttpApi {
     hand_off: Arc<HandOff>,
     admission: Admission,
     transfers: Transfers,
+    pub(crate) pacer: Arc<Pacer>,
     readers: Readers,
     blocks: SharedBlocks,
     advancer: Advancer,
@@ -83,6 +86,7 @@ impl HttpApi {
             mirror,
             hand_off,
             admission: Admission::default(),
+            pacer: Arc::default(),
             readers: Readers::default(),
             blocks: SharedBlocks::default(),
             clock: CoarseClock::default(),

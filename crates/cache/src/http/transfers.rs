@@ -4,21 +4,26 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Poll, ready};
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tidemark_mirror::ticks::{TICK, Ticks, seconds};
 use tidemark_net::{Connection, Peer};
+use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::HttpApi;
+use super::pacer::{SMALL_BYTES, Traffic};
 use crate::Settings;
 
 const NOT_BLOCKED: Ticks = Ticks::MAX;
 /// A slow reader shows that it is alive by finishing a chunk, so none may be huge.
 const MAX_CHUNK_BYTES: usize = 256 << 10;
+/// Copies and bulk answers pay for this much at a time, so that they make few and large writes.
+const INSTALMENT_BYTES: usize = 112 << 10;
 
 /// The unit that shares are fair between: a user's name or, without one, an address and a user agent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,6 +62,8 @@ impl std::fmt::Display for Client {
 pub struct Transfer {
     pub client: Client,
     pub connection: Connection,
+    /// What its next chunks count as on the link.
+    pub traffic: Mutex<Traffic>,
     /// When the connection last took a chunk, if it has not asked for the next one since.
     blocked_since: AtomicU64,
     /// The total memory that writes had replaced when this answer's snapshot was taken. Whatever they
@@ -69,6 +76,7 @@ impl Transfer {
         Arc::new(Self {
             client,
             connection,
+            traffic: Mutex::new(Traffic::Own),
             blocked_since: NOT_BLOCKED.into(),
             replaced_before_snapshot: u64::MAX.into(),
         })
@@ -182,18 +190,41 @@ impl OpenTransfer {
     /// chunk to the next request is the reader's.
     pub fn body(self, chunks: impl Stream<Item = Bytes> + Send + 'static) -> axum::body::Body {
         let mut chunks = Box::pin(chunks.flat_map(|chunk| futures::stream::iter(cut(chunk))));
+        let (mut credit, mut held) = (0, None);
         axum::body::Body::from_stream(futures::stream::poll_fn(move |cx| {
             let Self { api, transfer, .. } = &self;
             transfer.blocked_since.store(NOT_BLOCKED, Relaxed);
-            chunks.poll_next_unpin(cx).map(|chunk| {
-                transfer
-                    .blocked_since
-                    .store(api.transfers.now.load(Relaxed), Relaxed);
-                chunk
-                    .inspect(|chunk| _ = api.metrics.sent_bytes.inc_by(chunk.len() as u64))
-                    .map(Ok::<_, Infallible>)
-            })
+            if held.is_none() {
+                let chunk = ready!(chunks.poll_next_unpin(cx));
+                held = chunk.map(|chunk| (self.pay(chunk.len(), &mut credit), chunk));
+            }
+            if let Some((Some(paid), _)) = &mut held {
+                _ = ready!(paid.poll_unpin(cx));
+            }
+            (transfer.blocked_since).store(api.transfers.now.load(Relaxed), Relaxed);
+            Poll::Ready(held.take().map(|(_, chunk)| {
+                if transfer.connection.is_remote() {
+                    api.pacer.offer(&transfer.connection);
+                }
+                api.metrics.sent_bytes.inc_by(chunk.len() as u64);
+                Ok::<_, Infallible>(chunk)
+            }))
         }))
+    }
+
+    /// Pays for a chunk from `credit`, or else at the pacer, which may make it wait.
+    fn pay(&self, bytes: usize, credit: &mut usize) -> Option<oneshot::Receiver<()>> {
+        if !self.transfer.connection.is_remote() || bytes < *credit + SMALL_BYTES {
+            *credit = credit.saturating_sub(bytes);
+            return None;
+        }
+        let (traffic, owed) = (*self.transfer.traffic.lock(), bytes - *credit);
+        let paid = match traffic {
+            Traffic::Copy | Traffic::Bulk => owed.max(INSTALMENT_BYTES),
+            Traffic::Own | Traffic::Crowd => owed,
+        };
+        *credit = paid - owed;
+        self.api.pacer.pay(traffic, paid)
     }
 }
 

@@ -19,6 +19,7 @@ use tidemark_mirror::ticks::Ticks;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use crate::http::pacer::Traffic;
 use crate::http::transfers::{Client, Transfer};
 use crate::timing::{
     COPY_QUEUE_TIMEOUT, CROWD_CHECK_INTERVAL, EVICT_AFTER, FLOOD_MEMORY, MAX_COURTESY_OF_COPIES,
@@ -193,6 +194,11 @@ impl Admission {
         let lane = match LANES.partition_point(|limits| limits.max_bytes < bytes) {
             1 if has_many_readers => COPIES,
             lane => lane,
+        };
+        *transfer.traffic.lock() = match lane {
+            COPIES => Traffic::Copy,
+            BULK => Traffic::Bulk,
+            _ => Traffic::Own,
         };
         let ((start, started), arrived) = (oneshot::channel(), Instant::now());
         let serial = self.0.each[lane].lock().arrive(transfer.clone(), start)?;

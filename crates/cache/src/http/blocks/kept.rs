@@ -7,7 +7,7 @@ use tidemark_kube::{CollectionId, Format, Renderer};
 use tidemark_mirror::Record;
 use tidemark_mirror::ticks::{Ticks, seconds};
 
-use super::{FutureBlock, Part};
+use super::Part;
 use crate::http::objects::Framing;
 
 /// Long enough for the slowest of several controllers that started together.
@@ -23,9 +23,8 @@ pub struct Name {
     parts: Vec<(usize, Framing)>,
 }
 
-#[derive(Default)]
-pub struct Kept {
-    blocks: HashMap<Arc<Name>, Entry>,
+pub struct Kept<B> {
+    blocks: HashMap<Arc<Name>, Entry<B>>,
     /// One entry for each of `blocks`.
     oldest_first: VecDeque<Made>,
     /// The sum over `oldest_first`.
@@ -33,8 +32,8 @@ pub struct Kept {
     now: Ticks,
 }
 
-pub struct Entry {
-    pub block: FutureBlock,
+pub struct Entry<B> {
+    pub block: B,
     /// How many have asked for it.
     pub readers: usize,
 }
@@ -58,16 +57,27 @@ impl Name {
     }
 }
 
-impl Kept {
+impl<B> Default for Kept<B> {
+    fn default() -> Self {
+        Self {
+            blocks: HashMap::new(),
+            oldest_first: VecDeque::new(),
+            value_bytes: 0,
+            now: 0,
+        }
+    }
+}
+
+impl<B> Kept<B> {
     /// Counts one more reader of the block, if it is here.
-    pub fn read(&mut self, name: &Name) -> Option<&mut Entry> {
+    pub fn read(&mut self, name: &Name) -> Option<&mut Entry<B>> {
         let entry = self.blocks.get_mut(name)?;
         entry.readers += 1;
         Some(entry)
     }
 
     /// Adds the block of `parts`, and forgets others until all their values would fit in `room`.
-    pub fn insert(&mut self, name: Name, parts: &[Part], block: FutureBlock, room: usize) {
+    pub fn insert(&mut self, name: Name, parts: &[Part], block: B, room: usize) {
         let made = Made {
             at: self.now,
             name: Arc::new(name),

@@ -8,8 +8,8 @@ mod kept;
 mod selection;
 
 use std::cell::RefCell;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use flate2::{Compress, Compression, FlushCompress};
@@ -66,25 +66,27 @@ pub type Part<'a> = (&'a Arc<Record>, Framing);
 /// The blocks that were made lately.
 #[derive(Default)]
 pub struct SharedBlocks {
-    plain: Mutex<Kept>,
-    deflated: Mutex<Kept>,
+    plain: Mutex<Kept<FutureBlock>>,
+    deflated: Mutex<Kept<FutureBlock>>,
     /// Compressed blocks of one small event, which all who want it want at the same moment.
-    events: Mutex<Kept>,
+    events: Mutex<Kept<Arc<OnceLock<Arc<Block>>>>>,
     /// How many lists and initial states are being sent from plain blocks.
     plain_readers: AtomicUsize,
 }
 
 impl Block {
     pub fn compress(raw: &[u8]) -> Self {
-        Self::compress_after(&[], raw)
+        Self::compress_after(&[], raw, false)
     }
 
     /// The block may refer to `earlier`, so it can be sent only right after exactly those bytes.
-    fn compress_after(earlier: &[u8], raw: &[u8]) -> Self {
+    fn compress_after(earlier: &[u8], raw: &[u8], is_for_crowd: bool) -> Self {
         thread_local! {
             static COMPRESSOR: RefCell<Compress> = RefCell::new(Compress::new(Compression::new(LEVEL), false));
+            static THOROUGH: RefCell<Compress> = RefCell::new(Compress::new(Compression::new(BEST_LEVELS[0]), false));
         }
-        COMPRESSOR.with_borrow_mut(|compressor| {
+        let compressor = if is_for_crowd { &THOROUGH } else { &COMPRESSOR };
+        compressor.with_borrow_mut(|compressor| {
             compressor.reset();
             if !earlier.is_empty() {
                 compressor
@@ -122,9 +124,9 @@ impl Block {
 
 impl SharedBlocks {
     pub fn tick(&self, now: Ticks) {
-        for kept in [&self.plain, &self.deflated, &self.events] {
-            kept.lock().tick(now);
-        }
+        self.plain.lock().tick(now);
+        self.deflated.lock().tick(now);
+        self.events.lock().tick(now);
     }
 }
 
@@ -194,35 +196,31 @@ pub fn event(
     previous: Option<Part>,
     event: Part,
     renderer: &Renderer,
-) -> FutureBlock {
-    let parts: Vec<Part> = previous.into_iter().chain([event]).collect();
-    find_or(api, &api.blocks.events, &parts, renderer, || {
-        let earlier = render_later(previous.as_slice(), renderer);
-        let own = render_later(&[event], renderer);
-        // The first watcher to need it compresses it: another core would take as long to wake.
-        let block = async { Arc::new(Block::compress_after(&earlier(), &own())) };
-        (block.boxed().shared(), KEPT_EVENT_BYTES)
-    })
-}
-
-/// `make` gives the block if `kept` lacks it, and the room that `kept` may take.
-fn find_or(
-    api: &HttpApi,
-    kept: &Mutex<Kept>,
-    parts: &[Part],
-    renderer: &Renderer,
-    make: impl FnOnce() -> (FutureBlock, usize),
-) -> FutureBlock {
+    is_for_crowd: bool,
+) -> Arc<Block> {
+    let both = [previous.unwrap_or(event), event];
+    let parts = &both[usize::from(previous.is_none())..];
     let name = Name::new(renderer, parts);
-    let mut kept = kept.lock();
-    if let Some(entry) = kept.read(&name) {
+    let mut kept = api.blocks.events.lock();
+    let block = if let Some(entry) = kept.read(&name) {
         api.metrics.blocks_shared.inc();
-        return entry.block.clone();
-    }
-    api.metrics.blocks_made.inc();
-    let (block, room) = make();
-    kept.insert(name, parts, block.clone(), room);
-    block
+        if let Some(block) = entry.block.get() {
+            return block.clone();
+        }
+        entry.block.clone()
+    } else {
+        api.metrics.blocks_made.inc();
+        let block = Arc::<OnceLock<_>>::default();
+        kept.insert(name, parts, block.clone(), KEPT_EVENT_BYTES);
+        block
+    };
+    drop(kept);
+    // The first watcher to need it compresses it, and others wait: another core would take as long to wake.
+    let compress = || {
+        let [earlier, own] = [previous.as_slice(), &[event]].map(|it| render_later(it, renderer)());
+        Arc::new(Block::compress_after(&earlier, &own, is_for_crowd))
+    };
+    block.get_or_init(compress).clone()
 }
 
 fn render_later(parts: &[Part], renderer: &Renderer) -> impl FnOnce() -> Vec<u8> + use<> {

@@ -78,6 +78,11 @@ impl Follower {
         self.cursor.ready().await;
     }
 
+    /// How many watchers shared this one's topic at its latest event.
+    pub fn audience(&self) -> usize {
+        self.cursor.audience()
+    }
+
     /// Renders about a chunk of the changes up to `through`.
     pub fn read(&mut self, through: Revision) -> Result<Progress, Failure> {
         let mut is_caught_up = false;
@@ -90,7 +95,6 @@ impl Follower {
             has_written: !self.output.is_empty(),
             is_caught_up,
             position: self.position(),
-            audience: self.cursor.audience(),
         })
     }
 

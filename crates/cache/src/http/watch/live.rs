@@ -7,15 +7,15 @@ use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, Stream};
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use super::follower::{Failure, Follower};
 use super::lifecycle::{Action, Input, Lifecycle, Plan, Position};
-use super::output::Unsent;
 use crate::handoff::{Reason, Stay};
 use crate::http::Call;
 use crate::http::encoding::Piece;
-use crate::timing::{BOOKMARK_INTERVAL, DEFAULT_WATCH_LIFETIME, MIN_REST};
+use crate::http::pacer::{Traffic, Turn};
+use crate::timing::{BOOKMARK_INTERVAL, DEFAULT_WATCH_LIFETIME, TIMER_RESOLUTION, period_of_crowd};
 
 /// The whole stream of a watch: `state`, then changes until the watch ends.
 pub fn stream(
@@ -39,10 +39,15 @@ pub fn stream(
                 yield piece;
             }
         }
-        let first_due = Instant::now() + api.jitter(plan.interval / 2..plan.interval);
+        // Between half an interval and a whole one from now.
+        let half = plan.interval / 2;
+        let first_due = api.pacer.beat(&transfer.connection, half, Instant::now() + half);
+        *transfer.traffic.lock() = Traffic::Own;
+        // Only in a crowd.
+        let mut turn = None;
         let mut lifecycle = Lifecycle::new(plan, first_due, has_sent);
         let mut closing = pin!(transfer.connection.closing().fuse());
-        let mut timer = pin!(sleep_until(first_due));
+        let mut timer = pin!(sleep_until(api.clock.round_up(first_due)));
         let (mut input, mut has_failed) = (Input::Woken, false);
         loop {
             let is_behind = matches!(input, Input::Read(progress) if !progress.is_caught_up);
@@ -51,10 +56,7 @@ pub fn stream(
                 follower.bookmark();
             }
             for unsent in follower.output.take() {
-                yield match unsent {
-                    Unsent::Own(bytes) => Piece::Live(bytes),
-                    Unsent::Shared(block) => Piece::Shared(block.await),
-                };
+                yield unsent.made().await;
             }
             let Some(step) = step else { return };
             let is_withdrawn = withdrawn.as_ref().is_some_and(|it| it.is_cancelled());
@@ -66,6 +68,13 @@ pub fn stream(
             }
             if is_behind {
                 yield_now().await;
+            }
+            let period = period_of_crowd(follower.audience());
+            let is_crowd = period.is_some();
+            if is_crowd != turn.is_some() {
+                turn = is_crowd.then(|| Turn::new(&api.pacer, transfer.connection.clone()));
+                follower.output.set_crowd(is_crowd);
+                *transfer.traffic.lock() = if is_crowd { Traffic::Crowd } else { Traffic::Own };
             }
             input = match step.action {
                 Action::Read { through } => match follower.read(through) {
@@ -83,10 +92,13 @@ pub fn stream(
                         continue;
                     }
                 },
-                Action::Wait { rest, until } => {
-                    if !rest.is_zero() {
-                        sleep(rest).await;
-                    }
+                Action::Wait { until } => {
+                    let ready = async {
+                        match turn.as_ref().zip(period).filter(|_| !is_behind) {
+                            Some((turn, period)) => turn.after(follower.ready(), period).await,
+                            None => follower.ready().await,
+                        }
+                    };
                     let until = api.clock.round_up(until);
                     if timer.deadline() != until || timer.is_elapsed() {
                         timer.as_mut().reset(until);
@@ -100,7 +112,7 @@ pub fn stream(
                             Input::Closing(api.hand_off.reason_to_leave(&stay), delay)
                         }
                         () = &mut timer => Input::Due(api.hand_off.reason_to_leave(&stay)),
-                        () = follower.ready() => Input::Woken,
+                        () = ready => Input::Woken,
                     }
                 }
                 Action::Search(split) => {
@@ -130,11 +142,13 @@ fn plan(call: &Call, takes_bookmarks: bool) -> Plan {
     };
     // A client that takes no bookmarks may not expect to resume, so it gets the time it asks for.
     let asked = (call.read.timeout).filter(|asked| !takes_bookmarks || *asked < longest);
+    let interval = (api.settings.mirror.window_age / 4).clamp(TIMER_RESOLUTION, BOOKMARK_INTERVAL);
     Plan {
         began,
         ends: began + asked.unwrap_or_else(|| api.jitter(longest / 2..longest)),
         long_lived: began + longest / 2,
         takes_bookmarks,
-        interval: (api.settings.mirror.window_age / 4).clamp(MIN_REST, BOOKMARK_INTERVAL),
+        interval,
+        beat: api.pacer.beat(&call.transfer.connection, interval, began),
     }
 }

@@ -1,8 +1,8 @@
 //! Renders a watcher's changes, and holds them until they are sent.
 //!
 //! Most watchers render their own few events. Two kinds go into blocks that watchers share: large
-//! events, of which each stalled watcher would otherwise hold a copy, and the events of a busy
-//! gzipped stream, which would otherwise be compressed once for each watcher.
+//! events, of which each stalled watcher would otherwise hold a copy, and the events of a gzipped
+//! stream that is busy or that a crowd watches, which would otherwise be compressed once for each.
 
 use std::sync::Arc;
 
@@ -13,15 +13,14 @@ use tokio::time::Instant;
 
 use super::change::Change;
 use crate::http::Call;
-use crate::http::blocks::{self, FutureBlock, Part, ends_block};
+use crate::http::blocks::{self, Block, FutureBlock, Part, ends_block};
+use crate::http::encoding::Piece;
 use crate::http::objects::{CHUNK_BYTES, Framing, stored};
 
-/// A slower stream is not worth the delay of compressing, nor its client's time to inflate.
+/// Unless a crowd watches it, a slower stream is not worth the delay of compressing, nor its client's time to inflate.
 const BUSY_BYTES_PER_SECOND: f64 = 1e6;
 /// A backlog is taken about eight blocks at a time, which are compressed side by side.
 const BACKLOG_BYTES: usize = 1 << 20;
-/// Compressed by itself, a smaller event hardly shrinks.
-const MIN_DEFLATED_EVENT_BYTES: usize = 1 << 10;
 
 pub struct Output {
     pub call: Call,
@@ -31,7 +30,7 @@ pub struct Output {
     /// Not rendered yet. Their places in `bytes` never decrease.
     shared: Vec<SharedEvent>,
     /// Only for a gzipped stream.
-    traffic: Option<Box<Traffic>>,
+    load: Option<Box<Load>>,
 }
 
 #[derive(Clone)]
@@ -46,7 +45,8 @@ struct SharedEvent {
     ends_run: bool,
 }
 
-struct Traffic {
+struct Load {
+    is_crowd: bool,
     is_busy: bool,
     /// How far the stream is ahead of [`BUSY_BYTES_PER_SECOND`], as of `measured_at`.
     excess_bytes: f64,
@@ -65,14 +65,25 @@ pub struct Mark {
 
 /// The next part of a stream.
 pub enum Unsent {
-    Own(Vec<u8>),
-    Shared(FutureBlock),
+    Ready(Piece),
+    Block(FutureBlock),
+}
+
+impl Unsent {
+    pub async fn made(self) -> Piece {
+        match self {
+            Self::Ready(piece) => piece,
+            Self::Block(block) => Piece::Shared(block.await),
+        }
+    }
 }
 
 impl Output {
     pub fn new(call: Call, renderer: Renderer, is_gzipped: bool) -> Self {
-        let traffic = || Traffic {
-            is_busy: false,
+        let load = || Load {
+            is_crowd: false,
+            // A resume begins with a backlog, and usually with the same as the rest of its fleet.
+            is_busy: true,
             excess_bytes: 0.0,
             measured_at: Instant::now(),
             last_taken: None,
@@ -82,7 +93,7 @@ impl Output {
             renderer,
             bytes: Vec::new(),
             shared: Vec::new(),
-            traffic: is_gzipped.then(|| Box::new(traffic())),
+            load: is_gzipped.then(|| Box::new(load())),
         }
     }
 
@@ -98,7 +109,16 @@ impl Output {
     }
 
     fn is_busy(&self) -> bool {
-        self.traffic.as_ref().is_some_and(|traffic| traffic.is_busy)
+        self.load
+            .as_ref()
+            .is_some_and(|load| load.is_busy || load.is_crowd)
+    }
+
+    /// Says whether a crowd watches the same, so that any stream is worth compressing.
+    pub fn set_crowd(&mut self, is_crowd: bool) {
+        if let Some(load) = &mut self.load {
+            load.is_crowd = is_crowd;
+        }
     }
 
     pub fn mark(&self) -> Mark {
@@ -123,91 +143,82 @@ impl Output {
         );
         let mut previous = None;
         let sent = bytes.len() + shared.last().map_or(0, |last| last.total_bytes);
-        if let Some(traffic) = self.traffic.as_mut().filter(|_| sent > 0) {
-            traffic.measure(sent, was_full);
+        if let Some(load) = self.load.as_mut().filter(|_| sent > 0) {
+            load.measure(sent, was_full);
             let last = shared.last().filter(|last| last.place == bytes.len());
             let last = last.map(|last| SharedEvent {
                 place: 0,
                 ..last.clone()
             });
-            previous = std::mem::replace(&mut traffic.last_taken, last);
+            previous = std::mem::replace(&mut load.last_taken, last);
         }
         // Nearly all writes have no shared event, and then cost no allocation here.
-        let (unsent, last) = match shared.is_empty() {
-            true => (Vec::new(), bytes),
-            false => self.interleave(&bytes, &shared, previous.as_ref()),
+        let (unsent, copied) = self.interleave(&bytes, &shared, previous.as_ref());
+        let last = if copied == 0 {
+            bytes
+        } else {
+            bytes[copied..].to_vec()
         };
-        unsent
-            .into_iter()
-            .chain((!last.is_empty()).then_some(Unsent::Own(last)))
+        let last = (!last.is_empty()).then_some(Unsent::Ready(Piece::Live(last)));
+        unsent.into_iter().chain(last)
     }
 
-    /// Puts blocks for the `shared` events in their places among `bytes`. Also returns what follows
+    /// Puts blocks for the `shared` events in their places among `bytes`. Also returns the place of
     /// the last block.
     ///
     /// A whole run is one block. Watchers that keep up take their events at different moments and
     /// would each cut a part of a run differently, so there every event is a block of its own. That
     /// way no event waits for later ones, and all those watchers still share it.
     fn interleave<'a>(
-        &mut self,
+        &self,
         bytes: &[u8],
         shared: &'a [SharedEvent],
         mut previous: Option<&'a SharedEvent>,
-    ) -> (Vec<Unsent>, Vec<u8>) {
-        let (mut unsent, mut own, mut copied) = (Vec::new(), Vec::new(), 0);
+    ) -> (Vec<Unsent>, usize) {
+        let (mut unsent, mut copied) = (Vec::new(), 0);
         for run in shared.split_inclusive(|event| event.ends_run) {
             let (first, last) = (&run[0], &run[run.len() - 1]);
             let begins_run = previous.is_some_and(|previous| previous.ends_run);
             let is_whole = begins_run && last.ends_run && first.place == last.place;
             for events in run.chunks(if is_whole { run.len() } else { 1 }) {
-                let first = &events[0];
-                own.extend_from_slice(&bytes[copied..first.place]);
-                copied = first.place;
-                let adjacent = previous.filter(|previous| previous.place == first.place);
+                let place = events[0].place;
+                if copied < place {
+                    unsent.push(Unsent::Ready(Piece::Live(bytes[copied..place].to_vec())));
+                    copied = place;
+                }
+                let adjacent = previous.filter(|previous| previous.place == place);
                 previous = events.last();
-                match self.block_of(adjacent, events) {
-                    None => first
-                        .framing
-                        .write(&mut own, &mut self.renderer, &first.record),
-                    Some(block) => {
-                        if !own.is_empty() {
-                            unsent.push(Unsent::Own(std::mem::take(&mut own)));
-                        }
-                        unsent.push(Unsent::Shared(block));
+                match (events, unsent.last_mut()) {
+                    ([only], Some(Unsent::Ready(Piece::Events(blocks)))) if only.is_small() => {
+                        blocks.push(self.block_of_small(adjacent, only));
+                    }
+                    ([only], _) if only.is_small() => {
+                        let blocks = vec![self.block_of_small(adjacent, only)];
+                        unsent.push(Unsent::Ready(Piece::Events(blocks)));
+                    }
+                    _ => {
+                        let parts: Vec<Part> = events.iter().map(SharedEvent::part).collect();
+                        let (api, is_gzipped) = (&self.call.api, self.load.is_some());
+                        let block = blocks::find_or_make(api, &parts, &self.renderer, is_gzipped);
+                        unsent.push(Unsent::Block(block));
                     }
                 }
             }
         }
-        own.extend_from_slice(&bytes[copied..]);
-        (unsent, own)
+        (unsent, copied)
     }
 
-    /// The block of `events`, which the stream carries right after `adjacent`. `None` for a single
-    /// event that is too small to be worth a block.
-    fn block_of(
-        &self,
-        adjacent: Option<&SharedEvent>,
-        events: &[SharedEvent],
-    ) -> Option<FutureBlock> {
-        let (api, is_gzipped) = (&self.call.api, self.traffic.is_some());
-        let is_small = |event: &SharedEvent| event.record.value.len() <= CHUNK_BYTES;
-        match events {
-            [only] if only.record.value.len() < MIN_DEFLATED_EVENT_BYTES => None,
-            // Only a gzipped stream shares its small events.
-            [only] if is_small(only) => {
-                let previous = adjacent.filter(|it| is_small(it)).map(SharedEvent::part);
-                Some(blocks::event(api, previous, only.part(), &self.renderer))
-            }
-            _ => {
-                let parts: Vec<Part> = events.iter().map(SharedEvent::part).collect();
-                Some(blocks::find_or_make(
-                    api,
-                    &parts,
-                    &self.renderer,
-                    is_gzipped,
-                ))
-            }
-        }
+    /// The block of `event`, which the stream carries right after `adjacent`.
+    fn block_of_small(&self, adjacent: Option<&SharedEvent>, event: &SharedEvent) -> Arc<Block> {
+        let load = (self.load.as_ref()).expect("only a gzipped stream shares its small events");
+        let previous = adjacent.filter(|it| it.is_small()).map(SharedEvent::part);
+        blocks::event(
+            &self.call.api,
+            previous,
+            event.part(),
+            &self.renderer,
+            load.is_crowd,
+        )
     }
 
     /// Fails if `change` cannot be written: its object is unreadable, or does not convert.
@@ -261,12 +272,16 @@ impl Output {
 }
 
 impl SharedEvent {
+    fn is_small(&self) -> bool {
+        self.record.value.len() <= CHUNK_BYTES
+    }
+
     fn part(&self) -> Part<'_> {
         (&self.record, self.framing)
     }
 }
 
-impl Traffic {
+impl Load {
     /// A stream with a backlog is busy at any rate, since a slow link gains most from compression.
     fn measure(&mut self, sent: usize, has_backlog: bool) {
         let now = Instant::now();

@@ -10,7 +10,7 @@ use super::{version, watch_path};
 use crate::harness::{Cluster, Http, patiently, pod, pod_key};
 
 /// The changes of a gzipped watch through the pod `last`, and the bytes that they took to send.
-async fn read_gzipped(http: Http, path: &str) -> (Vec<String>, usize) {
+pub async fn read_gzipped(http: Http, path: &str) -> (Vec<String>, usize) {
     let response = http
         .header("accept-encoding", "gzip")
         .try_send("GET", path)

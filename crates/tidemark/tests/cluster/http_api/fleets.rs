@@ -1,10 +1,14 @@
 //! Many clients that read the same thing.
 
 use std::io::Read;
+use std::time::Duration;
 
+use futures::future::join_all;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, pod, pod_key};
+use super::busy_streams::read_gzipped;
+use super::watch_path;
+use crate::harness::{Cluster, pod, pod_key, until};
 
 const MADE: &str = "tidemark_cache_bulk_blocks_made_total";
 
@@ -41,4 +45,51 @@ async fn a_small_collection_is_compressed_once_for_its_many_readers_whatever_the
     let made = cache.metric(MADE).await;
     assert!((1.0..=20.0).contains(&made), "{made} blocks were made");
     assert!(lengths[READERS - 1] < lengths[20], "{lengths:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crowd_gets_every_change_of_a_quiet_collection_compressed_once() {
+    const CROWD: usize = 100;
+    const EVENTS: usize = 60;
+    let cluster = Cluster::builder()
+        .cache_args(&["--gzip", "always", "--window-age", "2s"])
+        .start()
+        .await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let start = store.put_pod("first", "n1").await;
+    let follow = async |reader: usize| {
+        let http = [cache.http(), cache.http().http2()]
+            .into_iter()
+            .nth(reader % 2);
+        let query = format!("allowWatchBookmarks=true&labelSelector=reader!%3D{reader}");
+        read_gzipped(http.unwrap(), &watch_path(start, &query)).await
+    };
+    let write = async {
+        until("the crowd", async || {
+            cache.metric("tidemark_cache_watchers").await >= CROWD as f64
+        })
+        .await;
+        let (mut written, mut stored) = (Vec::new(), 0);
+        for number in 0..=EVENTS {
+            let name = if number == EVENTS {
+                "last".into()
+            } else {
+                format!("p{}", number % 7)
+            };
+            let mut pod = pod(&name, "n1");
+            pod["metadata"]["annotations"] = json!({"filler": format!("{number:05}").repeat(600)});
+            stored += pod.to_string().len();
+            let revision = store.put(&pod_key(&name), pod.to_string()).await;
+            written.push(format!("{name}@{revision}"));
+            tokio::time::sleep(Duration::from_millis(number as u64 % 4 * 10)).await;
+        }
+        (written, stored)
+    };
+    let ((written, stored), crowd) = tokio::join!(write, join_all((0..CROWD).map(follow)));
+    for (changes, sent) in crowd {
+        assert_eq!(changes, written);
+        assert!(sent < stored / 8, "{sent} of {stored} bytes");
+    }
+    // An event has one block for after the event before it, and one for after a bookmark.
+    assert!(cache.metric(MADE).await <= 3.0 * EVENTS as f64);
 }

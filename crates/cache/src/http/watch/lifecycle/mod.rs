@@ -12,7 +12,7 @@ use tidemark_history::Revision;
 use tokio::time::Instant;
 
 use crate::handoff::Reason;
-use crate::timing::{ADVANCE_GRACE, MIN_REST, MIN_SILENT_LIFETIME, REST_PER_WATCHER};
+use crate::timing::{ADVANCE_GRACE, MIN_SILENT_LIFETIME};
 
 /// The limit of a read that goes as far as there are events.
 pub const NO_LIMIT: Revision = Revision(i64::MAX);
@@ -29,6 +29,8 @@ pub struct Plan {
     pub takes_bookmarks: bool,
     /// How often it bookmarks, and asks whether it should move.
     pub interval: Duration,
+    /// It does so at this time and at whole intervals from it, as do its connection's other watches.
+    pub beat: Instant,
 }
 
 /// What happened: the outcome of the last step's [`Action`].
@@ -53,8 +55,6 @@ pub struct Progress {
     pub has_written: bool,
     pub is_caught_up: bool,
     pub position: Position,
-    /// How many watchers share this one's topic.
-    pub audience: usize,
 }
 
 /// Where a watcher stands, and so whether a bookmark may name that revision.
@@ -86,8 +86,8 @@ pub struct Step {
 pub enum Action {
     /// Render about one chunk of the events up to this revision.
     Read { through: Revision },
-    /// Sleep for `rest`. Then wait for events or for the connection to close, at most `until` then.
-    Wait { rest: Duration, until: Instant },
+    /// Wait for events or for the connection to close, at most `until` then.
+    Wait { until: Instant },
     /// Wait for a resume point after this split revision.
     Search(Revision),
     /// End the stream cleanly at this time.
@@ -148,7 +148,7 @@ impl Lifecycle {
                 self.read()
             }
             (_, Input::Due(_)) => {
-                self.due = self.leaves.min(now + self.plan.interval);
+                self.due = self.leaves.min(self.plan.beat_after(now));
                 self.state = State::Following {
                     owes_bookmark: true,
                 };
@@ -220,16 +220,10 @@ impl Lifecycle {
             }
         }
         self.has_sent |= bookmark;
-        let rest = REST_PER_WATCHER * read.audience as u32;
-        let is_idle_timer = owes_bookmark && !read.has_written && !bookmark;
-        let rests = read.is_caught_up && rest >= MIN_REST && !is_idle_timer;
         Step {
             bookmark,
             advance_past,
-            action: Action::Wait {
-                rest: if rests { rest } else { Duration::ZERO },
-                until: self.due,
-            },
+            action: Action::Wait { until: self.due },
         }
     }
 
@@ -248,6 +242,17 @@ impl Lifecycle {
                 at,
                 closes_connection: reason.is_some() || at >= plan.long_lived,
             },
+        }
+    }
+}
+
+impl Plan {
+    fn beat_after(&self, now: Instant) -> Instant {
+        match now.checked_duration_since(self.beat) {
+            Some(since) => {
+                self.beat + self.interval * (since.div_duration_f64(self.interval) as u32 + 1)
+            }
+            None => self.beat,
         }
     }
 }

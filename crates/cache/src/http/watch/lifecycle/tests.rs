@@ -17,6 +17,7 @@ impl Story {
             long_lived: began + Duration::from_secs(300),
             takes_bookmarks,
             interval,
+            beat: began,
         };
         Self(Lifecycle::new(plan, began + interval, false))
     }
@@ -37,8 +38,8 @@ impl Story {
     }
 
     fn wait(&self, millis: u64) -> Action {
-        let (rest, until) = (Duration::ZERO, self.at(millis));
-        Action::Wait { rest, until }
+        let until = self.at(millis);
+        Action::Wait { until }
     }
 
     fn end(&self, millis: u64, closes_connection: bool) -> Action {
@@ -55,7 +56,6 @@ fn progress(position: Position) -> Input {
         has_written: matches!(position, Position::Split(_) | Position::InsideRevision),
         is_caught_up: position != Position::InsideRevision,
         position,
-        audience: 1,
     })
 }
 
@@ -153,15 +153,10 @@ fn a_watch_that_has_sent_nothing_does_not_end_so_soon_that_its_client_lists_agai
 }
 
 #[test]
-fn a_watcher_rests_in_proportion_to_its_topics_audience() {
+fn bookmarks_keep_to_their_beat_however_late_one_was() {
     let mut watch = Story::new(true);
-    let read = Progress {
-        has_written: true,
-        is_caught_up: true,
-        position: Position::Resumable,
-        audience: 8000,
-    };
-    let (rest, until) = (Duration::from_millis(32), watch.at(4000));
-    let step = watch.step(0, Input::Read(read));
-    assert_eq!(step.action, Action::Wait { rest, until });
+    for (now, next) in [(4019, 8000), (9500, 12_000)] {
+        let step = watch.read(now, Input::Due(None), Position::Resumable);
+        assert_eq!((step.bookmark, step.action), (true, watch.wait(next)));
+    }
 }

@@ -1,0 +1,141 @@
+//! Finds how fast the cache may send without a queue forming on its link.
+//!
+//! The evidence is whether sampled writes were acknowledged on time. One client that is late says
+//! nothing about our link, so only a large majority of several connections counts.
+
+use std::time::Duration;
+
+/// In bytes a second, as are all rates here. It doubles within 0.1 s if the link allows.
+const FIRST_RATE: f64 = 250e6;
+const LOWEST_RATE: f64 = 4e6;
+/// The rate is reconsidered this often.
+const STEP: Duration = Duration::from_millis(10);
+/// How much longer than its shortest round trip an acknowledgement may take.
+const TOLERANCE: Duration = Duration::from_millis(8);
+const LONGEST_TOLERANCE: Duration = Duration::from_millis(256);
+/// Fewer connections than this cannot outvote TCP, which shares a link well between a few.
+const MIN_WITNESSES: usize = 4;
+/// How long to wait for that many, while those so far were late.
+const LONGEST_STEP: Duration = Duration::from_millis(100);
+/// A queue of our own making is gone after this many cuts. Otherwise the network is just uneven.
+const FUTILE_CUTS: u32 = 50;
+/// After this many steps without a cut, a tolerance that was raised is halved again.
+const CALM_STEPS: u32 = 6000;
+
+pub struct Speed {
+    rate: f64,
+    tolerance: Duration,
+    /// The highest rate that was used lately.
+    peak: f64,
+    /// While acknowledgements are late.
+    queueing: Option<Queueing>,
+    /// How often the rate was raised since it was last cut.
+    raises: u32,
+    steps_since_cut: u32,
+    step: Step,
+}
+
+#[derive(Default)]
+struct Queueing {
+    cuts: u32,
+    elapsed: Duration,
+    sent_bytes: f64,
+}
+
+/// What has happened since the rate was last reconsidered.
+#[derive(Default)]
+struct Step {
+    elapsed: Duration,
+    sent_bytes: f64,
+    has_held_back: bool,
+    /// Each connection that was sampled, and whether it was late.
+    witnesses: Vec<(u64, bool)>,
+}
+
+impl Default for Speed {
+    fn default() -> Self {
+        Self {
+            rate: FIRST_RATE,
+            tolerance: TOLERANCE,
+            peak: 0.0,
+            queueing: None,
+            raises: 40,
+            steps_since_cut: 0,
+            step: Step::default(),
+        }
+    }
+}
+
+impl Speed {
+    pub fn rate(&self) -> f64 {
+        self.rate
+    }
+
+    /// How much longer than its shortest round trip an acknowledgement may take, and be on time.
+    pub fn tolerance(&self) -> Duration {
+        self.tolerance
+    }
+
+    pub fn witness(&mut self, connection: u64, is_late: bool) {
+        let witnesses = &mut self.step.witnesses;
+        witnesses.retain(|&(other, _)| other != connection);
+        witnesses.push((connection, is_late));
+    }
+
+    /// Lets time pass, in which `sent_bytes` were sent. `has_held_back` says whether more wanted to go.
+    pub fn pass(&mut self, elapsed: Duration, sent_bytes: f64, has_held_back: bool) {
+        let step = &mut self.step;
+        step.elapsed += elapsed;
+        step.sent_bytes += sent_bytes;
+        step.has_held_back |= has_held_back;
+        let late = step
+            .witnesses
+            .iter()
+            .filter(|(_, is_late)| *is_late)
+            .count();
+        let is_late = late > 0 && 4 * late >= 3 * step.witnesses.len();
+        let is_in_doubt = is_late && late < MIN_WITNESSES;
+        if step.elapsed < if is_in_doubt { LONGEST_STEP } else { STEP } {
+            return;
+        }
+        let step = std::mem::take(step);
+        self.peak = (0.9 * self.peak).max(step.sent_bytes / step.elapsed.as_secs_f64());
+        if let Some(queueing) = &mut self.queueing {
+            queueing.elapsed += step.elapsed;
+            queueing.sent_bytes += step.sent_bytes;
+        }
+        if is_late && !is_in_doubt {
+            self.cut();
+        } else if let Some(ended) = self.queueing.take() {
+            // The link was busy throughout, and its queue is as long as before. So it carried what was sent.
+            self.rate = self
+                .rate
+                .max(0.95 * ended.sent_bytes / ended.elapsed.as_secs_f64());
+        } else {
+            self.raise(step.has_held_back);
+        }
+    }
+
+    /// The first cuts are gentle, because clients that hold back their acknowledgements do so together.
+    fn cut(&mut self) {
+        let queueing = self.queueing.get_or_insert_default();
+        (queueing.cuts, self.raises, self.steps_since_cut) = (queueing.cuts + 1, 0, 0);
+        let factor = (1.0 - 0.04 * f64::from(queueing.cuts)).max(0.7);
+        self.rate = (self.rate.min(self.peak) * factor).max(LOWEST_RATE);
+        if queueing.cuts.is_multiple_of(FUTILE_CUTS) {
+            self.tolerance = LONGEST_TOLERANCE.min(2 * self.tolerance);
+        }
+    }
+
+    /// The longer that has gone well, the further the link's rate probably is.
+    fn raise(&mut self, is_wanted: bool) {
+        if is_wanted {
+            self.raises += 1;
+            self.rate *= (1.005 + 0.002 * f64::from(self.raises)).min(1.1);
+        }
+        self.steps_since_cut = self.steps_since_cut.wrapping_add(1);
+        if self.steps_since_cut.is_multiple_of(CALM_STEPS) {
+            self.tolerance = TOLERANCE.max(self.tolerance / 2);
+        }
+    }
+}
