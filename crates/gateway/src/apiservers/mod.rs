@@ -6,6 +6,7 @@ mod failure;
 mod front_proxy;
 mod health;
 mod kubeconfig;
+mod pinned;
 mod process;
 mod server;
 
@@ -29,6 +30,7 @@ use self::credentials::{Credentials, Files};
 pub use self::failure::{Failed, MAX_TURNED_AWAY, Progress};
 pub use self::front_proxy::{USUAL_PREFIX, remove_headers};
 pub use self::health::Reach;
+pub use self::pinned::Pinned;
 pub use self::server::{Answer, Connection, JSON, OUR_MARK, Query, Server};
 use crate::Options;
 use crate::refusal::Refusal;

@@ -92,7 +92,7 @@ pub struct Connection {
     /// How many streams it may carry. The server can ask for fewer than we would use.
     max_streams: Arc<AtomicUsize>,
     lane: Lane,
-    credentials: Arc<Credentials>,
+    pub(super) credentials: Arc<Credentials>,
 }
 
 /// One of the cache's own requests.
@@ -206,9 +206,18 @@ impl Server {
         &self,
         query: Query<'_>,
     ) -> anyhow::Result<(Response<Incoming>, Arc<Connection>)> {
+        self.open_stream_on(query, || self.connection(Lane::Own))
+            .await
+    }
+
+    pub(super) async fn open_stream_on<F: Future<Output = anyhow::Result<Arc<Connection>>>>(
+        &self,
+        query: Query<'_>,
+        connect: impl Fn() -> F,
+    ) -> anyhow::Result<(Response<Incoming>, Arc<Connection>)> {
         let mut turned_away = 0;
         loop {
-            let connection = self.connection(Lane::Own).await?;
+            let connection = connect().await?;
             let request = self.own_request(&query, &connection.credentials)?;
             match self.send_on(&connection, request).await {
                 Ok(response) => return Ok((response, connection)),
@@ -236,7 +245,7 @@ impl Server {
         })
     }
 
-    fn own_request(
+    pub(super) fn own_request(
         &self,
         query: &Query<'_>,
         credentials: &Credentials,
@@ -267,14 +276,26 @@ impl Server {
 
     /// A connection with room for one more stream, which is taken for as long as the result is held.
     pub async fn connection(&self, lane: Lane) -> anyhow::Result<Arc<Connection>> {
+        let connection = self.connection_to(lane, None).await?;
+        Ok(connection.expect("any process will do"))
+    }
+
+    /// The same, but none if it had to dial, and another process than `process` answered.
+    pub(super) async fn connection_to(
+        &self,
+        lane: Lane,
+        process: Option<&Process>,
+    ) -> anyhow::Result<Option<Arc<Connection>>> {
+        let fits =
+            |connection: &Connection| process.is_none() || connection.process.as_ref() == process;
         let pool = &self.pools[lane as usize];
-        if let Some(connection) = self.spare_connection(pool) {
-            return Ok(connection);
+        if let Some(connection) = self.spare_connection(pool, fits) {
+            return Ok(Some(connection));
         }
         let asked = Instant::now();
         let mut failure = pool.dialing.lock().await;
-        if let Some(connection) = self.spare_connection(pool) {
-            return Ok(connection);
+        if let Some(connection) = self.spare_connection(pool, fits) {
+            return Ok(Some(connection));
         }
         if let Some((_, why)) = failure.as_ref().filter(|(when, _)| *when >= asked) {
             return Err(anyhow!("{why}"));
@@ -285,11 +306,16 @@ impl Server {
             *failure = Some((Instant::now(), format!("{why:#}")));
             self.is_ready.store(false, Relaxed);
         })?;
-        pool.connections.lock().push(connection.clone());
+        let connection = Some(connection).filter(|connection| fits(connection));
+        pool.connections.lock().extend(connection.clone());
         Ok(connection)
     }
 
-    fn spare_connection(&self, pool: &Pool) -> Option<Arc<Connection>> {
+    fn spare_connection(
+        &self,
+        pool: &Pool,
+        fits: impl Fn(&Connection) -> bool,
+    ) -> Option<Arc<Connection>> {
         let credentials = self.credentials.load();
         let mut connections = pool.connections.lock();
         // kube-apiserver checks a certificate's expiry at every request, not only in the handshake.
@@ -298,7 +324,12 @@ impl Server {
         });
         let has_room =
             |one: &&Arc<Connection>| Arc::strong_count(one) <= one.max_streams.load(Relaxed);
-        connections.iter().rev().find(has_room).cloned()
+        connections
+            .iter()
+            .rev()
+            .filter(|one| fits(one))
+            .find(has_room)
+            .cloned()
     }
 
     async fn dial(&self, lane: Lane) -> anyhow::Result<Arc<Connection>> {
@@ -423,7 +454,7 @@ pub(super) async fn exchange(
     read_whole(async { Ok((sender.clone().send_request(request).await?, None)) }).await
 }
 
-async fn read_whole(
+pub(super) async fn read_whole(
     response: impl Future<Output = anyhow::Result<(Response<Incoming>, Option<Arc<Connection>>)>>,
 ) -> anyhow::Result<Answer> {
     let answering = async {

@@ -3,42 +3,55 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
+use arc_swap::ArcSwapOption;
 use futures::stream::BoxStream;
-use http::StatusCode;
+use futures::{StreamExt, TryFutureExt};
+use http::{Response, StatusCode};
+use hyper::body::Incoming;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tokio::time::timeout;
 
-use super::wire::{Event, Wire};
+use super::wire::{Event, Page, Wire};
 use crate::Kind;
-use crate::apiservers::{ApiServers, Query};
+use crate::apiservers::{ApiServers, Connection, Pinned, Query};
 use crate::showing::{Archive, Replayed, Unfetched, Version};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// kube-apiserver sends a bookmark 2 s before a watch's timeout, and none if that is 2 s or less.
 const REPLAY_SECONDS: u64 = 3;
 
+#[derive(Clone)]
 pub struct KindArchive {
     pub kind: Kind,
     pub servers: Arc<ApiServers>,
+    /// The process that shows the kind, whose end is noticed. While there is none any will do,
+    /// since a list will replace whatever that shows.
+    pub source: Arc<ArcSwapOption<Pinned>>,
 }
 
 impl KindArchive {
+    async fn open(&self, path: &str) -> anyhow::Result<(Response<Incoming>, Arc<Connection>)> {
+        let query = Query::get(path, self.kind.accept());
+        if let Some(source) = self.source.load_full() {
+            return source.open_stream(query).await;
+        }
+        let server = self.servers.in_turn().next().expect("there is a server");
+        server.open_stream(query).await
+    }
+
     /// A list with a selector for one name reads one key, and unlike a get it can be exact.
     async fn list_one(&self, path: &str) -> Result<Version, Unfetched> {
-        let server = self.servers.in_turn().next().expect("there is a server");
-        let opening = server.open_stream(Query::get(path, self.kind.accept()));
-        let (response, _connection) = opening.await.or(Err(Unfetched::Failed))?;
+        let (response, _connection) = self.open(path).await.or(Err(Unfetched::Failed))?;
         match response.status() {
             StatusCode::OK => {}
             StatusCode::GONE => return Err(Unfetched::Compacted),
             _ => return Err(Unfetched::Failed),
         }
-        let mut list = Wire::new(response)
-            .list()
-            .await
-            .or(Err(Unfetched::Failed))?;
-        list.items.pop().ok_or(Unfetched::Absent)
+        let items = Wire::new(response).page().and_then(Page::items).await;
+        items
+            .or(Err(Unfetched::Failed))?
+            .pop()
+            .ok_or(Unfetched::Absent)
     }
 }
 
@@ -75,11 +88,10 @@ impl Archive for KindArchive {
     }
 
     fn replay(&self, revision: i64) -> BoxStream<'static, Replayed> {
-        let (servers, accept) = (self.servers.clone(), self.kind.accept());
+        let archive = self.clone();
         let path = self.kind.watch_path(revision, REPLAY_SECONDS) + "&allowWatchBookmarks=true";
         let replay = async_stream::stream! {
-            let server = servers.in_turn().next().expect("there is a server");
-            let opened = server.open_stream(Query::get(&path, accept)).await;
+            let opened = archive.open(&path).await;
             let Some((response, _connection)) = opened.ok().filter(|(it, _)| it.status().is_success())
             else {
                 return;

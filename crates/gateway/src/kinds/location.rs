@@ -79,7 +79,9 @@ pub async fn locate(
         let (response, _connection) = server.open_stream(Query::get(&path, kind.accept())).await?;
         Failure::unless_ok(response.status(), "list", server)?;
         let warnings = Vec::from_iter(response.headers().get_all(WARNING).iter().cloned());
-        let revision = Wire::new(response).list().await?.revision;
+        let page = Wire::new(response).page().await?;
+        let revision = page.revision;
+        page.items().await?;
         // A consistent list bears its etcd's current revision. This also holds for an empty kind.
         match (before..=store_revision().await?).contains(&revision) {
             true => Ok((revision, warnings)),

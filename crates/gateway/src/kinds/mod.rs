@@ -7,6 +7,7 @@
 mod archive;
 mod definitions;
 mod discovery;
+mod listing;
 mod location;
 mod reason;
 mod routes;

@@ -8,16 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use arc_swap::ArcSwapOption;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Shared;
 use super::archive::KindArchive;
+use super::listing::list;
 use super::location::{Failure, locate, shares_prefix};
 use super::reason::Reason;
 use super::wire::{Event, Wire};
 use crate::Kind;
-use crate::apiservers::{Query, Server};
+use crate::apiservers::{Pinned, Query, Server};
 use crate::showing::{Ending, Loss, Showing, Supply};
 
 /// A kube-apiserver needs seconds to get ready, so its return is noticed before it is.
@@ -28,8 +30,9 @@ const LAST_RETRIAL: Duration = Duration::from_secs(120);
 /// How long the first reads of a kind are held while kube-apiserver refuses to locate it.
 const HOLD_WHILE_REFUSED: Duration = Duration::from_secs(3);
 const LOCATE_TIMEOUT: Duration = Duration::from_secs(10);
-/// kube-apiserver itself gives up after a minute.
-const LIST_TIMEOUT: Duration = Duration::from_secs(90);
+/// kube-apiserver itself gives up on a page after a minute.
+const LIST_TIMEOUT: Duration = Duration::from_secs(120);
+const UNREADY_SECONDS: u32 = 3;
 const WATCH_SECONDS: u64 = 365 * 24 * 3600;
 /// Room for the changes that are made while a starting cache copies the store.
 const MAX_UNREAD_SHOWINGS: usize = 100_000;
@@ -44,6 +47,7 @@ pub struct Supplier {
 struct Run<'a> {
     supplier: &'a Supplier,
     showings: mpsc::Sender<Showing>,
+    source: Arc<ArcSwapOption<Pinned>>,
     located: Notify,
 }
 
@@ -62,10 +66,12 @@ impl Supplier {
             let archive = Arc::new(KindArchive {
                 kind: self.kind.clone(),
                 servers: servers.clone(),
+                source: Arc::default(),
             });
             let run = Run {
                 supplier: &self,
                 showings: sender,
+                source: archive.source.clone(),
                 located: Notify::new(),
             };
             let began = Instant::now();
@@ -164,73 +170,70 @@ impl Run<'_> {
     /// Follows the kind at one process. It succeeds if that showed it for a while, and then stopped.
     async fn follow(&self, server: &Server) -> Result<(), Failure> {
         let Supplier { shared, kind, .. } = self.supplier;
-        let located = timeout(LOCATE_TIMEOUT, locate(shared, kind, server)).await;
-        let (revision, conduct) = located.context("it does not answer")??;
+        let locating = async {
+            let source = Pinned::to(&shared.servers, server).await?;
+            Ok::<_, Failure>((source, locate(shared, kind, server).await?))
+        };
+        let located = timeout(LOCATE_TIMEOUT, locating).await;
+        let (source, (revision, conduct)) = located.context("it does not answer")??;
         shared.routes.note_location(kind, revision, conduct);
+        self.source.store(Some(Arc::new(source.clone())));
         self.show(Showing::Located(revision)).await;
         self.located.notify_one();
         let opened = Notify::new();
         let listing = async {
             // A server opens no watch until its own cache is filled, which a list would also need.
             opened.notified().await;
-            self.list(server).await?;
+            self.list(&source).await?;
             std::future::pending::<Result<Infallible, Failure>>().await
         };
-        tokio::select! {
-            ended = self.watch(server, revision, &opened) => ended,
+        let outcome = tokio::select! {
+            ended = self.watch(&source, revision, &opened) => ended,
             Err(failure) = listing => Err(failure),
-        }
+            () = stays_unready(&source) => Ok(()),
+        };
+        self.source.store(None);
+        outcome
     }
 
-    async fn list(&self, server: &Server) -> Result<(), Failure> {
-        let kind = &self.supplier.kind;
-        let (path, began) = (kind.list_path(None), Instant::now());
-        let listing = async {
-            let (response, _connection) =
-                server.open_stream(Query::get(&path, kind.accept())).await?;
-            Failure::unless_ok(response.status(), "list", server)?;
-            Wire::new(response).list().await.map_err(Failure::Refused)
-        };
+    async fn list(&self, source: &Pinned) -> Result<(), Failure> {
+        let (kind, began) = (&self.supplier.kind, Instant::now());
         let too_slow = |_| Failure::Refused(anyhow!("its list takes too long"));
-        let list = timeout(LIST_TIMEOUT, listing).await.map_err(too_slow)??;
+        let list = timeout(LIST_TIMEOUT, list(kind, source))
+            .await
+            .map_err(too_slow)??;
         let (resource, objects, took) = (kind.resource(), list.items.len(), began.elapsed());
-        tracing::info!(resource, server.url, objects, ?took, "listed a kind");
+        tracing::info!(
+            resource,
+            url = source.server().url,
+            objects,
+            ?took,
+            "listed a kind"
+        );
         self.show(Showing::Listed(list)).await;
         Ok(())
     }
 
-    /// Passes on the changes after `after`, until the process that first showed them will no more.
-    async fn watch(&self, server: &Server, mut after: i64, opened: &Notify) -> Result<(), Failure> {
+    /// Passes on the changes after `after`, until `source` will show no more.
+    async fn watch(&self, source: &Pinned, mut after: i64, opened: &Notify) -> Result<(), Failure> {
         let Supplier {
             kind, is_custom, ..
         } = self.supplier;
-        let mut process = None;
+        let open = async |after| {
+            let path = kind.watch_path(after, WATCH_SECONDS);
+            let opening = source.open_stream(Query::get(&path, kind.accept()));
+            let answer = timeout(LOCATE_TIMEOUT, opening).await;
+            let (response, connection) = answer.context("it does not answer")??;
+            Failure::unless_ok(response.status(), "watch", source.server())?;
+            Ok::<_, Failure>((Wire::new(response), connection, Instant::now()))
+        };
+        let mut watch = open(after).await?;
+        if kind.is_shown_by_watches() {
+            self.show(Showing::Watching(after)).await;
+        }
+        opened.notify_one();
         loop {
-            let (path, began) = (kind.watch_path(after, WATCH_SECONDS), Instant::now());
-            let opening = async {
-                let query = Query::get(&path, kind.accept());
-                let answer = timeout(LOCATE_TIMEOUT, server.open_stream(query)).await;
-                let (response, connection) = answer.context("it does not answer")??;
-                Failure::unless_ok(response.status(), "watch", server)?;
-                Ok((Wire::new(response), connection))
-            };
-            let (mut wire, connection) = match opening.await {
-                Ok(watch) => watch,
-                Err(_) if process.is_some() => return Ok(()),
-                Err(failure) => return Err(failure),
-            };
-            match process.replace(connection.process.clone()) {
-                Some(earlier) if earlier.is_none() || earlier != connection.process => {
-                    return Ok(());
-                }
-                Some(_) => {}
-                None => {
-                    if kind.is_shown_by_watches() {
-                        self.show(Showing::Watching(after)).await;
-                    }
-                    opened.notify_one();
-                }
-            }
+            let (mut wire, _connection, began) = watch;
             while let Ok(Some(event)) = wire.event().await {
                 let showing;
                 (after, showing) = match event {
@@ -251,6 +254,24 @@ impl Run<'_> {
                 return Ok(());
             }
             sleep(RETRY.saturating_sub(began.elapsed())).await;
+            let Ok(reopened) = open(after).await else {
+                return Ok(());
+            };
+            watch = reopened;
         }
+    }
+}
+
+/// Returns once `source` has been unready for a while, and another server is ready. The watch of a
+/// frozen server would take much longer to break.
+async fn stays_unready(source: &Pinned) {
+    let mut seconds = 0;
+    while seconds < UNREADY_SECONDS {
+        sleep(Duration::from_secs(1)).await;
+        seconds = if source.has_a_better() {
+            seconds + 1
+        } else {
+            0
+        };
     }
 }

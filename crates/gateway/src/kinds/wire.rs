@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use crate::protobuf::{fields, text, unwrap_envelope};
-use crate::showing::{List, Version};
+use crate::showing::Version;
 
 pub const PROTOBUF: &str = "application/vnd.kubernetes.protobuf";
 /// The tags of fields 1 and 2, when they hold messages.
@@ -38,6 +38,31 @@ pub struct Wire<B> {
     searched: usize,
 }
 
+/// One page of a list, whose objects may still be on their way.
+pub struct Page<B> {
+    pub revision: i64,
+    /// The continue token. Empty on the last page.
+    pub token: String,
+    items: Vec<Version>,
+    /// The body, and how many bytes of objects it still holds.
+    rest: Option<(Wire<B>, usize)>,
+}
+
+impl<B: Body<Data = Bytes, Error: Into<anyhow::Error>> + Unpin> Page<B> {
+    /// All its objects. A page that is cut short is an error.
+    pub async fn items(mut self) -> anyhow::Result<Vec<Version>> {
+        if let Some((mut wire, mut left)) = self.rest {
+            while left > 0 {
+                self.items
+                    .push(protobuf_version(wire.field(SECOND, &mut left).await?)?);
+            }
+            // A stream that is dropped before its end is reset, and kube-apiserver logs that.
+            while wire.read_more().await? {}
+        }
+        Ok(self.items)
+    }
+}
+
 #[derive(Default, Deserialize)]
 #[serde(default)]
 struct Head {
@@ -50,6 +75,7 @@ struct Metadata {
     name: String,
     namespace: String,
     resource_version: String,
+    r#continue: String,
 }
 
 impl<B: Body<Data = Bytes, Error: Into<anyhow::Error>> + Unpin> Wire<B> {
@@ -64,32 +90,39 @@ impl<B: Body<Data = Bytes, Error: Into<anyhow::Error>> + Unpin> Wire<B> {
         }
     }
 
-    /// Reads a whole list. One that is cut short is an error.
-    pub async fn list(mut self) -> anyhow::Result<List> {
+    /// Reads a list as far as its own metadata.
+    pub async fn page(mut self) -> anyhow::Result<Page<B>> {
         if !self.is_protobuf {
             while self.read_more().await? {}
-            return tokio::task::spawn_blocking(move || json_list(self.unread.freeze())).await?;
+            let body = self.unread.freeze();
+            let (metadata, items) = tokio::task::spawn_blocking(|| json_list(body)).await??;
+            return Ok(Page {
+                revision: metadata.resource_version.parse()?,
+                token: metadata.r#continue,
+                items,
+                rest: None,
+            });
         }
         ensure!(self.take(4).await? == "k8s\0", "a list has no envelope");
         let (_, kind, _) = self.field_head().await?;
         self.take(kind).await?;
         let (tag, mut left, _) = self.field_head().await?;
         ensure!(tag == SECOND, "a list's envelope is empty");
-        let (mut revision, mut items) = (None, Vec::new());
-        while left > 0 {
-            let (tag, length, head) = self.field_head().await?;
-            left = left.checked_sub(head + length).context("a list overruns")?;
-            let field = self.take(length).await?;
-            match tag {
-                FIRST => revision = Some(text(&field, &[2]).parse()?),
-                SECOND => items.push(protobuf_version(field)?),
-                _ => bail!("a list has an unknown field"),
-            }
-        }
-        // A stream that is dropped before its end is reset, and kube-apiserver logs that.
-        while self.read_more().await? {}
-        let revision = revision.context("a list has no revision")?;
-        Ok(List { revision, items })
+        let metadata = self.field(FIRST, &mut left).await?;
+        Ok(Page {
+            revision: text(&metadata, &[2]).parse()?,
+            token: text(&metadata, &[3]),
+            items: Vec::new(),
+            rest: Some((self, left)),
+        })
+    }
+
+    /// The next field of a message of which `left` bytes are unread. It must have this tag.
+    async fn field(&mut self, tag: u8, left: &mut usize) -> anyhow::Result<Bytes> {
+        let (found, length, head) = self.field_head().await?;
+        ensure!(found == tag, "a list has an unknown field");
+        *left = left.checked_sub(head + length).context("a list overruns")?;
+        self.take(length).await
     }
 
     /// The next event, or none at the end. It can be cancelled without losing any.
@@ -164,6 +197,7 @@ fn protobuf_version(object: Bytes) -> anyhow::Result<Version> {
         name: text(&object, &[1, 1]),
         namespace: text(&object, &[1, 3]),
         resource_version: text(&object, &[1, 6]),
+        ..Metadata::default()
     };
     version(metadata, object)
 }
@@ -172,7 +206,7 @@ fn json_version(object: Bytes) -> anyhow::Result<Version> {
     version(serde_json::from_slice::<Head>(&object)?.metadata, object)
 }
 
-fn json_list(body: Bytes) -> anyhow::Result<List> {
+fn json_list(body: Bytes) -> anyhow::Result<(Metadata, Vec<Version>)> {
     #[derive(Deserialize)]
     struct Whole<'a> {
         metadata: Metadata,
@@ -182,10 +216,7 @@ fn json_list(body: Bytes) -> anyhow::Result<List> {
     let Whole { metadata, items } = serde_json::from_slice(&body)?;
     let item = |item: &RawValue| json_version(body.slice_ref(item.get().as_bytes()));
     let items = items.into_iter().flatten().map(item);
-    Ok(List {
-        revision: metadata.resource_version.parse()?,
-        items: items.collect::<Result<_, _>>()?,
-    })
+    Ok((metadata, items.collect::<Result<_, _>>()?))
 }
 
 fn protobuf_event(frame: Bytes) -> anyhow::Result<Event> {
@@ -253,6 +284,14 @@ mod tests {
         Wire::new(response.body(body).unwrap())
     }
 
+    async fn read_list(
+        content_type: &str,
+        body: &[u8],
+    ) -> anyhow::Result<(i64, String, Vec<Version>)> {
+        let page = trickle(content_type, body).page().await?;
+        Ok((page.revision, page.token.clone(), page.items().await?))
+    }
+
     fn pod(name: &str, revision: i64) -> Version {
         let metadata = [
             nest(&[1], name),
@@ -273,7 +312,7 @@ mod tests {
     async fn a_protobuf_list_is_read_whole_or_not_at_all() {
         let items = vec![pod("p", 5), pod("q", 7)];
         let list = [
-            nest(&[1, 2], "9"),
+            nest(&[1], [nest(&[2], "9"), nest(&[3], "next")].concat()),
             nest(&[2], &items[0].object),
             nest(&[2], &items[1].object),
         ];
@@ -283,10 +322,10 @@ mod tests {
             nest(&[2], list.concat()),
         ]
         .concat();
-        let read = trickle(PROTOBUF, &body).list().await.unwrap();
-        assert_eq!((read.revision, read.items), (9, items));
+        let read = read_list(PROTOBUF, &body).await.unwrap();
+        assert_eq!(read, (9, "next".into(), items));
         for length in 0..body.len() {
-            assert!(trickle(PROTOBUF, &body[..length]).list().await.is_err());
+            assert!(read_list(PROTOBUF, &body[..length]).await.is_err());
         }
     }
 
@@ -323,19 +362,15 @@ mod tests {
         let object =
             format!(r#"{{"metadata":{{"name":"w","resourceVersion":"3"}},"spec":{spec}}}"#);
         let list = format!(r#"{{"items":[{object}],"metadata":{{"resourceVersion":"4"}}}}"#);
-        let mut list = trickle("application/json", list.as_bytes())
-            .list()
+        let (revision, _, mut items) = read_list("application/json", list.as_bytes())
             .await
             .unwrap();
-        assert_eq!(
-            (list.revision, &list.items[0].object[..]),
-            (4, object.as_bytes())
-        );
+        assert_eq!((revision, &items[0].object[..]), (4, object.as_bytes()));
         let line = format!("{{\"type\":\"ADDED\",\"object\":{object}}}\n");
         let mut watch = trickle("application/json", line.as_bytes());
         assert_eq!(
             watch.event().await.unwrap(),
-            list.items.pop().map(Event::Written)
+            items.pop().map(Event::Written)
         );
     }
 }

@@ -122,7 +122,7 @@ async fn answer(script: &Mutex<Script>, request: Request) -> Response<Body> {
 
 /// The cache's own list, or its watch, which stays silent.
 fn supply(script: &mut Script, request: &Parts) -> Response<Body> {
-    if request.uri.query().is_none() {
+    if !request.uri.to_string().contains("watch=true") {
         script.own_lists += 1;
         return Response::new(page(&script.pods, REVISION, request).to_string().into());
     }

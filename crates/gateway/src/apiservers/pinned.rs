@@ -1,0 +1,94 @@
+//! The cache's own requests to one run of one kube-apiserver, even if its address is a balancer's.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Context, bail};
+use axum::body::Body;
+use http::header::HOST;
+use http::{Request, Response};
+use hyper::body::Incoming;
+
+use super::process::Process;
+use super::server::read_whole;
+use super::{ApiServers, Connection, Lane, Query, Server};
+
+/// A balancer that takes its servers in turn comes round within this many connections.
+const MAX_DIALS: usize = 6;
+
+/// A response with its body unread. Hold the connection while reading it.
+type Opened = (Response<Incoming>, Arc<Connection>);
+
+#[derive(Clone)]
+pub struct Pinned {
+    servers: Arc<ApiServers>,
+    position: usize,
+    process: Process,
+}
+
+impl Pinned {
+    /// Whichever process answers at `server`, which is one of `servers`.
+    pub async fn to(servers: &Arc<ApiServers>, server: &Server) -> anyhow::Result<Self> {
+        let process = server.connection(Lane::Own).await?.process.clone();
+        let position = servers
+            .servers
+            .iter()
+            .position(|it| std::ptr::eq(it, server));
+        Ok(Self {
+            servers: servers.clone(),
+            position: position.expect("it is one of them"),
+            process: process.expect("our own connections name their process"),
+        })
+    }
+
+    pub fn server(&self) -> &Server {
+        &self.servers.servers[self.position]
+    }
+
+    /// Whether its server is not ready, while another is.
+    pub fn has_a_better(&self) -> bool {
+        let is_ready = |server: &Server| server.is_ready.load(Relaxed);
+        !is_ready(self.server()) && self.servers.servers.iter().any(is_ready)
+    }
+
+    async fn connection(&self) -> anyhow::Result<Arc<Connection>> {
+        for _ in 0..MAX_DIALS {
+            if let Some(found) = self
+                .server()
+                .connection_to(Lane::Own, Some(&self.process))
+                .await?
+            {
+                return Ok(found);
+            }
+        }
+        bail!("another process answers at {}", self.server().url)
+    }
+
+    /// As [`Server::open_stream`].
+    pub async fn open_stream(&self, query: Query<'_>) -> anyhow::Result<Opened> {
+        let server = self.server();
+        server.open_stream_on(query, || self.connection()).await
+    }
+
+    /// The same for a long answer. On an HTTP/1.1 connection of its own it costs kube-apiserver
+    /// half as much, and shares no core with another.
+    pub async fn open_long_stream(&self, query: Query<'_>) -> anyhow::Result<Opened> {
+        let (server, shared) = (self.server(), self.connection().await?);
+        let mut sender = server.unshared_connection(Some(&shared)).await?;
+        let mut send = async |query: &Query<'_>| {
+            let mut request: Request<Body> = server.own_request(query, &shared.credentials)?;
+            *request.uri_mut() = query.path.parse()?;
+            (request.headers_mut()).insert(HOST, server.authority.as_str().try_into()?);
+            sender.ready().await?;
+            sender
+                .send_request(request)
+                .await
+                .context("the connection broke")
+        };
+        let named = read_whole(async { Ok((send(&Process::QUERY).await?, None)) }).await?;
+        match Process::of(&named)? == self.process {
+            true => Ok((send(&query).await?, shared)),
+            false => self.open_stream(query).await,
+        }
+    }
+}
