@@ -9,10 +9,12 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"tidemark/compat/internal/harness"
 )
@@ -318,4 +320,63 @@ func TestGatewayPassesOnAGroupForAsLongAsAnAPIServiceHandsItToAnotherServer(t *t
 		return nil
 	})
 	z.expectFromMemory(widgets)
+}
+
+func TestGatewayGoesOnWithAListWhoseFirstPageHasLeftItsWindow(t *testing.T) {
+	eachRelease(t, goOnWithOldLists)
+}
+
+func goOnWithOldLists(t *testing.T, release harness.Release) {
+	z := newZoo(t, release.StartControlPlane(t, harness.OnEtcd.Start(t, 1), 1))
+	z.cache = z.StartCaches(1, "--window-age=3s")[0].HTTP
+	for _, name := range []string{"a", "b", "c"} {
+		z.write("POST", inDefault+"secrets", fmt.Sprintf(`{"metadata":{"name":%q}}`, name))
+	}
+	for _, list := range []string{inDefault + "secrets?limit=1", "/api/v1/secrets?limit=1"} {
+		_, body := fetch(t, z.client, "GET", z.cache+list, "")
+		next := fmt.Sprint(z.cache, list, "&continue=", at(decodeAll(body)[0], "metadata")["continue"])
+		prompt, isFromMemory := z.answerOf(next)
+		require.True(t, isFromMemory)
+		z.write("PATCH", inDefault+"secrets/b", fmt.Sprintf(`{"stringData":{"list":%q}}`, list))
+		harness.Eventually(t, func() error {
+			late, isFromMemory := z.answerOf(next)
+			if require.Equal(t, prompt, late); isFromMemory {
+				return fmt.Errorf("%s is still in the window", next)
+			}
+			return nil
+		})
+	}
+}
+
+func TestGatewayServesAKindOfSeveralPagesFromMemory(t *testing.T) {
+	z, _ := startShown(t)
+	etcd := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...)
+	for batch := range 210 {
+		var puts []clientv3.Op
+		for i := range 100 {
+			name := fmt.Sprint("m", batch, "-", i)
+			puts = append(puts, clientv3.OpPut("/registry/configmaps/default/"+name,
+				fmt.Sprintf(`{"apiVersion":"v1","kind":"ConfigMap","metadata":{"name":%q,"namespace":"default"}}`, name)))
+		}
+		_, err := etcd.Txn(t.Context()).Then(puts...).Commit()
+		require.NoError(t, err)
+	}
+	z.expectFromMemory(inDefault + "configmaps")
+}
+
+func TestGatewayFollowsAKindAtAnotherKubeAPIServerWhenItsOwnFreezes(t *testing.T) {
+	t.Parallel()
+	z := newZoo(t, harness.Oldest.StartControlPlane(t, harness.OnEtcd.Start(t, 1), 2))
+	z.cache = z.StartCaches(1)[0].HTTP
+	maps := inDefault + "configmaps"
+	watch := json.NewDecoder(z.open(z.cache + maps + "?watch=1&resourceVersion=" + z.revision()).Body)
+	// Whichever of the two shows the kind, it is frozen in one of the rounds.
+	for round, frozen := range z.APIServers {
+		frozen.Signal(syscall.SIGSTOP)
+		code, body := fetch(t, z.client, "POST", z.APIServers[1-round].HTTP+maps, fmt.Sprintf(`{"metadata":{"name":"c%d"}}`, round), "Content-Type", acceptJSON)
+		require.Equal(t, http.StatusCreated, code, body)
+		assert.Equal(t, decodeAll(body)[0], z.nextEvent(watch).Object)
+		frozen.Signal(syscall.SIGCONT)
+		frozen.Await()
+	}
 }

@@ -25,6 +25,7 @@ use crate::forward::Errand;
 use crate::kinds::{KindReport, Route, Routes, Way};
 use crate::memory::SharedMemory;
 use crate::metrics::{Exporter, Metrics};
+use crate::pages::with_their_token;
 use crate::passed_watch::PassedWatch;
 use crate::refusal::Refusal;
 use crate::rights::Rights;
@@ -279,10 +280,7 @@ impl Gateway {
             visit.user = Some(user.clone());
         }
         let outcome = match visit.read {
-            Some(_) if let Some(why) = form::obstacle(request, verb) => {
-                self.rule_out_own_token(request)?;
-                Outcome::pass_on(why)
-            }
+            Some(_) if let Some(why) = form::obstacle(request, verb) => Outcome::pass_on(why),
             Some(_) if self.is_store_down.load(Relaxed) => without_store(visit)?,
             Some(read) => match self.try_memory(visit, &caller, read).await? {
                 // etcd was lost while the read waited.
@@ -310,10 +308,15 @@ impl Gateway {
         let is_known = (watch.is_some() || self.servers.is_crowded())
             && (visit.user.is_some()
                 || matches!(self.rights.authenticate(&caller).await, Ok(Some(_))));
+        // Whoever may not read is to hear that, and not that the token has expired.
+        let continued = match why {
+            "not authenticated" | "not allowed" => self.continued(visit).unwrap_or_default(),
+            _ => self.continued(visit)?,
+        };
         let errand = Errand {
             peer,
             caller: &caller,
-            request,
+            request: continued.as_ref().unwrap_or(request),
             is_known,
             watch,
         };
@@ -345,7 +348,7 @@ impl Gateway {
         let (peer, request) = (visit.peer, visit.request);
         // A kind that is known to go to kube-apiserver needs no review.
         if let Some(Route::PassOn { until }) = self.routes.find_now(read) {
-            return self.pass_kind_on(request, until);
+            return Ok(Outcome::PassOn { why: "kind", until });
         }
         visit.user = self.rights.authenticate(caller).await?;
         let Some(user) = &visit.user else {
@@ -353,7 +356,7 @@ impl Gateway {
         };
         let (until, warnings) = match self.routes.find(read).await? {
             Route::Memory { until, warnings } => (until, warnings),
-            Route::PassOn { until } => return self.pass_kind_on(request, until),
+            Route::PassOn { until } => return Ok(Outcome::PassOn { why: "kind", until }),
         };
         let watch = (read.verb == Verb::Watch).then(|| {
             let mut watch = request.clone();
@@ -372,13 +375,10 @@ impl Gateway {
         // with a new definition of it.
         match self.routes.find_now(read) {
             Some(Route::Memory { .. }) if !until.is_cancelled() => {}
-            Some(Route::PassOn { until }) => return self.pass_kind_on(request, until),
+            Some(Route::PassOn { until }) => return Ok(Outcome::PassOn { why: "kind", until }),
             _ => return Err(Refusal::RetryLater("the kind has just changed".into())),
         }
         if !is_final(response.status()) {
-            if response.status().is_server_error() {
-                self.rule_out_own_token(request)?;
-            }
             return Ok(Outcome::pass_on("not supported"));
         }
         for warning in warnings {
@@ -398,21 +398,17 @@ impl Gateway {
         })))
     }
 
-    fn pass_kind_on(
-        &self,
-        request: &Parts,
-        until: Option<CancellationToken>,
-    ) -> Result<Outcome, Refusal> {
-        self.rule_out_own_token(request)?;
-        Ok(Outcome::PassOn { why: "kind", until })
-    }
-
-    /// kube-apiserver would call our continue token invalid. Only an expired one makes clients start over.
-    fn rule_out_own_token(&self, request: &Parts) -> Result<(), Refusal> {
-        match continue_token(request) {
-            Some(token) if self.memory.is_own_token(&token) => Err(Refusal::ContinueExpired),
-            _ => Ok(()),
-        }
+    /// The request to pass on in place of one that has a cache's continue token. If there is none,
+    /// the token has expired, since only that makes clients start over.
+    fn continued(&self, visit: &Visit<'_>) -> Result<Option<Parts>, Refusal> {
+        let token = continue_token(visit.request).and_then(|token| self.memory.own_token(&token));
+        let (Some(read), Some(token)) = (visit.read, token) else {
+            return Ok(None);
+        };
+        let prefix = self.routes.prefix_of(read);
+        let request =
+            prefix.and_then(|prefix| with_their_token(visit.request, read, &prefix, &token));
+        request.map(Some).ok_or(Refusal::ContinueExpired)
     }
 }
 

@@ -118,8 +118,16 @@ pub trait Memory: Send + Sync + 'static {
     /// The store's revision at some moment during this call. It does not wait for a fill.
     async fn store_revision(&self) -> anyhow::Result<i64>;
 
-    /// Whether a cache issued this continue token, so that kube-apiserver could not read it.
-    fn is_own_token(&self, token: &str) -> bool;
+    /// What a continue token says, if a cache issued it.
+    fn own_token(&self, token: &str) -> Option<OwnToken>;
+}
+
+/// Where the next page of a list starts.
+pub struct OwnToken {
+    /// That of the first page.
+    pub revision: i64,
+    /// Below the root of all keys. There is none if the store's history may have been replaced since.
+    pub next_key: Option<String>,
 }
 
 /// A point in the store's history.

@@ -7,11 +7,11 @@ use axum::body::Body;
 use http::Response;
 use http::header::ACCEPT;
 use http::request::Parts;
-use tidemark_gateway::{Ending, Kind, KindName, Memory, Position, State, Supply};
+use tidemark_gateway::{Ending, Kind, KindName, Memory, OwnToken, Position, State, Supply};
 use tidemark_history::{KeyRange, Revision, Topic};
 use tidemark_kube::{Catalog, CatalogError, Collection, Continue, Definition, Request, Status};
 use tidemark_mirror::selection::Selection;
-use tidemark_mirror::{Need, Settings, View};
+use tidemark_mirror::{Era, Need, Settings, View};
 use tidemark_net::Peer;
 use tidemark_net::threads::run_apart;
 
@@ -131,13 +131,7 @@ impl Memory for GatewayMemory {
         };
         // Unlike a watch, a list that is too old for the window may not be for the store.
         let outcome = outcome.map_err(|refusal| match refusal.code {
-            410 if !request
-                .uri
-                .query()
-                .is_some_and(|it| it.contains("continue=")) =>
-            {
-                Status::not_shown()
-            }
+            410 => Status::not_shown(),
             _ => refusal,
         });
         http.deliver(peer, request, outcome)
@@ -191,8 +185,18 @@ impl Memory for GatewayMemory {
             .0)
     }
 
-    fn is_own_token(&self, token: &str) -> bool {
-        Continue::decode(token).is_ok()
+    fn own_token(&self, token: &str) -> Option<OwnToken> {
+        let (token, mirror) = (Continue::decode(token).ok()?, &self.cache.mirror);
+        let is_current =
+            token.identity == mirror.history().view().identity && mirror.era() == Era::FIRST;
+        let key = token
+            .next_key
+            .strip_prefix(self.root.as_bytes())
+            .filter(|_| is_current);
+        Some(OwnToken {
+            revision: token.revision.0,
+            next_key: key.and_then(|key| String::from_utf8(key.to_vec()).ok()),
+        })
     }
 }
 

@@ -79,6 +79,7 @@ pub enum Route {
 }
 
 struct Entry {
+    prefix: String,
     namespaced: bool,
     is_custom: bool,
     reason: Reason,
@@ -217,6 +218,17 @@ impl Routes {
         })
     }
 
+    /// What the keys of a read's kind start with, if its revisions are those of our store.
+    pub fn prefix_of(&self, read: &Attributes) -> Option<String> {
+        let entry = self.entry(&read.kind())?;
+        let entry = entry.borrow();
+        let is_ours = !matches!(
+            entry.reason,
+            Reason::Unknown | Reason::Aggregated | Reason::Elsewhere
+        );
+        is_ours.then(|| entry.prefix.clone())
+    }
+
     fn entry(&self, name: &KindName) -> Option<SharedEntry> {
         self.entries.read().get(name).cloned()
     }
@@ -227,6 +239,7 @@ impl Routes {
         let mut entries = self.entries.write();
         let entry = entries.entry(kind.name()).or_insert_with(|| {
             Arc::new(watch::Sender::new(Entry {
+                prefix: String::new(),
                 namespaced: kind.namespaced,
                 is_custom,
                 reason: reason.clone(),
@@ -237,6 +250,7 @@ impl Routes {
             }))
         });
         entry.send_modify(|entry| {
+            entry.prefix.clone_from(&kind.prefix);
             std::mem::take(&mut entry.served).cancel();
             // Its watchers come back, and so put it in use.
             if reason == Reason::Unused {

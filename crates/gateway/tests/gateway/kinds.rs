@@ -160,7 +160,7 @@ async fn a_read_that_waited_is_not_answered_if_its_kind_has_come_into_doubt() {
 }
 
 #[tokio::test]
-async fn our_continue_token_expires_if_its_page_cannot_be_read() {
+async fn our_continue_token_expires_if_neither_side_can_go_on_from_it() {
     let world = World::new(1);
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
     let answer = get(&gateway, &ann, "/api/v1/pods?continue=ours", &[]).await;

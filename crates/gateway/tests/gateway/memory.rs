@@ -9,7 +9,7 @@ use http::request::Parts;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tidemark_gateway::{
-    Ending, Kind, KindName, Memory, Position, Showing, State, Supply, Withdrawn,
+    Ending, Kind, KindName, Memory, OwnToken, Position, Showing, State, Supply, Withdrawn,
 };
 use tidemark_net::Peer;
 
@@ -48,7 +48,7 @@ pub fn page(items: &[Value], revision: i64, request: &Parts) -> Value {
     let start = number("continue=").unwrap_or(0);
     let end = number("limit=").map_or(items.len(), |limit| items.len().min(start + limit));
     let next = (end < items.len()).then(|| end.to_string());
-    json!({"metadata": {"resourceVersion": revision.to_string(), "continue": next}, "items": items[start..end]})
+    json!({"metadata": {"resourceVersion": revision.to_string(), "continue": next.unwrap_or_default()}, "items": items[start..end]})
 }
 
 #[async_trait::async_trait]
@@ -115,8 +115,11 @@ impl Memory for FakeMemory {
         Ok(REVISION)
     }
 
-    fn is_own_token(&self, token: &str) -> bool {
-        token == "ours"
+    fn own_token(&self, token: &str) -> Option<OwnToken> {
+        (token == "ours").then_some(OwnToken {
+            revision: REVISION,
+            next_key: None,
+        })
     }
 }
 

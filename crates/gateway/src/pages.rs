@@ -1,0 +1,38 @@
+//! Lets kube-apiserver go on with a list whose earlier pages came from memory.
+//!
+//! It would call our continue token invalid, so the token is put into its own form. That form is
+//! not promised, but has not changed since lists first had pages.
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use http::request::Parts;
+use serde_json::json;
+
+use crate::attributes::Attributes;
+use crate::memory::OwnToken;
+
+/// `request` with kube-apiserver's form of `token`, if that is a place in the list that `read` asks
+/// for. The keys of its kind start with `prefix`.
+pub fn with_their_token(
+    request: &Parts,
+    read: &Attributes,
+    prefix: &str,
+    token: &OwnToken,
+) -> Option<Parts> {
+    // Its tokens are relative to the namespace. Only some releases count one that a selector names.
+    let scope = match read.namespace.as_str() {
+        "" if read.selects_on("metadata.namespace") => return None,
+        "" => prefix.to_owned(),
+        namespace => format!("{prefix}{namespace}/"),
+    };
+    let start = token.next_key.as_ref()?.strip_prefix(&scope)?;
+    let theirs = json!({"v": "meta.k8s.io/v1", "rv": token.revision, "start": start});
+    let options = form_urlencoded::parse(request.uri.query()?.as_bytes());
+    let query = form_urlencoded::Serializer::new(String::new())
+        .extend_pairs(options.filter(|(name, _)| name != "continue"))
+        .append_pair("continue", &URL_SAFE_NO_PAD.encode(theirs.to_string()))
+        .finish();
+    let mut request = request.clone();
+    request.uri = format!("{}?{query}", request.uri.path()).parse().ok()?;
+    Some(request)
+}
