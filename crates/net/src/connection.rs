@@ -38,6 +38,7 @@ impl Peer {
 #[derive(Clone, Debug)]
 pub struct Connection {
     id: u64,
+    pub(crate) phase: u32,
     pub(crate) closing: CancellationToken,
     pub(crate) aborted: CancellationToken,
     /// Only if the peer is on another machine.
@@ -49,6 +50,7 @@ impl Connection {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
         Self {
             id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
+            phase: 0,
             closing,
             aborted: cut_off.child_token(),
             wire: None,
@@ -58,6 +60,12 @@ impl Connection {
     /// A number that no other connection of this process has.
     pub fn id(&self) -> u64 {
         self.id
+    }
+
+    /// A number for spreading the timers of connections. It is 0 for all that have no socket, so that a
+    /// simulation replays.
+    pub fn phase(&self) -> u32 {
+        self.phase
     }
 
     /// Whether its bytes cross a network.

@@ -175,6 +175,8 @@ impl<S: Service> Port<S> {
         let address = accepted.address;
         let mut connection =
             Connection::new(self.steering.closing_of_new_connection(), &self.cut_off);
+        // The golden ratio spreads any run of consecutive numbers evenly.
+        connection.phase = (connection.id() as u32).wrapping_mul(0x9e37_79b9);
         connection.wire = (!address.ip().to_canonical().is_loopback()).then(Arc::default);
         let outcome = tokio::select! {
             biased;

@@ -85,12 +85,10 @@ impl Default for Pacer {
 
 impl Pacer {
     /// The first moment after `after` of a beat with this `period`. All streams of a connection have
-    /// the same moments, and so share writes. Those of different connections lie evenly apart.
-    pub fn beat(&self, connection: &Connection, period: Duration, after: Instant) -> Instant {
-        // The golden ratio spreads any run of consecutive numbers evenly.
-        let phase = connection.id().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+    /// its `phase`, and so share writes.
+    pub fn beat(&self, phase: u32, period: Duration, after: Instant) -> Instant {
         let (period, now) = (period.as_millis().max(1), (after - self.origin).as_millis());
-        let wait = period - (now + u128::from(phase)) % period;
+        let wait = period - (now + ((u128::from(phase) * period) >> 32)) % period;
         self.origin + Duration::from_millis((now + wait) as u64)
     }
 
@@ -125,7 +123,7 @@ impl Pacer {
     }
 
     fn ask(&self, turn: Arc<Turn>, period: Duration) {
-        let moment = self.beat(&turn.connection, period, Instant::now());
+        let moment = self.beat(turn.phase, period, Instant::now());
         let mut state = self.state.lock();
         state.turns.entry(moment).or_default().push(turn);
         self.rouse(&mut state);

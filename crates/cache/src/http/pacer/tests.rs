@@ -102,12 +102,15 @@ async fn a_crowd_is_spread_over_the_period_and_a_connections_watchers_go_togethe
     tokio::spawn(pacer.clone().run());
     let connections = [(); 1000].map(|()| Peer::detached(Caller::anonymous()).connection);
     let (event, began) = (Notify::new(), Instant::now());
-    let watch = async |connection: &Connection| {
-        let turn = Turn::new(&pacer, connection.clone());
+    let watch = async |(nth, connection): (usize, &Connection)| {
+        let turn = Turn::new(&pacer, connection.clone(), nth as u32 * (u32::MAX / 1000));
         turn.after(event.notified(), PERIOD).await;
         began.elapsed()
     };
-    let watches = connections.iter().flat_map(|it| [watch(it), watch(it)]);
+    let watches = connections
+        .iter()
+        .enumerate()
+        .flat_map(|it| [watch(it), watch(it)]);
     let (waits, ()) = tokio::join!(join_all(watches), async {
         tokio::time::sleep(Duration::from_secs(1)).await;
         event.notify_waiters();

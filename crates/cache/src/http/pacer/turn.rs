@@ -17,6 +17,7 @@ use super::Pacer;
 pub struct Turn {
     pacer: Weak<Pacer>,
     pub(super) connection: Connection,
+    pub(super) phase: u32,
     state: Mutex<State>,
 }
 
@@ -34,10 +35,11 @@ enum Stage {
 }
 
 impl Turn {
-    pub fn new(pacer: &Arc<Pacer>, connection: Connection) -> Arc<Self> {
+    pub fn new(pacer: &Arc<Pacer>, connection: Connection, phase: u32) -> Arc<Self> {
         Arc::new(Self {
             pacer: Arc::downgrade(pacer),
             connection,
+            phase,
             state: Mutex::new(State {
                 stage: Stage::Unwanted,
                 period: Duration::ZERO,

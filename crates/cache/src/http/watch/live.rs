@@ -40,8 +40,8 @@ pub fn stream(
             }
         }
         // Between half an interval and a whole one from now.
-        let half = plan.interval / 2;
-        let first_due = api.pacer.beat(&transfer.connection, half, Instant::now() + half);
+        let (half, phase) = (plan.interval / 2, transfer.connection.phase());
+        let first_due = api.pacer.beat(phase, half, Instant::now() + half);
         *transfer.traffic.lock() = Traffic::Own;
         // Only in a crowd.
         let mut turn = None;
@@ -72,7 +72,7 @@ pub fn stream(
             let period = period_of_crowd(follower.audience());
             let is_crowd = period.is_some();
             if is_crowd != turn.is_some() {
-                turn = is_crowd.then(|| Turn::new(&api.pacer, transfer.connection.clone()));
+                turn = is_crowd.then(|| Turn::new(&api.pacer, transfer.connection.clone(), phase));
                 follower.output.set_crowd(is_crowd);
                 *transfer.traffic.lock() = if is_crowd { Traffic::Crowd } else { Traffic::Own };
             }
@@ -149,6 +149,8 @@ fn plan(call: &Call, takes_bookmarks: bool) -> Plan {
         long_lived: began + longest / 2,
         takes_bookmarks,
         interval,
-        beat: api.pacer.beat(&call.transfer.connection, interval, began),
+        beat: api
+            .pacer
+            .beat(call.transfer.connection.phase(), interval, began),
     }
 }
