@@ -25,6 +25,9 @@ use crate::upstream::{
 /// A mirror that is catching up publishes at least this often, and lets other tasks run.
 const MAX_UNPUBLISHED_EVENTS: usize = 512;
 
+/// Few enough that the changes among them do not move the others far.
+const LOCATED_TOGETHER: usize = 32;
+
 /// Keeps `history` in step with upstream's for good, starting over whenever it must.
 pub async fn run(mirror: Arc<Mirror>, mut history: History<Index>) -> anyhow::Error {
     let proof = &mirror.upstream.proof;
@@ -258,8 +261,19 @@ impl<'a> Ingest<'a> {
     }
 
     fn change_all(&mut self, changes: Vec<Change>) {
-        let mut changes = changes.into_iter().peekable();
-        while let Some(Change { record, previous }) = changes.next() {
+        let mut places = VecDeque::new();
+        let mut changes = changes.into_iter();
+        loop {
+            // A search waits for memory at every level, so several keys are looked up side by side.
+            if places.is_empty() && changes.len() > 1 {
+                let next = changes.as_slice().iter().take(LOCATED_TOGETHER);
+                let head = &self.history.draft().head;
+                places.extend(head.locate_each(next.map(|change| &*change.record.key)));
+            }
+            self.history.point_at(places.pop_front());
+            let Some(Change { record, previous }) = changes.next() else {
+                return;
+            };
             let held = (self.refill.as_mut()).and_then(|refill| refill.note(record.clone()));
             match self.phase {
                 Phase::Whole(_) if record.is_tombstone() => {
@@ -267,7 +281,13 @@ impl<'a> Ingest<'a> {
                     let is_alike = |next: &Change| {
                         next.record.is_tombstone() && next.record.mod_revision == revision
                     };
-                    let more = std::iter::from_fn(|| changes.next_if(is_alike));
+                    let more = changes
+                        .as_slice()
+                        .iter()
+                        .take_while(|it| is_alike(it))
+                        .count();
+                    places.drain(..more.min(places.len()));
+                    let more = changes.by_ref().take(more);
                     let run = [record].into_iter().chain(more.map(|change| change.record));
                     self.history.delete_all(&Vec::from_iter(run));
                 }
