@@ -40,7 +40,7 @@ pub struct Attributes {
     pub name: String,
     pub field_selector: String,
     pub label_selector: String,
-    /// The revision that a list asks for, or that a watch resumes from, unless a later one will do.
+    /// The revision that a list asks for, unless a later one will do.
     pub past_revision: Option<i64>,
 }
 
@@ -69,7 +69,9 @@ impl Attributes {
         };
         let (namespace, plural, name) = match *rest {
             ["watch" | "proxy", ..] | ["namespaces", _, "status" | "finalize", ..] => return None,
-            ["namespaces", name] => (name, "namespaces", name),
+            ["namespaces", name] if group.is_empty() => (name, "namespaces", name),
+            // kube-apiserver takes the name for a namespace too, and so finds no such custom object.
+            ["namespaces", _] => return None,
             ["namespaces", namespace, plural] => (namespace, plural, ""),
             ["namespaces", namespace, plural, name] => (namespace, plural, name),
             [plural] => ("", plural, ""),
@@ -100,7 +102,7 @@ impl Attributes {
         if query.contains(';') || !query.split('%').skip(1).all(is_escape) {
             return None;
         }
-        let (mut seen, mut takes_later, mut takes_state) = (Vec::new(), false, true);
+        let (mut seen, mut matching, mut is_paged) = (Vec::new(), String::new(), false);
         for (option, value) in form_urlencoded::parse(query.as_bytes()) {
             match &*option {
                 _ if seen.contains(&option) => return None,
@@ -110,19 +112,21 @@ impl Attributes {
                 "watch" if is_true(&value) => self.verb = Verb::Watch,
                 "fieldSelector" => self.field_selector = value.into_owned(),
                 "labelSelector" => self.label_selector = value.into_owned(),
-                "resourceVersion" if self.verb != Verb::Get => {
+                "resourceVersion" => {
                     self.past_revision = value.parse().ok().filter(|revision| *revision > 0);
                 }
-                "resourceVersionMatch" => takes_later = value == "NotOlderThan",
-                "sendInitialEvents" => takes_state = is_true(&value),
+                "resourceVersionMatch" => matching = value.into_owned(),
                 // kube-apiserver ignores a shard selector unless a feature gate is on.
                 "pretty" | "shardSelector" => return None,
                 "limit" | "timeoutSeconds" if value.is_empty() => return None,
+                "limit" => is_paged = value.parse().is_ok_and(|limit: i64| limit > 0),
                 _ => {}
             }
             seen.push(option);
         }
-        if takes_later && takes_state {
+        // With neither, as when an informer lists again, the revision is only a lower bound.
+        let is_exact = matching == "Exact" || (matching.is_empty() && is_paged);
+        if self.verb != Verb::List || !is_exact {
             self.past_revision = None;
         }
         let is_plain = |byte: u8| byte.is_ascii_graphic() && !b"\\%".contains(&byte);
@@ -301,29 +305,15 @@ pub mod tests {
     }
 
     #[test]
-    fn a_read_of_the_past_is_recognised_however_it_is_spelled() {
+    fn only_an_exact_list_is_a_read_of_the_past() {
         for (options, expected) in [
-            ("resourceVersionMatch=NotOlderThan", None),
-            (
-                "resourceVersionMatch=NotOlderThan&watch=1&sendInitialEvents=true",
-                None,
-            ),
-            (
-                "resourceVersionMatch=NotOlderThan&watch=1&sendInitialEvents=false",
-                Some(5),
-            ),
-            (
-                "resourceVersionMatch=NotOlderThan&watch=1&sendInitialEvents=False",
-                Some(5),
-            ),
-            (
-                "resourceVersionMatch=NotOlderThan&watch=1&sendInitialEvents=0",
-                Some(5),
-            ),
-            (
-                "labelSelector=resourceVersionMatch=NotOlderThan&watch=1",
-                Some(5),
-            ),
+            ("timeout=5m", None),
+            ("limit=0", None),
+            ("limit=500", Some(5)),
+            ("limit=500&watch=1", None),
+            ("limit=500&resourceVersionMatch=NotOlderThan", None),
+            ("resourceVersionMatch=Exact", Some(5)),
+            ("labelSelector=resourceVersionMatch=Exact", None),
         ] {
             let read = of(&format!("/api/v1/pods?resourceVersion=5&{options}")).unwrap();
             assert_eq!(read.past_revision, expected, "{options}");

@@ -38,6 +38,10 @@ const HOP_BY_HOP: [&str; 10] = [
 
 /// Beyond one for each server, because a server that is up may have just closed a connection.
 const EXTRA_ATTEMPTS: usize = 3;
+/// kube-apiserver closes an HTTP/2 connection, with all its streams, on a head well over 1 MiB.
+const MAX_SHARED_HEAD_BYTES: usize = 256 << 10;
+/// What HTTP/2 adds to the size of each header. HTTP/1.1 adds only 4.
+const HEADER_OVERHEAD: usize = 32;
 
 /// A response, and the shared connection on which it occupies a stream until its body ends.
 pub type Forwarded = (Response<Body>, Option<Arc<Connection>>);
@@ -91,6 +95,13 @@ impl Errand<'_> {
             && connection_options(headers).any(|option| option.eq_ignore_ascii_case("upgrade"))
     }
 
+    fn has_large_head(&self) -> bool {
+        let headers = self.request.headers.iter();
+        let sizes =
+            headers.map(|(name, value)| name.as_str().len() + value.len() + HEADER_OVERHEAD);
+        sizes.sum::<usize>() > MAX_SHARED_HEAD_BYTES
+    }
+
     /// The lane of the HTTP/2 connections that this caller may share. kube-apiserver closes one on
     /// which a caller turns out to be unauthenticated, so a stranger could disturb all the others.
     fn shared_lane(&self) -> Option<Lane> {
@@ -107,7 +118,7 @@ impl Errand<'_> {
                 Some(lane) => Some(server.connection(lane).await?),
                 None => None,
             };
-            let unshared = match shared.is_none() || self.is_upgrade() {
+            let unshared = match shared.is_none() || self.is_upgrade() || self.has_large_head() {
                 true => {
                     // Only strangers take turns, so that they can hold up nobody else.
                     let turn = match shared {

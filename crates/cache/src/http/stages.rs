@@ -63,9 +63,11 @@ impl HttpApi {
         shown: Arc<dyn ShownKind>,
         request: &Parts,
     ) -> Result<Response<Body>, Status> {
-        let Request::Read(read) = self.classify(shown.catalog(), request)? else {
+        let Request::Read(mut read) = self.classify(shown.catalog(), request)? else {
             return Err(Status::unknown_path());
         };
+        // kube-apiserver can give the client its first choice.
+        read.takes_both_encodings = false;
         // The right may be to one namespace or one name, and no more.
         let (client, rights) = (Client::named(user), Ok(Rights::Selection));
         self.serve(peer, client, rights, read, Some(shown), request)

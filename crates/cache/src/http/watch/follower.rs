@@ -25,6 +25,8 @@ pub enum Start {
 pub enum Failure {
     /// Events that it has not been sent have left the window.
     Overtaken(Status),
+    /// The next revision holds an object that cannot be written. Nothing of that revision is sent.
+    Unwritable(Status),
     Other(Status),
 }
 
@@ -148,9 +150,12 @@ impl Follower {
                 None => {}
                 Some(_) if revision <= *start => {
                     tally.count(revision);
-                    failure = tally.is_split().then(|| resume_point::refusal(revision));
+                    let refusal = || Failure::Other(resume_point::refusal(revision));
+                    failure = tally.is_split().then(refusal);
                 }
-                Some(change) if let Err(status) = output.prepare(&change) => failure = Some(status),
+                Some(change) if let Err(status) = output.prepare(&change) => {
+                    failure = Some(Failure::Unwritable(status));
+                }
                 Some(_) if output.is_full() => return Flow::Defer,
                 Some(change) => {
                     tally.count(revision);
@@ -163,10 +168,10 @@ impl Follower {
                 Flow::More
             }
         });
-        if let Some(status) = failure {
+        if let Some(failure) = failure {
             // Without a part of this revision, the client stays at one that it can resume from.
             output.take_back(mark);
-            return Err(Failure::Other(status));
+            return Err(failure);
         }
         read.map_err(|too_old| {
             let position = cursor.position().max(*start);

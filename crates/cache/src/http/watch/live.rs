@@ -10,7 +10,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
 
 use super::follower::{Failure, Follower};
-use super::lifecycle::{Action, Input, Lifecycle, Plan, Position};
+use super::lifecycle::{Action, Input, Lifecycle, Plan};
 use crate::handoff::{Reason, Stay};
 use crate::http::Call;
 use crate::http::encoding::Piece;
@@ -60,9 +60,6 @@ pub fn stream(
             }
             let Some(step) = step else { return };
             let is_withdrawn = withdrawn.as_ref().is_some_and(|it| it.is_cancelled());
-            if is_withdrawn && follower.position() != Position::InsideRevision {
-                return;
-            }
             if let Some(revision) = step.advance_past {
                 api.advancer.request_past(revision);
             }
@@ -78,14 +75,22 @@ pub fn stream(
             }
             input = match step.action {
                 Action::Read { through } => match follower.read(through) {
+                    // It gets all that there is first, since no watch of a deleted kind can resume.
+                    Ok(progress) if is_withdrawn && progress.is_idle() => Input::Withdrawn,
                     Ok(progress) => Input::Read(progress),
+                    // Its resume will be passed on.
+                    Err(Failure::Unwritable(_)) if withdrawn.is_some() => Input::Withdrawn,
                     // It was too slow to leave before the window went.
                     Err(Failure::Overtaken(_))
                         if api.hand_off.reason_to_leave(&stay) == Some(Reason::Evacuation) =>
                     {
                         Input::Evacuated(follower.position())
                     }
-                    Err(Failure::Overtaken(status) | Failure::Other(status)) => {
+                    Err(
+                        Failure::Overtaken(status)
+                        | Failure::Unwritable(status)
+                        | Failure::Other(status),
+                    ) => {
                         api.metrics.count_refusal(&status);
                         follower.output.error(&status);
                         has_failed = true;

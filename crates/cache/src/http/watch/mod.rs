@@ -14,10 +14,11 @@ use http::Response;
 use tidemark_history::Revision;
 use tidemark_kube::WatchStart;
 use tidemark_kube::{EventType, Renderer, Status};
-use tidemark_mirror::selection::{Selection, Unreadable};
+use tidemark_mirror::selection::{Selection, Unreadable, watch_topic};
 use tidemark_mirror::{Need, Unproven, View};
 use tokio::time::sleep;
 
+use self::change::Change;
 pub use self::change::concerns;
 use self::follower::{Follower, Start};
 use self::output::Output;
@@ -167,6 +168,9 @@ fn changes_after(
     // A watch of one node's objects or of one name never gets busy enough to be compressed.
     let is_gzipped = call.may_gzip && !call.read.selector.is_narrow();
     let output = Output::new(call, renderer, is_gzipped);
+    if output.call.shown.is_some() {
+        prepare_first_revision(&output, view, revision)?;
+    }
     let follower = Follower::new(cursor, output, revision, start);
     let mut response = encoding::streamed(
         transfer,
@@ -176,6 +180,18 @@ fn changes_after(
     );
     describe(&mut response, revision, passed_over.as_deref());
     Ok(response)
+}
+
+/// In front of kube-apiserver a watch ends before a revision that cannot be written. This fails its
+/// resume, while that can still be passed on.
+fn prepare_first_revision(output: &Output, view: &View, after: Revision) -> Result<(), Status> {
+    let read = &output.call.read;
+    let events = view.events_on(watch_topic(view, read, after), after, view.revision());
+    let mut first = None;
+    events
+        .filter_map(|event| Change::of(read, event))
+        .take_while(|change| *first.get_or_insert(change.revision) == change.revision)
+        .try_for_each(|change| output.prepare(&change))
 }
 
 /// Ends a watch before it began, and closes its connection. After a 429 client-go would back off

@@ -45,6 +45,8 @@ pub enum Input {
     Read(Progress),
     /// A read found that an evacuation has taken the window away.
     Evacuated(Position),
+    /// kube-apiserver is to answer the rest of the watch.
+    Withdrawn,
     /// The search for a resume point ended, with this outcome.
     Searched(Option<Revision>),
 }
@@ -55,6 +57,13 @@ pub struct Progress {
     pub has_written: bool,
     pub is_caught_up: bool,
     pub position: Position,
+}
+
+impl Progress {
+    /// Whether there was nothing left to send.
+    pub fn is_idle(&self) -> bool {
+        self.is_caught_up && !self.has_written && self.position != Position::InsideRevision
+    }
 }
 
 /// Where a watcher stands, and so whether a bookmark may name that revision.
@@ -140,6 +149,7 @@ impl Lifecycle {
         }
         match (self.state, input) {
             (_, Input::Evacuated(position)) => self.end(now, position, Some(Reason::Evacuation)),
+            (_, Input::Withdrawn) => self.end(now, Position::Unreached, None),
             (_, Input::Read(read)) if read.position == Position::InsideRevision => self.read(),
             (_, Input::Woken) => self.read(),
 
