@@ -19,7 +19,7 @@ pub struct Scenario {
     pub edges: Range<Host>,
     /// The memory for an edge's slices, if so little that it passes some lists and watches on.
     pub slice_bytes: Option<u64>,
-    /// Whether the last full cache is fed by the others.
+    /// Whether the last full cache is fed by the others, and the last edge by them all.
     pub is_chained: bool,
     /// The least time that any message takes.
     pub tick: Duration,
@@ -211,6 +211,8 @@ impl Scenario {
     pub fn upstream_of(&self, cache: Host) -> Range<Host> {
         if self.is_chained && cache + 1 == self.edges.start {
             self.caches.start..cache
+        } else if self.is_chained && !self.edges.is_empty() && cache + 1 == self.edges.end {
+            self.full_caches()
         } else {
             self.stores.clone()
         }

@@ -277,13 +277,14 @@ impl<N> Index<N> {
         let (mut serials, mut quiet_from) = (Vec::new(), self.known_from);
         for name in [group_of(&self.collection, owner), UNREADABLE] {
             let Some(group) = self.groups.get(&name) else {
-                quiet_from = quiet_from.max(self.dropped.of(name));
+                quiet_from = quiet_from.max(self.dropped.of(name).min(self.floor));
                 continue;
             };
             let own = &group.serials;
             let start = own.partition_point(|&serial| serial < self.first_serial + start as i64);
             let earlier = (start.checked_sub(1)).map(|last| logged(own[last]).0.revision);
-            quiet_from = quiet_from.max(earlier.unwrap_or(group.forgotten));
+            // A cache may have fetched again what was forgotten.
+            quiet_from = quiet_from.max(earlier.unwrap_or(group.forgotten.min(self.floor)));
             serials.extend(own.range(start..));
         }
         serials.sort_unstable();

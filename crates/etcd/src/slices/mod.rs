@@ -8,6 +8,7 @@ mod audience;
 mod cut;
 mod index;
 mod mailbox;
+mod older;
 mod quiet;
 mod source;
 mod stream;

@@ -56,6 +56,10 @@ impl<I: Indexes> Source<I> {
         &self.view
     }
 
+    pub fn floor(&self) -> Revision {
+        self.floor
+    }
+
     pub fn streams(&self) -> usize {
         self.streams.len()
     }

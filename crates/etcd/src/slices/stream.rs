@@ -28,6 +28,7 @@ use super::audience::{StreamId, Subscriber};
 use super::cut::{self, Contents, Cut};
 use super::index::Noted;
 use super::mailbox::{Delivery, Ended, Mailbox};
+use super::older::OlderPasts;
 use super::source::Source;
 use crate::backend::Backend;
 use crate::budget::Claim;
@@ -72,6 +73,7 @@ struct Stream<B: Backend> {
     waiting: HashMap<SliceId, (Join, Revision)>,
     order: VecDeque<SliceId>,
     waiting_bytes: usize,
+    older: OlderPasts<B>,
     joined: HashMap<SliceId, Subscriber>,
     joined_bytes: usize,
     claims: Vec<Claim>,
@@ -123,6 +125,7 @@ impl<B: Backend> Stream<B> {
         slices.hurry.notify_one();
         Self {
             sent: Revision(-1),
+            older: OlderPasts::new(slices.front.backend.clone()),
             reach: mailbox.through(),
             slices,
             peer,
@@ -169,6 +172,12 @@ impl<B: Backend> Stream<B> {
                 gone = self.writer.abandoned() => return Err(gone),
                 request = requests.next(MAX_REQUEST_BYTES), if has_room => {
                     self.accept(request?)?;
+                    false
+                }
+                ids = self.older.fetched() => {
+                    self.slices.catch_up().await.build_further();
+                    self.slices.hurry.notify_one();
+                    self.order.extend(ids);
                     false
                 }
                 () = tokio::task::yield_now(), if self.has_work() => false,
@@ -233,6 +242,7 @@ impl<B: Backend> Stream<B> {
     }
 
     fn leave(&mut self, id: SliceId) {
+        self.older.forget(id);
         if let Some((join, _)) = self.waiting.remove(&id) {
             self.waiting_bytes -= bytes_of(&join.slice);
         }
@@ -280,6 +290,9 @@ impl<B: Backend> Stream<B> {
             let (id, charge) = (join.id, bytes_of(&join.slice));
             self.waiting_bytes -= charge;
             let cut = self.admit(source, &join.slice, charge).and_then(|()| {
+                if slices.front.is_cache() && join.after.is_some_and(|it| it < source.floor()) {
+                    self.older.consider(&join);
+                }
                 let (subscriber, cut) = source.join(self.id, join)?;
                 self.joined.insert(id, subscriber);
                 self.joined_bytes += charge;
@@ -396,6 +409,17 @@ impl<B: Backend> Stream<B> {
             Ok((contents, taken))
         };
         let mut answers: Vec<Answer<_>> = cuts.into_iter().map(&mut first_piece).collect();
+        answers.retain_mut(|answer| match answer {
+            Ok((contents, _)) => {
+                self.older.forget(contents.id);
+                true
+            }
+            Err((id, Refusal::TooOld(from))) => !self.defer(*id, from),
+            Err(_) => true,
+        });
+        if answers.is_empty() {
+            return Ok(());
+        }
         let mut update = UpdateWriter::default();
         for answer in &mut answers {
             let outcome = answer.as_ref().map(|_| ()).map_err(|(_, why)| *why);
@@ -416,6 +440,18 @@ impl<B: Backend> Stream<B> {
         let unfinished = unfinished.filter(|contents| !contents.is_sent());
         (self.unfinished).extend(unfinished.map(|contents| (contents, Instant::now())));
         self.put(message, frame).await
+    }
+
+    /// Has a join whose past begins at `from` wait for older events, if there is hope of them.
+    fn defer(&mut self, id: SliceId, from: &mut Revision) -> bool {
+        let Some(join) = self.older.second_try(id, from) else {
+            return false;
+        };
+        self.leave(id);
+        self.older.wait(&join);
+        self.waiting_bytes += bytes_of(&join.slice);
+        self.waiting.insert(id, (join, Revision(0)));
+        true
     }
 
     /// Sends about a block, of the unfinished slices in turn. Returns whether there were any.

@@ -342,6 +342,7 @@ impl Checker {
 
 async fn play(steps: Vec<Step>) {
     let (mut server, mut written, mut checkers) = (Server::at(20), Vec::new(), Vec::new());
+    server.backend.reached_back.cancel();
     for _ in 0..2 {
         checkers.push(Checker {
             holder: server.follow().await,
@@ -422,6 +423,7 @@ proptest! {
 #[tokio::test(start_paused = true)]
 async fn a_quiet_slice_resumes_from_any_age_and_a_changed_one_says_from_where() {
     let mut server = Server::at(10);
+    server.backend.reached_back.cancel();
     let mut holder = server.follow().await;
     holder
         .join(&server, join(0, owner("n"), None))
@@ -519,6 +521,45 @@ async fn a_source_indexes_by_an_owner_that_only_the_holder_has_declared() {
         }
     }
     assert_eq!(revisions, [7, 8, 9]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cache_fetches_a_past_from_before_its_window_while_other_slices_go_on() {
+    let mut earlier = Server::at(10);
+    let past = earlier.write(&[(pod_key(0), Some(pod(0, "n", 0)))]);
+    let mut server = Server::at(0);
+    let state = earlier.history.draft().head.clone();
+    server
+        .history
+        .restart(History::new(HistoryId(1), state, ()));
+    let mut holder = server.follow().await;
+    holder
+        .join(&server, join(0, owner("other"), None))
+        .await
+        .unwrap();
+    let resumes = [owner("n"), key(&pod_key(0)), range(PODS)];
+    let joins = (1..).zip(resumes).map(|(id, it)| join(id, it, Some(10)));
+    holder.ask(Revision(0), joins.collect(), vec![]);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(holder.join(&server, join(4, key("/a"), None)).await, Ok(11));
+
+    let changes = past.iter().map(|it| (it.record.clone(), None));
+    server.history.prepend(Revision(10), changes);
+    server.history.publish();
+    server.backend.reached_back.cancel();
+    let mut answered = 0;
+    while answered < 3 {
+        for update in holder.next().await.unwrap() {
+            match update {
+                Update::Joined { piece, .. } => assert_eq!(piece.past, past),
+                Update::Changes { .. } => continue,
+                other => panic!("{other:?}"),
+            }
+            answered += 1;
+        }
+    }
+    let too_old = holder.join(&server, join(5, owner("n"), Some(9))).await;
+    assert_eq!(too_old, Err(Refusal::TooOld(Revision(10))));
 }
 
 #[tokio::test(start_paused = true)]

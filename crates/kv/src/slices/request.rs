@@ -16,7 +16,8 @@ pub struct Request {
     /// Asks for an update as soon as the position can reach this. The source never forgets such a
     /// request. The joins beside it are cut at this revision or later.
     pub reach: Revision,
-    /// Each is answered once, in order, unless it is left first.
+    /// Each is answered once, unless it is left first. They are answered in order, except that one
+    /// may wait while a cache fetches its past.
     pub joins: Vec<Join>,
     /// Nothing answers these, and what is under way for them may still arrive.
     pub leaves: Vec<SliceId>,
