@@ -34,10 +34,15 @@ pub fn slice_of(read: &Read) -> Slice {
     Slice { keys, filter }
 }
 
-/// Whether it is one key or one owner, and so can be taken to be small without asking.
+/// Whether its changes can be taken to be few without asking: it is one key, one owner, or at most
+/// an eighth of all uids. A shard's controller then resumes without the shard's state.
 pub fn is_narrow(slice: &Slice) -> bool {
-    match &slice.filter {
-        Some(filter) => matches!(filter.part, Part::Owner(_)),
+    match slice.filter.as_ref().map(|filter| &filter.part) {
+        Some(Part::Owner(_)) => true,
+        Some(Part::Shard(shard)) => {
+            let widths = shard.hashes.iter().map(|it| it.end() - it.start());
+            !shard.by_namespace && widths.fold(0, u64::saturating_add) <= u64::MAX / 8
+        }
         None => slice.keys.single_key().is_some(),
     }
 }
