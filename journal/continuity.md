@@ -44,3 +44,12 @@ restarts, the watchers list again. A Kubernetes cluster writes leases all the ti
 
 Three tests had used an old disk of a one-member store as a cheap stand-in for a restored etcd. They now hide Tidemark's own
 calls from the cache, so that it takes the store for etcd. The case itself has a new test, in which the cache refuses.
+
+## When the events are compacted
+
+A cache behind another cache in front of etcd logged "history was replaced" four times with no restore. Two things led to "cannot tell". A replay that took
+over 2 s counted as one, and a cache that has just restarted has to fetch those events first. And a compaction at the head takes the last event away, while the feed could go on.
+
+A slow replay is now no verdict, and is tried again with twice the time. With no event left, the cache compares the server's keys at its own revision with its state: each key's
+revisions and version, and the newest value. That is a keys-only scan, as a refill's survey is, and spares the fleet a relist. If that revision is compacted too, the
+feed could not have gone on anyway. The cache then still assumes a restore, and its log says that it cannot rule one out.
