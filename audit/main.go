@@ -17,7 +17,7 @@ import (
 )
 
 const usage = `usage:
-  audit record -stores URL,.. -cache-http URL,.. [-cache-etcd URL,..] [-for 10m]   load an empty cluster that others break
+  audit record -stores URL,.. -cache-http URL,.. [-edges URL,..] [-for 10m]        load an empty cluster that others break
   audit faults -tidemark BINARY [-set short|long] [-only SCENARIO] [-seed N]       start clusters here, and break them
   audit check FILE                                                                 judge a saved record again
   audit plant FILE                                                                 plant faults in one, and demand that each is caught`
@@ -45,6 +45,8 @@ func recordCommand(arguments []string) error {
 	urls("stores", "the members' `URLs`", &options.Stores)
 	urls("cache-http", "the caches' HTTP `URLs`", &options.CacheHTTP)
 	urls("cache-etcd", "the caches' etcd `URLs`", &options.CacheEtcd)
+	urls("edges", "the edges' `URLs`", &options.Edges)
+	flags.BoolVar(&options.Crowd, "crowd", true, "add machines with several informers on one connection, and readers of ever new slices")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the clients' choices")
 	flags.IntVar(&options.WritesPerSecond, "rate", 500, "writes offered a second")
 	flags.DurationVar(&options.CompactEvery, "compact-every", 20*time.Second, "mean time between compactions; 0 for none")
@@ -55,7 +57,8 @@ func recordCommand(arguments []string) error {
 	if len(options.Stores) == 0 || len(options.CacheHTTP) == 0 || options.WritesPerSecond < 1 {
 		return errors.New("record needs -stores, -cache-http and a positive -rate")
 	}
-	r, err := clients.Run(options, func() { time.Sleep(*duration) })
+	options.CacheHTTP = append(options.CacheHTTP, options.Edges...)
+	r, err := clients.Run(options, func(func(string)) { time.Sleep(*duration) })
 	if err != nil {
 		return err
 	}

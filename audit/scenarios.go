@@ -6,8 +6,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidemark/audit/check"
 	"tidemark/audit/faults"
@@ -20,10 +25,11 @@ func faultsCommand(arguments []string) error {
 	binary := flags.String("tidemark", "target/release/tidemark", "the `binary` to check")
 	set := flags.String("set", "short", "short, long or upgrade")
 	from := flags.String("from", "", "the earlier `binary` that the upgrade set starts from")
-	only := flags.String("only", "", "run only this `scenario` of the set")
+	only := flags.String("only", "", "run only these `scenarios` of the set, with commas between them")
 	seed := flags.Uint64("seed", 1, "seed of the faults and of the clients' choices")
 	jobs := flags.Uint("jobs", 1, "scenarios to run at once")
 	out := flags.String("out", "target/audit", "`directory` for the records and logs")
+	repository := flags.String("repository", ".", "the `directory` that holds deploy/ and, for kube-apiserver and etcd, compat/.tools")
 	_ = flags.Parse(arguments) // It exits on an error.
 	if (*set == "upgrade") != (*from != "") {
 		return errors.New("-set upgrade and -from go together")
@@ -33,10 +39,10 @@ func faultsCommand(arguments []string) error {
 	var running sync.WaitGroup
 	slots := make(chan struct{}, max(1, *jobs))
 	for _, s := range faults.Sets[*set] {
-		if *only != "" && *only != s.Name {
+		if *only != "" && !slices.Contains(strings.Split(*only, ","), s.Name) {
 			continue
 		}
-		s.From = *from
+		s.From, s.Repository = *from, *repository
 		ran.Add(1)
 		slots <- struct{}{}
 		running.Go(func() {
@@ -81,18 +87,35 @@ func plantCommand(arguments []string) error {
 	if err := judge(sound); err != nil {
 		return err
 	}
-	for _, fault := range plant.Faults {
-		r, loadErr := record.Load(arguments[0])
-		if loadErr != nil {
-			return loadErr
-		}
-		outcome := "caught"
-		if !fault.Plant(r) {
-			outcome, err = "NO PLACE FOR IT", errBroken
-		} else if len(check.Check(r).Violations[fault.Breaks]) == 0 {
-			outcome, err = "MISSED", errBroken
-		}
-		fmt.Printf("%s: %s (%s)\n", outcome, fault.Name, fault.Breaks)
+	faults := plant.Faults
+	if sound.Gateway != nil {
+		faults = plant.GatewayFaults
+	} else if len(sound.Edges) > 0 {
+		faults = plant.EdgeFaults
+	}
+	outcomes := make([]string, len(faults))
+	var planting errgroup.Group
+	planting.SetLimit(min(8, runtime.NumCPU()))
+	for i, fault := range faults {
+		planting.Go(func() error {
+			r, err := record.Load(arguments[0])
+			switch {
+			case err != nil:
+				return err
+			case !fault.Plant(r):
+				outcomes[i] = "NO PLACE FOR IT"
+			case len(check.Check(r).Violations[fault.Breaks]) == 0:
+				outcomes[i] = "MISSED"
+			default:
+				outcomes[i] = "caught"
+				return nil
+			}
+			return errBroken
+		})
+	}
+	err = planting.Wait()
+	for i, fault := range faults {
+		fmt.Printf("%s: %s (%s)\n", outcomes[i], fault.Name, fault.Breaks)
 	}
 	return err
 }

@@ -24,6 +24,8 @@ const (
 	Durable      Promise = "durable"
 	Leases       Promise = "leases"
 	Linearizable Promise = "linearizable"
+	Shown        Promise = "shown"
+	Rights       Promise = "rights"
 	Conduct      Promise = "conduct"
 	// Conclusive fails when the record is too thin or broken to judge, which is never a pass.
 	Conclusive Promise = "conclusive"
@@ -36,6 +38,10 @@ type Verdict struct {
 	// Stock counts what client-go was checked on, and Early what caches answered before their copy was done.
 	Stock struct{ Events, Contents int }
 	Early struct{ Gets, NodeLists, Resumes int }
+	// Joins counts new slices that an edge served, and those among them whose source died meanwhile.
+	Joins struct{ All, Struck int }
+	// Gateway counts answers from memory, versions compared with kube-apiserver's, and reads during a ban.
+	Gateway struct{ FromMemory, Versions, Banned int }
 }
 
 type checker struct {
@@ -60,13 +66,20 @@ func Check(r *Record) Verdict {
 		c.checkRead(&r.Reads[i])
 	}
 	for i := range r.Watches {
-		c.checkWatch(&r.Watches[i])
+		// In front of kube-apiserver a witness leaves out the keys of others, and may be watching etcd itself.
+		if r.Gateway == nil || !r.Watches[i].Witness {
+			c.checkWatch(&r.Watches[i])
+		}
 	}
 	c.checkLinearizable(effective)
 	if min(c.Acknowledged, c.Reads, c.Events, c.Progress) == 0 {
 		c.fail(Conclusive, "the record lacks writes, reads, events or progress")
 	}
 	c.countEarlyAnswers()
+	c.countJoins()
+	if r.Gateway != nil {
+		c.checkGateway(r.Gateway)
+	}
 	if !r.Earlier && min(c.Stock.Events, c.Stock.Contents) == 0 {
 		c.fail(Conclusive, "the record lacks stock clients")
 	}
@@ -94,6 +107,12 @@ func (v Verdict) String() string {
 	fmt.Fprintf(&text, "; client-go: %d events, %d contents", v.Stock.Events, v.Stock.Contents)
 	if early := v.Early; early.Gets+early.NodeLists+early.Resumes > 0 {
 		fmt.Fprintf(&text, "; before a copy was done: %d gets, %d nodes' lists, %d resumes", early.Gets, early.NodeLists, early.Resumes)
+	}
+	if v.Joins.All > 0 {
+		fmt.Fprintf(&text, "; edges: %d joins, %d across a source's death", v.Joins.All, v.Joins.Struck)
+	}
+	if g := v.Gateway; g.Versions > 0 {
+		fmt.Fprintf(&text, "; gateway: %d answers from memory, %d versions compared, %d reads during a ban", g.FromMemory, g.Versions, g.Banned)
 	}
 	return text.String()
 }

@@ -36,6 +36,13 @@ func (c *checker) rebuildHistory() {
 			}
 		}
 	}
+	if gateway := c.record.Gateway; gateway != nil {
+		for revision := range gateway.Foreign {
+			if c.changes[revision] == nil {
+				c.changes[revision] = []Item{}
+			}
+		}
+	}
 	for ; c.changes[c.head+1] != nil; c.head++ {
 		for _, item := range c.changes[c.head+1] {
 			c.versions[item.Key] = append(c.versions[item.Key], item)

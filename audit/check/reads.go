@@ -10,6 +10,9 @@ import (
 func overHTTP(item Item) Item { return Item{Key: item.Key, Value: item.Value, Mod: item.Mod} }
 
 func (c *checker) checkRead(r *Read) {
+	if r.Undated {
+		return // Only checkLinearizable can judge it.
+	}
 	describe := func() string {
 		return fmt.Sprintf("%s read %+v of %+v (asked %d, limit %d) at revision %d", r.Freshness, r.Exchange, r.Filter, r.Asked, r.Limit, r.Revision)
 	}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	. "tidemark/audit/record"
@@ -15,6 +16,17 @@ type visit struct {
 	revision int64
 }
 
+// mayBePassedOn tells whether an edge may have had the answer from any of the full caches, so that
+// it says nothing of how far the edge was, nor the other way round. Only the bulk is that large.
+func (c *checker) mayBePassedOn(e Exchange, f Filter) bool {
+	return slices.Contains(c.record.Edges, e.Server) && f.Len() > 1 && f.From < Bulk.To && Bulk.From < f.To
+}
+
+// wentPast tells whether whoever served a filter is known to have gone past a revision in time.
+func (c *checker) wentPast(e Exchange, f Filter, revision int64) bool {
+	return c.passed[visit{e.Server, revision}] && !c.mayBePassedOn(e, f)
+}
+
 // passedInTime finds the revisions that a cache is known to have gone past within advanceLimit, counted from the
 // sending of their write. It had no need to end a watch or answer a list at one of those. Only a watch is proof,
 // since a cache that has lost its window and filled again has later revisions, but no way to them.
@@ -27,7 +39,7 @@ func (c *checker) passedInTime(writes []Write) map[visit]bool {
 	}
 	passed := map[visit]bool{}
 	for _, w := range c.record.Watches {
-		for i := 1; w.HTTP && !w.Stock && i < len(w.Messages); i++ {
+		for i := 1; w.HTTP && !w.Stock && !c.mayBePassedOn(w.Exchange, w.Filter) && i < len(w.Messages); i++ {
 			from, to := max(w.Messages[i-1].Revision(), c.base), min(w.Messages[i].Revision(), c.head)
 			for revision := from; revision < to; revision++ {
 				if call, known := sent[revision]; known && w.Messages[i].At < call+advanceLimit {
@@ -46,7 +58,7 @@ func (c *checker) splits(w *Watch, revision int64) bool {
 
 // checkListRevision demands that a watch can start from a list, if the cache had a later revision in time.
 func (c *checker) checkListRevision(r *Read) {
-	if !c.record.Earlier && r.Freshness != Exact && c.passed[visit{r.Server, r.Revision}] && c.splits(&Watch{Exchange: r.Exchange, Filter: r.Filter}, r.Revision) {
+	if !c.record.Earlier && r.Freshness != Exact && c.wentPast(r.Exchange, r.Filter, r.Revision) && c.splits(&Watch{Exchange: r.Exchange, Filter: r.Filter}, r.Revision) {
 		c.fail(Resumes, "%s list %+v of %+v is at revision %d, which has several events for it", r.Freshness, r.Exchange, r.Filter, r.Revision)
 	}
 }
@@ -65,7 +77,7 @@ func (c *checker) checkResumePoints(w *Watch) {
 	if count := len(w.Messages); w.Clean && count > 0 && len(w.Messages[count-1].Events) > 0 {
 		// A slow reader can still stand at a revision when its cache loses the window that held the next.
 		couldGoOn := c.record.Resumable > 0 || w.Messages[count-1].At < c.seen[reached]+advanceLimit
-		if !c.splits(w, reached) || couldGoOn && c.passed[visit{w.Server, reached}] {
+		if !c.splits(w, reached) || couldGoOn && c.wentPast(w.Exchange, w.Filter, reached) {
 			c.fail(Bookmarks, "watch %+v ended cleanly with no bookmark after revision %d", w.Exchange, reached)
 		}
 	}

@@ -69,7 +69,7 @@ func (c *checker) checkWrites() (effective []Write) {
 		}
 	}
 	for revision := c.base + 1; revision <= c.head; revision++ {
-		if explained[revision] || c.isAdvance(revision) || c.checkLeaseEnd(revision, leases) {
+		if foreign := len(c.changes[revision]) == 0; foreign || explained[revision] || c.isAdvance(revision) || c.checkLeaseEnd(revision, leases) {
 			continue
 		}
 		i := slices.IndexFunc(unknown, func(w Write) bool {

@@ -1,12 +1,10 @@
 package clients
 
 import (
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"strings"
 	"sync"
 	"time"
 )
@@ -15,20 +13,18 @@ import (
 // at some byte, which is often among the events of one revision.
 type balancer struct {
 	*run
-	encoding string
-	lock     sync.Mutex
-	rng      *rand.Rand
+	lock sync.Mutex
+	rng  *rand.Rand
 }
 
-func (r *run) newBalancer(rng *rand.Rand, encoding string) *balancer {
-	return &balancer{run: r, encoding: encoding, rng: rand.New(rand.NewPCG(rng.Uint64(), 0))}
+func (r *run) newBalancer(rng *rand.Rand) *balancer {
+	return &balancer{run: r, rng: rand.New(rand.NewPCG(rng.Uint64(), 0))}
 }
 
 func (b *balancer) RoundTrip(request *http.Request) (response *http.Response, err error) {
 	b.lock.Lock()
-	order, client := b.rng.Perm(len(b.CacheHTTP)), pick(b.rng, httpClients...)
-	// client-go lists again after a watch of under a second with no event.
-	broken := &breakingBody{run: b.run, from: time.Now().Add(time.Second + time.Duration(b.rng.IntN(2000))*time.Millisecond), left: b.rng.IntN(4000)}
+	order, client := b.rng.Perm(len(b.CacheHTTP)), pick(b.rng, b.httpClients...)
+	broken := b.breakSoon(b.rng, nil)
 	b.lock.Unlock()
 	for _, i := range order {
 		attempt := request.Clone(request.Context())
@@ -42,12 +38,7 @@ func (b *balancer) RoundTrip(request *http.Request) (response *http.Response, er
 	if err != nil {
 		return nil, err
 	}
-	watch, encoding := request.URL.Query().Has("watch"), response.Header.Get("Content-Type")
-	b.count(fmt.Sprintf("stock clients' requests, watch %t: %d in %s", watch, response.StatusCode, encoding))
-	if response.StatusCode == http.StatusOK && !strings.HasPrefix(encoding, b.encoding) {
-		b.breach("%s asked for %s, and got %s", request.URL, b.encoding, encoding)
-	}
-	if watch {
+	if request.URL.Query().Has("watch") {
 		broken.ReadCloser, response.Body = response.Body, broken
 	}
 	return response, nil
@@ -59,6 +50,11 @@ type breakingBody struct {
 	*run
 	from time.Time
 	left int
+}
+
+// breakSoon waits for a second first, since client-go lists again after a shorter watch with no event.
+func (r *run) breakSoon(rng *rand.Rand, body io.ReadCloser) *breakingBody {
+	return &breakingBody{body, r, time.Now().Add(time.Second + time.Duration(rng.IntN(2000))*time.Millisecond), rng.IntN(4000)}
 }
 
 func (b *breakingBody) Read(into []byte) (int, error) {

@@ -70,7 +70,7 @@ func (r *run) item(kv *mvccpb.KeyValue) Item {
 	}
 	item := Item{Key: key, Mod: kv.ModRevision, Create: kv.CreateRevision, Version: kv.Version, Lease: kv.Lease}
 	if len(kv.Value) > 0 {
-		if item.Value = ValueIn(kv.Value); !bytes.Equal(kv.Value, item.Value.Bytes(key)) {
+		if item.Value = ValueIn(kv.Value); r.Gateway == nil && !bytes.Equal(kv.Value, item.Value.Bytes(key)) {
 			item.Value = Garbled
 		}
 	} else if key == Advance && kv.Version > 0 {
@@ -145,6 +145,10 @@ func (r *run) rangeOf(ctx context.Context, s *server, read Read) (Read, bool) {
 func (r *run) compact(ctx context.Context, rng *rand.Rand) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	_, err := r.anyServer(rng).Compact(ctx, r.witnessed.Load())
+	revision := r.witnessed.Load()
+	if r.Gateway != nil {
+		revision = r.showings.through.Load()
+	}
+	_, err := r.anyServer(rng).Compact(ctx, revision)
 	r.count("compact: " + outcomeOf(err))
 }

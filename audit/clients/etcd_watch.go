@@ -20,7 +20,9 @@ const progressEvery = 100 * time.Millisecond
 func (r *run) note(w *Watch, revision int64, events []*mvccpb.Event) int64 {
 	message := Message{At: r.now(), Progress: revision}
 	for _, event := range events {
-		message.Events = append(message.Events, Event{Type: event.Type.String(), Item: r.item(event.Kv), Previous: r.item(event.PrevKv)})
+		if r.Gateway == nil || r.noteStored(event) {
+			message.Events = append(message.Events, Event{Type: event.Type.String(), Item: r.item(event.Kv), Previous: r.item(event.PrevKv)})
+		}
 		message.Progress, revision = 0, event.Kv.ModRevision
 	}
 	w.Messages = append(w.Messages, message)

@@ -4,6 +4,7 @@ import (
 	"compress/flate"
 	"compress/gzip"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,19 +23,26 @@ import (
 )
 
 var (
-	http1       = httpClient(false, true)
-	httpClients = []*http.Client{http1, httpClient(false, false), httpClient(true, true), httpClient(true, false)}
-	selectors   = slices.Sorted(maps.Keys(LabelSelectors))
+	plainClients = everyKindOfClient(nil)
+	selectors    = slices.Sorted(maps.Keys(LabelSelectors))
 )
 
-func httpClient(http2, gzip bool) *http.Client {
+func everyKindOfClient(identity *tls.Config) (clients []*http.Client) {
+	for i := range 4 {
+		clients = append(clients, &http.Client{Transport: transport(i >= 2, i%2 == 0, identity)})
+	}
+	return clients
+}
+
+func transport(http2, gzip bool, identity *tls.Config) *http.Transport {
 	var protocols http.Protocols
 	protocols.SetHTTP1(!http2)
+	protocols.SetHTTP2(http2)
 	protocols.SetUnencryptedHTTP2(http2)
-	return &http.Client{Transport: &http.Transport{
-		Protocols: &protocols, DisableCompression: !gzip, MaxIdleConnsPerHost: 16,
+	return &http.Transport{
+		Protocols: &protocols, DisableCompression: !gzip, MaxIdleConnsPerHost: 16, TLSClientConfig: identity.Clone(), TLSHandshakeTimeout: 10 * time.Second,
 		HTTP2: &http.HTTP2Config{SendPingTimeout: 3 * time.Second, PingTimeout: 3 * time.Second},
-	}}
+	}
 }
 
 // scope gives the path that serves a filter, and its selectors. A page's filter may begin inside its scope.
@@ -45,6 +53,9 @@ func scope(f Filter) (string, url.Values) {
 	}
 	if f.Node != "" {
 		query.Set("fieldSelector", "spec.nodeName="+f.Node)
+	}
+	if f.Shard != (Shard{}) {
+		query.Set("shardSelector", fmt.Sprintf("shardRange(object.metadata.uid, '0x%016x', '0x%016x')", f.Shard.From, f.Shard.To))
 	}
 	namespace, name := f.From.Place()
 	switch {
@@ -140,7 +151,13 @@ func (r *run) readHTTP(ctx context.Context, rng *rand.Rand, server string) {
 	} else if rng.IntN(20) == 0 {
 		span = keyIn(rng, Bulk).Span()
 	}
-	read := Read{Filter: randomFilter(rng, span), Freshness: pick(rng, Consistent, Consistent, Consistent, Any, AtLeast, Exact)}
+	r.readPages(ctx, rng, server, randomFilter(rng, span))
+}
+
+// readPages makes one read of any freshness, and follows its pages.
+func (r *run) readPages(ctx context.Context, rng *rand.Rand, server string, filter Filter) {
+	span := filter.Span
+	read := Read{Filter: filter, Freshness: pick(rng, Consistent, Consistent, Consistent, Any, AtLeast, Exact)}
 	if read.Freshness == Exact && span.Len() == 1 {
 		read.Freshness = AtLeast
 	}
@@ -150,7 +167,7 @@ func (r *run) readHTTP(ctx context.Context, rng *rand.Rand, server string) {
 	if span.Len() > 1 && read.Freshness != Any && rng.IntN(3) == 0 {
 		read.Limit = 1 + span.Len()/8 + rng.IntN(span.Len()/2)
 	}
-	client := pick(rng, httpClients...)
+	client := pick(rng, r.httpClients...)
 	for page, token, ok := r.list(ctx, client, server, read); ok && token != ""; {
 		r.count("pages continued on any cache")
 		next := page
@@ -191,6 +208,9 @@ func (r *run) fetch(ctx context.Context, client *http.Client, server, path strin
 	}
 	address := server + path + "?" + query.Encode()
 	read.Exchange = Exchange{Server: server, HTTP: true, Call: r.now()}
+	if r.Gateway != nil {
+		return r.fetchPods(ctx, client, address, read, single)
+	}
 	response := r.send(ctx, client, "HTTP read, "+string(read.Freshness), address, allowed...)
 	if response == nil {
 		return read, "", false

@@ -2,6 +2,7 @@ package clients
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -35,31 +36,36 @@ func (r *run) httpWatcher(number int, patient bool) func(context.Context, *rand.
 		}
 		ctx, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()
-		path, query := scope(filter)
-		query.Set("watch", "true")
-		query.Set("allowWatchBookmarks", "true")
-		query.Set("timeoutSeconds", strconv.Itoa(seconds))
-		if w.After > 0 {
-			query.Set("resourceVersion", strconv.FormatInt(w.After, 10))
-		} else if rng.IntN(4) > 0 {
-			query.Set("sendInitialEvents", "true")
-			query.Set("resourceVersionMatch", "NotOlderThan")
-			query.Set("resourceVersion", pick(rng, "", "0", strconv.FormatInt(r.pastRevision(rng), 10)))
+		r.watchHTTP(ctx, rng, w, seconds, at, number%6 == 1)
+	}
+}
+
+// watchHTTP makes one request, to any cache unless w names one.
+func (r *run) watchHTTP(ctx context.Context, rng *rand.Rand, w Watch, seconds int, at *position, slow bool) {
+	path, query := scope(w.Filter)
+	query.Set("watch", "true")
+	query.Set("allowWatchBookmarks", "true")
+	query.Set("timeoutSeconds", strconv.Itoa(seconds))
+	if w.After > 0 {
+		query.Set("resourceVersion", strconv.FormatInt(w.After, 10))
+	} else if rng.IntN(4) > 0 {
+		query.Set("sendInitialEvents", "true")
+		query.Set("resourceVersionMatch", "NotOlderThan")
+		query.Set("resourceVersion", pick(rng, "", "0", strconv.FormatInt(r.pastRevision(rng), 10)))
+	}
+	w.Exchange = Exchange{Server: cmp.Or(w.Server, pick(rng, r.CacheHTTP...)), HTTP: true, Call: r.now()}
+	response := r.send(ctx, pick(rng, r.httpClients...), "HTTP watch", w.Server+path+"?"+query.Encode())
+	if response == nil {
+		return
+	}
+	defer response.Body.Close()
+	r.follow(&w, response, at, func() {
+		if slow {
+			r.dawdle(ctx, rng)
 		}
-		w.Exchange = Exchange{Server: pick(rng, r.CacheHTTP...), HTTP: true, Call: r.now()}
-		response := r.send(ctx, pick(rng, httpClients...), "HTTP watch", w.Server+path+"?"+query.Encode())
-		if response == nil {
-			return
-		}
-		defer response.Body.Close()
-		r.follow(&w, response, at, func() {
-			if number%6 == 1 {
-				r.dawdle(ctx, rng)
-			}
-		})
-		if w.After > 0 {
-			keep(r, &r.record.Watches, w)
-		}
+	})
+	if w.After > 0 {
+		keep(r, &r.record.Watches, w)
 	}
 }
 

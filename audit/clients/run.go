@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,6 +35,12 @@ type Options struct {
 	BallastMiB int
 	// Earlier leaves out what an earlier build cannot serve: protobuf, and stock clients among transactions.
 	Earlier bool
+	// Edges are those of CacheHTTP that hold only slices.
+	Edges []string
+	// Crowd adds machines with several informers on one connection, and readers of ever new slices.
+	Crowd bool
+	// Gateway is set if the caches stand in front of kube-apiserver.
+	Gateway *ControlPlane
 }
 
 type run struct {
@@ -47,6 +54,8 @@ type run struct {
 	positions               []*position
 	settling                atomic.Bool
 	streams                 uint64
+	httpClients             []*http.Client
+	showings                showings
 
 	mutex  sync.Mutex
 	record Record
@@ -58,10 +67,11 @@ type position struct {
 	atomic.Int64
 }
 
-// Run loads an empty store for as long as during runs, which must leave the cluster healed.
-func Run(options Options, during func()) (*Record, error) {
-	r := &run{Options: options, began: time.Now(), lastMod: make([]atomic.Int64, Everything.Len())}
-	r.record = Record{Tally: map[string]int{}, Earlier: r.Earlier, SlowFills: r.BallastMiB > 0}
+// Run loads an empty store for as long as during runs, which must leave the cluster healed. It is given
+// a function to call at the moment at which it kills an edge's source.
+func Run(options Options, during func(strike func(edge string))) (*Record, error) {
+	r := &run{Options: options, began: time.Now(), lastMod: make([]atomic.Int64, Everything.Len()), httpClients: plainClients}
+	r.record = Record{Tally: map[string]int{}, Earlier: r.Earlier, SlowFills: r.BallastMiB > 0, Edges: r.Edges}
 	for i, url := range slices.Concat(options.Stores, options.CacheEtcd) {
 		s, err := connect(url, i >= len(options.Stores))
 		if err != nil {
@@ -79,58 +89,87 @@ func Run(options Options, during func()) (*Record, error) {
 	r.acknowledged.Store(r.record.Base)
 	r.witnessed.Store(r.record.Base)
 
-	watching, stopWatching := context.WithCancel(context.Background())
-	loading, stopLoading := context.WithCancel(watching)
-	var watchers, loaders sync.WaitGroup
+	witnesses, watchers, loaders := r.newCrew(), r.newCrew(), r.newCrew()
+	start, settle := r.startClients, r.settle
+	if r.Gateway != nil {
+		start, settle = r.startGatewayClients, r.settleGateway
+		r.prepareGateway(witnesses)
+	}
 	for _, s := range r.servers[:len(r.Stores)] {
-		r.repeat(watching, &watchers, 50*time.Millisecond, func(ctx context.Context, _ *rand.Rand) { r.witness(ctx, s) })
+		witnesses.repeat(50*time.Millisecond, func(ctx context.Context, _ *rand.Rand) { r.witness(ctx, s) })
 	}
 	r.fill()
+	start(watchers, loaders)
+
+	during(func(edge string) { keep(r, &r.record.Strikes, Strike{Edge: edge, At: r.now()}) })
+	r.settling.Store(true)
+	loaders.stop()
+	deadline := time.Now().Add(settleLimit)
+	await := func(what string, done func() bool) {
+		for ; !done(); time.Sleep(50 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				r.breach("%v after the faults ended, still waiting for %s", settleLimit, what)
+				return
+			}
+		}
+	}
+	last := settle(await)
+	for _, p := range r.positions {
+		await(fmt.Sprintf("%s to reach revision %d", p.name, last), func() bool { return p.Load() >= last })
+	}
+	watchers.stop()
+	// Others may still be writing, and a watcher may have heard of that.
+	await("the witnesses", func() bool {
+		read, ok := r.rangeOf(context.Background(), r.servers[0], consistently(Hot.From.Span()))
+		await("the witnesses", func() bool { return r.witnessed.Load() >= read.Revision })
+		return ok
+	})
+	await("kube-apiserver to show every version", func() bool { return r.showings.owed.Load() == 0 })
+	witnesses.stop()
+	return &r.record, nil
+}
+
+func (r *run) startClients(watchers, loaders *crew) {
 	// Most watchers move every few seconds. The patient ones stay, to meet whatever a server goes through meanwhile.
 	for i := range 12 {
-		r.repeat(watching, &watchers, 50*time.Millisecond, r.etcdWatcher(i, i >= 8))
+		watchers.repeat(50*time.Millisecond, r.etcdWatcher(i, i >= 8))
 	}
 	for i := range 22 {
-		r.repeat(watching, &watchers, 50*time.Millisecond, r.httpWatcher(i, i >= 16))
+		watchers.repeat(50*time.Millisecond, r.httpWatcher(i, i >= 16))
 	}
 	for i := 0; i < stockClients && !r.Earlier; i++ {
-		r.repeat(watching, &watchers, 50*time.Millisecond, r.stockClient(i))
+		watchers.repeat(50*time.Millisecond, r.stockClient(i))
 	}
 	for range writers {
-		r.repeat(loading, &loaders, writers*time.Second/time.Duration(r.WritesPerSecond), r.writeSomething)
+		loaders.repeat(writers*time.Second/time.Duration(r.WritesPerSecond), r.writeSomething)
 	}
 	// Each server has readers of its own, so that requests are waiting at it when it thaws or is cut off.
 	for _, s := range r.servers {
 		for range 3 {
-			r.repeat(loading, &loaders, 25*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.readEtcd(ctx, rng, s) })
+			loaders.repeat(25*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.readEtcd(ctx, rng, s) })
 		}
 	}
 	for _, url := range r.CacheHTTP {
 		for range 4 {
-			r.repeat(loading, &loaders, 25*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.readHTTP(ctx, rng, url) })
+			loaders.repeat(25*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.readHTTP(ctx, rng, url) })
 		}
-		if r.BallastMiB > 0 {
-			loaders.Go(func() { r.noteFills(loading, url) })
+		if r.BallastMiB > 0 && !slices.Contains(r.Edges, url) {
+			loaders.Go(func() { r.noteFills(loaders.ctx, url) })
 			for range 3 {
-				r.repeat(loading, &loaders, 25*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.readAsAgent(ctx, rng, url) })
+				loaders.repeat(25*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.readAsAgent(ctx, rng, url) })
 			}
 		}
 	}
 	for range 4 {
-		r.repeat(loading, &loaders, 200*time.Millisecond, r.holdLease)
+		loaders.repeat(200*time.Millisecond, r.holdLease)
 	}
 	if r.CompactEvery > 0 {
-		r.repeat(loading, &loaders, r.CompactEvery, r.compact)
+		loaders.repeat(r.CompactEvery, r.compact)
 	}
-
-	during()
-	stopLoading()
-	r.settling.Store(true)
-	loaders.Wait()
-	r.settle()
-	stopWatching()
-	watchers.Wait()
-	return &r.record, nil
+	if r.Crowd {
+		r.startMachines(watchers)
+		r.startJoiners(loaders)
+	}
 }
 
 func (r *run) findBase() error {
@@ -143,7 +182,7 @@ func (r *run) findBase() error {
 			return fmt.Errorf("%s does not answer: %w", r.servers[0].url, err)
 		case err != nil:
 			sleep(ctx, 100*time.Millisecond)
-		case got.Count > 0:
+		case got.Count > 0 && r.Gateway == nil:
 			return fmt.Errorf("the store must be empty, but holds %d keys", got.Count)
 		default:
 			r.record.Base = got.Header.Revision
@@ -152,41 +191,56 @@ func (r *run) findBase() error {
 	}
 }
 
+// crew is clients that stop together.
+type crew struct {
+	*run
+	sync.WaitGroup
+	ctx    context.Context
+	cancel func()
+}
+
+func (r *run) newCrew() *crew {
+	c := &crew{run: r}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	return c
+}
+
+func (c *crew) stop() {
+	c.cancel()
+	c.Wait()
+}
+
 // repeat starts a client that takes a step about once a period, with random numbers of its own.
-func (r *run) repeat(ctx context.Context, group *sync.WaitGroup, period time.Duration, step func(context.Context, *rand.Rand)) {
-	r.streams++
-	rng := rand.New(rand.NewPCG(r.Seed, r.streams))
-	group.Go(func() {
-		for ctx.Err() == nil {
+func (c *crew) repeat(period time.Duration, step func(context.Context, *rand.Rand)) {
+	c.streams++
+	rng := rand.New(rand.NewPCG(c.Seed, c.streams))
+	c.Go(func() {
+		for c.ctx.Err() == nil {
 			next := time.Now().Add(time.Duration(rng.Int64N(int64(2 * period))))
-			step(ctx, rng)
-			sleep(ctx, time.Until(next))
+			step(c.ctx, rng)
+			sleep(c.ctx, time.Until(next))
 		}
 	})
 }
 
-// settle demands that every server takes writes and answers consistently, and that every watcher catches up.
-func (r *run) settle() {
-	ctx, cancel := context.WithTimeout(context.Background(), settleLimit)
-	defer cancel()
-	await := func(what string, done func() bool) {
-		for !done() {
-			if ctx.Err() != nil {
-				r.breach("%v after the faults ended, still waiting for %s", settleLimit, what)
-				return
-			}
-			sleep(ctx, 50*time.Millisecond)
-		}
-	}
-	consistently := func(span Span) Read { return Read{Filter: Filter{Span: span}, Freshness: Consistent} }
+func consistently(span Span) Read { return Read{Filter: Filter{Span: span}, Freshness: Consistent} }
+
+// awaiter reports a breach unless something is done within settleLimit of the end of the faults.
+type awaiter func(what string, done func() bool)
+
+func (r *run) awaitWrites(await awaiter) {
 	for _, s := range r.servers {
 		await("a write through "+s.url, func() bool { return r.write(s, Write{Then: []Op{r.put(Hot.From)}}) == Acknowledged })
 	}
+}
+
+// settle demands that every server takes writes and answers consistently. It gives the revision that every watcher must reach.
+func (r *run) settle(await awaiter) (last int64) {
+	r.awaitWrites(await)
 	await("abandoned leases to expire", func() bool {
 		read, ok := r.rangeOf(context.Background(), r.servers[0], consistently(Leased))
 		return ok && len(read.Items) == 0
 	})
-	var last int64
 	for _, s := range r.servers {
 		await("a consistent read from "+s.url, func() bool {
 			read, ok := r.rangeOf(context.Background(), s, consistently(Pods))
@@ -196,14 +250,11 @@ func (r *run) settle() {
 	}
 	for _, url := range r.CacheHTTP {
 		await("a consistent list from "+url, func() bool {
-			_, _, ok := r.list(context.Background(), http1, url, consistently(Pods))
+			_, _, ok := r.list(context.Background(), r.httpClients[0], url, consistently(Pods))
 			return ok
 		})
 	}
-	await("the witnesses", func() bool { return r.witnessed.Load() >= last })
-	for _, p := range r.positions {
-		await(fmt.Sprintf("%s to reach revision %d", p.name, last), func() bool { return p.Load() >= last })
-	}
+	return last
 }
 
 func (r *run) newPosition(name string) *position {

@@ -70,5 +70,5 @@ func (r *run) readAsAgent(ctx context.Context, rng *rand.Rand, server string) {
 			read.Span = Pods
 		}
 	}
-	r.list(ctx, pick(rng, httpClients...), server, read)
+	r.list(ctx, pick(rng, r.httpClients...), server, read)
 }

@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-logr/logr"
@@ -33,22 +35,55 @@ func (r *run) stockClient(number int) func(context.Context, *rand.Rand) {
 	filter := []Filter{{Span: Pods}, {Span: Pods, Node: "n1"}, {Span: Under("/registry/pods/ns2/")}}[number/2%3]
 	at := r.newPosition(fmt.Sprintf("stock client %d", number))
 	return func(ctx context.Context, rng *rand.Rand) {
-		ctx, cancel := context.WithCancel(ctx)
+		ctx, cancel := r.oneLife(ctx, rng)
 		defer cancel()
-		time.AfterFunc(time.Duration(5+rng.IntN(10))*time.Second, func() {
-			if !r.settling.Load() {
-				cancel()
-			}
-		})
-		at.Store(0)
-		source, exchange := r.listWatch(rng, filter, encoding), Exchange{Server: at.name, HTTP: true, Call: r.now()}
+		source := r.listWatch(rng, r.newBalancer(rng), filter, encoding)
 		if number < stockClients/2 {
-			r.sampleInformer(ctx, source, Read{Exchange: exchange, Filter: filter, Count: -1, Held: true}, at)
-			return
+			r.sampleInformer(ctx, source, filter, at)
+		} else {
+			r.logReflector(ctx, source, filter, at)
 		}
-		log := &reflectorLog{run: r, at: at, watch: Watch{Exchange: exchange, Filter: filter, Stock: true}}
-		cache.NewReflector(source, &corev1.Pod{}, log, 0).RunWithContext(ctx)
-		log.close()
+	}
+}
+
+// oneLife ends after 5 to 15 s, unless the faults are over by then.
+func (r *run) oneLife(ctx context.Context, rng *rand.Rand) (context.Context, func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	time.AfterFunc(time.Duration(5+rng.IntN(10))*time.Second, func() {
+		if !r.settling.Load() {
+			cancel()
+		}
+	})
+	return ctx, cancel
+}
+
+func (r *run) logReflector(ctx context.Context, source cache.ListerWatcher, filter Filter, at *position) {
+	at.Store(0)
+	log := &reflectorLog{run: r, at: at, watch: Watch{Exchange: Exchange{Server: at.name, HTTP: true, Call: r.now()}, Filter: filter, Stock: true}}
+	cache.NewReflector(source, &corev1.Pod{}, log, 0).RunWithContext(ctx)
+	log.close()
+}
+
+// roundTripper makes a function an http.RoundTripper.
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
+
+// inspecting counts a stock client's answers, and demands the encoding that it asked for.
+func (r *run) inspecting(way http.RoundTripper, asked string) roundTripper {
+	return func(request *http.Request) (*http.Response, error) {
+		response, err := way.RoundTrip(request)
+		if err != nil {
+			return nil, err
+		}
+		encoding := response.Header.Get("Content-Type")
+		r.count(fmt.Sprintf("stock clients' requests, watch %t: %d in %s over %s, gzip %t",
+			request.URL.Query().Has("watch"), response.StatusCode, encoding, response.Proto, response.Uncompressed))
+		if response.StatusCode == http.StatusOK && !strings.HasPrefix(encoding, asked) {
+			r.breach("%s asked for %s, and got %s", request.URL, asked, encoding)
+		}
+		r.noteWay(request, response)
+		return response, nil
 	}
 }
 
@@ -57,23 +92,28 @@ type noStreamedLists bool
 
 func (n noStreamedLists) IsWatchListSemanticsUnSupported() bool { return bool(n) }
 
-func (r *run) listWatch(rng *rand.Rand, filter Filter, encoding string) cache.ListerWatcher {
+func (r *run) listWatch(rng *rand.Rand, way http.RoundTripper, filter Filter, encoding string) cache.ListerWatcher {
 	client := corev1client.NewForConfigOrDie(&rest.Config{
-		Host: "http://caches", Transport: r.newBalancer(rng, encoding), ContentConfig: rest.ContentConfig{ContentType: encoding},
+		Host: r.CacheHTTP[0], Transport: r.inspecting(way, encoding), ContentConfig: rest.ContentConfig{ContentType: encoding},
 	})
-	namespace, _ := filter.From.Place()
+	namespace, name := filter.From.Place()
 	if filter.Span == Pods {
 		namespace = metav1.NamespaceAll
 	}
 	_, query := scope(filter)
+	if filter.Len() == 1 {
+		query.Set("fieldSelector", "metadata.name="+name)
+	}
 	source := cache.NewFilteredListWatchFromClient(client.RESTClient(), "pods", namespace, func(options *metav1.ListOptions) {
-		options.FieldSelector = query.Get("fieldSelector")
+		options.FieldSelector, options.LabelSelector, options.ShardSelector = query.Get("fieldSelector"), query.Get("labelSelector"), query.Get("shardSelector")
 	})
 	return cache.ToListWatcherWithWatchListSemantics(source, noStreamedLists(rng.IntN(2) == 0))
 }
 
 // sampleInformer records an informer's contents whenever they have moved on, up to 40 times a second.
-func (r *run) sampleInformer(ctx context.Context, source cache.ListerWatcher, read Read, at *position) {
+func (r *run) sampleInformer(ctx context.Context, source cache.ListerWatcher, filter Filter, at *position) {
+	at.Store(0)
+	read := Read{Exchange: Exchange{Server: at.name, HTTP: true, Call: r.now()}, Filter: filter, Count: -1, Held: true}
 	informer := cache.NewSharedIndexInformer(source, &corev1.Pod{}, 0, nil)
 	go informer.RunWithContext(ctx)
 	checked := map[any]Item{}
@@ -110,7 +150,9 @@ func (r *run) podItem(object any) Item {
 		return Item{Value: Garbled}
 	}
 	item := Item{Key: key, Value: ValueOf(&pod), Mod: revisionOf(pod.ResourceVersion)}
-	if pod.TypeMeta, pod.ResourceVersion = (metav1.TypeMeta{}), ""; !equality.Semantic.DeepEqual(&pod, item.Value.Object(key).Pod()) {
+	if r.Gateway != nil {
+		r.noteServed(item, pod)
+	} else if pod.TypeMeta, pod.ResourceVersion = (metav1.TypeMeta{}), ""; !equality.Semantic.DeepEqual(&pod, item.Value.Object(key).Pod()) {
 		item.Value = Garbled
 	}
 	return item

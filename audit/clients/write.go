@@ -21,9 +21,13 @@ func (r *run) put(key Key) Op {
 }
 
 func (r *run) fill() {
-	for key := Bulk.From; key < Bulk.To; key += 8 {
+	together := Key(8)
+	if r.Gateway != nil {
+		together = 1
+	}
+	for key := Bulk.From; key < Bulk.To; key += together {
 		var w Write
-		for offset := range Key(8) {
+		for offset := range together {
 			w.Then = append(w.Then, r.put(key+offset))
 		}
 		r.write(r.servers[0], w)
@@ -68,13 +72,17 @@ func (r *run) writeSomething(_ context.Context, rng *rand.Rand) {
 	r.write(r.anyServer(rng), w)
 }
 
-func etcdOps(ops []Op) (converted []clientv3.Op) {
+func (r *run) etcdOps(ops []Op) (converted []clientv3.Op) {
 	for _, op := range ops {
 		key := op.From.String()
 		switch op.Verb {
 		case Put:
 			lease := clientv3.WithLease(clientv3.LeaseID(op.Lease))
-			converted = append(converted, clientv3.OpPut(key, string(op.Value.Bytes(op.From)), clientv3.WithPrevKV(), lease))
+			stored := Value.Bytes
+			if r.Gateway != nil {
+				stored = Value.BytesWithoutDefaults
+			}
+			converted = append(converted, clientv3.OpPut(key, string(stored(op.Value, op.From)), clientv3.WithPrevKV(), lease))
 		case Delete:
 			converted = append(converted, clientv3.OpDelete(key, rangeOptions(op.Span, clientv3.WithPrevKV())...))
 		case Get:
@@ -91,8 +99,8 @@ func (r *run) write(s *server, w Write) Outcome {
 	for _, guard := range w.Guards {
 		compares = append(compares, clientv3.Compare(clientv3.ModRevision(guard.Key.String()), "=", guard.Mod))
 	}
-	then := etcdOps(w.Then)
-	request := clientv3.OpTxn(compares, then, etcdOps(w.Else))
+	then := r.etcdOps(w.Then)
+	request := clientv3.OpTxn(compares, then, r.etcdOps(w.Else))
 	if len(compares) == 0 && len(then) == 1 {
 		request = then[0]
 	}

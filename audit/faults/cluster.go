@@ -21,14 +21,14 @@ import (
 
 // Every node has a loopback address of its own, so the ports are the same for all. Clients reach a node
 // directly, and other nodes through the proxy.
-const etcdPort, proxyPort, httpPort = ":7700", ":7701", ":7720"
-
-// The caches after these are edges.
-const fullCaches = 3
+const etcdPort, proxyPort, httpPort, httpProxyPort = ":7700", ":7701", ":7720", ":7721"
 
 type node struct {
 	name, ip, data, log string
 	argv                []string
+	url                 string // Where it says whether it is ready.
+	client              *http.Client
+	foreign             bool // It is not Tidemark, so it may exit as it likes.
 	process             *os.Process
 	exited              chan struct{}
 	deaths              int // That nobody asked for.
@@ -36,8 +36,10 @@ type node struct {
 
 type cluster struct {
 	network
-	stores, caches []*node
-	breaches       []string // Only the lane that has the members adds to them.
+	stores, caches, edges, apiServers []*node
+	breaches                          []string // Only the lane that has the members adds to them.
+	subnet, directory                 string
+	client                            *http.Client
 }
 
 // must stops the run for a failure of the machine, which says nothing of Tidemark.
@@ -47,44 +49,59 @@ func must(err error) {
 	}
 }
 
-func startCluster(ctx context.Context, binary, directory string, s Scenario) *cluster {
-	c := &cluster{network: network{troubles: map[route]map[trouble]int{}}}
-	subnet := fmt.Sprintf("127.%d.%d.", 100+rand.IntN(100), rand.IntN(256)) // Not seeded, so that runs can share a machine.
-	add := func(list *[]*node, kind string) *node {
-		name := fmt.Sprintf("%s-%d", kind, len(*list)+1)
-		n := &node{name: name, ip: fmt.Sprint(subnet, len(c.nodes())+1), data: filepath.Join(directory, name), log: filepath.Join(directory, name+".log")}
-		n.argv = []string{binary, kind, "--source-address", n.ip}
-		must(c.forward(ctx, n.ip+proxyPort, n.ip+etcdPort))
-		*list = append(*list, n)
-		return n
+func newCluster(directory string) *cluster {
+	return &cluster{
+		network:   network{troubles: map[route]map[trouble]int{}, carried: map[route]int{}},
+		subnet:    fmt.Sprintf("127.%d.%d.", 100+rand.IntN(100), rand.IntN(256)), // Not seeded, so that runs can share a machine.
+		directory: directory, client: &http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}},
 	}
+}
+
+// add gives a node its address and its proxies.
+func (c *cluster) add(ctx context.Context, list *[]*node, kind, port string) *node {
+	name := fmt.Sprintf("%s-%d", kind, len(*list)+1)
+	n := &node{name: name, ip: fmt.Sprint(c.subnet, len(c.nodes())+1), client: c.client}
+	n.data, n.log, n.url = filepath.Join(c.directory, name), filepath.Join(c.directory, name+".log"), "http://"+n.ip+port
+	must(c.forward(ctx, n.ip+proxyPort, n.ip+etcdPort))
+	must(c.forward(ctx, n.ip+httpProxyPort, n.ip+httpPort))
+	*list = append(*list, n)
+	return n
+}
+
+func (c *cluster) addStores(ctx context.Context, binary string, s Scenario) {
 	var members []string
 	for range s.Members {
-		n := add(&c.stores, "store")
+		n := c.add(ctx, &c.stores, "store", etcdPort)
 		members = append(members, n.name+"=http://"+n.ip+proxyPort)
 	}
 	for _, n := range c.stores {
-		n.argv = append(append(n.argv, "--name", n.name, "--listen", n.ip+etcdPort, "--data-dir", n.data, "--members", strings.Join(members, ",")), s.StoreFlags...)
+		n.argv = append([]string{binary, "store", "--source-address", n.ip, "--name", n.name, "--listen", n.ip + etcdPort,
+			"--data-dir", n.data, "--members", strings.Join(members, ",")}, s.StoreFlags...)
 	}
-	// The second cache cannot leave its member, so it shows what a stale member lets through. The third is behind the other two.
-	for i := range fullCaches {
-		upstream := [][]*node{c.stores, c.stores[:1], c.caches}[i]
-		n := add(&c.caches, "cache")
-		n.argv = append(append(n.argv, "--listen", n.ip+httpPort, "--etcd-listen", n.ip+etcdPort, "--gzip", "always",
-			"--upstream", strings.Join(urls(upstream, proxyPort), ",")), s.CacheFlags...)
-	}
-	// The second edge has so little memory that it passes most lists and watches on. The third cannot leave its member.
-	for i := range s.Edges {
-		upstream := [][]*node{c.stores, c.stores, c.stores[1:2]}[i]
-		n := add(&c.caches, "cache")
-		n.argv = append(append(n.argv, "--edge", "--listen", n.ip+httpPort, "--gzip", "always", "--slice-bytes", []string{"1GiB", "1MiB", "1GiB"}[i],
-			"--full-caches", strings.Join(urls(c.caches[:fullCaches], httpPort), ","), "--upstream", strings.Join(urls(upstream, proxyPort), ",")), s.CacheFlags...)
-	}
-	each(c.nodes(), (*node).start)
-	return c
 }
 
-func (c *cluster) nodes() []*node { return slices.Concat(c.stores, c.caches) }
+func (c *cluster) addCache(ctx context.Context, list *[]*node, kind, binary string, upstream []*node, flags []string) *node {
+	n := c.add(ctx, list, kind, httpPort)
+	n.argv = append([]string{binary, "cache", "--source-address", n.ip, "--listen", n.ip + httpPort, "--gzip", "always",
+		"--upstream", strings.Join(urls(upstream, proxyPort), ",")}, flags...)
+	return n
+}
+
+// start runs Tidemark on its own.
+func (c *cluster) start(ctx context.Context, binary string, s Scenario) {
+	c.addStores(ctx, binary, s)
+	// The second cache cannot leave its member, so it shows what a stale member lets through. The third is behind the other two.
+	for i := range 3 {
+		n := c.addCache(ctx, &c.caches, "cache", binary, [][]*node{c.stores, c.stores[:1], c.caches}[i], s.CacheFlags)
+		n.argv = append(n.argv, "--etcd-listen", n.ip+etcdPort)
+	}
+	if s.Edges {
+		c.addEdges(ctx, binary, s)
+	}
+	each(c.nodes(), (*node).start)
+}
+
+func (c *cluster) nodes() []*node { return slices.Concat(c.stores, c.apiServers, c.caches, c.edges) }
 
 func urls(nodes []*node, port string) (list []string) {
 	for _, n := range nodes {
@@ -183,8 +200,7 @@ func end(signal syscall.Signal, nodes ...*node) {
 }
 
 func (n *node) ready() bool {
-	address := n.argv[slices.Index(n.argv, "--listen")+1]
-	response, err := (&http.Client{Timeout: time.Second}).Get("http://" + address + "/readyz")
+	response, err := n.client.Get(n.url + "/readyz")
 	if err != nil {
 		return false
 	}
@@ -199,7 +215,7 @@ func (c *cluster) stop() []string {
 	for _, n := range c.nodes() {
 		log, err := os.ReadFile(n.log)
 		must(err)
-		if panics := bytes.Count(log, []byte("panicked")); n.deaths+panics > 0 {
+		if panics := bytes.Count(log, []byte("panicked")); n.deaths+panics > 0 && !n.foreign {
 			breaches = append(breaches, fmt.Sprintf("%s exited by itself %d times and panicked %d times: see %s", n, n.deaths, panics, n.log))
 		}
 	}

@@ -22,6 +22,7 @@ type lane struct {
 	*log.Logger
 	ctx     context.Context // Ends with the time for faults.
 	longest time.Duration
+	strike  func(edge string)
 }
 
 // fault breaks something, and repairs it before it returns.

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -19,6 +20,8 @@ const (
 	delay trouble = "delay"
 	// narrow holds each connection to 400 KB a second. That slows a copy of the ballast, but the load compresses well.
 	narrow trouble = "narrow"
+	// tear ends a connection in the middle of one read in ten.
+	tear trouble = "tear"
 )
 
 type route struct{ from, to string }
@@ -27,6 +30,7 @@ type route struct{ from, to string }
 type network struct {
 	mutex    sync.Mutex
 	troubles map[route]map[trouble]int // Counted, since faults overlap.
+	carried  map[route]int             // Bytes.
 }
 
 // impose starts a trouble on every route from one side to the other, and gives the function that ends it.
@@ -52,6 +56,14 @@ func (n *network) has(r route, t trouble) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return n.troubles[r][t] > 0
+}
+
+// carry adds to the bytes that have gone one way, and gives their sum.
+func (n *network) carry(r route, bytes int) int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.carried[r] += bytes
+	return n.carried[r]
 }
 
 // forward passes connections to front on to back, until ctx ends.
@@ -98,9 +110,14 @@ func (n *network) splice(caller net.Conn, back string) {
 			if err != nil || n.has(there, reset) {
 				return
 			}
-			if _, err := to.Write(buffer[:count]); err != nil {
+			torn := n.has(r, tear) && rand.IntN(10) == 0
+			if torn {
+				count = rand.IntN(count)
+			}
+			if _, err := to.Write(buffer[:count]); err != nil || torn {
 				return
 			}
+			n.carry(r, count)
 		}
 	}
 	go pump(callee, caller, route{there.to, there.from})

@@ -18,15 +18,21 @@ import (
 // Scenario is a cluster, a load and the faults to draw from.
 type Scenario struct {
 	Name                   string
-	Members, Edges         int
+	Members                int
 	StoreFlags, CacheFlags []string
 	CompactEvery           time.Duration
 	Length, LongestFault   time.Duration
 	WritesPerSecond        int
 	BallastMiB             int
 	From                   string // The earlier build that an upgrade starts from.
-	lanes                  [][]fault
-	upgrade                *upgrade
+	// Edges adds three edges, and Crowd the clients that share connections and keep asking for new slices.
+	Edges, Crowd bool
+	// Kubernetes is the release of the kube-apiservers that the caches stand in front of, if any. OnEtcd gives them etcd.
+	Kubernetes string
+	OnEtcd     bool
+	Repository string // Where their programs and the caches' rights are found.
+	lanes      [][]fault
+	upgrade    *upgrade
 }
 
 var (
@@ -35,6 +41,9 @@ var (
 	cacheFaults   = []fault{killCaches, stopCaches, pauseCaches, outlastHistory, refillSlowly}
 	networkFaults = []fault{partitionMembers, partitionWithCache, cutOneLink, cutOffCaches}
 	allFaults     = [][]fault{slices.Concat(memberFaults, diskFaults), cacheFaults, networkFaults}
+	edgeFaults    = []fault{killEdges, stopEdges, pauseEdges, cutOffEdges, tearJoins, starveEdges}
+	planeFaults   = []fault{killMembers, pauseMembers, killAllMembers, killAPIServer, killAllAPIServers, pauseAPIServers}
+	gatewayFaults = []fault{killCaches, stopCaches, pauseCaches, cutCachesFromStore, cutCachesFromAPIServers}
 
 	smallLog     = []string{"--snapshot-log-bytes", "512KiB"}
 	smallHistory = append([]string{"--history-age", "10s"}, smallLog...)
@@ -47,25 +56,31 @@ var Sets = map[string][]Scenario{
 		{Name: "processes", Members: 3, lanes: [][]fault{memberFaults, cacheFaults}},
 		{Name: "disks", Members: 3, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{diskFaults}},
 		{Name: "tight-network", Members: 5, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 300 * time.Millisecond, lanes: [][]fault{networkFaults, cacheFaults}},
-		{Name: "starting", Members: 3, BallastMiB: 24, lanes: [][]fault{{startSlowly}, {killMembers}}},
-		{Name: "edges", Members: 3, Edges: 2, lanes: [][]fault{memberFaults, {killCaches, stopCaches, pauseCaches}}},
+		{Name: "starting", Members: 3, BallastMiB: 24, Crowd: true, lanes: [][]fault{{startSlowly}, {killMembers}}},
+		{Name: "edges", Members: 3, Edges: true, Crowd: true, lanes: [][]fault{{killSourceDuringJoins}, edgeFaults}},
+		{Name: "gateway", Members: 3, Kubernetes: "1.37", OnEtcd: true, lanes: [][]fault{{killMembers, killAPIServer, pauseAPIServers}, {killCaches, cutCachesFromStore, cutCachesFromAPIServers}}},
 	}),
 	"long": sized(3*time.Minute, 600, []Scenario{
 		{Name: "alone", Members: 1, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{{killAllMembers, stopMembers, pauseMembers}, cacheFaults}},
-		{Name: "processes", Members: 3, lanes: [][]fault{memberFaults, cacheFaults}},
+		{Name: "processes", Members: 3, Crowd: true, lanes: [][]fault{memberFaults, cacheFaults}},
 		{Name: "maintenance", Members: 3, StoreFlags: smallLog, lanes: [][]fault{{restartSecondMember, moveLeader}, {stopCaches}}},
 		{Name: "network", Members: 3, CompactEvery: 10 * time.Second, lanes: [][]fault{networkFaults, networkFaults}},
 		{Name: "disks", Members: 3, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{diskFaults}},
 		{Name: "disks-five", Members: 5, StoreFlags: smallLog, lanes: [][]fault{diskFaults, networkFaults}},
 		{Name: "replacements", Members: 3, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{{replaceMember, readdMember, killAllMembers, wipeDisks, oldDisks}, networkFaults}},
 		{Name: "tight-caches", Members: 3, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 100 * time.Millisecond, lanes: [][]fault{cacheFaults, {cutOffCaches}}},
-		{Name: "starting", Members: 3, BallastMiB: 48, lanes: [][]fault{{startSlowly}, memberFaults}},
-		{Name: "tight-starting", Members: 3, BallastMiB: 48, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 300 * time.Millisecond, lanes: [][]fault{{startSlowly, startSlowly, outlastHistory}, slices.Concat(memberFaults, diskFaults), networkFaults}},
-		{Name: "edges", Members: 3, Edges: 3, lanes: [][]fault{memberFaults, cacheFaults, networkFaults}},
-		{Name: "tight-edges", Members: 3, Edges: 3, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 300 * time.Millisecond, lanes: allFaults},
+		{Name: "starting", Members: 3, BallastMiB: 48, Crowd: true, lanes: [][]fault{{startSlowly}, memberFaults}},
+		{Name: "tight-starting", Members: 3, BallastMiB: 48, Crowd: true, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 300 * time.Millisecond, lanes: [][]fault{{startSlowly, startSlowly, outlastHistory}, slices.Concat(memberFaults, diskFaults), networkFaults}},
 		{Name: "long-outages", Members: 3, CompactEvery: 20 * time.Second, LongestFault: 30 * time.Second, lanes: allFaults},
 		{Name: "everything", Members: 3, StoreFlags: smallLog, CompactEvery: 3 * time.Second, lanes: allFaults},
 		{Name: "tight-everything-five", Members: 5, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 300 * time.Millisecond, lanes: allFaults},
+		{Name: "edges", Members: 3, Edges: true, Crowd: true, lanes: [][]fault{{killSourceDuringJoins}, edgeFaults}},
+		{Name: "edges-network", Members: 3, Edges: true, Crowd: true, lanes: [][]fault{slices.Concat(memberFaults, cacheFaults), networkFaults, edgeFaults}},
+		{Name: "edges-everything", Members: 3, Edges: true, Crowd: true, StoreFlags: smallLog, CompactEvery: 3 * time.Second, lanes: append(slices.Clone(allFaults), edgeFaults)},
+		{Name: "tight-edges", Members: 3, Edges: true, Crowd: true, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 300 * time.Millisecond, lanes: [][]fault{{killSourceDuringJoins, killAllMembers, oldDisks, killCaches}, edgeFaults}},
+		{Name: "gateway-etcd", Members: 3, Kubernetes: "1.34", OnEtcd: true, lanes: [][]fault{planeFaults, gatewayFaults}},
+		{Name: "gateway-store", Members: 3, Kubernetes: "1.37", lanes: [][]fault{planeFaults, gatewayFaults}},
+		{Name: "tight-gateway", Members: 3, Kubernetes: "1.37", OnEtcd: true, CacheFlags: smallWindow, CompactEvery: 3 * time.Second, lanes: [][]fault{planeFaults, gatewayFaults}},
 	}),
 	// These end as soon as the upgrade has.
 	"upgrade": sized(5*time.Minute, 600, []Scenario{
@@ -79,6 +94,9 @@ func sized(length time.Duration, writesPerSecond int, scenarios []Scenario) []Sc
 	for i := range scenarios {
 		s := &scenarios[i]
 		s.Length, s.WritesPerSecond, s.LongestFault = length, writesPerSecond, max(s.LongestFault, 6*time.Second)
+		if s.Kubernetes != "" {
+			s.WritesPerSecond /= 2 // kube-apiserver is asked for every version.
+		}
 	}
 	return scenarios
 }
@@ -94,16 +112,26 @@ func (s Scenario) Run(binary, directory string, seed uint64) (*record.Record, er
 	logger := log.New(journal, "", log.Lmicroseconds|log.LUTC)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	c := startCluster(ctx, cmp.Or(s.From, binary), directory, s)
+	c := newCluster(directory)
+	options := clients.Options{Seed: seed, WritesPerSecond: s.WritesPerSecond, CompactEvery: s.CompactEvery, BallastMiB: s.BallastMiB, Earlier: s.From != "", Crowd: s.Crowd}
+	if s.Kubernetes != "" {
+		options.Gateway = c.startKubernetes(ctx, binary, s)
+	} else {
+		c.start(ctx, cmp.Or(s.From, binary), s)
+		options.CacheEtcd = urls(c.caches, etcdPort)
+	}
+	options.Stores, options.Edges = urls(c.stores, etcdPort), urls(c.edges, httpPort)
+	read := c.caches
+	if s.Edges {
+		read = append(slices.Clone(c.edges), c.caches[0])
+	}
+	each(read, func(n *node) { options.CacheHTTP = append(options.CacheHTTP, n.url) })
 	logger.Println("the record begins, with", c.nodes(), "at", urls(c.nodes(), ""))
-	r, err := clients.Run(clients.Options{
-		Stores: urls(c.stores, etcdPort), CacheEtcd: urls(c.caches[:fullCaches], etcdPort), CacheHTTP: urls(c.caches, httpPort),
-		Seed: seed, WritesPerSecond: s.WritesPerSecond, CompactEvery: s.CompactEvery, BallastMiB: s.BallastMiB, Earlier: s.From != "",
-	}, func() {
+	r, err := clients.Run(options, func(strike func(edge string)) {
 		ctx, cancel := context.WithTimeout(ctx, s.Length)
 		defer cancel()
 		newLane := func(i int) *lane {
-			return &lane{c, rand.New(rand.NewPCG(seed, uint64(1<<32+i))), logger, ctx, s.LongestFault}
+			return &lane{c, rand.New(rand.NewPCG(seed, uint64(1<<32+i))), logger, ctx, s.LongestFault, strike}
 		}
 		var lanes sync.WaitGroup
 		for i, faults := range s.lanes {
@@ -113,6 +141,7 @@ func (s Scenario) Run(binary, directory string, seed uint64) (*record.Record, er
 			s.upgrade.play(newLane(len(s.lanes)), binary)
 		}
 		lanes.Wait()
+		each(c.apiServers, func(n *node) { n.awaitStart() })
 		logger.Println("the faults are over")
 	})
 	breaches := c.stop()

@@ -2,6 +2,8 @@ package record
 
 import (
 	"fmt"
+	"hash/fnv"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -95,6 +97,9 @@ func (v Value) App() string { return []string{"", "a", "b", "7"}[v.mixed()%4] }
 // Node is the object's spec.nodeName.
 func (v Value) Node() string { return "n" + strconv.Itoa(int(v.mixed()>>8%3)) }
 
+// UID is the object's metadata.uid. It changes with the value, so objects move between shards as they do between nodes.
+func (v Value) UID() string { return strconv.Itoa(int(v.mixed()>>3%101)) + "-uid" }
+
 // Object is what is stored under a key. It borrows fields of a real pod, so that typed clients can read it.
 type Object struct {
 	Kind       string `json:"kind"`
@@ -102,6 +107,7 @@ type Object struct {
 	Metadata   struct {
 		Name            string `json:"name"`
 		Namespace       string `json:"namespace"`
+		UID             string `json:"uid"`
 		ResourceVersion string `json:"resourceVersion,omitempty"`
 		Labels          struct {
 			App string `json:"app,omitempty"`
@@ -124,7 +130,7 @@ func (v Value) Object(key Key) Object {
 		o.Kind = "ConfigMap"
 	}
 	o.Metadata.Namespace, o.Metadata.Name = key.Place()
-	o.Metadata.Labels.App = v.App()
+	o.Metadata.Labels.App, o.Metadata.UID = v.App(), v.UID()
 	o.Spec.Value, o.Spec.NodeName, o.Spec.Padding = v, v.Node(), padding[v.mixed()%37:][:v.paddingLength(key)]
 	return o
 }
@@ -151,6 +157,16 @@ type Filter struct {
 	Span
 	Labels string // One of LabelSelectors.
 	Node   string
+	Shard  Shard
+}
+
+// Shard is the objects whose uid has a hash from From up to, but not including, To. The zero Shard is all of them.
+type Shard struct{ From, To uint64 }
+
+func (s Shard) has(v Value) bool {
+	hash := fnv.New64a()
+	_, _ = io.WriteString(hash, v.UID()) // It cannot fail.
+	return s.From <= hash.Sum64() && hash.Sum64() < s.To
 }
 
 // LabelSelectors gives, for each selector, the values of "app" that it matches.
@@ -162,5 +178,5 @@ var LabelSelectors = map[string][]string{
 // Matches tells whether the item exists and is selected.
 func (f Filter) Matches(item Item) bool {
 	return item.Value != 0 && f.Has(item.Key) && (f.Node == "" || f.Node == item.Value.Node()) &&
-		(f.Labels == "" || slices.Contains(LabelSelectors[f.Labels], item.Value.App()))
+		(f.Shard == Shard{} || f.Shard.has(item.Value)) && (f.Labels == "" || slices.Contains(LabelSelectors[f.Labels], item.Value.App()))
 }

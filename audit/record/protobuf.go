@@ -5,6 +5,7 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/runtime/serializer/protobuf"
+	"k8s.io/apimachinery/pkg/types"
 	"k8s.io/client-go/kubernetes/scheme"
 )
 
@@ -13,7 +14,7 @@ var serializer = protobuf.NewSerializer(scheme.Scheme, scheme.Scheme)
 // Pod is the object as typed clients see it, but for its resourceVersion.
 func (o Object) Pod() *corev1.Pod {
 	pod := &corev1.Pod{}
-	pod.Name, pod.Namespace = o.Metadata.Name, o.Metadata.Namespace
+	pod.Name, pod.Namespace, pod.UID = o.Metadata.Name, o.Metadata.Namespace, types.UID(o.Metadata.UID)
 	if app := o.Metadata.Labels.App; app != "" {
 		pod.Labels = map[string]string{"app": app}
 	}
@@ -29,9 +30,8 @@ func ValueOf(pod *corev1.Pod) Value {
 	return Value(*pod.Spec.ActiveDeadlineSeconds)
 }
 
-func (o Object) protobuf() []byte {
-	pod := o.Pod()
-	pod.Kind, pod.APIVersion = o.Kind, o.APIVersion
+func inProtobuf(pod *corev1.Pod) []byte {
+	pod.Kind, pod.APIVersion = "Pod", "v1"
 	var encoded bytes.Buffer
 	err := serializer.Encode(pod, &encoded)
 	return must(encoded.Bytes(), err)

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-const format = 3
+const format = 4
 
 // Record is one run, starting from an empty store at revision Base.
 type Record struct {
@@ -23,10 +23,15 @@ type Record struct {
 	// SlowFills is set if the store held so much that a starting cache had to answer before its copy was done.
 	SlowFills bool
 	Fills     []Fill
-	Writes    []Write
-	Reads     []Read
-	Watches   []Watch
-	Leases    []Lease
+	// Edges are the servers that hold only slices, and Strikes the deaths of their sources.
+	Edges   []string
+	Strikes []Strike
+	// Gateway is set if the caches stood in front of kube-apiserver.
+	Gateway *Gateway
+	Writes  []Write
+	Reads   []Read
+	Watches []Watch
+	Leases  []Lease
 	// Breaches are faults that need no history to see: a malformed answer, a server that never came back.
 	Breaches []string
 	// Tally counts requests by kind and outcome, failed ones included.
@@ -123,6 +128,8 @@ type Read struct {
 	Count           int // Of all matching keys; -1 if the answer did not say.
 	// Held marks the contents of an informer, which may have only the first events of its revision.
 	Held bool
+	// Undated marks a get that kube-apiserver answered, which names no revision.
+	Undated bool
 }
 
 // Event is one change. Type is PUT or DELETE from etcd, and ADDED, MODIFIED or DELETED from HTTP.
@@ -164,6 +171,12 @@ type Watch struct {
 type Fill struct {
 	Server   string
 	From, To time.Duration
+}
+
+// Strike is the killing of the source that an edge was reading from.
+type Strike struct {
+	Edge string
+	At   time.Duration
 }
 
 // Lease is the life of one lease.

@@ -18,7 +18,7 @@ func (v Value) InProtobuf(key Key) bool { return Pods.Has(key) && v.mixed()>>27%
 func (v Value) Bytes(key Key) []byte {
 	o := v.Object(key)
 	if v.InProtobuf(key) {
-		return o.protobuf()
+		return inProtobuf(o.Pod())
 	}
 	switch v.mixed() >> 24 % 8 {
 	case 0:
@@ -30,7 +30,7 @@ func (v Value) Bytes(key Key) []byte {
 		o.Metadata.ResourceVersion = "123456789"
 	case 3:
 		// Another order, and only what the key does not tell.
-		return fmt.Appendf(nil, `{"spec":%s,"metadata":{"labels":%s}}`, must(json.Marshal(o.Spec)), must(json.Marshal(o.Metadata.Labels)))
+		return fmt.Appendf(nil, `{"spec":%s,"metadata":{"labels":%s,"uid":%q}}`, must(json.Marshal(o.Spec)), must(json.Marshal(o.Metadata.Labels)), o.Metadata.UID)
 	}
 	return must(json.Marshal(o))
 }
