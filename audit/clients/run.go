@@ -59,6 +59,7 @@ type run struct {
 
 	mutex  sync.Mutex
 	record Record
+	shards []Read // Every new one that was asked for.
 }
 
 // position is how far one watching client has come, across all its streams.
@@ -254,6 +255,7 @@ func (r *run) settle(await awaiter) (last int64) {
 			return ok
 		})
 	}
+	r.awaitShards(await)
 	return last
 }
 

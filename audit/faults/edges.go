@@ -3,6 +3,7 @@ package faults
 import (
 	"cmp"
 	"context"
+	"log"
 	"slices"
 	"strings"
 	"syscall"
@@ -19,8 +20,8 @@ func (c *cluster) addEdges(ctx context.Context, binary string, s Scenario) {
 	}
 }
 
-func (l *lane) someEdges() []*node { return l.shuffled(l.edges)[:1+l.IntN(len(l.edges))] }
-func (l *lane) sources() []*node   { return slices.Concat(l.stores, l.caches) }
+func (l *lane) someEdges() []*node  { return l.shuffled(l.edges)[:1+l.IntN(len(l.edges))] }
+func (c *cluster) sources() []*node { return slices.Concat(c.stores, c.caches) }
 
 func killEdges(l *lane)   { l.restart(syscall.SIGKILL, l.someEdges(), nil) }
 func stopEdges(l *lane)   { l.restart(syscall.SIGTERM, l.someEdges(), nil) }
@@ -33,6 +34,13 @@ func tearJoins(l *lane) {
 	defer l.impose(tear, l.sources(), l.edges)()
 	l.linger()
 	l.Println("heal", l.edges)
+}
+
+// tearJoinsOnceMore ends a run, so that no restart of an edge can mend what a broken stream has left behind.
+func (c *cluster) tearJoinsOnceMore(logger *log.Logger) {
+	logger.Println("tear from the sources to the edges")
+	defer c.impose(tear, c.sources(), c.edges)()
+	time.Sleep(3 * time.Second)
 }
 
 // starveEdges keeps edges from their sources for so long that a short history is gone, but their watchers stay.

@@ -141,6 +141,9 @@ func (s Scenario) Run(binary, directory string, seed uint64) (*record.Record, er
 			s.upgrade.play(newLane(len(s.lanes)), binary)
 		}
 		lanes.Wait()
+		if s.Edges {
+			c.tearJoinsOnceMore(logger)
+		}
 		each(c.apiServers, func(n *node) { n.awaitStart() })
 		logger.Println("the faults are over")
 	})
