@@ -125,3 +125,11 @@ func cutCachesFromStore(l *lane) { l.separate(l.someCaches(), l.stores) }
 func cutCachesFromAPIServers(l *lane) {
 	l.separate(l.someCaches(), l.shuffled(l.apiServers)[l.IntN(2):])
 }
+
+// tearAnswers keeps ending the caches' connections to kube-apiserver after it has acted, and inside what it shows them.
+func tearAnswers(l *lane) {
+	l.Println("tear from", l.apiServers, "to the caches")
+	defer l.impose(tear, l.apiServers, l.caches)()
+	l.wait(4 * time.Second)
+	l.Println("heal", l.caches)
+}

@@ -43,7 +43,7 @@ var (
 	allFaults     = [][]fault{slices.Concat(memberFaults, diskFaults), cacheFaults, networkFaults}
 	edgeFaults    = []fault{killEdges, stopEdges, pauseEdges, cutOffEdges, tearJoins, starveEdges}
 	planeFaults   = []fault{killMembers, pauseMembers, killAllMembers, killAPIServer, killAllAPIServers, pauseAPIServers}
-	gatewayFaults = []fault{killCaches, stopCaches, pauseCaches, cutCachesFromStore, cutCachesFromAPIServers}
+	gatewayFaults = []fault{killCaches, stopCaches, pauseCaches, cutCachesFromStore, cutCachesFromAPIServers, tearAnswers}
 
 	smallLog     = []string{"--snapshot-log-bytes", "512KiB"}
 	smallHistory = append([]string{"--history-age", "10s"}, smallLog...)
@@ -58,7 +58,7 @@ var Sets = map[string][]Scenario{
 		{Name: "tight-network", Members: 5, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 300 * time.Millisecond, lanes: [][]fault{networkFaults, cacheFaults}},
 		{Name: "starting", Members: 3, BallastMiB: 24, Crowd: true, lanes: [][]fault{{startSlowly}, {killMembers}}},
 		{Name: "edges", Members: 3, Edges: true, Crowd: true, lanes: [][]fault{{killSourceDuringJoins}, edgeFaults}},
-		{Name: "gateway", Members: 3, Kubernetes: "1.37", OnEtcd: true, lanes: [][]fault{{killMembers, killAPIServer, pauseAPIServers}, {killCaches, cutCachesFromStore, cutCachesFromAPIServers}}},
+		{Name: "gateway", Members: 3, Kubernetes: "1.37", OnEtcd: true, lanes: [][]fault{{killMembers, killAPIServer, pauseAPIServers}, {killCaches, cutCachesFromStore, cutCachesFromAPIServers, tearAnswers}}},
 	}),
 	"long": sized(3*time.Minute, 600, []Scenario{
 		{Name: "alone", Members: 1, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{{killAllMembers, stopMembers, pauseMembers}, cacheFaults}},
