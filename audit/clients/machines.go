@@ -24,14 +24,14 @@ const (
 	favourPeriod = 10 * time.Second
 )
 
-// common is the collection that every machine reads.
+// common is the collection that every machine reads, at least twice. A cache takes some 32 watchers for a crowd.
 var common = Under("/registry/pods/ns2/")
 
 // startMachines runs stock clients as a node does: several on one HTTP/2 connection with gzip, and one of them the same as every other node's.
 func (r *run) startMachines(watchers *crew) {
 	for number := range machines {
 		node := fmt.Sprint("n", number%3)
-		filters := []Filter{{Span: common}, {Span: common, Labels: "app!=a"}, {Span: (common.From + Key(number)).Span()}}
+		filters := []Filter{{Span: common}, {Span: common, Labels: "app"}, {Span: common, Labels: "app!=a"}, {Span: (common.From + Key(number)).Span()}}
 		if number < 6 {
 			filters[1] = Filter{Span: Pods, Node: node}
 		} else if number < 12 && r.Gateway == nil {
