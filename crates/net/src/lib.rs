@@ -14,6 +14,7 @@ mod coarse;
 mod connection;
 mod dialer;
 mod handshake;
+mod http2;
 mod inherited;
 mod limits;
 pub mod monitoring;

@@ -15,7 +15,7 @@ use http::{Method, Request, Response, Version};
 use http_body_util::{Either, Full};
 use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::TokioIo;
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -24,6 +24,7 @@ use tower::ServiceExt;
 
 use crate::accept::{self, Accepted};
 use crate::handshake::{self, Client, Lack};
+use crate::http2::{Executor, Task};
 use crate::monitoring::HEALTH_PATHS;
 use crate::preface::Sniffed;
 use crate::recheck::while_trusted;
@@ -289,17 +290,30 @@ async fn speak<S: Service>(
     let closing = peer.connection.closing.clone();
     let takeover = Takeover::default();
     let inspector = takeover.clone();
-    let service = hyper::service::service_fn(move |mut request: Request<Incoming>| {
+    let respond = move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(peer.clone());
         let may_stream = request.method() == Method::GET && request.version() == Version::HTTP_11;
         let (inspector, responding) = (inspector.clone(), service.clone().respond(request));
         responding.map_ok(move |response| inspector.inspect(response, may_stream))
-    });
+    };
     if is_http2 {
+        let task = Task::new(io);
+        let (io, expecting) = (TokioIo::new(task.clone()), task.clone());
+        let service = hyper::service::service_fn(move |request: Request<Incoming>| {
+            expecting.expect(request.method());
+            respond(request)
+        });
         let mut http =
-            Box::new(http2_settings(clock, limits).serve_connection(TokioIo::new(io), service));
-        return Ok(finish(&mut *http, &closing, http2::Connection::graceful_shutdown).await?);
+            Box::new(http2_settings(task.executor(), clock, limits).serve_connection(io, service));
+        return task
+            .run(finish(
+                &mut *http,
+                &closing,
+                http2::Connection::graceful_shutdown,
+            ))
+            .await;
     }
+    let service = hyper::service::service_fn(respond);
     let io = TokioIo::new(Lent {
         io,
         takeover: takeover.clone(),
@@ -369,8 +383,12 @@ fn http1_settings(clock: CoarseClock, limits: &Limits) -> http1::Builder {
     settings
 }
 
-fn http2_settings(clock: CoarseClock, limits: &Limits) -> http2::Builder<TokioExecutor> {
-    let mut settings = http2::Builder::new(TokioExecutor::new());
+fn http2_settings(
+    executor: Executor,
+    clock: CoarseClock,
+    limits: &Limits,
+) -> http2::Builder<Executor> {
+    let mut settings = http2::Builder::new(executor);
     settings
         .timer(clock)
         .max_concurrent_streams(STREAMS_PER_CONNECTION)

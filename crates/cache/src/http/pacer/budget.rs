@@ -19,7 +19,7 @@ pub enum Traffic {
     Bulk,
 }
 
-const WEIGHTS: [f64; 4] = [32.0, 1.0, 6.0, 2.0];
+const WEIGHTS: [f64; 4] = [32.0, 1.5, 6.0, 2.0];
 
 pub struct Budget<T> {
     /// Whoever is next may go while this is positive, whatever it costs.

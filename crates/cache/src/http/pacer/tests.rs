@@ -82,13 +82,13 @@ fn own_traffic_goes_nearly_first_and_no_kind_starves() {
         budget.wait(kind, 1000.0, kind, false);
     }
     let mut released = Vec::new();
-    for _ in 0..410 {
+    for _ in 0..415 {
         budget.earn(MILLISECOND, 1e6);
         assert!(!budget.try_spend(Traffic::Own, 1.0), "others wait");
         released.extend(std::iter::from_fn(|| budget.release()));
     }
     let counts = KINDS.map(|kind| released.iter().filter(|it| **it == kind).count());
-    let mut shares = counts.into_iter().zip([320, 10, 60, 20]);
+    let mut shares = counts.into_iter().zip([320, 15, 60, 20]);
     assert!(
         shares.all(|(count, share)| count.abs_diff(share) <= 1),
         "{counts:?}"
