@@ -61,7 +61,7 @@ pub const MIN_SILENT_LIFETIME: Duration = Duration::from_millis(1200);
 /// meanwhile goes out together. Below [`TIMER_RESOLUTION`] they are no crowd, and write at once.
 const PERIOD_PER_WATCHER: Duration = Duration::from_micros(32);
 /// The period stops growing here, so that nearly every change reaches its crowd within 75 ms.
-const LONG_PERIOD: Duration = Duration::from_millis(56);
+const LONG_PERIOD: Duration = Duration::from_millis(64);
 /// Except that no topic makes more than 250,000 writes a second.
 const MIN_PERIOD_PER_WATCHER: Duration = Duration::from_micros(4);
 pub const TIMER_RESOLUTION: Duration = Duration::from_millis(1);

@@ -29,6 +29,9 @@ use crate::timing::TIMER_RESOLUTION;
 
 /// A smaller write never waits. It is also what a turn costs, since links limit packets as well as bytes.
 pub const SMALL_BYTES: usize = 8 << 10;
+/// A crowd goes in eight bunches, by the top bits of each phase. Threads then stay awake from one
+/// write to the next, on both ends, and waking one costs as much as a write.
+const BUNCHES: u32 = 0b111 << 29;
 /// How many connections are sampled in each millisecond.
 const SAMPLES_PER_STEP: usize = 2;
 
@@ -123,7 +126,7 @@ impl Pacer {
     }
 
     fn ask(&self, turn: Arc<Turn>, period: Duration) {
-        let moment = self.beat(turn.phase, period, Instant::now());
+        let moment = self.beat(turn.phase & BUNCHES, period, Instant::now());
         let mut state = self.state.lock();
         state.turns.entry(moment).or_default().push(turn);
         self.rouse(&mut state);

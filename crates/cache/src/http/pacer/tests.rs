@@ -123,7 +123,7 @@ async fn a_crowd_is_spread_over_the_period_and_a_connections_watchers_go_togethe
     assert!(
         at_each
             .iter()
-            .all(|(wait, count)| *wait <= PERIOD && *count < 120),
+            .all(|(wait, count)| *wait <= PERIOD && *count < 260),
         "{at_each:?}"
     );
 }
