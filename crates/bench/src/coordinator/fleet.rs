@@ -1,6 +1,6 @@
 //! The coordinator's end of the links to its workers.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -11,21 +11,25 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use super::writers::Writers;
-use crate::clock;
+use crate::clock::{self, Micros, SECOND};
 use crate::link::{
     self, AskFloor, Hello, Inbox, Outbox, Purpose, Report, SILENCE, Setup, Share, ToWorker,
 };
 use crate::objects::Revision;
-use crate::observation::{Observation, ReaderId};
+use crate::observation::{Interruption, Observation, ReaderId};
 use crate::workload::Class;
+
+/// Caches keep moving watchers to even out their load, so in a large fleet some are always between
+/// two watches. Such a one is not waited for unless it takes this long.
+const HANDOVER: Micros = SECOND;
 
 struct Worker {
     bulk: bool,
     outbox: mpsc::UnboundedSender<ToWorker>,
     /// Closes its links, which makes it exit.
     lost: CancellationToken,
-    /// Its followers that lack a current copy.
-    waiting: HashSet<ReaderId>,
+    /// Its followers that lack a current copy, and from when each counts as waiting.
+    waiting: HashMap<ReaderId, Micros>,
 }
 
 #[derive(Default)]
@@ -141,7 +145,7 @@ impl Fleet {
             bulk,
             outbox,
             lost: self.over.child_token(),
-            waiting: HashSet::new(),
+            waiting: HashMap::new(),
         });
         Ok((number, commands))
     }
@@ -183,12 +187,15 @@ impl Fleet {
                     {
                         None
                     }
+                    Observation::Interrupted(Interruption::Closed) => {
+                        Some((record.reader, Some(record.at + HANDOVER)))
+                    }
                     Observation::Started(_) | Observation::Interrupted(_) => {
-                        Some((record.reader, true))
+                        Some((record.reader, Some(record.at)))
                     }
                     Observation::Synced(_)
                     | Observation::Watching { .. }
-                    | Observation::Stopped => Some((record.reader, false)),
+                    | Observation::Stopped => Some((record.reader, None)),
                     _ => None,
                 });
             let changes: Vec<_> = changes
@@ -198,12 +205,11 @@ impl Fleet {
             let frame = Bytes::copy_from_slice(&frame);
             let mut state = self.state.lock();
             let waiting = &mut state.workers[number as usize].waiting;
-            for (reader, waits) in changes {
-                _ = if waits {
-                    waiting.insert(reader)
-                } else {
-                    waiting.remove(&reader)
-                };
+            for (reader, counts_from) in changes {
+                match counts_from {
+                    Some(at) => _ = waiting.entry(reader).or_insert(at),
+                    None => _ = waiting.remove(&reader),
+                }
             }
             state.reports.push((number, frame));
         }
@@ -268,13 +274,14 @@ impl Fleet {
 
     /// The followers that lack a current copy, leaving out those of lost workers.
     pub fn waiting(&self) -> usize {
-        let state = self.state.lock();
+        let (state, now) = (self.state.lock(), clock::now());
         state
             .workers
             .iter()
             .filter(|worker| !worker.lost.is_cancelled())
-            .map(|worker| worker.waiting.len())
-            .sum()
+            .flat_map(|worker| worker.waiting.values())
+            .filter(|&&counts_from| counts_from <= now)
+            .count()
     }
 
     pub fn take_reports(&self) -> Vec<(u32, Bytes)> {

@@ -168,20 +168,21 @@ impl<'a> Measurer<'a> {
         if let Observation::Interrupted(Interruption::Failed(error)) = observation {
             self.note_error(error);
         }
-        // A change from before the follower's copy was complete is late by nature, and is covered
-        // by time to fresh. One that arrives late counts against the phase it was written in.
-        if let (
-            Some(Origin {
-                sent, committable, ..
-            }),
-            Some(since),
-        ) = (origin, current_since)
-            && sent >= since
+        // A change from before the follower had its copy, or lost its last watch, is late by nature
+        // and is kept apart. One that arrives late counts against the phase it was written in.
+        let is_follower = self.must_be_fresh(reader);
+        if let Some(Origin {
+            sent, committable, ..
+        }) = origin
             && let Some(phase) = self.phase_at(sent)
         {
             let tally = &mut phase.classes[usize::from(reader.class)];
-            tally.delivery.record(at - sent);
-            tally.event_lag.record(at - committable);
+            if current_since.is_some_and(|since| sent >= since) {
+                tally.delivery.record(at - sent);
+                tally.event_lag.record(at - committable);
+            } else if is_follower {
+                tally.backlog.record(at - sent);
+            }
         }
         let due = match observation {
             Observation::Read { took, .. } | Observation::Abandoned(took) => at - took,

@@ -12,6 +12,7 @@ pub struct Tally {
     pub relisted: u64,
     pub delivery: Spans,
     pub event_lag: Spans,
+    pub backlog: Spans,
     pub events: u64,
     pub reads: Spans,
     pub dropped: Spans,
@@ -28,6 +29,7 @@ impl Tally {
         self.relisted += other.relisted;
         self.delivery.merge(&other.delivery);
         self.event_lag.merge(&other.event_lag);
+        self.backlog.merge(&other.backlog);
         self.events += other.events;
         self.reads.merge(&other.reads);
         self.dropped.merge(&other.dropped);
@@ -62,6 +64,8 @@ impl Tally {
             .describe("delivery", Unit::Milliseconds, &mut figures);
         self.event_lag
             .describe("event_lag", Unit::Milliseconds, &mut figures);
+        self.backlog
+            .describe("backlog", Unit::Milliseconds, &mut figures);
         figures.set_unless_zero(
             "reads_per_s",
             (self.reads.count() - self.reads.endless) as f64 / seconds,
