@@ -28,7 +28,8 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [old-revisions](old-revisions.md) | Idle collections, and pages from before the window |
 | [protobuf](protobuf.md) | Storing, serving and converting Kubernetes' protobuf |
 | [large-answers](large-answers.md) | Shards, rendering ahead, and compressing a live stream once |
-| [equal-kinds](equal-kinds.md) | Showing that a kind from memory equals kube-apiserver's |
+| [equal-kinds](equal-kinds.md) | Comparing each kind with kube-apiserver's, which sampling could not keep true |
+| [shown-versions](shown-versions.md) | Serving only the versions that kube-apiserver has shown |
 | [passing-on](passing-on.md) | kube-apiserver's rights, and passing requests on to it |
 | [feed](feed.md) | Keeping up with many writes, and leaving a silent member |
 | [admission](admission.md) | Who goes first: agents, controllers and greedy clients |

@@ -1,5 +1,7 @@
 # Showing a kind equal to kube-apiserver's
 
+This design is in 3a519f1. [Shown versions](shown-versions.md) replaced it.
+
 **Problem.** kube-apiserver changes objects as it reads them, and may keep a kind in another etcd. A cache that fills from etcd
 must know for which kinds the stored bytes are the answer. A full comparison says so, but a restart cannot wait for one.
 

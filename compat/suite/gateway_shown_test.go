@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -380,3 +381,38 @@ func TestGatewayFollowsAKindAtAnotherKubeAPIServerWhenItsOwnFreezes(t *testing.T
 		frozen.Await()
 	}
 }
+
+// Two servers can show one version differently, and each GOAWAY makes the cache dial anew.
+func TestGatewayAsksOnlyOneOfTheKubeAPIServersBehindABalancer(t *testing.T) {
+	t.Parallel()
+	z := newZoo(t, harness.Oldest.StartControlPlane(t, harness.OnEtcd.Start(t, 1), 2, "--goaway-chance=0.02"))
+	cache := z.StartCaches(1)[0]
+	cache.Crash()
+	cache.Argv[slices.Index(cache.Argv, "--apiservers")+1] = harness.StartBalancer(t, z.APIServers)
+	z.cache = cache.Launch().Await().HTTP
+	// Each write to a service costs one exact list.
+	services, writes := inDefault+"services", 200
+	z.awaitOK(z.cache + services)
+	lists := func() (counts []int) {
+		for _, server := range z.APIServers {
+			_, metrics := fetch(t, z.client, "GET", server.HTTP+"/metrics", "")
+			count := 0
+			for _, match := range exactListsOfServices.FindAllStringSubmatch(metrics, -1) {
+				count += int(revisionIn(match[1]))
+			}
+			counts = append(counts, count)
+		}
+		return counts
+	}
+	before := lists()
+	for i := range writes {
+		z.write("PATCH", services+"/kubernetes", fmt.Sprintf(`{"metadata":{"annotations":{"step":"%d"}}}`, i))
+	}
+	z.awaitOK(z.cache + services)
+	after := lists()
+	asked := []int{after[0] - before[0], after[1] - before[1]}
+	assert.Zero(t, slices.Min(asked), asked)
+	assert.InDelta(t, writes, slices.Max(asked), 5, asked)
+}
+
+var exactListsOfServices = regexp.MustCompile(`(?m)^apiserver_request_total\{code="200".*,resource="services",scope="resource".*verb="LIST".*\} (\d+)$`)

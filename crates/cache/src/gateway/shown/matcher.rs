@@ -18,7 +18,8 @@ use super::quiet::Quiet;
 
 /// An event that the watch has not shown after this many ticks is fetched by itself.
 pub const OVERDUE_TICKS: usize = 4;
-/// How long a working kube-apiserver may fail to show one event, before the history starts over.
+/// How long a working kube-apiserver may fail to show one event, before the history starts over
+/// or its past ends there.
 pub const STALLED_TICKS: usize = 40;
 const MAX_PENDING_EVENTS: usize = 500_000;
 /// The most events from before its start that a history takes on. Each may cost two fetches.
@@ -78,7 +79,9 @@ pub struct Matcher {
     searched: (usize, usize),
     /// The revision of `stored` at each of the last few ticks.
     named_at_ticks: VecDeque<Revision>,
+    /// For how long the oldest of `pending` and the newest of `past` have been waiting.
     stalled_ticks: usize,
+    past_stalled_ticks: usize,
     has_changed: bool,
 }
 
@@ -114,6 +117,7 @@ impl Matcher {
             searched: (0, 0),
             named_at_ticks: VecDeque::new(),
             stalled_ticks: 0,
+            past_stalled_ticks: 0,
             has_changed: false,
         }
     }
@@ -352,7 +356,7 @@ impl Matcher {
             // Newest first, since a deletion may be all that shows the version before it.
             let changes = Vec::from_iter(shown.iter().rev().map(|event| self.admit(event, true)));
             self.history.prepend(floor, changes.into_iter().rev());
-            self.has_changed = true;
+            (self.has_changed, self.past_stalled_ticks) = (true, 0);
         }
         is_lower
     }
@@ -499,6 +503,13 @@ impl Matcher {
             true => self.stalled_ticks + 1,
             false => 0,
         };
+        self.past_stalled_ticks = match self.is_supplied && !self.past.is_empty() {
+            true => self.past_stalled_ticks + 1,
+            false => 0,
+        };
+        if self.past_stalled_ticks > STALLED_TICKS {
+            self.limit_past(self.draft().floor);
+        }
         match self.stalled_ticks > STALLED_TICKS || self.pending.len() > MAX_PENDING_EVENTS {
             true => Err(Ending::Broken),
             false => Ok(()),

@@ -48,7 +48,9 @@ pub async fn at_apiserver(archive: Arc<dyn Archive>, wanted: Revision, through: 
     // The watcher is at the second of these. The first also tells whether that revision is split,
     // but is refused if it is the one at which the server started.
     'attempts: for after in [wanted, wanted + 1] {
-        let (mut replay, mut revisions) = (archive.replay(after.0), Vec::new());
+        // The revision that the second attempt skips may hold an event.
+        let mut revisions = Vec::from_iter((after > wanted).then_some(after));
+        let mut replay = archive.replay(after.0);
         while let Some(replayed) = replay.next().await {
             match replayed {
                 Replayed::TooOld => continue 'attempts,

@@ -363,6 +363,21 @@ fn only_a_working_kube_apiserver_that_cannot_show_an_event_breaks_the_history() 
 }
 
 #[test]
+fn the_past_ends_at_a_version_that_a_working_kube_apiserver_cannot_show() {
+    let mut cluster = Cluster::new();
+    let [_, last] = ["x", "x"].map(|name| cluster.put(name));
+    let mut matcher = cluster.follow_with_state();
+    matcher.name_past(Revision(10), cluster.events(Revision(10), last));
+    for _ in 0..=STALLED_TICKS {
+        let want = matcher.next_want(true).unwrap();
+        matcher.take_fetched(want, Err(Unfetched::Failed)).unwrap();
+        cluster.step(&mut matcher).unwrap();
+        matcher.tick().unwrap();
+    }
+    assert_eq!((matcher.lowest(), matcher.next_want(true)), (last, None));
+}
+
+#[test]
 fn a_record_is_shared_with_the_mirror_only_if_it_is_served_as_it_was_shown() {
     let admitter = Cluster::new().admitter;
     // Metadata with a name, a namespace and a revision, and a spec with a node's name.
