@@ -34,7 +34,7 @@ fetches went to any server, whose old defaults would then have outlived it. Now 
 
 ## A cold start
 
-150,000 pods of 5.3 KB, 300 writes a second, Kubernetes 1.34, on 32 cores that other work kept at a load of 40 to 110. The times run from the
+150,000 pods of 5.3 KB, 300 writes a second, Kubernetes 1.34, on 32 cores that other work kept at a load of 25 to 110. The times run from the
 cache's start until one node's list is answered, or until a watcher that was away for 2 s has caught up. Each is one run.
 
 | | Relist | Resume | kube-apiserver's CPU until 1 s after a relist | The cache's peak memory |

@@ -415,4 +415,4 @@ func TestGatewayAsksOnlyOneOfTheKubeAPIServersBehindABalancer(t *testing.T) {
 	assert.InDelta(t, writes, slices.Max(asked), 5, asked)
 }
 
-var exactListsOfServices = regexp.MustCompile(`(?m)^apiserver_request_total\{code="200".*,resource="services",scope="resource".*verb="LIST".*\} (\d+)$`)
+var exactListsOfServices = regexp.MustCompile(`(?m)^apiserver_request_total\{code="200".*,resource="services",.*verb="LIST".*\} (\d+)$`)
