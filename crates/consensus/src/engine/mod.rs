@@ -21,6 +21,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use raft::{Raft, StateRole};
 use rand::SeedableRng;
@@ -256,9 +257,14 @@ impl<R: Send + 'static> Engine<R> {
         let mut ticks = tokio::time::interval(self.shared.config.tick());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut cancelled = std::pin::pin!(shutdown.cancelled());
+        let mut gathered = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             if let Some(exit) = self.exit.take() {
                 return exit;
+            }
+            let wake_at = self.proposals.wake_at;
+            if let Some(at) = wake_at.filter(|at| *at != gathered.deadline()) {
+                gathered.as_mut().reset(at);
             }
             tokio::select! {
                 biased;
@@ -266,6 +272,7 @@ impl<R: Send + 'static> Engine<R> {
                 _ = ticks.tick() => self.tick(),
                 Some(event) = self.inbox.recv() => self.handle_event(event),
                 Some(request) = requests.recv() => self.handle_request(request),
+                () = &mut gathered, if wake_at.is_some() => {}
             }
             for _ in 0..TURN_INPUTS {
                 let Some(event) = self

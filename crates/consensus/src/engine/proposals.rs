@@ -3,8 +3,12 @@
 //! The commands of one turn share an entry, which is offered to the leader of one term only. Once
 //! an entry of a later term is committed, any that has not appeared never will, so its commands can
 //! be sent again without being applied twice.
+//!
+//! Every entry costs each member packets, wake-ups and a share of a sync, and a small one compresses
+//! badly. So while several of this member's entries are under way, new commands gather for a moment.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::OwnedSemaphorePermit;
@@ -18,6 +22,10 @@ use crate::{Error, Patience};
 
 /// An entry grows to this size, or to that of a single command.
 const ENTRY_BYTES: usize = 256 << 10;
+/// With this many entries under way, the next waits for one of them to be committed.
+const ENTRIES_UNDER_WAY: usize = 4;
+/// But it waits no longer than this after the last, since the others may be slow or lost.
+const GATHERING: Duration = Duration::from_millis(2);
 /// About ten minutes with the default election timeout. There has to be a limit, because an entry
 /// that is lost on its way to a leader who stays is never heard of again.
 const LONG_PATIENCE_TICKS: u64 = 700 * ELECTION_TICKS;
@@ -43,6 +51,8 @@ pub struct Proposals<R> {
     /// order.
     sent: BTreeMap<u64, Sent<R>>,
     next_sequence: u64,
+    /// Set while commands gather. The engine must take a turn then.
+    pub wake_at: Option<Instant>,
     /// On the leader: entries to append, each with the tick at which its proposer gives up.
     offered: VecDeque<(Entry, u64)>,
 }
@@ -53,6 +63,7 @@ impl<R> Default for Proposals<R> {
             unsent: VecDeque::new(),
             sent: BTreeMap::new(),
             next_sequence: 0,
+            wake_at: None,
             offered: VecDeque::new(),
         }
     }
@@ -72,6 +83,13 @@ impl<R> Proposals<R> {
 
     pub fn refuse_unsent(&mut self, error: Error) {
         fail(self.unsent.drain(..), error);
+    }
+
+    /// When the commands that are gathering have to be sent, unless that time has come.
+    fn gathering_until(&self) -> Option<Instant> {
+        let (_, last) = self.sent.last_key_value()?;
+        let is_gathering = !self.unsent.is_empty() && self.sent.len() >= ENTRIES_UNDER_WAY;
+        Some(last.at + GATHERING).filter(|until| is_gathering && *until > Instant::now())
     }
 
     fn next_entry(&mut self) -> Vec<Proposal<R>> {
@@ -145,7 +163,9 @@ impl<R: Send + 'static> Engine<R> {
             // A voter that is being removed must not help to commit a later write. Recovery does
             // not ask removed members, so it would not notice that the others lack that write.
             && !self.is_losing_voter();
-        while !self.proposals.unsent.is_empty()
+        self.proposals.wake_at = self.proposals.gathering_until();
+        while self.proposals.wake_at.is_none()
+            && !self.proposals.unsent.is_empty()
             && let Some(leader) = self
                 .leader()
                 .filter(|leader| leader_has_room || self.can_send(*leader))
