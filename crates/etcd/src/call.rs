@@ -10,6 +10,7 @@ use tidemark_kv::Error;
 use tidemark_kv::validate::MAX_REQUEST_BYTES;
 use tidemark_net::{Peer, threads};
 use tidemark_proto::{etcdserverpb as pb, v3electionpb, v3lockpb};
+use tokio::runtime::Handle;
 use tonic::Status;
 
 use crate::access::Footprint;
@@ -229,6 +230,16 @@ impl<B: Backend> Call<B> {
         self.method.sent_bytes.inc_by(messages.len() as u64);
         self.tally.ends_with(tonic::Code::Ok);
         Ok(grpc::complete(messages))
+    }
+
+    /// For a cache's feed or copy, which has a connection of its own. On a member, it moves that off the
+    /// threads that serve writes and Raft. Returns the threads that serve it now.
+    pub fn leave_write_path(&self, threads: fn() -> Handle) -> Handle {
+        if self.front.is_cache() {
+            return Handle::current();
+        }
+        self.peer.connection.move_to(threads());
+        threads()
     }
 
     /// Begins an answer that a task will write piece by piece.

@@ -4,8 +4,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
+use crate::moving::Destination;
 use crate::wire::{Sent, Wire};
 use crate::{Caller, Chain};
 
@@ -43,6 +45,7 @@ pub struct Connection {
     pub(crate) aborted: CancellationToken,
     /// Only if the peer is on another machine.
     pub(crate) wire: Option<Arc<Wire>>,
+    pub(crate) destination: Destination,
 }
 
 impl Connection {
@@ -54,6 +57,7 @@ impl Connection {
             closing,
             aborted: cut_off.child_token(),
             wire: None,
+            destination: Destination::default(),
         }
     }
 
@@ -81,6 +85,11 @@ impl Connection {
     /// Whether the peer has acknowledged `sent`. `None` once the connection has ended.
     pub fn has_arrived(&self, sent: Sent) -> Option<bool> {
         (self.wire.as_ref()?.lock()).and_then(|socket| sent.has_arrived(socket))
+    }
+
+    /// Has other threads serve this HTTP/2 connection from now on, unless it has moved already.
+    pub fn move_to(&self, threads: Handle) {
+        self.destination.set(threads);
     }
 
     /// Resets the connection now, discarding whatever the peer has not read.

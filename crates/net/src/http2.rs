@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::coop::has_budget_remaining;
 
+use crate::moving::Destination;
 use crate::preface::Sniffed;
 
 /// A larger write gains nothing from being copied together with others.
@@ -39,7 +40,7 @@ pub(crate) struct Task(Arc<Shared>);
 
 /// Every stream holds one, which must not keep the socket open.
 #[derive(Clone)]
-pub(crate) struct Executor(Weak<Shared>);
+pub(crate) struct Executor(Weak<Shared>, Destination);
 
 /// Only the task itself takes these locks.
 struct Shared {
@@ -96,8 +97,8 @@ impl Task {
         }))
     }
 
-    pub fn executor(&self) -> Executor {
-        Executor(Arc::downgrade(&self.0))
+    pub fn executor(&self, destination: Destination) -> Executor {
+        Executor(Arc::downgrade(&self.0), destination)
     }
 
     /// Call with each request. hyper hands its stream to the executor right afterwards.
@@ -160,7 +161,7 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Executo
             Some(task) if task.is_next_a_get.swap(false, Ordering::Relaxed) => {
                 task.started.lock().push(Box::pin(stream));
             }
-            _ => drop(tokio::spawn(stream)),
+            _ => drop(tokio::spawn(self.1.clone().follow(Box::pin(stream)))),
         }
     }
 }

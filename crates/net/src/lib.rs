@@ -18,6 +18,7 @@ mod http2;
 mod inherited;
 mod limits;
 pub mod monitoring;
+mod moving;
 mod pem_file;
 pub mod pki;
 mod preface;

@@ -16,6 +16,8 @@ pub struct Limits {
     pub(crate) allows_pauses: bool,
     /// Whether HTTP/1.1 headers are written as Go writes them, which scripts may search for.
     pub(crate) capitalizes_headers: bool,
+    /// Whether an HTTP/2 connection lets the tasks that are ready run before it writes.
+    pub(crate) gathers_answers: bool,
 }
 
 impl Limits {
@@ -27,6 +29,13 @@ impl Limits {
         header_count: None,
         allows_pauses: false,
         capitalizes_headers: false,
+        gathers_answers: false,
+    };
+
+    /// For a member of the store, which answers writes in batches.
+    pub const STORE: Self = Self {
+        gathers_answers: true,
+        ..Self::OWN
     };
 
     /// No stricter than kube-apiserver, for a port that takes its place.
@@ -39,5 +48,6 @@ impl Limits {
         header_count: Some(16_384),
         allows_pauses: true,
         capitalizes_headers: true,
+        gathers_answers: false,
     };
 }

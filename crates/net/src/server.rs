@@ -288,6 +288,7 @@ async fn speak<S: Service>(
     limits: &Limits,
 ) -> anyhow::Result<()> {
     let closing = peer.connection.closing.clone();
+    let destination = peer.connection.destination.clone();
     let takeover = Takeover::default();
     let inspector = takeover.clone();
     let respond = move |mut request: Request<Incoming>| {
@@ -303,15 +304,18 @@ async fn speak<S: Service>(
             expecting.expect(request.method());
             respond(request)
         });
-        let mut http =
-            Box::new(http2_settings(task.executor(), clock, limits).serve_connection(io, service));
-        return task
-            .run(finish(
-                &mut *http,
-                &closing,
-                http2::Connection::graceful_shutdown,
-            ))
-            .await;
+        let settings = http2_settings(task.executor(destination.clone()), clock, limits);
+        let mut http = Box::new(settings.serve_connection(io, service));
+        let gathers_answers = limits.gathers_answers;
+        let serving = Box::pin(async move {
+            let wind_down = http2::Connection::graceful_shutdown;
+            let serving = std::pin::pin!(task.run(finish(&mut *http, &closing, wind_down)));
+            match gathers_answers {
+                true => last_in_line(serving).await,
+                false => serving.await,
+            }
+        });
+        return destination.follow(serving).await;
     }
     let service = hyper::service::service_fn(respond);
     let io = TokioIo::new(Lent {
@@ -354,6 +358,18 @@ async fn speak<S: Service>(
         .await??;
     }
     Err(error.into())
+}
+
+/// Each time that `work` is woken, lets the tasks that are ready go first. Every answer wakes its
+/// connection, which would otherwise run next and send that answer in a packet of its own.
+async fn last_in_line<T>(mut work: Pin<&mut impl Future<Output = T>>) -> T {
+    loop {
+        if let Poll::Ready(output) = futures::poll!(work.as_mut()) {
+            return output;
+        }
+        futures::pending!();
+        tokio::task::yield_now().await;
+    }
 }
 
 /// Drives a connection to its end, calling `wind_down` on the way if it is asked to close.

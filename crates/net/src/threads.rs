@@ -3,13 +3,17 @@
 //! A single-threaded runtime, such as a simulation's, keeps all of it to itself.
 
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 use tokio_util::task::AbortOnDropHandle;
 
+static POOL_GIVES_WAY: AtomicBool = AtomicBool::new(false);
+
 static POOL: LazyLock<Runtime> = LazyLock::new(|| {
     Builder::new_multi_thread()
         .thread_name("bulk")
+        .on_thread_start(give_way_if_asked)
         .enable_time()
         .build()
         .expect("threads can be started")
@@ -25,11 +29,25 @@ static APART: LazyLock<Runtime> = LazyLock::new(|| {
         .expect("threads can be started")
 });
 
+/// Lets the other threads go first when cores are short. Call it before the [`pool`] is first used.
+pub fn make_pool_give_way() {
+    POOL_GIVES_WAY.store(true, Ordering::Relaxed);
+}
+
+fn give_way_if_asked() {
+    // Such a thread gets a third as much of a busy core as another.
+    const NICENESS: i32 = 5;
+    // Elsewhere it would apply to the whole process.
+    if cfg!(target_os = "linux") && POOL_GIVES_WAY.load(Ordering::Relaxed) {
+        _ = rustix::process::nice(NICENESS);
+    }
+}
+
 fn is_single_threaded() -> bool {
     Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread
 }
 
-/// The threads that all large answers share. They own no sockets.
+/// The threads that all large answers share. They open no sockets.
 pub fn pool() -> Handle {
     if is_single_threaded() {
         Handle::current()
@@ -42,6 +60,15 @@ pub fn pool() -> Handle {
 pub async fn run_pooled<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
     let task = AbortOnDropHandle::new(pool().spawn(work));
     task.await.expect("the work does not panic")
+}
+
+/// The threads of [`run_apart`].
+pub fn apart() -> Handle {
+    if is_single_threaded() {
+        Handle::current()
+    } else {
+        APART.handle().clone()
+    }
 }
 
 /// Runs `work`, with the tasks and connections that it makes, on threads that serve no requests. Among

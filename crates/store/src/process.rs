@@ -122,8 +122,11 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::info!(%error, "cannot turn off huge pages, so writes may pause briefly");
     }
+    // Caches that refill can keep every core busy, and writes must not wait for them.
+    tidemark_net::threads::make_pool_give_way();
     let security = options.security.load()?;
-    let listener = security.bind(&options.listen)?;
+    let mut listener = security.bind(&options.listen)?;
+    listener.limits = &tidemark_net::Limits::STORE;
     let own_url = format!("{}://{}", security.scheme(), listener.local_addr());
     let mut config = options.member.config(Some(own_url))?;
     config.snapshot_log_bytes = options.snapshot_log_bytes.as_u64();

@@ -46,6 +46,7 @@ pub async fn changes<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -
         .min(through);
     let header = call.front.header(view.identity, view.revision());
     let history_key = (view.identity.0, call.front.backend.era());
+    call.leave_write_path(threads::pool);
     let (mut writer, response) = call.begin_response(bulk::CHUNK_BYTES);
     let frames = frames.join();
     threads::pool().spawn(async move {

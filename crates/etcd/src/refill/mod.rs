@@ -82,6 +82,7 @@ pub async fn scan<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -> R
         view.head.clone(),
         call.front.header(view.identity, view.revision()),
     );
+    call.leave_write_path(threads::pool);
     let (mut writer, response) = call.begin_response(bulk::CHUNK_BYTES);
     let history_key = (view.identity.0, call.front.backend.era());
     let frames = frames.join();

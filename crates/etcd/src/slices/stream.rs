@@ -93,6 +93,7 @@ pub fn start<B: Backend>(
     slot: Claim,
 ) -> http::Response<Body> {
     let (requests, interruption) = (call.requests(), call.interruption());
+    call.leave_write_path(threads::pool);
     let (writer, response) = call.begin_response(bulk::CHUNK_BYTES);
     let (peer, arrived) = (call.peer, Instant::now());
     threads::pool().spawn(async move {

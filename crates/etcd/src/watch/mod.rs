@@ -49,8 +49,11 @@ pub async fn watch<B: Backend>(
     call.front.backend.ready_to_watch().await?;
     let requests = call.requests();
     let (writer, mut response) = call.begin_response(CHUNK_BYTES);
+    let mut runtime = tokio::runtime::Handle::current();
     if call.accepts_zstd {
         grpc::announce_zstd(&mut response);
+        // Not the pool, where its events would wait behind the copies of other caches.
+        runtime = call.leave_write_path(tidemark_net::threads::apart);
     }
     let mut stream = WatchStream {
         call,
@@ -63,7 +66,7 @@ pub async fn watch<B: Backend>(
         groups,
         relay_channel: None,
     };
-    tokio::spawn(async move {
+    runtime.spawn(async move {
         let Err(status) = stream.serve(requests).await;
         while let Some(&id) = stream.watches.keys().next() {
             stream.remove(id);
