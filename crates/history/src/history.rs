@@ -89,6 +89,12 @@ impl<I: Indexes> History<I> {
         self.draft.head.point_at(position);
     }
 
+    /// Does ahead most of the work of changing the head at these ascending positions. It changes no
+    /// result, and uses all of the rayon pool that it is called on, if any.
+    pub fn expect_changes_at(&mut self, positions: &[usize]) {
+        self.draft.head.unshare(positions);
+    }
+
     /// Applies a new version or a tombstone, and returns the version that it replaced. Its
     /// revision is either above the head, or that of the unpublished change before it.
     pub fn change(&mut self, record: Arc<Record<I::Note>>) -> Option<Arc<Record<I::Note>>> {

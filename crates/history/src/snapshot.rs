@@ -1,7 +1,6 @@
 //! The live keys at one revision.
 
 use std::cmp::Ordering;
-use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -138,16 +137,13 @@ impl<N> Snapshot<N> {
 
     pub(crate) fn point_at(&mut self, position: Option<usize>) {
         self.finger = position;
-        if let Some(position) = position {
-            // An edit will increment these counts in turn. Plain reads first let the waits overlap.
-            let counts = self
-                .records
-                .leaf_at(position)
-                .0
-                .iter()
-                .map(Arc::strong_count);
-            black_box(counts.fold(0, |all, count| all ^ count));
-        }
+    }
+
+    pub(crate) fn unshare(&mut self, positions: &[usize])
+    where
+        N: Send + Sync,
+    {
+        self.records.unshare(positions);
     }
 
     /// Like [`Snapshot::find`], if `key` belongs within a few steps of `position`.

@@ -1,4 +1,4 @@
-//! The part of applying a command that needs no order, so that another thread can do it.
+//! The part of applying a command that needs no order, so that other threads can do it.
 //!
 //! In a large store, finding a key waits for memory some twenty times in a row. A slightly older
 //! state gives nearly the same position, and many keys can be looked up there in step.
@@ -34,6 +34,13 @@ impl Machine {
     /// The live keys, published or not.
     pub fn head(&self) -> &Snapshot {
         &self.history.draft().head
+    }
+
+    /// Gets the head ready for `commands`, with all of the rayon pool that it is called on, if any.
+    pub fn expect(&mut self, commands: &[Prepared]) {
+        let mut positions: Vec<_> = commands.iter().filter_map(|it| it.position).collect();
+        positions.sort_unstable();
+        self.history.expect_changes_at(&positions);
     }
 
     /// Does exactly what [`Machine::apply`] does, but faster.

@@ -8,7 +8,7 @@ mod assembly;
 pub mod backup;
 mod expiry;
 mod first_revision;
-mod lookahead;
+mod preparation;
 mod member;
 mod metrics;
 mod operator;

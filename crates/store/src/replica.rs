@@ -9,7 +9,7 @@ use tidemark_history::{HistoryId, Revision};
 use tidemark_kv::Packer;
 use tidemark_mvcc::{Machine, Outcome, State};
 
-use crate::lookahead;
+use crate::preparation::{MIN_SHARED_COMMANDS, prepare};
 
 pub(crate) type Reply = Result<Outcome, Error>;
 
@@ -23,6 +23,7 @@ pub(crate) struct Replica {
     pub machine: Machine,
     /// Used only for backlogs. Other values are packed in the background, after their publication.
     packer: Packer,
+    unpublished_commands: usize,
 }
 
 impl StateMachine for Replica {
@@ -30,8 +31,9 @@ impl StateMachine for Replica {
 
     fn apply(&mut self, commands: Vec<(Bytes, u64)>, reply: &mut dyn FnMut(Reply)) {
         let before = self.machine.head().revision;
+        self.unpublished_commands += commands.len();
         for step in commands.chunks(COMMANDS_PER_STEP) {
-            for command in lookahead::prepare(step, self.machine.head().clone()) {
+            for command in prepare(&mut self.machine, step) {
                 let revision = self.machine.head().revision;
                 let outcome = self.machine.apply_prepared(command);
                 assert_step(revision, self.machine.head().revision, &outcome);
@@ -48,7 +50,12 @@ impl StateMachine for Replica {
     }
 
     fn publish(&mut self) {
+        let replaced = self.machine.published().state();
         self.machine.publish();
+        if std::mem::take(&mut self.unpublished_commands) >= *MIN_SHARED_COMMANDS {
+            // Freeing the nodes that were copied costs about as much as copying them did.
+            rayon::spawn(move || drop(replaced));
+        }
     }
 
     fn set_history(&mut self, history: u64) {

@@ -6,6 +6,7 @@
 mod excerpt;
 mod lookup;
 mod splice;
+mod unshare;
 
 use std::hint::black_box;
 use std::ops::Range;
@@ -254,16 +255,23 @@ impl<T: Clone> Child<T> {
         self.node.first_of(0).expect("nodes are never empty")
     }
 
+    /// The node, copied first if another tree shares it. `count` reads an item's reference count.
+    fn own_node(&mut self, count: impl Fn(&T) -> usize) -> &mut Node<T> {
+        if Arc::strong_count(&self.node) > 1 {
+            // Copying increments each count in turn. Plain reads first let their waits overlap.
+            black_box(match &*self.node {
+                Node::Leaf(items) => items.iter().fold(0, |all, item| all ^ count(item)),
+                Node::Branch { children, .. } => {
+                    (children.iter()).fold(0, |all, child| all ^ Arc::strong_count(&child.node))
+                }
+            });
+        }
+        Arc::make_mut(&mut self.node)
+    }
+
     /// May leave this node empty or too wide, for its parent to mend.
     fn edit<R>(&mut self, position: usize, change: impl FnOnce(&mut Vec<T>, usize) -> R) -> R {
-        if let Node::Branch { children, .. } = &*self.node
-            && Arc::strong_count(&self.node) > 1
-        {
-            // Copying increments each count in turn. Plain reads first let their waits overlap.
-            let counts = children.iter().map(|child| Arc::strong_count(&child.node));
-            black_box(counts.fold(0, |all, count| all ^ count));
-        }
-        let node = Arc::make_mut(&mut self.node);
+        let node = self.own_node(|_| 0);
         let result = match node {
             Node::Leaf(items) => change(items, position),
             Node::Branch { children, firsts } => {
