@@ -5,7 +5,9 @@ mod mass_delete;
 use std::sync::{Arc, OnceLock};
 
 use crate::subscriptions::Hub;
-use crate::{Event, HistoryId, Indexes, Reader, Record, Revision, Snapshot, Topic, Tree, View};
+use crate::{
+    Event, HistoryId, Indexes, Place, Reader, Record, Revision, Snapshot, Topic, Tree, View,
+};
 
 /// The most events that rewinding to a past revision undoes. Each checkpoint keeps the tree nodes
 /// that changed since the one before: about a megabyte.
@@ -86,13 +88,19 @@ impl<I: Indexes> History<I> {
     /// Says roughly where in the head the next keys are, which saves searching for them. A wrong
     /// position costs a little time and changes no result.
     pub fn point_at(&mut self, position: Option<usize>) {
+        self.point_at_expected(position);
+        position.inspect(|&at| self.draft.head.warm_leaf(at));
+    }
+
+    /// The same for a key that [`History::expect_changes`] was told of.
+    pub fn point_at_expected(&mut self, position: Option<usize>) {
         self.draft.head.point_at(position);
     }
 
-    /// Does ahead most of the work of changing the head at these ascending positions. It changes no
-    /// result, and uses all of the rayon pool that it is called on, if any.
-    pub fn expect_changes_at(&mut self, positions: &[usize]) {
-        self.draft.head.unshare(positions);
+    /// Makes the next changes at `places` faster, the more so the more recent the snapshot that they
+    /// were found in. It changes no result.
+    pub fn expect_changes(&mut self, places: &mut [Place<I::Note>]) {
+        self.draft.head.expect_changes(places);
     }
 
     /// Applies a new version or a tombstone, and returns the version that it replaced. Its

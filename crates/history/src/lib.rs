@@ -22,7 +22,7 @@ pub use history::History;
 pub use key_range::KeyRange;
 pub use record::{Event, HistoryId, Indexes, Key, Record, Revision};
 pub use runway::Runway;
-pub use snapshot::Snapshot;
+pub use snapshot::{Place, Snapshot};
 pub use topic::Topic;
 pub use tree::{Iter, Tree};
 pub use value::{Base, Contents, Value, ValueRef};

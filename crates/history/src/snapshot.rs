@@ -1,9 +1,11 @@
 //! The live keys at one revision.
 
 use std::cmp::Ordering;
+use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::tree::CopiedPath;
 use crate::{Iter, KeyRange, Record, Revision, Tree};
 
 /// About twice the reads from memory that a core can have under way.
@@ -20,6 +22,13 @@ pub struct Snapshot<N = ()> {
     bytes: usize,
     /// Where the next key to be looked up is expected. It is only a hint, and is always checked.
     finger: Option<usize>,
+}
+
+/// Where a key is in some snapshot, or would be. Dropping it can take as long as a change.
+pub struct Place<N = ()> {
+    /// At or next to the key's own position.
+    pub position: usize,
+    path: Option<CopiedPath<Arc<Record<N>>>>,
 }
 
 impl<N> Clone for Snapshot<N> {
@@ -84,6 +93,19 @@ impl<N> Snapshot<N> {
         self.find_each(keys).map(|(position, _)| position)
     }
 
+    /// Does the part of changing each key that needs no order, for [`History::expect_changes`].
+    ///
+    /// [`History::expect_changes`]: crate::History::expect_changes
+    pub fn places_of<'k>(
+        &self,
+        keys: impl IntoIterator<Item = &'k [u8]>,
+    ) -> impl Iterator<Item = Place<N>> {
+        self.locate_each(keys).map(|position| Place {
+            position,
+            path: self.records.copy_path(position),
+        })
+    }
+
     fn find_each<'k>(
         &self,
         keys: impl IntoIterator<Item = &'k [u8]>,
@@ -139,11 +161,20 @@ impl<N> Snapshot<N> {
         self.finger = position;
     }
 
-    pub(crate) fn unshare(&mut self, positions: &[usize])
-    where
-        N: Send + Sync,
-    {
-        self.records.unshare(positions);
+    /// An edit at `position` will increment these counts in turn. Plain reads first let the waits overlap.
+    pub(crate) fn warm_leaf(&self, position: usize) {
+        let (leaf, _) = self.records.leaf_at(position);
+        black_box(leaf.iter().fold(0, |all, it| all ^ Arc::strong_count(it)));
+    }
+
+    pub(crate) fn expect_changes(&mut self, places: &mut [Place<N>]) {
+        for Place { position, path } in &mut *places {
+            if let Some(path) = path {
+                self.records.take_path(*position, path);
+            }
+        }
+        let positions = places.iter().map(|place| place.position);
+        self.records.warm(positions, last_key_byte);
     }
 
     /// Like [`Snapshot::find`], if `key` belongs within a few steps of `position`.
@@ -169,12 +200,14 @@ impl<N> Snapshot<N> {
         if let Some(found) = self.finger.and_then(|finger| self.find_near(key, finger)) {
             return found;
         }
-        let (position, next) = self.records.search_cold(
-            |record| record.key.last().copied().unwrap_or(0),
-            |record| *record.key < *key,
-        );
+        let is_before = |record: &Arc<Record<N>>| *record.key < *key;
+        let (position, next) = self.records.search_cold(last_key_byte, is_before);
         (position, next.filter(|record| *record.key == *key))
     }
+}
+
+fn last_key_byte<N>(record: &Arc<Record<N>>) -> u8 {
+    record.key.last().copied().unwrap_or(0)
 }
 
 #[cfg(test)]

@@ -17,4 +17,4 @@ mod txn;
 pub use command::{Command, Expiry, GuardedRevoke, LeaseStamp};
 pub use leases::{Lease, LeaseId, Leases};
 pub use machine::{Machine, Outcome, Published, State};
-pub use prepared::Prepared;
+pub use prepared::{Drift, Prepared};

@@ -1,32 +1,44 @@
-//! The part of applying a command that needs no order, so that other threads can do it.
+//! The part of applying commands that needs no order, so that other threads can do it.
 //!
-//! In a large store, finding a key waits for memory some twenty times in a row. A slightly older
-//! state gives nearly the same position, and many keys can be looked up there in step.
+//! In a large store, finding a key waits for memory some twenty times in a row, and copying the nodes
+//! above it takes as long again. Both can be done in a slightly older state.
 
-use tidemark_history::Snapshot;
+use tidemark_history::{Place, Revision, Snapshot};
 use tidemark_kv::Error;
 use tidemark_proto::etcdserverpb::request_op::Request;
 
 use crate::{Command, Machine, Outcome};
 
-/// A command, and roughly where its key is.
+/// Some consecutive commands, each with its term, and where their keys are.
+#[derive(Default)]
 pub struct Prepared {
-    command: Command,
-    term: u64,
-    position: Option<usize>,
+    commands: Vec<(Command, u64)>,
+    /// One for each command that has an [`only_key`].
+    places: Vec<Place>,
 }
 
 impl Prepared {
-    /// Prepares commands, each with its term. `head` may be any state, and a recent one is best.
-    pub fn all(commands: Vec<(Command, u64)>, head: &Snapshot) -> Vec<Self> {
+    /// `head` may be any state, and a recent one is best.
+    pub fn new(commands: Vec<(Command, u64)>, head: &Snapshot) -> Self {
         let keys = commands.iter().filter_map(|(command, _)| only_key(command));
-        let mut positions = head.locate_each(keys).collect::<Vec<_>>().into_iter();
-        let prepare = |(command, term)| Self {
-            position: only_key(&command).and_then(|_| positions.next()),
-            command,
-            term,
-        };
-        commands.into_iter().map(prepare).collect()
+        let places = head.places_of(keys).collect();
+        Self { commands, places }
+    }
+}
+
+/// What has happened to the state that commands were prepared in. Dropping it takes long.
+#[derive(Default)]
+pub struct Drift {
+    /// Where keys have come or gone, by their positions in that state, and how many.
+    shifts: Vec<(usize, isize)>,
+    /// What is left of the places that have been used.
+    spent: Vec<Place>,
+}
+
+impl Drift {
+    fn correct(&self, position: usize) -> usize {
+        let before = self.shifts.iter().filter(|(at, _)| *at < position);
+        position.saturating_add_signed(before.map(|(_, shift)| shift).sum())
     }
 }
 
@@ -36,19 +48,36 @@ impl Machine {
         &self.history.draft().head
     }
 
-    /// Gets the head ready for `commands`, with all of the rayon pool that it is called on, if any.
-    pub fn expect(&mut self, commands: &[Prepared]) {
-        let mut positions: Vec<_> = commands.iter().filter_map(|it| it.position).collect();
-        positions.sort_unstable();
-        self.history.expect_changes_at(&positions);
-    }
-
-    /// Does exactly what [`Machine::apply`] does, but faster.
-    pub fn apply_prepared(&mut self, prepared: Prepared) -> Result<Outcome, Error> {
-        self.history.point_at(prepared.position);
-        let outcome = self.apply(prepared.command, prepared.term);
-        self.history.point_at(None);
-        outcome
+    /// Does exactly what [`Machine::apply`] does to each command, but faster. `done` gets the revisions
+    /// before and after each, and its outcome.
+    pub fn apply_prepared(
+        &mut self,
+        Prepared {
+            commands,
+            mut places,
+        }: Prepared,
+        drift: &mut Drift,
+        mut done: impl FnMut([Revision; 2], Result<Outcome, Error>),
+    ) {
+        let found: Vec<_> = places.iter().map(|place| place.position).collect();
+        for place in &mut places {
+            place.position = drift.correct(place.position);
+        }
+        self.history.expect_changes(&mut places);
+        drift.spent.append(&mut places);
+        let mut found = found.into_iter();
+        for (command, term) in commands {
+            let position = only_key(&command).and_then(|_| found.next());
+            let (before, keys) = (self.revision(), self.head().records().len());
+            self.history
+                .point_at_expected(position.map(|it| drift.correct(it)));
+            let outcome = self.apply(command, term);
+            self.history.point_at_expected(None);
+            let shift = self.head().records().len().wrapping_sub(keys) as isize;
+            let shifted = position.filter(|_| shift != 0);
+            drift.shifts.extend(shifted.map(|at| (at, shift)));
+            done([before, self.revision()], outcome);
+        }
     }
 }
 

@@ -8,7 +8,7 @@ mod assembly;
 pub mod backup;
 mod expiry;
 mod first_revision;
-mod preparation;
+mod lookahead;
 mod member;
 mod metrics;
 mod operator;

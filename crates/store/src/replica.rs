@@ -7,9 +7,9 @@ use tidemark_consensus::{Chunk, Chunks, Coverage, Digester, StateMachine};
 use tidemark_etcd::Error;
 use tidemark_history::{HistoryId, Revision};
 use tidemark_kv::Packer;
-use tidemark_mvcc::{Machine, Outcome, State};
+use tidemark_mvcc::{Drift, Machine, Outcome, State};
 
-use crate::preparation::{MIN_SHARED_COMMANDS, prepare};
+use crate::lookahead;
 
 pub(crate) type Reply = Result<Outcome, Error>;
 
@@ -33,12 +33,15 @@ impl StateMachine for Replica {
         let before = self.machine.head().revision;
         self.unpublished_commands += commands.len();
         for step in commands.chunks(COMMANDS_PER_STEP) {
-            for command in prepare(&mut self.machine, step) {
-                let revision = self.machine.head().revision;
-                let outcome = self.machine.apply_prepared(command);
-                assert_step(revision, self.machine.head().revision, &outcome);
-                reply(outcome);
+            let mut drift = Drift::default();
+            for prepared in lookahead::prepare(step, self.machine.head().clone()) {
+                self.machine
+                    .apply_prepared(prepared, &mut drift, |[before, after], outcome| {
+                        assert_step(before, after, &outcome);
+                        reply(outcome);
+                    });
             }
+            lookahead::discard(step.len(), drift);
         }
         let bytes: usize = commands.iter().map(|(command, _)| command.len()).sum();
         if bytes >= BACKLOG_BYTES {
@@ -52,10 +55,8 @@ impl StateMachine for Replica {
     fn publish(&mut self) {
         let replaced = self.machine.published().state();
         self.machine.publish();
-        if std::mem::take(&mut self.unpublished_commands) >= *MIN_SHARED_COMMANDS {
-            // Freeing the nodes that were copied costs about as much as copying them did.
-            rayon::spawn(move || drop(replaced));
-        }
+        // Freeing the nodes that were copied costs about as much as copying them did.
+        lookahead::discard(std::mem::take(&mut self.unpublished_commands), replaced);
     }
 
     fn set_history(&mut self, history: u64) {

@@ -3,15 +3,16 @@
 //! An ordinary persistent map offers neither ranks (etcd's `count`, even splits of a refill) nor
 //! bulk loading (a refill arrives sorted), and both sit on the main path.
 
+mod copied_path;
 mod excerpt;
 mod lookup;
 mod splice;
-mod unshare;
 
 use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
 
+pub(crate) use copied_path::CopiedPath;
 pub(crate) use excerpt::Excerpt;
 
 /// Items in a leaf and children in a branch. An edit after a clone copies one node per level, and

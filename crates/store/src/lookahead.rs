@@ -1,0 +1,106 @@
+//! Prepares commands on helper threads, ahead of the one that applies them.
+//!
+//! The applier never waits for a helper to wake: it prepares whatever it reaches first itself. So an
+//! idle member pays for no hand-over, and a busy machine delays a write as little as it can.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use tidemark_history::Snapshot;
+use tidemark_mvcc::{Command, Prepared};
+
+/// Preparing this many takes about as long as waking a thread.
+const COMMANDS_PER_PIECE: usize = 8;
+/// Preparing a command takes about twice as long as applying it then does.
+const HELPERS: usize = 2;
+/// Each helper is woken for no fewer pieces than this.
+const PIECES_PER_HELPER: usize = 3;
+
+/// Not rayon's own pool, whose many threads would all look for work after each job.
+static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let builder = ThreadPoolBuilder::new().thread_name(|_| "prepare".to_owned());
+    let pool = builder.num_threads(HELPERS).build();
+    pool.expect("threads can be started")
+});
+
+struct Step {
+    head: Snapshot,
+    pieces: Vec<Mutex<Piece>>,
+    /// The first piece that nobody has begun.
+    unclaimed: AtomicUsize,
+}
+
+/// One of the two is empty.
+struct Piece {
+    encoded: Vec<(Bytes, u64)>,
+    prepared: Prepared,
+}
+
+impl Piece {
+    fn prepare(&mut self, head: &Snapshot) {
+        if !self.encoded.is_empty() {
+            let decoded = self.encoded.drain(..).map(decode).collect();
+            self.prepared = Prepared::new(decoded, head);
+        }
+    }
+}
+
+impl Step {
+    /// Returns whether there was a piece left.
+    fn prepare_another(&self) -> bool {
+        let next = self.unclaimed.fetch_add(1, Ordering::Relaxed);
+        let piece = self.pieces.get(next);
+        piece.map(|it| it.lock().prepare(&self.head)).is_some()
+    }
+
+    fn take(&self, index: usize) -> Prepared {
+        let is_ready = || (self.pieces[index].try_lock()).is_some_and(|it| it.encoded.is_empty());
+        while !is_ready() && self.prepare_another() {}
+        let mut piece = self.pieces[index].lock();
+        piece.prepare(&self.head);
+        std::mem::take(&mut piece.prepared)
+    }
+}
+
+/// Yields `commands` in order. `head` is the state before them.
+pub(crate) fn prepare(
+    commands: &[(Bytes, u64)],
+    head: Snapshot,
+) -> impl Iterator<Item = Prepared> + use<> {
+    let piece = |commands: &[_]| {
+        Mutex::new(Piece {
+            encoded: commands.to_vec(),
+            prepared: Prepared::default(),
+        })
+    };
+    let step = Arc::new(Step {
+        head,
+        pieces: commands.chunks(COMMANDS_PER_PIECE).map(piece).collect(),
+        unclaimed: AtomicUsize::new(0),
+    });
+    for _ in 0..helpers_for(commands.len()) {
+        let step = step.clone();
+        POOL.spawn(move || while step.prepare_another() {});
+    }
+    (0..step.pieces.len()).map(move |index| step.take(index))
+}
+
+/// Frees what so many commands have left over, on a helper if there were enough to wake one for.
+pub(crate) fn discard(commands: usize, garbage: impl Send + 'static) {
+    if helpers_for(commands) > 0 {
+        POOL.spawn(move || drop(garbage));
+    }
+}
+
+fn helpers_for(commands: usize) -> usize {
+    HELPERS.min(commands.div_ceil(COMMANDS_PER_PIECE) / PIECES_PER_HELPER)
+}
+
+fn decode((command, term): (Bytes, u64)) -> (Command, u64) {
+    // Skipping it would leave this member different from those that can read it.
+    let command = Command::decode(command).expect("a committed command must be readable");
+    (command, term)
+}
