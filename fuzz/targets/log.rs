@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_consensus::{
-    Chunks, Config, Digester, Disk, Fatal, MemoryDisk, Node, Phase, StateMachine,
+    Chunks, Config, Coverage, Digester, Disk, Fatal, MemoryDisk, Node, Phase, StateMachine,
 };
 use tidemark_net::Dialer;
 use tokio::time::{sleep, timeout};
@@ -44,8 +44,8 @@ impl StateMachine for Recorder {
         Box::new(self.0.lock().unwrap().clone().into_iter().map(Into::into))
     }
 
-    fn digest(&mut self, _round: u64) -> Digester {
-        Box::new(|| 0)
+    fn digest(&mut self, _: Coverage) -> Digester {
+        Box::new(std::iter::once(0))
     }
 
     fn restore(&mut self, chunks: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {
