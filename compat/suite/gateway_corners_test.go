@@ -8,12 +8,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"tidemark/compat/internal/cluster"
 	"tidemark/compat/internal/harness"
 )
+
+const widgetsDefinition = "/apis/apiextensions.k8s.io/v1/customresourcedefinitions/widgets.shop.example"
 
 // An informer lists again with its last revision and no limit, and then takes any later state.
 func TestGatewayAnswersAnInformersRelistFromMemoryAfterARestart(t *testing.T) {
@@ -65,7 +69,7 @@ func TestGatewaySendsEveryDeletionBeforeItEndsTheWatchOfADeletedKind(t *testing.
 	}
 	z.awaitOK(z.cache + widgets + "/w0")
 	watch := json.NewDecoder(openStream(t, clientOver(t, z.ControlPlane, "h2"), z.cache+widgets+"?watch=1&resourceVersion="+z.revision()))
-	z.write("DELETE", "/apis/apiextensions.k8s.io/v1/customresourcedefinitions/widgets.shop.example", "")
+	z.write("DELETE", widgetsDefinition, "")
 	harness.Eventually(t, func() error {
 		if _, status := fetch(t, z.client, "GET", z.cache+"/tidemark/status", ""); strings.Contains(status, "widgets") {
 			return fmt.Errorf("the kind is still there")
@@ -92,16 +96,107 @@ func TestGatewayAnswersAsKubeAPIServerForACustomKindCalledNamespaces(t *testing.
 	assert.Equal(t, z.open(z.URL()+path+"/n").StatusCode, z.open(z.cache+path+"/n").StatusCode)
 }
 
-// HTTP/2 counts 32 bytes more for each header, and kube-apiserver closes a connection that carries too many.
-func TestGatewayLetsNoLargeHeadBreakOtherCallersRequests(t *testing.T) {
+// HTTP/2 counts 32 bytes more for each header, and kube-apiserver closes a connection that carries
+// too many. A stream that it cannot parse it resets, with no answer.
+func TestGatewayLetsNoOddHeadBreakOtherCallersRequests(t *testing.T) {
 	z, _ := startShown(t)
 	events := inDefault + "events"
 	watch := json.NewDecoder(z.open(z.cache + events + "?watch=1&resourceVersion=" + z.revision()).Body)
-	many := wireCase{method: "GET", target: "/version", headers: http.Header{"Many": slices.Repeat([]string{strings.Repeat("x", 50)}, 16_000)}}
 	client := clientOver(t, z.ControlPlane, "http/1.1")
-	theirs, _ := many.ask(t, client, z.URL())
-	ours, _ := many.ask(t, client, z.cache)
-	assert.Equal(t, theirs, ours)
+	for _, c := range []wireCase{
+		{method: "GET", target: "/version", headers: http.Header{"Many": slices.Repeat([]string{strings.Repeat("x", 50)}, 16_000)}},
+		{method: "GET", target: inDefault + "configmaps/50%"},
+	} {
+		theirs, _ := c.ask(t, client, z.URL())
+		ours, _ := c.ask(t, client, z.cache)
+		assert.Equal(t, theirs.Status, ours.Status, c)
+		assert.Equal(t, theirs.Body, ours.Body, c)
+	}
 	z.write("POST", events, `{"metadata":{"name":"e"},"involvedObject":{"namespace":"default"}}`)
 	assert.Equal(t, "ADDED", z.nextEvent(watch).Type)
+}
+
+// kube-apiserver can tell the cache that a kind is gone before etcd has told it of the last deletions.
+func TestGatewaySendsTheDeletionsOfADeletedKindEvenIfItHearsLateFromEtcd(t *testing.T) {
+	t.Parallel()
+	const delay = 150 * time.Millisecond
+	etcd := harness.StartEtcd(t, 1)[0]
+	z := newZoo(t, harness.Oldest.StartControlPlane(t, cluster.Description{Stores: []cluster.Node{etcd.Node}}, 1))
+	z.Store.Stores[0].Endpoint = "http://" + startSlowRelay(t, etcd.Address(), delay)
+	z.cache = z.StartCaches(1)[0].HTTP
+	for round := range time.Duration(4) {
+		widgets := z.defineWidgets("")
+		z.write("POST", widgets, widget("last"))
+		z.awaitOK(z.cache + inDefault + "configmaps")
+		z.expectFromMemory(widgets)
+		watch := json.NewDecoder(z.open(z.cache + widgets + "?watch=1&resourceVersion=" + z.revision()).Body)
+		// This has the cache ask kube-apiserver for its kinds, at some point of the deletion.
+		z.write("PATCH", widgetsDefinition, `{"metadata":{"labels":{"a":"b"}}}`)
+		time.Sleep(delay + round*delay/2)
+		z.write("DELETE", widgetsDefinition, "")
+		assert.Equal(t, "DELETED", z.nextEvent(watch).Type)
+		require.ErrorIs(t, watch.Decode(new(object)), io.EOF)
+	}
+}
+
+// A 410 would make every kubelet list again, at the worst time.
+func TestGatewayKeepsItsWatchersWhileKubeAPIServerIsTooBusyToShowAService(t *testing.T) {
+	z, _ := startShown(t)
+	services, flow := inDefault+"services", "/apis/flowcontrol.apiserver.k8s.io/v1/"
+	z.expectFromMemory(services)
+	watch := json.NewDecoder(z.open(z.cache + services + "?watch=1&resourceVersion=" + z.revision()).Body)
+	z.write("POST", flow+"prioritylevelconfigurations", `{"metadata":{"name":"full"},"spec":{"type":"Limited",
+		"limited":{"nominalConcurrencyShares":0,"borrowingLimitPercent":0,"limitResponse":{"type":"Reject"}}}}`)
+	z.write("POST", flow+"flowschemas", `{"metadata":{"name":"full"},"spec":{"matchingPrecedence":2,"priorityLevelConfiguration":{"name":"full"},
+		"rules":[{"subjects":[{"kind":"User","user":{"name":"tidemark"}},{"kind":"User","user":{"name":"hog"}}],
+		"resourceRules":[{"apiGroups":[""],"resources":["services"],"verbs":["*"],"clusterScope":true,"namespaces":["*"]}]}]}}`)
+	kubectlFor(t, harness.Kubeconfig(t, z.URL(), z.Admin))("", "create clusterrolebinding hog --clusterrole cluster-admin --user hog")
+	harness.Eventually(t, func() error {
+		// A write whose body never comes takes the level's only seat.
+		never, _ := io.Pipe()
+		hog, _ := http.NewRequestWithContext(t.Context(), "POST", z.URL()+services, never)
+		hog.Header.Set("Impersonate-User", "hog")
+		go z.client.Do(hog)
+		if code, _ := fetch(t, z.client, "GET", z.URL()+services, "", "Impersonate-User", "tidemark"); code != http.StatusTooManyRequests {
+			return fmt.Errorf("the cache's lists still get %d", code)
+		}
+		return nil
+	})
+	z.write("POST", services, `{"metadata":{"name":"late"},"spec":{"ports":[{"port":80}]}}`)
+	time.Sleep(15 * time.Second)
+	z.write("DELETE", flow+"flowschemas/full", "")
+	assert.Equal(t, "ADDED", z.nextEvent(watch).Type)
+}
+
+// Objects change at the same revision, so only a new list shows an informer what they now are.
+func TestGatewayHasInformersListAgainAfterTheirCRDChanges(t *testing.T) {
+	z, cache := startShown(t)
+	widgets := z.defineWidgets("")
+	z.write("POST", widgets, strings.TrimSuffix(widget("w"), "}")+`,"spec":{}}`)
+	z.expectFromMemory(widgets)
+	resume := widgets + "?watch=1&timeoutSeconds=5&resourceVersion=" + z.revision()
+	watches := []*http.Response{z.open(z.URL() + widgets + "?watch=1"), z.open(z.cache + widgets + "?watch=1")}
+	code, answer := fetch(t, z.client, "PATCH", z.URL()+widgetsDefinition, `[{"op":"add","value":{"type":"integer","default":7},
+		"path":"/spec/versions/0/schema/openAPIV3Schema/properties/spec/properties/size"}]`, "Content-Type", "application/json-patch+json")
+	require.Equal(t, http.StatusOK, code, answer)
+	for _, watch := range watches {
+		_, err := io.ReadAll(watch.Body)
+		require.NoError(t, err)
+	}
+	expectExpired := func(server string) {
+		z.awaitOK(server + widgets)
+		_, events := fetch(t, z.client, "GET", server+resume, "")
+		assert.Contains(t, events, `"code":410`, server)
+	}
+	expectExpired(z.URL())
+	expectExpired(z.cache)
+	cache.Crash()
+	cache.Launch().Await()
+	expectExpired(z.cache)
+
+	z.expectFromMemory(widgets)
+	_, list := fetch(t, z.client, "GET", z.cache+widgets, "")
+	watch := z.open(fmt.Sprint(z.cache, widgets, "?watch=1&resourceVersion=", revisionOf(decodeAll(list)[0])))
+	z.write("DELETE", widgets+"/w", "")
+	assert.Equal(t, "DELETED", z.nextEvent(json.NewDecoder(watch.Body)).Type)
 }

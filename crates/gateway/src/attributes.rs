@@ -96,10 +96,7 @@ impl Attributes {
 
     fn read_query(&mut self, query: &str) -> Option<()> {
         // Go drops a pair that holds a semicolon or a broken escape.
-        let is_escape = |rest: &str| {
-            rest.len() >= 2 && rest.bytes().take(2).all(|byte| byte.is_ascii_hexdigit())
-        };
-        if query.contains(';') || !query.split('%').skip(1).all(is_escape) {
+        if query.contains(';') || has_broken_escape(query) {
             return None;
         }
         let (mut seen, mut matching, mut is_paged) = (Vec::new(), String::new(), false);
@@ -180,6 +177,13 @@ impl Attributes {
             }
         }
     }
+}
+
+/// Whether a `%` is not followed by two hexadecimal digits.
+pub fn has_broken_escape(text: &str) -> bool {
+    let is_escape =
+        |rest: &str| rest.len() >= 2 && rest.bytes().take(2).all(|byte| byte.is_ascii_hexdigit());
+    !text.split('%').skip(1).all(is_escape)
 }
 
 /// Whether the request accepts a table, whose columns are up to kube-apiserver's release.

@@ -16,6 +16,7 @@ use crate::apiservers::{
     ApiServers, Connection, Failed, Lane, MAX_TURNED_AWAY, OUR_MARK, Progress, Server,
     USUAL_PREFIX, remove_headers,
 };
+use crate::attributes::has_broken_escape;
 use crate::caller::Credential;
 use crate::passed_watch::PassedWatch;
 use crate::refusal::Refusal;
@@ -95,11 +96,12 @@ impl Errand<'_> {
             && connection_options(headers).any(|option| option.eq_ignore_ascii_case("upgrade"))
     }
 
-    fn has_large_head(&self) -> bool {
+    /// Whether kube-apiserver might break off an HTTP/2 stream or connection, and give no answer.
+    fn has_odd_head(&self) -> bool {
         let headers = self.request.headers.iter();
         let sizes =
             headers.map(|(name, value)| name.as_str().len() + value.len() + HEADER_OVERHEAD);
-        sizes.sum::<usize>() > MAX_SHARED_HEAD_BYTES
+        sizes.sum::<usize>() > MAX_SHARED_HEAD_BYTES || has_broken_escape(self.request.uri.path())
     }
 
     /// The lane of the HTTP/2 connections that this caller may share. kube-apiserver closes one on
@@ -118,7 +120,7 @@ impl Errand<'_> {
                 Some(lane) => Some(server.connection(lane).await?),
                 None => None,
             };
-            let unshared = match shared.is_none() || self.is_upgrade() || self.has_large_head() {
+            let unshared = match shared.is_none() || self.is_upgrade() || self.has_odd_head() {
                 true => {
                     // Only strangers take turns, so that they can hold up nobody else.
                     let turn = match shared {

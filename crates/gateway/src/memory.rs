@@ -109,6 +109,9 @@ pub trait Memory: Send + Sync + 'static {
     /// until the future ends or is dropped.
     async fn follow(&self, kind: &Kind, supply: Supply) -> Ending;
 
+    /// Waits a little for a followed kind's history to hold every write acknowledged before this call.
+    async fn catch_up(&self, kind: &KindName);
+
     /// The newest state. There is none while the cache fills, or has lost touch with the store.
     fn state(&self) -> Option<Box<dyn State>>;
 

@@ -64,7 +64,9 @@ pub enum Unfetched {
     Compacted,
     /// kube-apiserver has no such object at that revision.
     Absent,
-    /// Asking again may work.
+    /// kube-apiserver cannot read or convert it, or will not.
+    Refused,
+    /// kube-apiserver is busy or gone, so asking again may well work.
     Failed,
 }
 
@@ -96,6 +98,9 @@ pub struct Supply {
     pub showings: mpsc::Receiver<Showing>,
     /// For what the news does not bring.
     pub archive: Arc<dyn Archive>,
+    /// A watcher at an earlier revision may hold objects as an earlier definition showed them. It
+    /// has to list again, as it would at kube-apiserver.
+    pub defined_at: i64,
 }
 
 /// Why the cache has stopped following a kind.

@@ -14,13 +14,15 @@ use tidemark_mirror::selection::Selection;
 use tidemark_mirror::{Era, Need, Settings, View};
 use tidemark_net::Peer;
 use tidemark_net::threads::run_apart;
+use tokio::time::timeout;
 
 use super::shown::{Shown, follow};
 use crate::Cache;
-use crate::http::ShownKind;
+use crate::http::{ShownKind, Wanted};
 
 /// Rights are decided from the state, so this bounds how long a revoked one can go on working.
 const MAX_STALENESS: Duration = Duration::from_secs(2);
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Every kind that is built into Kubernetes.
 fn built_in(root: &str) -> impl Iterator<Item = Definition> {
@@ -157,6 +159,12 @@ impl Memory for GatewayMemory {
             supply,
         ))
         .await
+    }
+
+    async fn catch_up(&self, kind: &KindName) {
+        if let Some(shown) = self.cache.shown_kinds.get(kind) {
+            _ = timeout(CATCH_UP_PATIENCE, shown.fresh_view(Wanted::Changes)).await;
+        }
     }
 
     fn state(&self) -> Option<Box<dyn State>> {

@@ -45,7 +45,10 @@ impl KindArchive {
         match response.status() {
             StatusCode::OK => {}
             StatusCode::GONE => return Err(Unfetched::Compacted),
-            _ => return Err(Unfetched::Failed),
+            StatusCode::TOO_MANY_REQUESTS
+            | StatusCode::SERVICE_UNAVAILABLE
+            | StatusCode::GATEWAY_TIMEOUT => return Err(Unfetched::Failed),
+            _ => return Err(Unfetched::Refused),
         }
         let items = Wire::new(response).page().and_then(Page::items).await;
         items
@@ -77,7 +80,7 @@ impl Archive for KindArchive {
                 // Compaction leaves a version that is still the newest.
                 Err(Unfetched::Compacted) => match self.list_one(&newest).await {
                     Ok(version) if version.revision <= revision => Ok(version),
-                    Err(Unfetched::Failed) => Err(Unfetched::Failed),
+                    Err(why @ (Unfetched::Failed | Unfetched::Refused)) => Err(why),
                     _ => Err(Unfetched::Compacted),
                 },
                 outcome => outcome,

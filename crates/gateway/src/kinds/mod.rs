@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
+use futures::future::join_all;
 use serde_json::Value;
 use tidemark_net::threads::run_apart;
 use tokio::time::{Instant, sleep, timeout};
@@ -187,6 +188,14 @@ impl Surveyor {
         let mut plans = BTreeMap::from_iter(unknown.chain(custom).map(with_owner));
         plans.extend(built_in);
 
+        // The watchers of a deleted kind cannot resume, so they need its last deletions first.
+        // Discovery may still name it, and then it only gets another plan.
+        let running = self.running.iter();
+        let ending = running.filter(|(name, (plan, _))| plans.get(name) != Some(plan));
+        join_all(Vec::from_iter(
+            ending.map(|(name, _)| memory.catch_up(name)),
+        ))
+        .await;
         for (name, _) in self
             .running
             .extract_if(.., |name, _| !plans.contains_key(name))
@@ -214,8 +223,11 @@ impl Surveyor {
         }
         let reason = plan.obstacle.clone().unwrap_or(Reason::Unused);
         routes.define(&plan.kind, plan.definition.is_some(), reason);
+        let was_ever_changed = plan.definition.as_ref().is_some_and(|it| it.generation > 1);
+        let written = self.definitions.0.get(&name.0).filter(|_| was_ever_changed);
         let supplier = plan.obstacle.is_none().then(|| {
-            let supplier = Supplier {
+            let mut supplier = Supplier {
+                defined_at: written.map_or(0, |(revision, _)| *revision),
                 shared: self.shared.clone(),
                 kind: plan.kind.clone(),
                 is_custom: plan.definition.is_some(),
@@ -223,6 +235,13 @@ impl Surveyor {
             AbortOnDropHandle::new(tokio::spawn(async move {
                 if is_redefined {
                     sleep(DEFINITION_SETTLING).await;
+                }
+                // Watches under the old definition went on for a moment after it was replaced.
+                if is_redefined
+                    && was_ever_changed
+                    && let Ok(revision) = supplier.shared.memory.store_revision().await
+                {
+                    supplier.defined_at = revision + 1;
                 }
                 supplier.run().await;
             }))

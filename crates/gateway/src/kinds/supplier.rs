@@ -41,6 +41,8 @@ pub struct Supplier {
     pub shared: Arc<Shared>,
     pub kind: Kind,
     pub is_custom: bool,
+    /// See [`Supply::defined_at`].
+    pub defined_at: i64,
 }
 
 /// One run of a [`Supplier`], which feeds one history in the cache.
@@ -74,10 +76,15 @@ impl Supplier {
                 source: archive.source.clone(),
                 located: Notify::new(),
             };
+            let supply = Supply {
+                showings,
+                archive,
+                defined_at: self.defined_at,
+            };
             let began = Instant::now();
             let reason = tokio::select! {
                 biased;
-                ending = memory.follow(&self.kind, Supply { showings, archive }) => match ending {
+                ending = memory.follow(&self.kind, supply) => match ending {
                     Ending::Broken => Reason::Checking,
                     Ending::Elsewhere => Reason::Elsewhere,
                     Ending::Unsupported(why) => Reason::Unsupported(why),

@@ -101,6 +101,8 @@ impl Memory for FakeMemory {
         Ending::Broken
     }
 
+    async fn catch_up(&self, _: &KindName) {}
+
     fn state(&self) -> Option<Box<dyn State>> {
         let contents = self.0.lock().clone();
         (!contents.is_filling).then(|| Box::new(contents) as _)

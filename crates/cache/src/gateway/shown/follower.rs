@@ -62,6 +62,7 @@ pub async fn follow(
     Supply {
         mut showings,
         archive,
+        defined_at,
     }: Supply,
 ) -> Ending {
     let start = loop {
@@ -101,7 +102,7 @@ pub async fn follow(
         forgotten_below: Revision(if mirror.era() > Era::FIRST {
             i64::MAX
         } else {
-            0
+            defined_at - 1
         }),
         attempts: 0,
         loss: None,
@@ -109,6 +110,7 @@ pub async fn follow(
         ages: VecDeque::new(),
     };
     drop(view);
+    follower.matcher.limit_past(Revision(defined_at.max(1) - 1));
     let packing = run_pooled(tidemark_kv::keep_packed(follower.shown.history.clone()));
     let ending = tokio::select! {
         Err(ending) = follower.run(&mut showings) => ending,

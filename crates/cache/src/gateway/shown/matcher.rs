@@ -22,6 +22,9 @@ pub const OVERDUE_TICKS: usize = 4;
 /// or its past ends there.
 pub const STALLED_TICKS: usize = 40;
 const MAX_PENDING_EVENTS: usize = 500_000;
+/// How long a kube-apiserver may be too busy to show one event. Starting over would cost it a list,
+/// and every watcher one too.
+pub const BUSY_TICKS: usize = 1200;
 /// The most events from before its start that a history takes on. Each may cost two fetches.
 pub const MAX_PAST_EVENTS: usize = 50_000;
 
@@ -74,6 +77,8 @@ pub struct Matcher {
     is_supplied: bool,
     /// Whether somebody has use for a window without a state.
     is_window_wanted: bool,
+    /// Whether kube-apiserver has refused a fetch since the history last took an event.
+    was_refused: bool,
     asked: HashSet<Id>,
     /// How many of `pending` from the front, and of `past` from the back, need nothing more asked for.
     searched: (usize, usize),
@@ -113,6 +118,7 @@ impl Matcher {
             listed: None,
             is_supplied: false,
             is_window_wanted: false,
+            was_refused: false,
             asked: HashSet::new(),
             searched: (0, 0),
             named_at_ticks: VecDeque::new(),
@@ -267,6 +273,7 @@ impl Matcher {
             Err(Unfetched::Compacted) => return Err(Ending::Broken),
             // It is asked for again after the next tick.
             Err(Unfetched::Failed) => {}
+            Err(Unfetched::Refused) => self.was_refused |= !want.is_for_past,
         }
         Ok(())
     }
@@ -340,7 +347,7 @@ impl Matcher {
             }
             self.searched.0 = self.searched.0.saturating_sub(1);
         }
-        (self.has_changed, self.stalled_ticks) = (true, 0);
+        (self.has_changed, self.stalled_ticks, self.was_refused) = (true, 0, false);
         true
     }
 
@@ -510,7 +517,11 @@ impl Matcher {
         if self.past_stalled_ticks > STALLED_TICKS {
             self.limit_past(self.draft().floor);
         }
-        match self.stalled_ticks > STALLED_TICKS || self.pending.len() > MAX_PENDING_EVENTS {
+        let patience = match self.was_refused {
+            true => STALLED_TICKS,
+            false => BUSY_TICKS,
+        };
+        match self.stalled_ticks > patience || self.pending.len() > MAX_PENDING_EVENTS {
             true => Err(Ending::Broken),
             false => Ok(()),
         }

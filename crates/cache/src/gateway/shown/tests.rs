@@ -11,7 +11,7 @@ use tidemark_kube::Catalog;
 use tidemark_mirror::{Event, Index, Record, Snapshot};
 
 use super::admit::Admitter;
-use super::matcher::{Matcher, OVERDUE_TICKS, STALLED_TICKS, Want};
+use super::matcher::{BUSY_TICKS, Matcher, OVERDUE_TICKS, STALLED_TICKS, Want};
 
 const PREFIX: &str = "/registry/pods/a/";
 
@@ -356,6 +356,8 @@ fn only_a_working_kube_apiserver_that_cannot_show_an_event_breaks_the_history() 
     cluster.step(&mut matcher).unwrap();
     assert!((0..10 * STALLED_TICKS).all(|_| matcher.tick().is_ok()));
     cluster.give(&mut matcher, cluster.list(cluster.head()));
+    let want = matcher.next_want(false).unwrap();
+    matcher.take_fetched(want, Err(Unfetched::Refused)).unwrap();
     assert_eq!(
         (0..=STALLED_TICKS).try_for_each(|_| matcher.tick()),
         Err(Ending::Broken)
@@ -375,6 +377,21 @@ fn the_past_ends_at_a_version_that_a_working_kube_apiserver_cannot_show() {
         matcher.tick().unwrap();
     }
     assert_eq!((matcher.lowest(), matcher.next_want(true)), (last, None));
+}
+
+#[test]
+fn a_busy_kube_apiserver_gets_much_longer_to_show_an_event() {
+    let mut cluster = Cluster::new();
+    let mut matcher = cluster.follow_with_state();
+    cluster.put("late");
+    cluster.step(&mut matcher).unwrap();
+    for _ in 0..BUSY_TICKS {
+        if let Some(want) = matcher.next_want(false) {
+            matcher.take_fetched(want, Err(Unfetched::Failed)).unwrap();
+        }
+        matcher.tick().unwrap();
+    }
+    assert_eq!(matcher.tick(), Err(Ending::Broken));
 }
 
 #[test]
