@@ -99,7 +99,8 @@ impl Speed {
             return;
         }
         let step = std::mem::take(step);
-        self.peak = (0.9 * self.peak).max(step.sent_bytes / step.elapsed.as_secs_f64());
+        let used = step.sent_bytes / step.elapsed.as_secs_f64();
+        self.peak = (0.9 * self.peak).max(used);
         if let Some(queueing) = &mut self.queueing {
             queueing.elapsed += step.elapsed;
             queueing.sent_bytes += step.sent_bytes;
@@ -112,7 +113,8 @@ impl Speed {
                 .rate
                 .max(0.95 * ended.sent_bytes / ended.elapsed.as_secs_f64());
         } else {
-            self.raise(step.has_held_back);
+            // A rate that only bursts reach has not been tried, and would flood the link later.
+            self.raise(step.has_held_back && used > 0.7 * self.rate);
         }
     }
 
