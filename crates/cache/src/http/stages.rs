@@ -12,6 +12,7 @@ use tidemark_net::Peer;
 use tokio::time::Instant;
 
 use super::full_caches::{PassedOn, WideRead};
+use super::pacer::{SMALL_BYTES, Traffic};
 use super::rights::{Rights, authorize};
 use super::transfers::{Client, Transfer};
 use super::websocket::Handshake;
@@ -209,7 +210,12 @@ async fn dispatch(mut call: Call, request: &Parts) -> Result<Response<Body>, Sta
         Verb::Watch { start, bookmarks } => {
             let websocket = Handshake::of(request)?;
             call.may_gzip &= websocket.is_none();
+            let (api, is_remote) = (call.api.clone(), call.transfer.connection.is_remote());
             let mut response = watch::watch(call, start, bookmarks).await?;
+            // Each head is small, but a fleet opens its watches all at once.
+            if is_remote && let Some(paid) = api.pacer.pay(Traffic::Own, SMALL_BYTES / 2) {
+                _ = paid.await;
+            }
             response.extensions_mut().insert(Watching { websocket });
             Ok(response)
         }
