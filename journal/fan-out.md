@@ -28,6 +28,8 @@ caches have far fewer than 32 cores.
 Resting loses at light load, where it adds delay and saves nothing. Worth trying: rest only once the topic's recent writes
 exceed the bound.
 
+The rest has since been replaced by a beat, and a pacer for the link: see [whole-nodes](whole-nodes.md).
+
 ## Timers that fire together
 
 An idle fleet still cost CPU, and a thread was woken about once for each bookmark. Every connection had timers of its own for bookmarks, pings and the

@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tonic::transport::Channel;
 use tower::ServiceExt;
 
+use super::pacer::Traffic;
 use super::rights::{Rights, authorize};
 use super::transfers::{Client, OpenTransfer, Transfer};
 use super::{Call, HttpApi};
@@ -313,6 +314,7 @@ impl HttpApi {
                 yield chunk;
             }
         };
+        *transfer.traffic.lock() = Traffic::Bulk;
         let mut response = Response::new(OpenTransfer::new(self, transfer).body(chunks));
         (*response.status_mut(), *response.headers_mut()) = (head.status, head.headers);
         response
