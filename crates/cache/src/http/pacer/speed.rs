@@ -27,6 +27,8 @@ pub struct Speed {
     tolerance: Duration,
     /// The highest rate that was used lately.
     peak: f64,
+    /// The mean rate of the last few steps.
+    usual: f64,
     /// While acknowledgements are late.
     queueing: Option<Queueing>,
     /// How often the rate was raised since it was last cut.
@@ -58,6 +60,7 @@ impl Default for Speed {
             rate: FIRST_RATE,
             tolerance: TOLERANCE,
             peak: 0.0,
+            usual: 0.0,
             queueing: None,
             raises: 40,
             steps_since_cut: 0,
@@ -101,6 +104,7 @@ impl Speed {
         let step = std::mem::take(step);
         let used = step.sent_bytes / step.elapsed.as_secs_f64();
         self.peak = (0.9 * self.peak).max(used);
+        self.usual += 0.25 * (used - self.usual);
         if let Some(queueing) = &mut self.queueing {
             queueing.elapsed += step.elapsed;
             queueing.sent_bytes += step.sent_bytes;
@@ -114,7 +118,7 @@ impl Speed {
                 .max(0.95 * ended.sent_bytes / ended.elapsed.as_secs_f64());
         } else {
             // A rate that only bursts reach has not been tried, and would flood the link later.
-            self.raise(step.has_held_back && used > 0.7 * self.rate);
+            self.raise(step.has_held_back && self.usual > 0.6 * self.rate);
         }
     }
 

@@ -127,3 +127,15 @@ async fn a_crowd_is_spread_over_the_period_and_a_connections_watchers_go_togethe
         "{at_each:?}"
     );
 }
+
+#[test]
+fn bursts_too_short_to_fill_a_queue_do_not_raise_the_rate() {
+    let mut speed = Speed::default();
+    let first = speed.rate();
+    for now in 0..10_000 {
+        let is_burst = now % 200 < 20;
+        let sent = if is_burst { speed.rate() / 1000.0 } else { 0.0 };
+        speed.pass(MILLISECOND, sent, is_burst);
+    }
+    assert!(speed.rate() <= first, "{}", speed.rate());
+}
