@@ -18,6 +18,7 @@ once more, by a reader who wrote none of it, beside Kubernetes 1.37.3. Each susp
 | 16,000 headers of 50 bytes, or a stray `%` in the path | 429 where kube-apiserver says 200 or 400. The first also closed the connection that up to 89 other requests shared | Such a request gets an HTTP/1.1 connection of its own |
 | A cluster-wide custom kind called `namespaces` | A get gave 200, and kube-apiserver's 404 | Passed on |
 | A version in a resume's past that kube-apiserver cannot show (unit test) | 429 until the window aged | 410 after 10 s |
+| A kind's history was abandoned while a resume reached back (by reading only) | Its empty window could pass for a quiet one, and leave the watch open on it | The resume gets 429 |
 | A quiet resume skipped one revision's check (by reading only) | A second kube-apiserver with a longer memory could have hidden an event | That revision counts as an event |
 
 The first needed no rare object. The tests missed it because they named revisions only in watches and exact lists, and client-go now streams its lists.
@@ -26,7 +27,8 @@ Clients before 1.35 do not.
 A wrong guess: the first remedy for a deleted CRD waited only for kinds that had vanished, and its test failed again under load. Discovery can
 name a kind for a moment after its CRD is gone, which gives it another plan instead. The wait now comes before every change of plan.
 
-A last pass over these changes and the code around them found no further wrong answer.
+The race with an abandoned history turned up in the fourth pass, over these changes and their callers. A fifth, over every other use of a view
+that was taken after a wait, found nothing.
 
 ## Choices
 

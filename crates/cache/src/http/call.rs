@@ -153,13 +153,17 @@ impl Call {
                 .wait_for(self.api.mirror.view_back_to(need, revision))
                 .await;
         };
-        match self.any_view(need).await? {
+        let era = match self.any_view(need).await? {
             view if view.floor <= revision => return Ok(view),
-            _ => {}
-        }
+            view => view.indexes.era,
+        };
         let extended = timeout(BACKFILL_TIMEOUT, kind.reach_back(revision));
         let view = self.hold(async { extended.await.or(Err(STILL_FETCHING)) });
-        Ok(self.noted(view.await?))
+        match view.await? {
+            view if view.indexes.era == era => Ok(self.noted(view)),
+            // It was abandoned meanwhile, and its empty window would pass for a quiet one.
+            _ => Err(self.retry_later("the cache is listing this kind again")),
+        }
     }
 
     /// Fails if the collection is empty only because its keys lie under an earlier default prefix.
