@@ -87,3 +87,19 @@ The guess had been that a health check helps the peer, since an unready server s
 server that passes gets the whole fleet. The last row is now the default, and makes the peer twice as fast as the README used to say.
 
 All informers and the writer used to share one process, which is why no run of `nodes` was valid. They are now spread over workers, which get a copy of the ledger.
+
+## Do late events make controllers write more?
+
+Two earlier pairs of runs had shown 40% more updates through a cache than directly. To find the cause, one rollout of 2,000 pods on 200 nodes ran three ways at the same time:
+directly, through a cache, and through a cache whose feed from etcd was held back by 20 ms. It used kube-apiserver 1.37 with the real controller manager and scheduler, and
+ran three times, at a load average of 170 to 200 on 32 cores. *Lateness* is the time from a write's answer until its event, for a client on the same route.
+
+| Route | Lateness p50; p90, ms | Updates of deployments and replica sets | Of those, refused as conflicts |
+|---|---|---|---|
+| Direct | 0; 0.04 to 0.2 | 498, 380, 475 | 36, 29, 34 |
+| Through a cache | 0; 3 to 24 | 536, 386, 473 | 76, 41, 61 |
+| The same, 20 ms late | 16 to 20; 26 to 44 | 492, 379, 551 | 81, 85, 106 |
+
+The 40% did not come back: the total was between 0 and 8% higher. Late events do cause *conflicts*, since a controller that has not yet seen its own last write
+sends the next one with an old version. Those rose by 40 to 110% through the cache, and to about three times with the added delay. A cache now waits for kube-apiserver's own event,
+so it is always one hop later than that server. The hop's tail was long here because the machine was overloaded. It was not measured on a quiet one.
