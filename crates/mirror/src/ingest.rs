@@ -97,8 +97,7 @@ struct Ingest<'a> {
     refill: Option<Refill>,
     /// The finished copy, until the next step publishes it.
     copy: Option<Copy>,
-    /// An edge's slices come with its feed.
-    _fetching_slices: Option<AbortOnDropHandle<std::convert::Infallible>>,
+    _fetching_slices: AbortOnDropHandle<std::convert::Infallible>,
     /// `None` while the window cannot be extended.
     backfill: Option<Backfill>,
     trims: Interval,
@@ -120,7 +119,6 @@ impl<'a> Ingest<'a> {
         let mut trims = tokio::time::interval(TRIM_INTERVAL);
         trims.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let fetching = fetch_slices(upstream.clone(), slices.clone(), start);
-        let fetch = || AbortOnDropHandle::new(tokio::spawn(fetching));
         let mut ingest = Self {
             mirror,
             upstream,
@@ -132,7 +130,7 @@ impl<'a> Ingest<'a> {
             through: start.revision,
             refill: refills.then(|| Refill::begin(upstream, start)),
             copy: None,
-            _fetching_slices: refills.then(fetch),
+            _fetching_slices: AbortOnDropHandle::new(tokio::spawn(fetching)),
             backfill: None,
             trims,
             ages: VecDeque::new(),

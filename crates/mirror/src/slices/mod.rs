@@ -17,7 +17,7 @@ use tokio::sync::{Notify, oneshot};
 
 pub use self::contents::{Contents, Delivered, Lease, Membership};
 pub use self::cut::{max_bytes, name_bytes, slice_of};
-pub use self::table::{Ask, Table};
+pub use self::table::{Ask, Route, Table};
 use crate::index::Index;
 
 /// What a reader needs of its slice.
@@ -46,14 +46,15 @@ pub type Outcome = Result<Lease, Refusal>;
 /// The table of slices, where readers and the streams from the sources meet.
 pub struct Slices {
     table: Mutex<Table>,
-    has_news: Notify,
+    /// One for each [`Route`].
+    has_news: [Notify; 2],
 }
 
 impl Slices {
     pub fn new(window: Reader<Index>, is_edge: bool) -> Self {
         Self {
             table: Mutex::new(Table::new(window, is_edge)),
-            has_news: Notify::new(),
+            has_news: Default::default(),
         }
     }
 
@@ -61,16 +62,18 @@ impl Slices {
     pub fn with<T>(&self, change: impl FnOnce(&mut Table) -> T) -> T {
         let mut table = self.table.lock();
         let outcome = change(&mut table);
-        if table.has_asks() || table.has_leaves() {
-            self.has_news.notify_one();
+        for route in [Route::Feed, Route::Lane] {
+            if table.has_asks(route) || (route == Route::Feed && table.has_leaves()) {
+                self.has_news[route as usize].notify_one();
+            }
         }
         outcome
     }
 
     /// Completes when there may be something to send. Cancelling it loses nothing.
-    pub async fn news(&self) {
+    pub async fn news(&self, route: Route) {
         tokio::task::coop::consume_budget().await;
-        self.has_news.notified().await;
+        self.has_news[route as usize].notified().await;
     }
 
     /// Waits for `slice`. A reader that goes away leaves nothing behind.

@@ -40,16 +40,30 @@ pub struct Ask {
     pub follows: bool,
     /// The source is known to have nothing from before this.
     pub oldest: Revision,
+    /// Where the feed began to follow the slice, if it does. It may not be cut before that.
+    pub since: Option<Revision>,
     /// Whether to fetch the events of the latest revision, although no reader has asked for them.
     /// A list can be resumed from only if those are known.
     pub with_latest: bool,
 }
 
+/// Which streams take an ask.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    /// An edge's feed, the only one that can follow a slice.
+    Feed,
+    /// Any of the streams that fetch side by side.
+    Lane,
+}
+
+/// A place in a queue. Wide slices come first, since they are few and have the most readers.
+type Place = (bool, SliceId);
+
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Turn {
     #[default]
     Idle,
-    Queued(SliceId),
+    Queued(Route, Place),
     Asked(SliceId),
 }
 
@@ -82,7 +96,8 @@ pub struct Table {
     /// Once the mirror has its copy, no slice needs a state.
     has_copy: bool,
     entries: HashMap<Arc<Slice>, Entry>,
-    queue: BTreeMap<SliceId, Arc<Slice>>,
+    /// One for each [`Route`].
+    queues: [BTreeMap<Place, Arc<Slice>>; 2],
     /// Every entry that a source has answered for, once: when it is due, and the revision at which
     /// it was put here. Any other entry goes with its last reader.
     reviews: VecDeque<(Ticks, Revision, Arc<Slice>)>,
@@ -146,7 +161,7 @@ impl Table {
             start: None,
             has_copy: false,
             entries: HashMap::new(),
-            queue: BTreeMap::new(),
+            queues: Default::default(),
             reviews: VecDeque::new(),
             evictable: BTreeMap::new(),
             leaves: Vec::new(),
@@ -196,28 +211,32 @@ impl Table {
         }
     }
 
-    pub fn has_asks(&self) -> bool {
-        self.start.is_some() && !self.queue.is_empty()
+    pub fn has_asks(&self, route: Route) -> bool {
+        self.start.is_some() && !self.queues[route as usize].is_empty()
     }
 
     /// The next thing to ask a source. Report what became of it.
-    pub fn take_ask(&mut self, start: Probed) -> Option<Ask> {
+    pub fn take_ask(&mut self, route: Route, start: Probed) -> Option<Ask> {
         // A stream of an earlier feed may take a moment to stop.
         self.start.filter(|present| *present == start)?;
-        let (id, slice) = self.queue.pop_first()?;
+        let ((is_narrow, id), slice) = self.queues[route as usize].pop_first()?;
         let entry = self.entries.get_mut(&slice).expect("it is queued");
         entry.turn = Turn::Asked(id);
         let wants = || entry.waiting.values().map(|(want, _)| *want);
-        let state = wants().next().expect("somebody waits").state;
+        let follows = self.is_edge && entry.membership.is_none();
+        // A fleet's states are most of the bytes. They come over the lanes once the feed follows their
+        // slices, so that they hold up no event and are decoded on several cores.
+        let defers_state = follows && is_narrow && slice.filter.is_some();
+        let state = wants().next().expect("somebody waits").state && !defers_state;
         let alike = wants().filter(|want| want.state == state);
         let after = alike.filter_map(|want| want.after).min();
-        let follows = self.is_edge && entry.membership.is_none();
         Some(Ask {
             id,
             want: Want { state, after },
-            with_state: state || (follows && !cut::is_narrow(&slice)),
+            with_state: state || (follows && !is_narrow),
             follows,
             oldest: entry.oldest,
+            since: entry.membership.as_ref().map(|it| it.since),
             with_latest: after.is_none() && !entry.spares_latest,
             slice,
         })
@@ -257,8 +276,10 @@ impl Table {
     /// The source found `ask` too large.
     pub fn too_large(&mut self, ask: &Ask) {
         let head = self.window.view().revision();
-        // A shorter past may fit. Giving up on the older half of this one soon finds out.
         let from = match ask.want.after {
+            // The backfill that this leads to serves the later readers as well.
+            Some(_) if !self.is_edge && !ask.want.state => head,
+            // A shorter past may fit. Giving up on the older half of this one soon finds out.
             Some(after) => after + (head.0 - after.0).max(0) / 2,
             None if ask.with_latest => return self.learn(ask, |entry| entry.spares_latest = true),
             None => Revision(i64::MAX),
@@ -337,7 +358,7 @@ impl Table {
         self.for_each(|entry| {
             entry.membership.take().inspect(|it| it.lose());
             entry.release(|_, _| Some(Err(Refusal::NotYet)));
-            let queued = Some(entry.turn).filter(|turn| matches!(turn, Turn::Queued(_)));
+            let queued = Some(entry.turn).filter(|turn| matches!(turn, Turn::Queued(..)));
             *entry = Entry::default();
             entry.turn = queued.unwrap_or_default();
         });
@@ -443,11 +464,17 @@ impl Table {
         let (key, entry) = self.entries.get_key_value(slice).expect("it is held");
         let turn = match (entry.turn, entry.waiting.is_empty()) {
             (Turn::Idle, false) => {
-                self.queue.insert(id, key.clone());
-                Turn::Queued(id)
+                let is_bulk = entry.membership.is_some() && slice.filter.is_some();
+                let route = match self.is_edge && !is_bulk {
+                    true => Route::Feed,
+                    false => Route::Lane,
+                };
+                let place = (cut::is_narrow(slice), id);
+                self.queues[route as usize].insert(place, key.clone());
+                Turn::Queued(route, place)
             }
-            (Turn::Queued(id), true) => {
-                self.queue.remove(&id);
+            (Turn::Queued(route, place), true) => {
+                self.queues[route as usize].remove(&place);
                 Turn::Idle
             }
             (turn, _) => turn,

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesOrdered;
@@ -24,7 +24,7 @@ use super::{absent_key, is_compacted};
 use crate::barrier::Probed;
 use crate::change::{Change, Changes, paired};
 use crate::index::{Event, View};
-use crate::timing::ETCD_PAST_SILENCE;
+use crate::timing::{BULK_SILENCE, ETCD_PAST_SILENCE};
 use crate::upstream::Upstream;
 
 /// etcd sends a watch that is catching up this many revisions at a time, ten times a second.
@@ -81,12 +81,11 @@ impl Backfill {
     /// Begins to read the next segments on the way back to `wanted`.
     pub fn reach_for(&mut self, wanted: Revision) {
         if (self.oldest..self.checked).contains(&wanted) && self.checking.is_none() {
-            let source = Source::new(
-                &self.upstream,
+            self.checking = Some(AbortOnDropHandle::new(tokio::spawn(check(
+                self.upstream.clone(),
                 self.start,
-                self.upstream.members.preferred(),
-            );
-            self.checking = Some(AbortOnDropHandle::new(tokio::spawn(check(source, wanted))));
+                wanted,
+            ))));
         }
         let goal = wanted.max(self.checked).max(self.oldest);
         while self.asked_after > goal && self.reading.len() < SEGMENTS_AT_ONCE {
@@ -136,11 +135,20 @@ impl Backfill {
 
 /// Fails with the lowest revision that can be resumed from, if upstream says that `wanted` is below
 /// it. Everything since would otherwise be fetched only to find that out.
-async fn check(mut source: Source, wanted: Revision) -> Result<Revision, Revision> {
-    let (upstream, identity) = (source.upstream.clone(), source.start.identity);
+async fn check(
+    upstream: Arc<Upstream>,
+    start: Probed,
+    wanted: Revision,
+) -> Result<Revision, Revision> {
+    let (identity, mut patience) = (start.identity, Patience(BULK_SILENCE));
     let key = KeyRange::key(&absent_key(upstream.keys()));
     let asking = async {
-        let channel = source.channel().await?;
+        // The answer is tiny, and a new connection would keep every controller waiting.
+        let channel = upstream
+            .members
+            .preferred()
+            .probed_channel()
+            .context("no connection")?;
         // etcd loads every later event for a watch, but only a watch says how far it has compacted.
         if !upstream.proof.names_history() {
             let request = RangeRequest {
@@ -150,12 +158,12 @@ async fn check(mut source: Source, wanted: Revision) -> Result<Revision, Revisio
                 ..RangeRequest::default()
             };
             let mut client = KvClient::new(channel.clone());
-            let read = source.patience.wait(client.range(request)).await;
+            let read = patience.wait(client.range(request)).await;
             ensure!(read.is_err_and(|it| is_compacted(&it)), "it may have them");
         }
         let opening = Watch::open(channel, &key, identity, wanted, false);
-        let mut watch = source.patience.wait(opening).await?;
-        source.patience.wait(watch.next_or_progress()).await
+        let mut watch = patience.wait(opening).await?;
+        patience.wait(watch.next_or_progress()).await
     };
     match asking.await {
         Ok(Update::Compacted(oldest)) => Err((oldest - 1).max(wanted + 1)),

@@ -16,12 +16,9 @@ use super::slices::{Decline, SliceStream};
 use super::watch::{Update, Watch};
 use crate::barrier::Probed;
 use crate::change::{Change, Changes};
-use crate::slices::Slices;
+use crate::slices::{Route, Slices};
 use crate::timing::{BULK_SILENCE, FEED_SILENCE, RETRY_PAUSE, TRICKLE_FACTOR};
 use crate::upstream::Upstream;
-
-/// Enough to keep the link busy. An event waits behind only a few of the answers.
-const EDGE_ASKS: usize = 512;
 
 /// All changes since the batch before, up to a revision. They name the versions that they replaced
 /// for as long as the mirror has no state to look those up in.
@@ -174,7 +171,8 @@ impl Feed<'_> {
                 return Ok(Ok(Link::Watch(patience.wait(watch).await?.into())));
             }
             let source = (self.member.position, channel);
-            let opening = SliceStream::open(upstream, self.slices, start, source, after, EDGE_ASKS);
+            let opening =
+                SliceStream::open(upstream, self.slices, start, source, after, Route::Feed);
             let mut stream = patience.wait(opening).await?;
             let rejoined = stream.rejoin(&mut patience).await?;
             Ok(rejoined.map(|()| Link::Slices(stream.into())))

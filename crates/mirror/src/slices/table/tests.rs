@@ -1,5 +1,6 @@
 use tidemark_history::{History, HistoryId, KeyRange};
 use tidemark_kube::Catalog;
+use tidemark_kv::slices::{Filter, Part};
 use tokio::sync::oneshot::Receiver;
 
 use super::*;
@@ -51,7 +52,8 @@ impl Rig {
     }
 
     fn ask(&mut self) -> Option<Ask> {
-        self.table.take_ask(Probed::default())
+        let mut routes = [Route::Feed, Route::Lane].into_iter();
+        routes.find_map(|route| self.table.take_ask(route, Probed::default()))
     }
 
     /// Answers the next ask with an empty slice.
@@ -174,4 +176,20 @@ fn nothing_from_an_earlier_feed_is_used_or_taken() {
     let mut next = rig.read(&key("b"), STATE);
     rig.table.not_cut(&late);
     assert_eq!((refusal(&mut next), rig.ask()), (None, None));
+}
+
+#[test]
+fn an_edge_fetches_an_owners_state_over_a_lane_once_its_feed_follows_that_owner() {
+    let (mut rig, keys) = (Rig::new(true), KeyRange::prefix(b"pods/"));
+    let (definition, part) = ("".into(), Part::Owner("n1".into()));
+    let filter = Some(Filter { definition, part });
+    let mut reader = rig.read(&Arc::new(Slice { keys, filter }), STATE);
+    assert!(!rig.table.has_asks(Route::Lane));
+    let first = rig.answer();
+    assert!(first.follows && !first.with_state && refusal(&mut reader).is_none());
+    assert!(!rig.table.has_asks(Route::Feed));
+    let second = rig.answer();
+    assert!(!second.follows && second.with_state);
+    assert_eq!(second.since, Some(Revision(HEAD)));
+    assert_eq!(refusal(&mut reader), Some(None));
 }

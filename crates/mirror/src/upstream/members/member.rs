@@ -92,6 +92,13 @@ impl Member {
         self.passing_on.lock().clone()
     }
 
+    /// The connection for probes, if a probe on it has been believed.
+    pub fn probed_channel(&self) -> Option<Channel> {
+        let control = self.control.lock().clone()?;
+        let is_trusted = control.trusted_at.lock().is_some();
+        is_trusted.then(|| control.channel.clone())
+    }
+
     /// A new channel for clients' calls.
     pub fn dial(&self) -> Channel {
         (self.dialer.channel(&self.url)).expect("the URL was accepted at the start")

@@ -1,4 +1,4 @@
-//! The streams on which a mirror that follows every key fetches slices.
+//! The streams that fetch slices side by side, whose later events the feed brings.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -9,14 +9,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{Decline, SliceStream};
 use crate::barrier::Probed;
-use crate::slices::Slices;
+use crate::slices::{Route, Slices};
 use crate::timing::{BULK_SILENCE, IDLE_STREAM, RETRY_PAUSE};
 use crate::upstream::Upstream;
 use crate::upstream::retry::{Failures, Patience};
 
-/// These two bound what a mirror's clients can cost the store. One core decodes about 1 GB/s.
+/// One core decodes about 1 GB/s. Edges are many and small, so they have only one for each core.
 const LANES: usize = 9;
-const ASKS_PER_LANE: usize = 64;
 
 /// Runs until it is dropped.
 pub async fn fetch_slices(
@@ -25,8 +24,12 @@ pub async fn fetch_slices(
     start: Probed,
 ) -> Infallible {
     let first = upstream.members.preferred().position;
+    let count = match upstream.settings.edge {
+        true => threads::cores().min(LANES),
+        false => LANES,
+    };
     let lanes =
-        (first..first + LANES).map(|turn| Box::pin(keep_lane(&upstream, &slices, start, turn)));
+        (first..first + count).map(|turn| Box::pin(keep_lane(&upstream, &slices, start, turn)));
     select_all(lanes).await.0
 }
 
@@ -39,15 +42,15 @@ async fn keep_lane(
 ) -> Infallible {
     let (mut failures, mut patience) = (Failures::default(), Patience(BULK_SILENCE));
     loop {
-        while !slices.with(|table| table.has_asks()) {
-            slices.news().await;
+        while !slices.with(|table| table.has_asks(Route::Lane)) {
+            slices.news(Route::Lane).await;
         }
         let chosen = upstream.members.sources.lock().choose(turn, Instant::now());
         let member = match chosen {
             Ok(member) => member,
             Err(why) => {
                 slices.with(|table| {
-                    while let Some(ask) = table.take_ask(start) {
+                    while let Some(ask) = table.take_ask(Route::Lane, start) {
                         table.refuse(&ask, why);
                     }
                 });
@@ -88,14 +91,7 @@ async fn serve(
 ) -> anyhow::Result<()> {
     let connecting = upstream.connect(upstream.members.at(member), start.era, patience);
     let source = (member, connecting.await?);
-    let opening = SliceStream::open(
-        upstream,
-        slices,
-        start,
-        source,
-        start.revision,
-        ASKS_PER_LANE,
-    );
+    let opening = SliceStream::open(upstream, slices, start, source, start.revision, Route::Lane);
     let mut stream = patience.wait(opening).await?;
     let (mut heard, mut needed) = (Instant::now(), (0, Instant::now()));
     loop {

@@ -1,7 +1,7 @@
 //! The holder's end of the slice stream.
 //!
-//! An edge has one stream, which is also its feed. Any other mirror has every event already, so it
-//! leaves a slice as soon as that has arrived, and may use several streams side by side.
+//! An edge's feed is one such stream. Where the feed brings a slice's events already, its state or
+//! past may come over any of several *lanes*, which leave it as soon as it has arrived.
 
 mod joins;
 mod lanes;

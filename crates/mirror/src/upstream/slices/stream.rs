@@ -19,7 +19,7 @@ use super::{Decline, rejoin};
 use crate::barrier::Probed;
 use crate::change::Change;
 use crate::index::{Index, Record, View, admit_as};
-use crate::slices::{Ask, Contents, Refusal, Slices, max_bytes, name_bytes};
+use crate::slices::{Ask, Contents, Refusal, Route, Slices, max_bytes, name_bytes};
 use crate::upstream::Upstream;
 use crate::upstream::retry::Patience;
 use crate::upstream::{Batch, Compacted, revision_in};
@@ -41,7 +41,7 @@ pub struct SliceStream {
     requests: mpsc::UnboundedSender<SliceRequest>,
     responses: Streaming<SliceUpdate>,
     joins: Joins,
-    max_asks: usize,
+    route: Route,
     leaves: Vec<SliceId>,
     /// The highest position that it has asked for.
     reach: Revision,
@@ -55,14 +55,14 @@ pub struct SliceStream {
 }
 
 impl SliceStream {
-    /// Opens a stream whose events follow `after`, and that has up to `max_asks` out at once.
+    /// Opens a stream whose events follow `after`, and that takes the asks of `route`.
     pub async fn open(
         upstream: &Arc<Upstream>,
         slices: &Arc<Slices>,
         start: Probed,
         (member, channel): (usize, Channel),
         after: Revision,
-        max_asks: usize,
+        route: Route,
     ) -> anyhow::Result<Self> {
         let (requests, outgoing) = mpsc::unbounded();
         let mut client = SlicesClient::new(channel).max_decoding_message_size(usize::MAX);
@@ -78,7 +78,7 @@ impl SliceStream {
             meter: slices.with(|table| table.meter()),
             requests,
             joins: Joins::default(),
-            max_asks,
+            route,
             leaves: Vec::new(),
             reach: Revision(0),
             through: after,
@@ -168,7 +168,7 @@ impl SliceStream {
     pub async fn next(&mut self) -> anyhow::Result<Option<Batch>> {
         while self.ready.is_none() {
             self.ask();
-            let has_room = self.joins.len() < self.max_asks;
+            let has_room = self.joins.len() < self.max_asks();
             tokio::select! {
                 biased;
                 message = self.responses.message() => {
@@ -177,7 +177,7 @@ impl SliceStream {
                     }
                     break;
                 }
-                () = self.slices.news(), if has_room => {}
+                () = self.slices.news(self.route), if has_room => {}
             }
         }
         Ok(self.ready.take())
@@ -185,13 +185,15 @@ impl SliceStream {
 
     /// Sends what the table asks for, as far as there is room.
     fn ask(&mut self) {
-        let room = self.max_asks - self.joins.len();
+        let room = self.max_asks() - self.joins.len();
         let (mut asks, mut bytes) = (Vec::new(), 0);
         self.slices.with(|table| {
-            self.leaves.append(&mut table.take_leaves());
+            if self.route == Route::Feed {
+                self.leaves.append(&mut table.take_leaves());
+            }
             while asks.len() < room
                 && bytes < MAX_REQUEST_BYTES
-                && let Some(ask) = table.take_ask(self.start)
+                && let Some(ask) = table.take_ask(self.route, self.start)
             {
                 bytes += 2 * (JOIN_BYTES + name_bytes(&ask.slice));
                 asks.push(ask);
@@ -201,7 +203,8 @@ impl SliceStream {
             let head = self.upstream.history.view().revision();
             let probed = Some(self.upstream.proof.latest()).filter(|it| it.era == self.start.era);
             let latest = head.max(probed.unwrap_or(self.start).revision);
-            let mut request = self.request(latest.max(self.through));
+            let since = asks.iter().filter_map(|ask| ask.since);
+            let mut request = self.request(since.fold(latest.max(self.through), Revision::max));
             self.total_asks += asks.len();
             for ask in asks {
                 let max_bytes = max_bytes(&ask.slice, self.upstream.settings.slice_limit(0));
@@ -214,6 +217,14 @@ impl SliceStream {
                 leaves: leaves.to_vec(),
                 ..Request::default()
             });
+        }
+    }
+
+    /// It bounds what a mirror's clients can cost the store, and still keeps the link busy.
+    fn max_asks(&self) -> usize {
+        match self.route {
+            Route::Feed => 512,
+            Route::Lane => 64,
         }
     }
 
