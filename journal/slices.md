@@ -29,13 +29,41 @@ An edge with 19,000 agents of Million's size (nine pods of 2,750 bytes each) pea
 The sketch had a starting cache follow only its slices, as an edge does. But its refill needs a feed of all keys anyway, and so does the first controller
 that resumes, which every cache has within milliseconds. That would have been three feeds, and a moment at which watchers change from one to another.
 So a full cache keeps its one feed, and leaves each slice as soon as it has arrived. A slice is exact at a revision, and the window goes on from there, whichever member sent either.
-It can then use nine streams, where an edge has one.
+It can then use nine streams side by side, its lanes.
 
 The backfill stayed, as the past of the widest slice. etcd can serve nothing else, and a controller's past is hundreds of megabytes, which would hold up every
 agent on an ordered stream. Every refusal on a full cache leads to it or to the refill, and to nothing else.
 
 `mirror` had six ways to get data: the feed, the refill, the backfill, subsets, own pasts and old states. It has five, and no longer decodes anything twice.
 It is not shorter: the table, the stream and the rejoin are more code than subsets and own pasts were.
+
+## Speed
+
+Tidewater on 32 quiet cores, with `restarts` cut down to its two restarts. Each figure is one run, and each run has a new seed.
+
+| | Resume: agents' p99; last controller, s | Relist: the same | Write p99 in the relist, ms | Its refill, s |
+| --- | --- | --- | --- | --- |
+| `3a519f1`, twice | 0.25, 0.25; 0.32, 0.36 | 0.73, 0.80; 4.45, 4.32 | 38, 49 | 1.6 to 1.9 |
+| Slices, twice | 0.26, 0.25; 0.43, 0.42 | 0.73, 0.73; 4.17, 4.21 | 46, 44 | 1.6 to 1.8 |
+| The refill's threads at nice 10 | 0.26; 0.45 | 0.79; 4.09 | 50 | 1.6 to 1.7 |
+| The refill not paced | 0.36; 1.16 | 1.61; 4.28 | 179 | 1.6 |
+| Both | 0.39; 0.86 | 1.30; 4.49 | 114 | 1.7 |
+| Paced with a tolerance of 50 ms, and faster steps | 0.29; 0.62 | 0.84; 4.65 | 76 | 1.8 |
+| Faster steps, nice 10 and 18 lanes | 0.26; 3.58 (not traced) | 0.86; 4.72 | 85 | 1.7 to 1.9 |
+| 256 asks out on each lane, not 64 | 0.26; 0.56 | 0.87; 4.67 | 41 | 1.9 to 2.0 |
+
+**The goals of 0.5 s and 3 s for a relist are missed,** and none of these variants was kept. We had guessed that the pacing holds controllers up. But the refill takes as long
+without it, so the machine is out of processor time: three caches decode 6 GB for their copies and 2 GB more for their agents. A profile of a relisting cache has 28% in
+first touches of memory, 20% in scanning JSON and 13% in unpacking. And on caches that are filled already, the last controller takes 2.7 to 3.5 s. The 10 GB workload was not run.
+
+Resuming controllers were 0.1 s later than before. A controller's slice queued behind thousands of agents', was refused as too large, and only then did the backfill
+connect to ask about compaction. Wide slices now go first, and that question uses the probes' connection. The table is from before this change.
+
+An edge first took its agents' states over its feed, as the sketch has it, and one core decoded them. They now come over lanes, once the feed follows their slices. With 3,200 agents
+and 0.8 GB on one edge, on a busy machine, two alternating runs each gave a relist of 1.93 and 2.43 s before, and 1.12 and 0.83 s after. It costs a second round trip.
+
+A full cache takes 1.1 cores for 15,000 writes a second with 2,667 agents: 0.63 to follow the feed, 0.14 to pack values, and 0.33 to serve. The largest single part, a tenth of the whole,
+was finding keys in the state. The ingest now looks up 32 at a time, as the store does. That helps only where batches are long, and we did not measure it again.
 
 ## The faults
 
@@ -52,6 +80,9 @@ It is not shorter: the table, the stream and the rejoin are more code than subse
 | Back-to-back transactions | A slice can be rewound to a resume point | `a_node_whose_pods_change_only_together_…` |
 | Informers relist after short silent watches | A watch with nothing to send gets a bookmark at once | The first story in `lifecycle/tests.rs` |
 | A false "history was replaced" | See [continuity](continuity.md#when-the-events-are-compacted) | `a_chained_cache_…`, `a_restore_of_etcd_…` |
+
+At full size, 2,000 readers that do not read now take a starting cache to 1.2 GB on lists and 1.6 GB on resumes, where a filled one takes 0.9 and 1.5.
+After a delete of 2 GB it answers in 1.2 s, and peaks at 0.3 GB.
 
 ## Wrong guesses
 

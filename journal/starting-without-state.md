@@ -1,5 +1,7 @@
 # Serving before the state has arrived
 
+[Slices](slices.md) have since replaced the subsets and own pasts that this page describes.
+
 ## The problem
 
 A restarted cache served nobody until it had copied everything, and every cache copied from the same three members. On 50
