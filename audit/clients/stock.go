@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"k8s.io/apimachinery/pkg/api/equality"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/watch"
 	corev1client "k8s.io/client-go/kubernetes/typed/core/v1"
 	"k8s.io/client-go/rest"
 	"k8s.io/client-go/tools/cache"
@@ -83,9 +86,27 @@ func (r *run) inspecting(way http.RoundTripper, asked string) roundTripper {
 			r.breach("%s asked for %s, and got %s", request.URL, asked, encoding)
 		}
 		r.noteWay(request, response)
+		response.Body = inspectedBody{response.Body, func(err error) { r.noteIfGarbled(request.URL.String(), err) }}
 		return response, nil
 	}
 }
+
+// inspectedBody reports its errors, since client-go takes damaged gzip for one more broken connection.
+type inspectedBody struct {
+	io.ReadCloser
+	report func(error)
+}
+
+func (b inspectedBody) Read(into []byte) (int, error) {
+	count, err := b.ReadCloser.Read(into)
+	if err != nil {
+		b.report(err)
+	}
+	return count, err
+}
+
+// undecodable matches what client-go says of bytes that are no event. It then lists again, which would hide them.
+var undecodable = regexp.MustCompile(`unable to decode an event.*(invalid character|json:|proto:|unable to decode watch event|got invalid watch event type)`)
 
 // noStreamedLists makes client-go list and then watch, as it did by default before Kubernetes 1.35.
 type noStreamedLists bool
@@ -107,6 +128,19 @@ func (r *run) listWatch(rng *rand.Rand, way http.RoundTripper, filter Filter, en
 	source := cache.NewFilteredListWatchFromClient(client.RESTClient(), "pods", namespace, func(options *metav1.ListOptions) {
 		options.FieldSelector, options.LabelSelector, options.ShardSelector = query.Get("fieldSelector"), query.Get("labelSelector"), query.Get("shardSelector")
 	})
+	open := source.WatchFuncWithContext
+	source.WatchFuncWithContext = func(ctx context.Context, options metav1.ListOptions) (watch.Interface, error) {
+		events, err := open(ctx, options)
+		if err != nil {
+			return nil, err
+		}
+		return watch.Filter(events, func(event watch.Event) (watch.Event, bool) {
+			if status, ok := event.Object.(*metav1.Status); ok && undecodable.MatchString(status.Message) {
+				r.breach("a stock watch of %+v: %s", filter, status.Message)
+			}
+			return event, true
+		}), nil
+	}
 	return cache.ToListWatcherWithWatchListSemantics(source, noStreamedLists(rng.IntN(2) == 0))
 }
 
