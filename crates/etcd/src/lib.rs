@@ -22,6 +22,7 @@ mod pass_on;
 mod refill;
 mod route;
 mod routes;
+mod rush;
 mod slices;
 mod tally;
 mod unsent;

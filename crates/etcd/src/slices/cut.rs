@@ -202,6 +202,11 @@ impl<N> Contents<N> {
         self.unsent.records.is_empty() && self.unsent.past.is_empty()
     }
 
+    /// Whether more is left of it than one node has.
+    pub fn is_large(&self) -> bool {
+        self.unsent.records.len() + self.unsent.past.len() > 1024
+    }
+
     /// Takes records, and then events, until `is_enough` says so of the last version taken.
     pub fn take(&mut self, mut is_enough: impl FnMut(&Entry<'_>) -> bool) -> Extent {
         let mut ends_with = |record: &Arc<Record<N>>| is_enough(&Entry::from(&**record));

@@ -79,11 +79,18 @@ struct Stream<B: Backend> {
     claims: Vec<Claim>,
     /// Those that the source has yet to be told of.
     left: Vec<Subscriber>,
-    /// The slices that have pieces to come, in turn, each with when it was cut.
-    unfinished: VecDeque<(Contents<Note<B>>, Instant)>,
+    /// The slices that have pieces to come, in turn.
+    unfinished: VecDeque<Unfinished<Note<B>>>,
     /// Held while there are any, so that other streams can use their frames.
     frames: Option<Arc<Frames>>,
     scratch: Vec<u8>,
+}
+
+struct Unfinished<N> {
+    contents: Contents<N>,
+    cut_at: Instant,
+    /// When its next piece may be sent.
+    due: Instant,
 }
 
 /// Begins the response, and a task that writes it.
@@ -167,6 +174,7 @@ impl<B: Backend> Stream<B> {
                 }
             };
             let has_room = self.waiting_bytes < MAX_WAITING_BYTES;
+            let piece_due = self.unfinished.iter().map(|it| it.due).min();
             let is_silent = tokio::select! {
                 biased;
                 status = &mut ending => return Err(status),
@@ -183,6 +191,7 @@ impl<B: Backend> Stream<B> {
                 }
                 () = tokio::task::yield_now(), if self.has_work() => false,
                 () = news => false,
+                () = sleep_until(piece_due.unwrap_or(wrote_at)), if piece_due.is_some() => false,
                 () = sleep_until(wrote_at + HEARTBEAT) => true,
             };
             // Requests that have arrived together are answered together.
@@ -203,11 +212,11 @@ impl<B: Backend> Stream<B> {
     }
 
     fn has_work(&self) -> bool {
-        let through = self.mailbox.through();
+        let (through, now) = (self.mailbox.through(), Instant::now());
         self.sent < self.reach.min(through)
             || self.can_cut(through)
             || !self.left.is_empty()
-            || !self.unfinished.is_empty()
+            || self.unfinished.iter().any(|it| it.due <= now)
     }
 
     /// Whether the next join's turn has come at this position.
@@ -235,7 +244,7 @@ impl<B: Backend> Stream<B> {
         }
         request.leaves.into_iter().for_each(|id| self.leave(id));
         let joined = &self.joined;
-        (self.unfinished).retain(|(contents, _)| joined.contains_key(&contents.id));
+        (self.unfinished).retain(|it| joined.contains_key(&it.contents.id));
         if self.order.len() > 2 * self.waiting.len() {
             self.order.retain(|id| self.waiting.contains_key(id));
         }
@@ -304,6 +313,7 @@ impl<B: Backend> Stream<B> {
             cuts.push(cut.map_err(|why| (id, why)));
         }
         drop(held);
+        slices.front.rush.note_turn(cuts.len());
         // The lock has passed to the next stream, which the runtime will run on this very thread.
         // Without this, all streams would wait while this one compresses.
         tokio::task::yield_now().await;
@@ -439,7 +449,12 @@ impl<B: Backend> Stream<B> {
         let frame = Frame::new(&entries, &mut self.scratch);
         let unfinished = answers.into_iter().flatten().map(|(contents, _)| contents);
         let unfinished = unfinished.filter(|contents| !contents.is_sent());
-        (self.unfinished).extend(unfinished.map(|contents| (contents, Instant::now())));
+        let now = Instant::now();
+        (self.unfinished).extend(unfinished.map(|contents| Unfinished {
+            contents,
+            cut_at: now,
+            due: now,
+        }));
         self.put(message, frame).await
     }
 
@@ -457,11 +472,13 @@ impl<B: Backend> Stream<B> {
 
     /// Sends about a block, of the unfinished slices in turn. Returns whether there were any.
     async fn send_pieces(&mut self) -> Result<bool, Status> {
-        let mut bytes = 0;
+        let (mut bytes, now) = (0, Instant::now());
         while bytes < TARGET_BYTES
-            && let Some((mut contents, cut_at)) = self.unfinished.pop_front()
+            && let Some(position) = self.unfinished.iter().position(|it| it.due <= now)
         {
-            bulk::check_lifetime(cut_at)?;
+            let mut next = self.unfinished.remove(position).expect("it was just found");
+            bulk::check_lifetime(next.cut_at)?;
+            let contents = &mut next.contents;
             let mut length = 0;
             let taken = contents.take(|entry| {
                 length += entry.encoded_len();
@@ -479,7 +496,9 @@ impl<B: Backend> Stream<B> {
             };
             self.put(message, frame).await?;
             if !contents.is_sent() {
-                self.unfinished.push_back((contents, cut_at));
+                let later = self.slices.front.rush.next_block();
+                next.due = later.filter(|_| contents.is_large()).unwrap_or(now);
+                self.unfinished.push_back(next);
             }
         }
         if let Some(frames) = self.frames.take_if(|_| self.unfinished.is_empty()) {
