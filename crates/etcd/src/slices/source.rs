@@ -20,7 +20,7 @@ use super::quiet::Forgotten;
 const EVENTS_PER_RUN: usize = 1024;
 /// A smaller delivery is cheaper to compress again than to send as a message of its own.
 const MIN_SHARED_BYTES: usize = 16 << 10;
-/// Each takes about 150 bytes an object, and decodes every write to its keys.
+/// Each refers to every object twice, and decodes every write to its keys.
 const MAX_INDEXES: usize = 16;
 
 pub struct Source<I: Indexes> {
