@@ -24,7 +24,6 @@ impl Decline {
         let code = failure.downcast_ref().map(tonic::Status::code);
         match failure.downcast_ref() {
             Some(decline) => *decline,
-            None if code == Some(tonic::Code::Unimplemented) => Self::Never,
             None if code == Some(tonic::Code::FailedPrecondition) => Self::NotYet,
             None => Self::Unreachable,
         }

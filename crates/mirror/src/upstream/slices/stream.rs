@@ -68,8 +68,12 @@ impl SliceStream {
         let mut client = SlicesClient::new(channel).max_decoding_message_size(usize::MAX);
         let index = Index::of_slices(upstream.catalog.clone(), start.era);
         let blank = History::without_state(start.identity, after, index);
+        let responses = match client.follow(outgoing).await {
+            Err(status) if status.code() == tonic::Code::Unimplemented => bail!(Decline::Never),
+            answer => answer?.into_inner(),
+        };
         Ok(Self {
-            responses: client.follow(outgoing).await?.into_inner(),
+            responses,
             upstream: upstream.clone(),
             slices: slices.clone(),
             start,
