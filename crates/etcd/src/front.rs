@@ -12,7 +12,6 @@ use crate::backend::{Authority, Backend, Upstream};
 use crate::budget::Budget;
 use crate::grpc::Stalls;
 use crate::metrics::{Kind, Metrics};
-use crate::rush::Rush;
 
 /// The memory for large requests that are being received or served.
 const REQUEST_BUDGET_BYTES: usize = 256 << 20;
@@ -56,7 +55,6 @@ pub struct Front<B> {
     pub watch_budget: Budget,
     pub large_reads: Budget,
     pub scans: Budget,
-    pub rush: Arc<Rush>,
     pub slice_streams: Budget,
     pub slice_budget: Budget,
     pub health_watches: Budget,
@@ -85,7 +83,6 @@ impl<B: Backend> Front<B> {
             watch_budget: Budget::new(WATCH_BUDGET_BYTES),
             large_reads: Budget::new(LARGE_READS),
             scans: Budget::new(SCANS),
-            rush: Arc::default(),
             slice_streams: Budget::new(SLICE_STREAMS),
             slice_budget: Budget::new(SLICE_BUDGET_BYTES),
             health_watches: Budget::new(HEALTH_WATCHES),

@@ -22,7 +22,6 @@ mod pass_on;
 mod refill;
 mod route;
 mod routes;
-mod rush;
 mod slices;
 mod tally;
 mod unsent;

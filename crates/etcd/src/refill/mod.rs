@@ -21,7 +21,6 @@ use crate::backend::Backend;
 use crate::call::Call;
 use crate::front::{Front, HistoryKey};
 use crate::grpc::{self, Reply, ResponseWriter};
-use crate::rush::Rush;
 use crate::{access, bulk};
 pub use changes::changes;
 pub use frames::{Contents, Frame, Frames, SharedFrames, ends_block};
@@ -86,7 +85,7 @@ pub async fn scan<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -> R
     call.leave_write_path(threads::pool);
     let (mut writer, response) = call.begin_response(bulk::CHUNK_BYTES);
     let history_key = (view.identity.0, call.front.backend.era());
-    let (frames, rush) = (frames.join(), call.front.rush.clone());
+    let frames = frames.join();
     threads::pool().spawn(async move {
         let positions = snapshot.positions(&keys);
         let sending = send_blocks(
@@ -96,7 +95,6 @@ pub async fn scan<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -> R
             positions,
             &frames,
             history_key,
-            &rush,
         );
         let outcome = bulk::within_lifetime(sending).await;
         writer.finish(outcome).await;
@@ -130,7 +128,6 @@ async fn send_blocks<N>(
     positions: Range<usize>,
     frames: &Frames,
     history_key: HistoryKey,
-    rush: &Rush,
 ) -> Result<(), Status> {
     let mut records = snapshot.records().slice(positions);
     let (mut entries, mut scratch) = (Vec::new(), Vec::new());
@@ -152,10 +149,7 @@ async fn send_blocks<N>(
         if records.len() == 0 {
             return Ok(());
         }
-        match rush.next_block() {
-            Some(due) => tokio::time::sleep_until(due).await,
-            None => tokio::task::yield_now().await,
-        }
+        tokio::task::yield_now().await;
     }
 }
 

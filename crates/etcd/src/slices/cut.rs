@@ -202,9 +202,9 @@ impl<N> Contents<N> {
         self.unsent.records.is_empty() && self.unsent.past.is_empty()
     }
 
-    /// Whether more is left of it than one node has.
-    pub fn is_large(&self) -> bool {
-        self.unsent.records.len() + self.unsent.past.len() > 1024
+    /// Whether more is left of its state than one node has.
+    pub fn has_large_state(&self) -> bool {
+        self.unsent.records.len() > 1024
     }
 
     /// Takes records, and then events, until `is_enough` says so of the last version taken.

@@ -45,6 +45,11 @@ const PAUSE_PER_STREAM: Duration = Duration::from_micros(100);
 const MAX_PAUSE: Duration = Duration::from_millis(10);
 /// The most joins, or leaves, for which a stream keeps all others waiting: about half a millisecond.
 const JOINS_PER_TURN: usize = 512;
+/// A turn that cuts this many joins shows a storm of agents, which go before a controller's state.
+const STORM_JOINS: usize = 8;
+/// A storm counts as over this long after such a turn. Until then a large state pauses for as long
+/// after each piece, so it slows down and never stops.
+const STORM_PAUSE: Duration = Duration::from_millis(50);
 /// Further requests are left unread while this much of joins waits.
 const MAX_WAITING_BYTES: usize = 16 << 20;
 /// Further joins wait while this many slices are being sent in pieces.
@@ -81,6 +86,7 @@ struct Stream<B: Backend> {
     left: Vec<Subscriber>,
     /// The slices that have pieces to come, in turn.
     unfinished: VecDeque<Unfinished<Note<B>>>,
+    storm_ends: Instant,
     /// Held while there are any, so that other streams can use their frames.
     frames: Option<Arc<Frames>>,
     scratch: Vec<u8>,
@@ -150,6 +156,7 @@ impl<B: Backend> Stream<B> {
             claims: Vec::new(),
             left: Vec::new(),
             unfinished: VecDeque::new(),
+            storm_ends: Instant::now(),
             frames: None,
             scratch: Vec::new(),
         }
@@ -313,7 +320,9 @@ impl<B: Backend> Stream<B> {
             cuts.push(cut.map_err(|why| (id, why)));
         }
         drop(held);
-        slices.front.rush.note_turn(cuts.len());
+        if cuts.len() >= STORM_JOINS {
+            self.storm_ends = Instant::now() + STORM_PAUSE;
+        }
         // The lock has passed to the next stream, which the runtime will run on this very thread.
         // Without this, all streams would wait while this one compresses.
         tokio::task::yield_now().await;
@@ -496,8 +505,9 @@ impl<B: Backend> Stream<B> {
             };
             self.put(message, frame).await?;
             if !contents.is_sent() {
-                let later = self.slices.front.rush.next_block();
-                next.due = later.filter(|_| contents.is_large()).unwrap_or(now);
+                if now < self.storm_ends && contents.has_large_state() {
+                    next.due = now + STORM_PAUSE;
+                }
                 self.unfinished.push_back(next);
             }
         }
