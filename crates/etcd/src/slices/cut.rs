@@ -202,11 +202,6 @@ impl<N> Contents<N> {
         self.unsent.records.is_empty() && self.unsent.past.is_empty()
     }
 
-    /// Whether more is left of its state than one node has.
-    pub fn has_large_state(&self) -> bool {
-        self.unsent.records.len() > 1024
-    }
-
     /// Takes records, and then events, until `is_enough` says so of the last version taken.
     pub fn take(&mut self, mut is_enough: impl FnMut(&Entry<'_>) -> bool) -> Extent {
         let mut ends_with = |record: &Arc<Record<N>>| is_enough(&Entry::from(&**record));

@@ -45,11 +45,6 @@ const PAUSE_PER_STREAM: Duration = Duration::from_micros(100);
 const MAX_PAUSE: Duration = Duration::from_millis(10);
 /// The most joins, or leaves, for which a stream keeps all others waiting: about half a millisecond.
 const JOINS_PER_TURN: usize = 512;
-/// A turn that cuts this many joins shows a storm of agents, which go before a controller's state.
-const STORM_JOINS: usize = 8;
-/// A storm counts as over this long after such a turn. Until then a large state pauses for as long
-/// after each piece, so it slows down and never stops.
-const STORM_PAUSE: Duration = Duration::from_millis(50);
 /// Further requests are left unread while this much of joins waits.
 const MAX_WAITING_BYTES: usize = 16 << 20;
 /// Further joins wait while this many slices are being sent in pieces.
@@ -84,19 +79,11 @@ struct Stream<B: Backend> {
     claims: Vec<Claim>,
     /// Those that the source has yet to be told of.
     left: Vec<Subscriber>,
-    /// The slices that have pieces to come, in turn.
-    unfinished: VecDeque<Unfinished<Note<B>>>,
-    storm_ends: Instant,
+    /// The slices that have pieces to come, in turn, each with when it was cut.
+    unfinished: VecDeque<(Contents<Note<B>>, Instant)>,
     /// Held while there are any, so that other streams can use their frames.
     frames: Option<Arc<Frames>>,
     scratch: Vec<u8>,
-}
-
-struct Unfinished<N> {
-    contents: Contents<N>,
-    cut_at: Instant,
-    /// When its next piece may be sent.
-    due: Instant,
 }
 
 /// Begins the response, and a task that writes it.
@@ -156,7 +143,6 @@ impl<B: Backend> Stream<B> {
             claims: Vec::new(),
             left: Vec::new(),
             unfinished: VecDeque::new(),
-            storm_ends: Instant::now(),
             frames: None,
             scratch: Vec::new(),
         }
@@ -181,7 +167,6 @@ impl<B: Backend> Stream<B> {
                 }
             };
             let has_room = self.waiting_bytes < MAX_WAITING_BYTES;
-            let piece_due = self.unfinished.iter().map(|it| it.due).min();
             let is_silent = tokio::select! {
                 biased;
                 status = &mut ending => return Err(status),
@@ -198,7 +183,6 @@ impl<B: Backend> Stream<B> {
                 }
                 () = tokio::task::yield_now(), if self.has_work() => false,
                 () = news => false,
-                () = sleep_until(piece_due.unwrap_or(wrote_at)), if piece_due.is_some() => false,
                 () = sleep_until(wrote_at + HEARTBEAT) => true,
             };
             // Requests that have arrived together are answered together.
@@ -219,11 +203,11 @@ impl<B: Backend> Stream<B> {
     }
 
     fn has_work(&self) -> bool {
-        let (through, now) = (self.mailbox.through(), Instant::now());
+        let through = self.mailbox.through();
         self.sent < self.reach.min(through)
             || self.can_cut(through)
             || !self.left.is_empty()
-            || self.unfinished.iter().any(|it| it.due <= now)
+            || !self.unfinished.is_empty()
     }
 
     /// Whether the next join's turn has come at this position.
@@ -251,7 +235,7 @@ impl<B: Backend> Stream<B> {
         }
         request.leaves.into_iter().for_each(|id| self.leave(id));
         let joined = &self.joined;
-        (self.unfinished).retain(|it| joined.contains_key(&it.contents.id));
+        (self.unfinished).retain(|(contents, _)| joined.contains_key(&contents.id));
         if self.order.len() > 2 * self.waiting.len() {
             self.order.retain(|id| self.waiting.contains_key(id));
         }
@@ -320,9 +304,6 @@ impl<B: Backend> Stream<B> {
             cuts.push(cut.map_err(|why| (id, why)));
         }
         drop(held);
-        if cuts.len() >= STORM_JOINS {
-            self.storm_ends = Instant::now() + STORM_PAUSE;
-        }
         // The lock has passed to the next stream, which the runtime will run on this very thread.
         // Without this, all streams would wait while this one compresses.
         tokio::task::yield_now().await;
@@ -458,12 +439,7 @@ impl<B: Backend> Stream<B> {
         let frame = Frame::new(&entries, &mut self.scratch);
         let unfinished = answers.into_iter().flatten().map(|(contents, _)| contents);
         let unfinished = unfinished.filter(|contents| !contents.is_sent());
-        let now = Instant::now();
-        (self.unfinished).extend(unfinished.map(|contents| Unfinished {
-            contents,
-            cut_at: now,
-            due: now,
-        }));
+        (self.unfinished).extend(unfinished.map(|contents| (contents, Instant::now())));
         self.put(message, frame).await
     }
 
@@ -481,13 +457,11 @@ impl<B: Backend> Stream<B> {
 
     /// Sends about a block, of the unfinished slices in turn. Returns whether there were any.
     async fn send_pieces(&mut self) -> Result<bool, Status> {
-        let (mut bytes, now) = (0, Instant::now());
+        let mut bytes = 0;
         while bytes < TARGET_BYTES
-            && let Some(position) = self.unfinished.iter().position(|it| it.due <= now)
+            && let Some((mut contents, cut_at)) = self.unfinished.pop_front()
         {
-            let mut next = self.unfinished.remove(position).expect("it was just found");
-            bulk::check_lifetime(next.cut_at)?;
-            let contents = &mut next.contents;
+            bulk::check_lifetime(cut_at)?;
             let mut length = 0;
             let taken = contents.take(|entry| {
                 length += entry.encoded_len();
@@ -505,10 +479,7 @@ impl<B: Backend> Stream<B> {
             };
             self.put(message, frame).await?;
             if !contents.is_sent() {
-                if now < self.storm_ends && contents.has_large_state() {
-                    next.due = now + STORM_PAUSE;
-                }
-                self.unfinished.push_back(next);
+                self.unfinished.push_back((contents, cut_at));
             }
         }
         if let Some(frames) = self.frames.take_if(|_| self.unfinished.is_empty()) {
