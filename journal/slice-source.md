@@ -57,7 +57,20 @@ The same 50,000 nodes joined at once over 128 streams, each with a past of two s
 - The profile then showed half the time in the search of the window for each lease's events. A version says when it was written, so only the times at which a key did
   not exist have to be searched.
 
-RUSH
+**Agents behind edges still relist more slowly than on full caches,** most of all beside shards: 2.3 s against 0.9 s ([wide-reads](wide-reads.md)). A profile of the members over a
+whole run of `restarts` with 8 edges, at half size, put half their time in the serving threads and a fifth in those for heavy work, where compressing came first. The index's largest function took 1.6%. So we
+guessed that joins wait behind large transfers, and had those pause for 50 ms after each block while joins come in crowds. These are alternating pairs of runs at half size, with a load
+average of 80 to 200 on 32 cores, in seconds:
+
+| What pauses | Fleet | Figure | Without the pause | With it |
+| --- | --- | --- | --- | --- |
+| Copies and all large slices (`435b96d`) | 4 edges, shards | Agents' relist, p99 | 3.3, 1.8, 4.7 | 1.8, 1.3, 3.1 |
+| The same | No edges | Last controller's resume | 0.35, 0.41, 0.24 | 0.93, 1.02, 0.34 |
+| The same | No edges | Agents' relist, p99 | 0.75, 0.42, 0.32 | 0.52, 1.02, 0.89 |
+| Only large states on the same stream (`92ade74`) | 4 edges, shards | Agents' relist, p99 | 2.5, 2.8, 1.2 | 3.0, 2.1, 1.2 |
+
+Neither was kept: the first harms a cluster without edges, and the second gains nothing. The noise is as large as the effects. What is left to try, on a quiet machine, is to pause copies only for the joins
+of edges, and to have an edge fetch and decode a large state on a stream of its own.
 
 ## What the checks found
 

@@ -28,7 +28,7 @@ That has not been measured.
 | 8 edges | 0.35; 0.37 | 2.3; 2.5 | 1,888 | 555 |
 | 16 edges, while the host was short of processors | 0.34; 0.34 | 3.1; 3.9 | 1,801 | 473 |
 
-The agents there waited behind the shards on their edges' streams. [slice-source](slice-source.md#a-storm-of-joins) says what was done about that.
+The agents there relist more slowly than without edges. [slice-source](slice-source.md#a-storm-of-joins) has what was tried against that.
 
 ## Spreading the controllers
 
