@@ -33,6 +33,8 @@ pub struct Budget<T> {
 
 struct Queue<T> {
     waiting: VecDeque<(T, f64)>,
+    /// How many at its front were put ahead of the others.
+    ahead: usize,
     /// Its bytes so far, divided by its weight. The lowest goes next.
     served: f64,
 }
@@ -44,6 +46,7 @@ impl<T> Default for Budget<T> {
             spent: 0.0,
             queues: WEIGHTS.map(|_| Queue {
                 waiting: VecDeque::new(),
+                ahead: 0,
                 served: 0.0,
             }),
             front: 0.0,
@@ -72,15 +75,16 @@ impl<T> Budget<T> {
         is_free
     }
 
-    /// Queues `waiter` behind the others of its kind, or ahead of them.
+    /// Queues `waiter` behind the others of its kind, or behind only those that were put ahead too.
     pub fn wait(&mut self, traffic: Traffic, bytes: f64, waiter: T, is_ahead: bool) {
         let queue = &mut self.queues[traffic as usize];
         // A kind saves up nothing while it is idle.
         queue.served = queue.served.max(self.front);
         match is_ahead {
-            true => queue.waiting.push_front((waiter, bytes)),
+            true => queue.waiting.insert(queue.ahead, (waiter, bytes)),
             false => queue.waiting.push_back((waiter, bytes)),
         }
+        queue.ahead += usize::from(is_ahead);
     }
 
     /// The next waiter that may go now.
@@ -90,6 +94,7 @@ impl<T> Budget<T> {
             .filter(|(_, queue)| self.balance > 0.0 && !queue.waiting.is_empty())
             .min_by(|(_, a), (_, b)| a.served.total_cmp(&b.served))?;
         let (waiter, bytes) = queue.waiting.pop_front()?;
+        queue.ahead = queue.ahead.saturating_sub(1);
         self.spend(kind, bytes);
         Some(waiter)
     }

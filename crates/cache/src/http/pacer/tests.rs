@@ -95,6 +95,19 @@ fn own_traffic_goes_nearly_first_and_no_kind_starves() {
     );
 }
 
+#[test]
+fn a_watcher_with_a_backlog_does_not_keep_an_earlier_write_waiting() {
+    let (mut budget, mut released) = (Budget::default(), Vec::new());
+    budget.wait(Traffic::Crowd, 1000.0, "turn", false);
+    budget.wait(Traffic::Crowd, 1000.0, "earlier", true);
+    for _ in 0..3 {
+        budget.wait(Traffic::Crowd, 1000.0, "backlog", true);
+        budget.earn(MILLISECOND, 1e6);
+        released.extend(budget.release());
+    }
+    assert_eq!(released, ["earlier", "backlog", "backlog"]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_crowd_is_spread_over_the_period_and_a_connections_watchers_go_together() {
     const PERIOD: Duration = Duration::from_millis(50);
