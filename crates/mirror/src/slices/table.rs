@@ -410,8 +410,8 @@ impl Table {
         self.reviews.push_back((due, head, slice.clone()));
     }
 
-    /// Drops the oldest contents that nobody is reading, while there are too many. Returns whether
-    /// that was enough.
+    /// Drops the oldest contents that nobody is reading, and then such entries, while there are too
+    /// many. Returns whether that was enough.
     fn make_room(&mut self) -> bool {
         for _ in 0..EVICTION_STEPS {
             if self.bytes() <= self.max_bytes {
@@ -427,6 +427,19 @@ impl Table {
             match entry.filled {
                 Some(later) => _ = self.evictable.insert(later, slice),
                 None => entry.contents = Default::default(),
+            }
+        }
+        for _ in 0..EVICTION_STEPS.min(self.reviews.len()) {
+            let is_full = self.bytes() > self.max_bytes;
+            let Some((due, earlier, slice)) = self.reviews.pop_front_if(|_| is_full) else {
+                break;
+            };
+            let entry = self.entries.get_mut(&slice).expect("it is under review");
+            let is_busy = entry.turn != Turn::Idle || entry.is_being_read();
+            entry.is_used = is_busy;
+            match is_busy && due > self.now {
+                true => self.reviews.push_back((due, earlier, slice)),
+                false => self.review(&slice, earlier),
             }
         }
         self.bytes() <= self.max_bytes

@@ -193,3 +193,21 @@ fn an_edge_fetches_an_owners_state_over_a_lane_once_its_feed_follows_that_owner(
     assert_eq!(second.since, Some(Revision(HEAD)));
     assert_eq!(refusal(&mut reader), Some(None));
 }
+
+#[test]
+fn slices_that_were_read_once_leave_an_edge_room_for_others() {
+    let mut rig = Rig::new(true);
+    let mut watcher = rig.read(&key("watched"), STATE);
+    let watched = rig.answer();
+    let _membership = watcher.try_recv().unwrap().unwrap().membership;
+    rig.table.tick(50 * ENTRY_BYTES);
+    for number in 0..1000 {
+        let mut reader = rig.read(&key(&format!("absent-{number}")), STATE);
+        assert_eq!(refusal(&mut reader), None, "read {number}");
+        rig.answer();
+        assert_eq!(refusal(&mut reader), Some(None));
+    }
+    let left = rig.table.take_leaves();
+    assert!(left.len() > 900 && !left.contains(&watched.id));
+    assert_eq!(left.len() + rig.table.followed().len(), 1001);
+}
