@@ -10,6 +10,9 @@ use tidemark_kv::slices::{Change, Piece, Refusal, Slice, SliceId};
 
 use super::index::Placed;
 
+/// Looking at a record or an event costs about as much as sending this many bytes.
+const LOOK_BYTES: usize = 64;
+
 /// A join as its source has just accepted it.
 pub struct Cut<I: Indexes> {
     pub id: SliceId,
@@ -18,6 +21,8 @@ pub struct Cut<I: Indexes> {
     /// The past begins after this. It is the position itself if none was asked for.
     pub after: Revision,
     pub max_bytes: usize,
+    /// How many events were looked at to find its past.
+    pub searched: usize,
     pub found: Found<I>,
 }
 
@@ -55,14 +60,16 @@ pub struct Extent {
 }
 
 impl<I: Indexes> Cut<I> {
-    /// Roughly what it will send, as far as that is known without work.
+    /// Roughly what it costs, as bytes to send, as far as that is known without work.
     pub fn known_bytes(&self) -> usize {
-        match &self.found {
+        let state = match &self.found {
             Found::Owner(states, ..) if self.wants_state => {
                 states.iter().flatten().map(Snapshot::bytes).sum()
             }
+            Found::Shard(placed, ..) if self.wants_state => placed.len() * LOOK_BYTES,
             _ => 0,
-        }
+        };
+        state + self.searched * LOOK_BYTES
     }
 
     /// Finds its records and events, and checks that they are all there and not too many.
@@ -198,6 +205,12 @@ fn past_in<I: Indexes>(
 }
 
 impl<N> Contents<N> {
+    /// The most memory that it keeps beside the history.
+    pub fn own_bytes(&self) -> usize {
+        let picked = if self.is_range { 0 } else { self.records.len() };
+        picked * size_of::<Arc<Record<N>>>() + size_of_val(&self.past[..])
+    }
+
     pub fn is_sent(&self) -> bool {
         self.unsent.records.is_empty() && self.unsent.past.is_empty()
     }

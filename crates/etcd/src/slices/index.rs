@@ -253,6 +253,11 @@ impl<N> Index<N> {
             .map(|state| state.filter(|state| !state.records().is_empty()))
     }
 
+    /// How many events of the collection came after `after`.
+    pub fn events_after(&self, after: Revision) -> usize {
+        self.log.len() - (self.log).partition_point(|(event, _)| event.revision <= after)
+    }
+
     /// The events of `slice` after `after`, and a revision after which it has no others, as low as
     /// is known. That is above `after` if some of them may have been forgotten.
     pub fn past_of(
@@ -266,7 +271,7 @@ impl<N> Index<N> {
             let is_in = |place: &Place| place.is_in(part, &self.collection, key);
             places.iter().flatten().any(is_in) && slice.keys.contains(key)
         };
-        let start = (self.log).partition_point(|(event, _)| event.revision <= after);
+        let start = self.log.len() - self.events_after(after);
         let Part::Owner(owner) = part else {
             let past = self.log.range(start..).filter(concerns);
             let earlier = start.checked_sub(1).map(|last| self.log[last].0.revision);

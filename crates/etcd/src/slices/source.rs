@@ -193,6 +193,7 @@ impl<I: Indexes> Source<I> {
     pub fn join(&mut self, stream: StreamId, join: Join) -> Result<(Subscriber, Cut<I>), Refusal> {
         let (slice, at) = (Arc::new(join.slice), self.view.revision());
         let after = join.after.unwrap_or(at).min(at);
+        let mut searched = 0;
         let (collection, found) = match &slice.filter {
             Some(filter) => {
                 let index = self.index_for(&slice.keys, filter, join.after)?;
@@ -200,6 +201,10 @@ impl<I: Indexes> Source<I> {
                 if quiet_from > after {
                     quiet_from = quiet_from.min(self.forgotten.last_in(&index.keys));
                 }
+                searched = match filter.part {
+                    Part::Owner(_) => past.len(),
+                    Part::Shard(_) => index.events_after(after),
+                };
                 let collection = index.collection.clone();
                 let found = match &filter.part {
                     Part::Owner(name) => Found::Owner(index.states_of(name), past, quiet_from),
@@ -233,6 +238,7 @@ impl<I: Indexes> Source<I> {
             wants_state: join.state == State::Wanted,
             after,
             max_bytes: join.max_bytes,
+            searched,
             found,
         };
         Ok((subscriber, cut))

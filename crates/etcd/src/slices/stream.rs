@@ -49,6 +49,11 @@ const JOINS_PER_TURN: usize = 512;
 const MAX_WAITING_BYTES: usize = 16 << 20;
 /// Further joins wait while this many slices are being sent in pieces.
 const MAX_UNFINISHED: usize = 1024;
+/// Once those keep this much memory beside the history, further ones are refused. That is shards of
+/// eight million objects, so it takes slices that overlap.
+const MAX_UNFINISHED_BYTES: usize = 64 << 20;
+/// A slice that keeps no more than this is taken even then.
+const SMALL_SLICE_BYTES: usize = MAX_UNFINISHED_BYTES / MAX_UNFINISHED;
 /// What a joined slice takes here beyond its names.
 const SLICE_OVERHEAD_BYTES: usize = 512;
 /// A stream takes memory for its slices from the server's budget in parts of this size.
@@ -397,9 +402,14 @@ impl<B: Backend> Stream<B> {
 
     async fn send_answers(&mut self, cuts: Vec<Answer<Cut<B::Indexes>>>) -> Result<(), Status> {
         let mut bytes = 0;
+        let mut kept: usize = self.unfinished.iter().map(|(it, _)| it.own_bytes()).sum();
         let mut first_piece = |cut: Answer<Cut<B::Indexes>>| {
             let id = cut.as_ref().map_or_else(|(id, _)| *id, |cut| cut.id);
             let mut contents = cut?.gather().map_err(|why| (id, why))?;
+            if kept > MAX_UNFINISHED_BYTES && contents.own_bytes() > SMALL_SLICE_BYTES {
+                return Err((id, Refusal::TooLarge));
+            }
+            kept += contents.own_bytes();
             // Once the turn's bytes are spent, a slice is only announced.
             let taken = (bytes < 2 * TARGET_BYTES).then(|| {
                 contents.take(|entry| {

@@ -632,6 +632,51 @@ async fn a_mass_delete_comes_in_several_messages_without_the_versions_that_are_h
     }
 }
 
+/// Asks for 256 shards with these hashes at once. Gives how many answers came in each message, and
+/// how many of them were refusals as too large.
+async fn join_shards(
+    server: &Server,
+    hashes: std::ops::RangeInclusive<u64>,
+    (state, after): (State, Option<i64>),
+) -> (Vec<usize>, usize) {
+    let mut holder = server.follow().await;
+    let indexed = holder.join(server, join(1000, owner("nobody"), after));
+    indexed.await.unwrap();
+    let shard = pods_in(Part::Shard(Shard {
+        by_namespace: false,
+        hashes: vec![hashes],
+    }));
+    let joins = (0..256).map(|id| Join {
+        state,
+        ..join(id, shard.clone(), after)
+    });
+    holder.ask(server.revision(), joins.collect(), vec![]);
+    let (mut counts, mut refused) = (Vec::new(), 0);
+    while counts.iter().sum::<usize>() < 256 {
+        let mut answers = holder.next().await.unwrap();
+        answers.retain(|it| matches!(it, Update::Joined { .. } | Update::Refused(..)));
+        let is_refusal = |it: &&_| matches!(it, Update::Refused(_, Refusal::TooLarge));
+        refused += answers.iter().filter(is_refusal).count();
+        counts.push(answers.len());
+    }
+    (counts, refused)
+}
+
+#[tokio::test]
+async fn overlapping_shards_neither_hold_up_a_source_nor_fill_its_memory() {
+    let mut server = Server::at(1);
+    let first = server.revision().0;
+    (0..10_000).for_each(|number| server.put_pod(number, "a", 0));
+    // Each of these is empty, and takes a search of the whole collection or its whole past.
+    for want in [(State::Wanted, None), (State::Unneeded, Some(first))] {
+        let (counts, refused) = join_shards(&server, 0..=0, want).await;
+        assert_eq!((counts.into_iter().max(), refused), (Some(1), 0));
+    }
+    let everything = (State::Wanted, Some(first));
+    let (_, refused) = join_shards(&server, 0..=u64::MAX, everything).await;
+    assert!((1..256).contains(&refused), "{refused}");
+}
+
 async fn ending(mut holder: Holder) -> Code {
     loop {
         if let Err(status) = holder.next().await {

@@ -27,6 +27,8 @@ struct Pending {
     /// Where the stream began to bring its events.
     since: Option<Revision>,
     delivered: Option<Delivered>,
+    /// Of what has been delivered, counted unpacked.
+    bytes: usize,
 }
 
 /// An ask whose answer is complete.
@@ -66,6 +68,7 @@ impl Joins {
             after,
             since: None,
             delivered: None,
+            bytes: 0,
             ask,
         };
         self.0.insert(pending.ask.id, pending);
@@ -106,6 +109,9 @@ impl Joins {
             return Ok(None);
         };
         let delivered = pending.delivered.as_mut().context("it skipped a piece")?;
+        let past = (piece.past.iter()).flat_map(|it| it.previous.iter().chain([&it.record]));
+        let versions = piece.state.iter().chain(past);
+        pending.bytes += versions.map(|it| it.bytes()).sum::<usize>();
         if let Some(state) = &mut delivered.state {
             state.extend(piece.state);
         }
@@ -133,6 +139,16 @@ impl Joins {
         Some(ask)
     }
 
+    /// Ends the ask that has brought most, if all together have brought more than `max_bytes`, and
+    /// adds its joins to `leaves`.
+    pub fn shed(&mut self, max_bytes: usize, leaves: &mut Vec<SliceId>) -> Option<Ask> {
+        let total: usize = self.0.values().map(|it| it.bytes).sum();
+        let all = self.0.values().filter(|_| total > max_bytes);
+        let carrier = all.max_by_key(|it| it.bytes)?.carrier;
+        leaves.push(carrier);
+        self.refuse(carrier, leaves)
+    }
+
     /// The asks that have had no answer.
     pub fn drain(&mut self) -> impl Iterator<Item = Ask> + use<> {
         std::mem::take(&mut self.0).into_values().map(|it| it.ask)
@@ -158,4 +174,38 @@ fn check(ask: &Ask, delivered: &Delivered) -> anyhow::Result<()> {
         "it sent no previous version"
     );
     Ok(())
+}
+
+#[test]
+fn slices_that_outgrow_the_limit_together_are_given_up_largest_first() {
+    let (mut joins, mut leaves) = (Joins::default(), Vec::new());
+    let record = Arc::new(Record::tombstone(b"a"[..].into(), Revision(1)));
+    for (id, records) in [(2, 1), (4, 5), (6, 3)] {
+        let (keys, filter) = Default::default();
+        let (state, after) = (true, None);
+        let ask = Ask {
+            id,
+            slice: tidemark_kv::slices::Slice { keys, filter }.into(),
+            want: crate::slices::Want { state, after },
+            with_state: true,
+            follows: true,
+            oldest: Revision(0),
+            since: None,
+            with_latest: false,
+        };
+        joins.begin(ask, usize::MAX, &mut Request::default());
+        for id in [id, id + 1] {
+            joins.cut(id, Revision(1), Revision(0)).unwrap();
+        }
+        let piece = Piece {
+            id: id + 1,
+            state: vec![record.clone(); records],
+            past: Vec::new(),
+            is_last: false,
+        };
+        joins.add(piece, &mut leaves).unwrap();
+    }
+    let mut shed = |records| (joins.shed(records * record.bytes(), &mut leaves)).map(|it| it.id);
+    assert_eq!([shed(9), shed(8), shed(4)], [None, Some(4), None]);
+    assert_eq!(leaves, [5, 4]);
 }

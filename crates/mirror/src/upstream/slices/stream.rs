@@ -28,6 +28,9 @@ use crate::upstream::{Batch, Compacted, revision_in};
 const MAX_REQUEST_BYTES: usize = 1 << 20;
 /// What a join takes in a request beside its names.
 const JOIN_BYTES: usize = 64;
+/// How much may be arriving in pieces, counted unpacked, as a multiple of the memory for all slices.
+/// It is more than the largest slice.
+const ARRIVING_PER_ROOM: usize = 3;
 
 pub struct SliceStream {
     upstream: Arc<Upstream>,
@@ -179,6 +182,7 @@ impl SliceStream {
                     for update in self.read(message?)? {
                         self.apply(update)?;
                     }
+                    self.shed();
                     break;
                 }
                 () = self.slices.news(self.route), if has_room => {}
@@ -229,6 +233,15 @@ impl SliceStream {
         match self.route {
             Route::Feed => 512,
             Route::Lane => 64,
+        }
+    }
+
+    /// Shards can overlap, so those that are arriving could together be many times all the data.
+    fn shed(&mut self) {
+        let room = self.upstream.settings.slice_limit(0);
+        let max_bytes = room.saturating_mul(ARRIVING_PER_ROOM);
+        while let Some(ask) = self.joins.shed(max_bytes, &mut self.leaves) {
+            self.slices.with(|table| table.refuse(&ask, Refusal::Full));
         }
     }
 
