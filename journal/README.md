@@ -63,6 +63,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [review-of-the-mirror](review-of-the-mirror.md), [of rights](review-of-rights.md), [of the store](review-of-the-store.md), [of the front ends](review-of-the-front-ends.md) | The same for 0.2.0 |
 | [stock-clients](stock-clients.md) | Measuring real informers, and what tests with real servers found |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | The measurements of the first release |
+| [figures-of-0.2.0](figures-of-0.2.0.md) | The measurements of the second release |
 | [peer](peer.md) | How kube-apiserver and etcd were tuned for the comparison |
 | [missed-goals](missed-goals.md) | The speed goals not met, and what to try next |
 | [many-machines](many-machines.md) | What many machines showed, and the limits at a million agents |
