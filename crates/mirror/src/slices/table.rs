@@ -282,6 +282,8 @@ impl Table {
             // A shorter past may fit. Giving up on the older half of this one soon finds out.
             Some(after) => after + (head.0 - after.0).max(0) / 2,
             None if ask.with_latest => return self.learn(ask, |entry| entry.spares_latest = true),
+            // If the feed cannot follow it, its state is of no use either.
+            None if ask.follows => return self.not_cut(ask),
             None => Revision(i64::MAX),
         };
         self.learn(ask, |entry| {

@@ -238,3 +238,20 @@ async fn an_edge_with_no_full_cache_says_why_it_cannot_answer() {
     );
     assert_eq!(misled.http().names(ON_N1).await, ["a"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_agent_waits_for_a_member_that_is_alive_and_cut_off_from_the_others() {
+    let cluster = start(Cluster::builder().stores(3).caches(0), 1, &[]).await;
+    let leader = cluster.leader().await;
+    let stranded = cluster.stores_except(leader)[0];
+    cluster.separate(stranded, &cluster.stores, Link::Cut);
+    leader.etcd().put_pod("b", "n1").await;
+    let http = cluster.caches[0].http();
+    let agent = async |nth| {
+        let path = format!("{PODS}?fieldSelector=spec.nodeName=other-{nth}");
+        assert_eq!(http.get(&path).await.status, 200, "agent {nth}");
+    };
+    for wave in 0..10 {
+        join_all((100 * wave..100 * (wave + 1)).map(agent)).await;
+    }
+}

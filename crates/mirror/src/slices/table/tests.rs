@@ -211,3 +211,17 @@ fn slices_that_were_read_once_leave_an_edge_room_for_others() {
     assert!(left.len() > 900 && !left.contains(&watched.id));
     assert_eq!(left.len() + rig.table.followed().len(), 1001);
 }
+
+#[test]
+fn a_slice_that_the_feed_cannot_follow_is_refused_to_those_who_want_its_state() {
+    let (mut rig, keys) = (Rig::new(true), KeyRange::prefix(b"pods/"));
+    let (definition, part) = ("".into(), Part::Owner("n1".into()));
+    let filter = Some(Filter { definition, part });
+    let mut reader = rig.read(&Arc::new(Slice { keys, filter }), STATE);
+    for _ in 0..2 {
+        let ask = rig.ask().unwrap();
+        rig.table.too_large(&ask);
+    }
+    assert_eq!(refusal(&mut reader), Some(Some(Refusal::NeedsCopy)));
+    assert_eq!(rig.ask(), None);
+}

@@ -26,6 +26,8 @@ use crate::upstream::{Batch, Compacted, revision_in};
 
 /// Well below what a source takes in one request.
 const MAX_REQUEST_BYTES: usize = 1 << 20;
+/// A source's first heartbeat may have left before it was asked for anything.
+const STUCK_HEARTBEATS: usize = 2;
 /// What a join takes in a request beside its names.
 const JOIN_BYTES: usize = 64;
 /// How much may be arriving in pieces, counted unpacked, as a multiple of the memory for all slices.
@@ -48,6 +50,8 @@ pub struct SliceStream {
     leaves: Vec<SliceId>,
     /// The highest position that it has asked for.
     reach: Revision,
+    /// The source's position, and how many heartbeats in a row have shown it there, short of `reach`.
+    stuck: (Revision, usize),
     /// Every event of the followed slices up to here has been returned, or is in `ready`.
     through: Revision,
     /// The events of later revisions, which further messages may add to.
@@ -88,6 +92,7 @@ impl SliceStream {
             route,
             leaves: Vec::new(),
             reach: Revision(0),
+            stuck: (Revision(0), 0),
             through: after,
             unfinished: Vec::new(),
             ready: None,
@@ -260,8 +265,17 @@ impl SliceStream {
 
     fn read(&mut self, message: Option<SliceUpdate>) -> anyhow::Result<Vec<Update<Arc<Record>>>> {
         let message = message.context("the stream of slices ended")?;
-        revision_in(message.header.as_ref(), self.start.identity)?;
+        let position = revision_in(message.header.as_ref(), self.start.identity)?;
         self.messages += 1;
+        // A member that is cut off from the others is not silent, but its joins would wait for good.
+        let is_heartbeat = message.answers.is_empty() && message.has_previous.is_empty();
+        let is_stuck = is_heartbeat && position == self.stuck.0 && position < self.reach;
+        self.stuck = (position, if is_stuck { self.stuck.1 + 1 } else { 0 });
+        ensure!(
+            self.stuck.1 < STUCK_HEARTBEATS,
+            "it does not reach revision {}",
+            self.reach
+        );
         let catalog = &self.blank.indexes.catalog;
         Ok(read_update(&message, |entry, value| {
             admit_as(catalog, entry, value)
