@@ -1,5 +1,8 @@
 //! The path of one member of an object, such as `spec.nodeName`.
 
+/// Paths become trees, which are walked and freed by recursion. A holder of slices can name any path.
+const MAX_NAMES: usize = 128;
+
 /// `path` without what kubectl and CRDs write around one, as in `{.spec.nodeName}`.
 pub(crate) fn bare(path: &str) -> &str {
     let unwrapped = path.strip_prefix('{').and_then(|it| it.strip_suffix('}'));
@@ -23,6 +26,9 @@ pub(crate) fn names(path: &str) -> Vec<String> {
 /// Refuses a bare path that is written in some other notation, and so would silently find nothing.
 pub(crate) fn check(path: &str) -> Result<(), String> {
     let names = names(path);
+    if names.len() > MAX_NAMES {
+        return Err(format!("paths may have at most {MAX_NAMES} names"));
+    }
     let is_odd = |name: &String| {
         name.is_empty() || name.contains(|c: char| c.is_whitespace() || "[]{}*,=!\\'\"".contains(c))
     };

@@ -151,3 +151,11 @@ fn a_collection_is_made_again_from_its_owner_definition() {
     let later = tasks.owner_definition().replacen('2', "3", 1);
     assert!(Collection::with_owner_definition(&later).is_none());
 }
+
+#[test]
+fn a_definition_with_an_endless_path_is_refused() {
+    let names = ["example.com", "v1", "Task", "/registry/tasks/"];
+    let fields = [["a.".repeat(100_000) + "a", String::new()]];
+    let text = serde_json::json!([VERSION, names, [], true, fields]).to_string();
+    assert!(Collection::with_owner_definition(&text).is_none());
+}
