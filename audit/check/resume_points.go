@@ -10,6 +10,9 @@ import (
 // advanceLimit is how long a cache waits for a later revision before it makes do with one of several events.
 const advanceLimit = time.Second
 
+// fillMargin covers the time between two of the questions from which a Fill is known.
+const fillMargin = 250 * time.Millisecond
+
 // visit is one cache at one revision.
 type visit struct {
 	server   string
@@ -42,13 +45,22 @@ func (c *checker) passedInTime(writes []Write) map[visit]bool {
 		for i := 1; w.HTTP && !w.Stock && !c.mayBePassedOn(w.Exchange, w.Filter) && i < len(w.Messages); i++ {
 			from, to := max(w.Messages[i-1].Revision(), c.base), min(w.Messages[i].Revision(), c.head)
 			for revision := from; revision < to; revision++ {
-				if call, known := sent[revision]; known && w.Messages[i].At < call+advanceLimit {
+				if call, known := sent[revision]; known && w.Messages[i].At < call+advanceLimit && !c.mayHaveJoinedAfter(&w, call) {
 					passed[visit{w.Server, revision}] = true
 				}
 			}
 		}
 	}
 	return passed
+}
+
+// mayHaveJoinedAfter tells whether a starting cache may have had a watch's slice cut after some moment. A slice's past
+// comes straight from the store, and can be ahead of the feed that the cache's other readers wait for.
+func (c *checker) mayHaveJoinedAfter(w *Watch, moment time.Duration) bool {
+	first := w.Messages[0].At
+	return first > moment && slices.ContainsFunc(c.record.Fills, func(f Fill) bool {
+		return f.Server == w.Server && f.From-fillMargin < first && w.Call < max(f.From, f.To)+fillMargin
+	})
 }
 
 // splits tells whether an HTTP watch could have only part of a revision, and so must not start from it.

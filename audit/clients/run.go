@@ -154,8 +154,11 @@ func (r *run) startClients(watchers, loaders *crew) {
 		for range 4 {
 			loaders.repeat(25*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.readHTTP(ctx, rng, url) })
 		}
-		if r.BallastMiB > 0 && !slices.Contains(r.Edges, url) {
-			loaders.Go(func() { r.noteFills(loaders.ctx, url) })
+		if slices.Contains(r.Edges, url) {
+			continue
+		}
+		loaders.Go(func() { r.noteFills(loaders.ctx, url) })
+		if r.BallastMiB > 0 {
 			for range 3 {
 				loaders.repeat(25*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.readAsAgent(ctx, rng, url) })
 			}
