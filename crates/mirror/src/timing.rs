@@ -35,6 +35,9 @@ pub const FEED_SILENCE: Duration = Duration::from_millis(300);
 pub const TRICKLE_FACTOR: u32 = 5;
 /// A member that was also beaten to the latest probe is probably frozen, and gets this fraction.
 pub const SUSPECT_DIVISOR: u32 = 6;
+/// How long a starting mirror spends on receiving what one revision replaced. It leaves the reads
+/// that wait meanwhile enough of [`PROOF_TIMEOUT`] for a new start.
+pub const HUGE_REVISION_PATIENCE: Duration = Duration::from_millis(750);
 /// etcd may drop a request for progress, so it is repeated this often.
 pub const PROGRESS_RETRY: Duration = Duration::from_millis(20);
 /// etcd serves a watch that is catching up only this often.

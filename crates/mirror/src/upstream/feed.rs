@@ -168,7 +168,9 @@ impl Feed<'_> {
                     after,
                     with_previous,
                 );
-                return Ok(Ok(Link::Watch(patience.wait(watch).await?.into())));
+                let mut watch = patience.wait(watch).await?;
+                watch.is_awaited = true;
+                return Ok(Ok(Link::Watch(watch.into())));
             }
             let source = (self.member.position, channel);
             let opening =

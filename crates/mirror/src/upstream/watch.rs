@@ -9,21 +9,26 @@ use tidemark_proto::etcdserverpb::{
     WatchCreateRequest, WatchProgressRequest, WatchRequest, WatchResponse,
 };
 use tidemark_proto::mvccpb::Event;
+use tokio::time::Instant;
 use tonic::Streaming;
 use tonic::codec::CompressionEncoding;
 use tonic::transport::Channel;
 
 use super::revision_in;
 use crate::change::RawEvent;
-use crate::timing::PROGRESS_RETRY;
+use crate::timing::{HUGE_REVISION_PATIENCE, PROGRESS_RETRY};
 
 /// A revision that replaces more than this, such as a mass delete, is not taken with its previous
 /// versions. Sending those would take far longer than starting again after it.
 const MAX_REPLACED_BYTES: usize = 64 << 20;
+/// While reads wait for it, neither is one that replaces more than this and is slow to arrive.
+const MAX_SLOWLY_REPLACED_BYTES: usize = 4 << 20;
 
 pub struct Watch {
     /// Whether events bring the versions that they replaced.
     pub with_previous: bool,
+    /// Whether reads wait for its events.
+    pub is_awaited: bool,
     requests: mpsc::Sender<WatchRequest>,
     responses: Streaming<WatchResponse>,
     identity: HistoryId,
@@ -33,6 +38,8 @@ pub struct Watch {
     unfinished: Vec<RawEvent>,
     /// The length of the values that the events of the latest revision replaced.
     replaced_bytes: usize,
+    /// When the first of those events arrived.
+    revision_began: Instant,
 }
 
 pub enum Update {
@@ -78,12 +85,14 @@ impl Watch {
         let responses = client.watch(request).await?.into_inner();
         Ok(Self {
             with_previous,
+            is_awaited: false,
             requests,
             responses,
             identity,
             through: after,
             unfinished: Vec::new(),
             replaced_bytes: 0,
+            revision_began: Instant::now(),
         })
     }
 
@@ -115,10 +124,7 @@ impl Watch {
     /// The next response that adds anything. Cancelling it loses nothing.
     pub async fn next(&mut self) -> anyhow::Result<Update> {
         loop {
-            if let (Some(huge), true) = (
-                self.unfinished.last(),
-                self.replaced_bytes > MAX_REPLACED_BYTES,
-            ) {
+            if let Some(huge) = self.unfinished.last().filter(|_| self.replaces_too_much()) {
                 return Ok(Update::Compacted(Revision(huge.version.mod_revision) + 1));
             }
             let response = self.responses.message().await?.context("the watch ended")?;
@@ -147,6 +153,14 @@ impl Watch {
         }
     }
 
+    fn replaces_too_much(&self) -> bool {
+        self.replaced_bytes
+            > match self.is_awaited && self.revision_began.elapsed() > HUGE_REVISION_PATIENCE {
+                true => MAX_SLOWLY_REPLACED_BYTES,
+                false => MAX_REPLACED_BYTES,
+            }
+    }
+
     /// Adds a response's events to those that are held, and returns the revision of its last.
     fn take_in_order(&mut self, events: Vec<Event>) -> anyhow::Result<Option<Revision>> {
         let mut last = None;
@@ -165,7 +179,7 @@ impl Watch {
                 "revision {revision} arrived when {lowest} or later was due"
             );
             if held != Some(revision) {
-                self.replaced_bytes = 0;
+                (self.replaced_bytes, self.revision_began) = (0, Instant::now());
             }
             self.replaced_bytes += prev_kv.as_ref().map_or(0, |old| old.value.len());
             last = Some(revision);
