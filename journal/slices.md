@@ -78,7 +78,7 @@ was finding keys in the state. The ingest now looks up 32 at a time, as the stor
 | Cut off, it kept its clients for 15 s | 3 s, as when it is filled | `a_starting_cache_that_is_cut_off_…` |
 | Nothing behind a starting cache | Probes and `Changes` need only the window | `a_cache_behind_a_starting_one_…` |
 | Back-to-back transactions | A slice can be rewound to a resume point | `a_node_whose_pods_change_only_together_…` |
-| Informers relist after short silent watches | A watch with nothing to send gets a bookmark at once | The first story in `lifecycle/tests.rs` |
+| Informers relist after short silent watches | A watch with nothing to send gets a bookmark at once | The first story in `lifecycle/tests.rs`. With 1,000 stock informers (`compat/bench informers -scenarios flapping-prompt -pods 10000`, two runs each), 36% and 20% listed again on 0.2.0, and none now |
 | A false "history was replaced" | See [continuity](continuity.md#when-the-events-are-compacted) | `a_chained_cache_…`, `a_restore_of_etcd_…` |
 
 At full size, 2,000 readers that do not read now take a starting cache to 1.2 GB on lists and 1.6 GB on resumes, where a filled one takes 0.9 and 1.5.

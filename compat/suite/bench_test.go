@@ -16,6 +16,7 @@ func TestStockInformersEndRightAfterAllServersRestart(t *testing.T) {
 		"resuming":               "informers -systems tidemark -scenarios resume-socket",
 		"relisting":              "informers -systems tidemark -scenarios relist-prompt -storage application/json",
 		"rolling":                "informers -systems tidemark -scenarios rolling-prompt",
+		"flapping":               "informers -systems tidemark -scenarios flapping-prompt",
 		"on the peer":            "informers -systems peer -scenarios resume-prompt",
 		"in front of Kubernetes": "nodes -routes tidemark -cache-flags=--authorization-mode=Node,RBAC",
 	} {

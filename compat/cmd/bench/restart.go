@@ -24,8 +24,8 @@ const (
 // A scenario is named by what the clients do and by what they meet during the outage, as in "resume-socket".
 // Clients that "resume" keep their informers; to "relist", they are replaced by new ones when the servers die.
 // They are "refused" and back off as client-go does, or retry at "prompt" intervals, or wait in an inherited "socket".
-// In a "rolling" restart the servers stop gracefully, one at a time.
-var restartScenarios = []string{"resume-refused", "relist-refused", "resume-prompt", "relist-prompt", "resume-socket", "relist-socket", "rolling-prompt"}
+// In a "rolling" restart the servers stop gracefully, one at a time. When "flapping", they are killed three times in a row.
+var restartScenarios = []string{"resume-refused", "relist-refused", "resume-prompt", "relist-prompt", "resume-socket", "relist-socket", "rolling-prompt", "flapping-prompt"}
 
 // storm is a fleet on a tier, under writes.
 type storm struct {
@@ -82,6 +82,14 @@ func (s *storm) restart(scenario string) {
 		s.stop(all, syscall.SIGKILL)
 		if behaviour == "relist" {
 			s.crew.tell("Start", None{})
+		}
+		if behaviour == "flapping" {
+			// Each life is too short for client-go to trust a watch that brought nothing.
+			for range 2 {
+				s.start(all)
+				time.Sleep(time.Second / 3)
+				s.stop(all, syscall.SIGKILL)
+			}
 		}
 		time.Sleep(time.Until(stopped.Add(outage)))
 		question, measure = Question{Start: time.Now()}, "fresh"
