@@ -24,6 +24,8 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [barrier](barrier.md) | How a read is proven fresh, and in how many round trips |
 | [refill](refill.md) | Getting a restarted cache its data, with no revision pinned; from the members, a cache or a checkpoint |
 | [starting-without-state](starting-without-state.md) | Serving resumes and a node's pods before the copy has arrived, and pacing that copy |
+| [slices](slices.md) | Holding part of the data, on a starting cache and on an edge |
+| [wide-reads](wide-reads.md) | What an edge does with a controller |
 | [continuity](continuity.md) | Knowing that a reconnected etcd still has the cache's history |
 | [old-revisions](old-revisions.md) | Idle collections, and pages from before the window |
 | [protobuf](protobuf.md) | Storing, serving and converting Kubernetes' protobuf |
@@ -31,12 +33,15 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [equal-kinds](equal-kinds.md) | Comparing each kind with kube-apiserver's, which sampling could not keep true |
 | [shown-versions](shown-versions.md) | Serving only the versions that kube-apiserver has shown |
 | [passing-on](passing-on.md) | kube-apiserver's rights, and passing requests on to it |
+| [who-gets-in](who-gets-in.md) | Verifying certificates as Go does, and keeping no review |
+| [standing-in](standing-in.md) | Ending watches, failing and stopping as kube-apiserver does |
 | [feed](feed.md) | Keeping up with many writes, and leaving a silent member |
 | [admission](admission.md) | Who goes first: agents, controllers and greedy clients |
 | [moving-watchers](moving-watchers.md) | Draining, rebalancing, and a cache that compaction overtook |
 | [balancer](balancer.md) | Health checks that do not slow a restart |
 | [bulk-transfer](bulk-transfer.md) | Rendering and compressing a large answer once for all its readers |
 | [fan-out](fan-out.md) | Waking a watcher for each event, or in batches |
+| [whole-nodes](whole-nodes.md) | Sharing what every node copies, and keeping small watchers on time |
 | [object-decoding](object-decoding.md) | Reading each object's JSON once, and splicing in its revision |
 | [hot-paths](hot-paths.md) | Where a restarted cache's time and memory go: page faults, key lookups, JSON on bitmaps |
 | [split-revisions](split-revisions.md) | Why a watch from a revision of several events is too old |
@@ -49,6 +54,9 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [write-path](write-path.md) | Where a write's milliseconds go |
 | [large-store](large-store.md) | 25 GB at 50,000 writes a second |
 | [shared-feeds](shared-feeds.md) | Encoding a feed once for all caches |
+| [slice-source](slice-source.md) | Serving slices to hundreds of edges |
+| [busy-members](busy-members.md) | Members that write and feed at once |
+| [known-store-faults](known-store-faults.md) | Mending five faults that 0.2.0 knew of |
 | [mass-delete](mass-delete.md) | Deleting 400,000 keys in one revision |
 | [restarts-and-writes](restarts-and-writes.md) | Failing no write that was never sent |
 | [moving-in-and-out](moving-in-and-out.md) | Founding a store from etcd, and going back |
@@ -61,6 +69,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [independent-check](independent-check.md) | The audit's runs, and what it missed |
 | [reviews](reviews.md) | The bugs that reading found after all the fault tests had passed |
 | [review-of-the-mirror](review-of-the-mirror.md), [of rights](review-of-rights.md), [of the store](review-of-the-store.md), [of the front ends](review-of-the-front-ends.md) | The same for 0.2.0 |
+| [review-of-the-gateway](review-of-the-gateway.md), [of slices](review-of-slices.md) | The same for 0.3.0 |
 | [stock-clients](stock-clients.md) | Measuring real informers, and what tests with real servers found |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | The measurements of the first release |
 | [figures-of-0.2.0](figures-of-0.2.0.md) | The measurements of the second release |

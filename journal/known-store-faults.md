@@ -51,7 +51,7 @@ What is left is what no member can see: its own crash, and a caller who leaves w
 
 0.2.0 logged a new kind of command in files of version 1. Files are now of version 2, and a member adds nothing to a segment of version 1.
 Rewriting the file `member` would have done too, but would have left segments whose version says nothing true of them. Data that 0.2.0 wrote
-cannot be marked afterwards, so 0.1.0 still stops inside it. Started by hand on a directory that this build had used, 0.2.0 said
+cannot be marked afterwards, so 0.1.0 still stops inside it. Started on a directory that this build had used, 0.2.0 said
 `log-00000000000000000001 has format version 2; this build reads 1`.
 
 ## A large imported object

@@ -1,7 +1,7 @@
 # A reading of slices, sharing and the write path
 
 **Problem.** Slices, edges, shared answers, the pacer and the store's write path were rewritten together. Every earlier reading had found
-faults that the tests missed, so somebody who had written none of it read all of it.
+faults that the tests missed, so all of it was read afresh.
 
 It found no lost write, no wrong or stale answer, and no way around rights. It found seven ways to hang a client, fill memory or stop a process.
 

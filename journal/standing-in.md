@@ -1,6 +1,6 @@
 # Standing in for kube-apiserver
 
-**Problem.** Fault scripts showed clients worse off at the cache than at kube-apiserver. Python's client kept 499 of 2,003 objects after a
+**Problem.** Reproductions with stock clients showed clients worse off at the cache than at kube-apiserver. Python's client kept 499 of 2,003 objects after a
 watch was cut in its initial state. A scheduler lost its lease beside a healthy second server. Each fix below has a test in
 `compat/suite` that failed before it. None of these choices was a matter of speed, so only the chosen option was built.
 
