@@ -28,6 +28,8 @@ const LARGE_WRITE_BYTES: usize = 48 << 10;
 const GATHERED_BYTES: usize = 128 << 10;
 /// How often the streams and the connection take turns before other tasks may run.
 const PASSES: usize = 4;
+/// At least this many streams that have something to send get to do so in each.
+const STREAMS_PER_PASS: usize = 32;
 
 // The bits of `Shared::due`.
 const STREAMS: u8 = 1;
@@ -51,6 +53,8 @@ struct Shared {
 
 struct Output {
     io: Sniffed,
+    /// Whether the connection has had a GET. Without, gathering would only delay gRPC's answers.
+    gathers: bool,
     /// Accepted from h2. It has no memory while the connection is idle.
     gathered: Vec<u8>,
     /// How much of `gathered` has been written.
@@ -89,6 +93,7 @@ impl Task {
         Self(Arc::new(Shared {
             output: Mutex::new(Output {
                 io,
+                gathers: false,
                 gathered: Vec::new(),
                 written: 0,
             }),
@@ -103,7 +108,9 @@ impl Task {
 
     /// Call with each request. hyper hands its stream to the executor right afterwards.
     pub fn expect(&self, method: &Method) {
-        (self.0.is_next_a_get).store(method == Method::GET, Ordering::Relaxed);
+        let is_get = method == Method::GET;
+        self.0.is_next_a_get.store(is_get, Ordering::Relaxed);
+        self.0.output.lock().gathers |= is_get;
     }
 
     /// Drives `connection`, which was given this task, and its streams until it ends.
@@ -126,7 +133,15 @@ impl Task {
             let mut may_have_written = false;
             for _ in 0..PASSES {
                 if !std::mem::take(&mut is_connection_owed) && alarm.take(STREAMS) {
-                    while let Poll::Ready(Some(())) = streams.poll_next_unpin(&mut of_streams) {}
+                    // The set pauses after two streams that woke themselves, as one that sends does.
+                    for _ in 0..STREAMS_PER_PASS / 2 {
+                        alarm.take(STREAMS);
+                        while let Poll::Ready(Some(())) = streams.poll_next_unpin(&mut of_streams) {
+                        }
+                        if alarm.due.load(Ordering::Acquire) & STREAMS == 0 {
+                            break;
+                        }
+                    }
                     is_connection_owed = !has_budget_remaining();
                 }
                 if is_connection_owed || !alarm.take(CONNECTION) {
@@ -210,7 +225,7 @@ impl AsyncWrite for Task {
     ) -> Poll<io::Result<usize>> {
         let output = &mut *self.0.output.lock();
         let bytes: usize = slices.iter().map(|slice| slice.len()).sum();
-        if bytes >= LARGE_WRITE_BYTES {
+        if bytes >= LARGE_WRITE_BYTES || !output.gathers {
             ready!(output.poll_drain(cx))?;
             return Pin::new(&mut output.io).poll_write_vectored(cx, slices);
         }
@@ -228,9 +243,13 @@ impl AsyncWrite for Task {
         true
     }
 
-    /// [`Task::run`] flushes, once h2 has nothing more.
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let output = &mut *self.0.output.lock();
+        match output.gathers {
+            // `Task::run` flushes, once h2 has nothing more.
+            true => Poll::Ready(Ok(())),
+            false => output.poll_flush(cx),
+        }
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
