@@ -59,6 +59,11 @@ func TestGatewayServesEveryKindAsKubeAPIServerDoes(t *testing.T) {
 		z.startCustomHistory()
 		for _, k := range kinds {
 			if k.Name == "shifties" {
+				// The cache cannot tell a watcher at the store's last revision from one that still holds the old defaults, and has
+				// both list again. So the watches start where an informer's would, at the cache's own list.
+				list := z.read(z.cache+k.path("", ""), acceptJSON)
+				assert.Contains(t, list.Parts[0], `"colour": "red"`)
+				z.customSince = list.revision()
 				assert.Equal(t, 1, z.compare(k))
 			}
 		}
