@@ -20,7 +20,7 @@ connection's task, which made a system call, which woke the reader. h2 also flus
 writes whatever it is given at once, so two streams of a connection shared no write even when both were ready.
 
 To see a full link on one machine, each cache ran in a network namespace behind `tbf` at 300 MB/s, with 6,000 bytes charged for each
-packet and a queue of 2,000 packets. That is about what the test machines' tunnels do. 4,000 nodes had not finished their first sync after 120 s, and
+packet and a queue of 2,000 packets. That is meant to resemble the test machines' tunnels, and `scripts/slow-links` sets it up. 4,000 nodes had not finished their first sync after 120 s, and
 the three queues dropped 4.3 million packets.
 
 ### Levels of gzip
@@ -40,7 +40,7 @@ Level 9 is not always the best: it looks for matches in another way, and loses o
 A cache can ask the kernel whether the bytes that it sent 10 ms ago have been acknowledged. We tried that on an idle link, with 100 of Go's HTTP/2 clients.
 Writes of 30,000 bytes were never late. But after a client has sent a window update, its kernel holds the next acknowledgement back for 40 ms. All
 clients get the same bytes, so they do it together: with writes of 900 bytes, *all* were late in a third of the rounds, and with 3,000 bytes in every other one.
-Leaving out the connections whose last packet carried data brought that down to one round in ten or fewer. So one late round must cost little.
+Leaving out the connections whose last packet carried data brought that down to two rounds in thirty at worst. So one late round must cost little.
 
 ## The design
 
@@ -61,3 +61,57 @@ Considered, and not built:
 | A configured link speed | Nobody knows it, and it depends on the size of the packets |
 | Leave the link to TCP | It gives each connection ten packets to begin with. With thousands of connections that alone is many times the queue |
 | Rarer bookmarks | A resume costs the events since the last one. Sharing a write saves more |
+
+## What it reached
+
+The workload is the built-in `nodes`, which came after the profile above and is heavier: 18 watches on two connections a node. Its phases were shortened.
+The machine was an otherwise idle 32-core EPYC. Each figure is one run on a new seed, and every run was valid. The released build was not run
+beside these. On the lighter stand-in it took 2.1 s to resume, 24 to 31 s to relist, and 10.5 cores.
+
+| p99 unless stated | Goal | Points 1 to 4 (`76916fb`) | All five (`8ffeef3`) | Goal between machines | Behind links of 650 MB/s, no TLS |
+| --- | --- | --- | --- | --- | --- |
+| Resume: a node's pods, s | 0.7 | 2.1 | 1.9, 2.0 | 1.5 | 3.1 |
+| Resume: slices, s | 1 | 2.0 | 1.8, 1.9 | 2 | 3.9 |
+| Relist: a node's pods, s | 1.5 | 3.2 | 3.2, 3.5 | 2.5 | 3.5 |
+| Relist: secrets by name, s | 1.5 | 3.0 | 3.2, 3.5 | 2.5 | 2.8 |
+| Relist: slices, s | 8 | 8.5 | 8.0, 8.1 | 18 | 33.5 |
+| Relist: last controller, s | 10 | 15.2 | 13.4, 14.0 | 20 | 14.0 |
+| No fault: write to event, pods, ms | 15 | 26 | 21, 18 | 25 | 19 |
+| No fault: write to event, slices, ms | 75 | 71 | 75, 74 | 250 | 73 |
+| The caches' cores with no fault | 4 | 10.6 | 9.7, 8.8 | | 9.1 |
+
+A relist is several times sooner, and a fleet behind slow links now settles. **Most goals are still missed**, and nothing here ran between real machines.
+
+Behind the links, pods' events took 56 to 65 ms at p99 while the copies filled them. The three queues dropped 10,000 packets in the whole run. In an earlier
+run that we followed over time, nearly all drops were the resets of refused connections, while the caches were dead. The first sync took the copies 22 s.
+We think that the relist took 33 s because one cache got more than its share of the nodes: its link carried 41 GB against 33. We did not count them.
+
+104,000 idle watches cost the caches 0.96 cores in the released build and 0.42 now, in one run each on a busy machine. Bookmarks are as frequent as before.
+
+## Why the goals are missed
+
+**A write costs the same however few bytes it has.** A crowd that must hear of 27 changes a second within 75 ms needs about 13 writes a second for each
+watcher, against 27 before. With the services that is 140,000 writes a second, and four cores would allow under 30 µs for each with nothing left for the rest. One cache with
+2,667 nodes spent a third of its time in `writev`, which on loopback includes the reader's side of TCP. h2 and hyper had about 15%, rustls 7%, and our
+watch a quarter. The profile is flat, and looks like cache misses: a connection's state is in some twenty allocations, all cold after 64 ms. The
+ways on are a longer period, which trades the goal for delay against this one, or a writer of our own below h2 and rustls for crowds.
+
+**A resume and a node's own relist are short of processor time.** 16,000 handshakes and 144,000 requests arrive at once, and the simulator takes as much again on
+the same cores. The caches spent 18 core-seconds on one resume. Handshakes were over a fifth, most of it the two signatures that a client's certificate
+makes us check. We made neither cheaper. Remembering verified certificates would help only the simulator, whose nodes share one. Copies give way for 2 s, and half of the own
+answers took longer than that, so a longer courtesy is worth trying.
+
+**The copies are near what the bytes allow.** A node takes 2.9 MB of services and slices, and their changes go on meanwhile. The links were about 90% busy
+in a relist, and three quarters of that was payload. Taking a copy's snapshot when its turn comes, and not when it arrives, would save about 8% of
+the bytes. But fewer readers would share each block, so we did not build it.
+
+## What went wrong on the way
+
+- **Halving and doubling did not settle.** In a model of a link, deep cuts and quick growth kept 110 ms in the queue. But from the first late acknowledgement to the
+  first timely one the link was busy throughout, so what was sent meanwhile is its speed. Going back to 95% of that gives 23 ms at most, with 90% of the link used.
+- **Bursts raised the pace to five times the link's.** Each was over before an acknowledgement was due. Now only sustained use raises it.
+- **Writing to a crowd evenly, a few in each millisecond,** woke a thread for nearly every write. It now goes in eight bunches. We did not measure that change by itself,
+  nor the pacing of a watch's opening.
+- **Gathering writes on every HTTP/2 connection** seems to have cost the store: 26,200 to 27,600 small writes a second from a few writers, against 28,100 to 29,900 in three
+  alternating runs. The two builds differed in other ways too. Connections without a GET now write as before, which was not measured again.
+- **A phase taken from the connection's number broke the simulation's replay,** since that number counts across the whole process.
