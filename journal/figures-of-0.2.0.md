@@ -12,7 +12,7 @@ its last revision, and one that *relists* loads its whole state again.
 
 The machine has 32 virtual cores (AMD EPYC) and 125 GB. Servers and clients share it and talk over loopback. Its host has
 other tenants, so times vary. Each run has a new seed, and a figure with a range is the median of three runs. Where there were fewer
-runs, each is shown. No check of the clients' answers failed. [Missed goals](missed-goals.md#what-020-missed) says what is known of each missed goal.
+runs, each is shown. No check of the clients' answers failed. [Missed goals](missed-goals.md) says what is known of each missed goal.
 
 ### Stock clients, against kube-apiserver
 
