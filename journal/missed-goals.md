@@ -1,6 +1,88 @@
-# Missed goals
+# Goals, met and missed
 
-The figures are in [performance](../docs/performance.md). A cause that says "probably" has no profile behind it.
+The figures and their method are in [performance](../docs/performance.md). Times are p99 unless they are of controllers, where they are the slowest one's.
+A goal is met if the median meets it. A cause that says "probably" has no profile behind it.
+
+**No goal that needs several machines was measured.** Every attempt to start a test cluster failed, whether of 43 machines or of 7.
+
+## Whole nodes, on one machine
+
+[whole-nodes](whole-nodes.md) has the profiles and the designs.
+
+| | Goal | Measured | 0.2.0 | |
+| --- | --- | --- | --- | --- |
+| Resume: a node's pods, s | 0.7 | 1.99 (1.89–2.1) | 2.8 (2.7–2.9) | **Missed** |
+| Resume: shared collections, s | 1 | 1.86 (1.82–2.0) | 2.8 (2.7–2.9) | **Missed** |
+| Relist: a node's pods, s | 1.5 | 2.8 (2.8–3.5) | 30 (29–30) | **Missed** |
+| Relist: its secrets, by name, s | 1.5 | 2.8 (2.8–3.4) | 5.1 (4.6–8.4) | **Missed** |
+| Relist: shared collections, s | 8 | 7.8 (7.4–8.3) | 31 (30–34) | Met, in two runs of three |
+| Relist: controllers, s | 10 | 13.6 (13.0–14.8) | 37 (34–38) | **Missed** |
+| No fault: write to event, pods, ms | 15 | 22 (21–24) | 83 (69–110) | **Missed** |
+| The same, endpoint slices, ms | 75 | 76 (72–76) | 142 (132–158) | **Missed**, by 1 ms |
+| No fault: the caches' cores | 4 | 9.8 (9.6–9.8) | 12.5 (12.1–12.8) | **Missed** |
+
+## Stock clients
+
+| Goal | Result |
+| --- | --- |
+| Stock informers and nodes | Not measured yet |
+| Find out whether late events make controllers send 40% more updates | [They cause more conflicts, but the 40% did not come back](stock-clients.md#do-late-events-make-controllers-write-more). Measured on a busy machine only |
+
+## Agents and edges, on one machine
+
+[slices](slices.md#speed) has the profile of a relist and six variants that did not help: three caches that copy at once use up the machine's processors.
+
+| | Goal | JSON | Protobuf | 0.2.0, JSON | |
+| --- | --- | --- | --- | --- | --- |
+| 2 GB: agents resume, s | As before | 0.28, 0.25 | not run | 0.25 (0.25–0.25) | Met |
+| 2 GB: agents relist, s | 0.5 | 0.77, 0.75 | not run | 0.72 (0.71–0.74) | **Missed** |
+| 2 GB: controllers relist, s | 3 | 4.0, 4.4 | not run | 3.9 (3.8–4.1) | **Missed** |
+| 10 GB: agents resume, s | 0.5 | not run | not run | not run | Not measured |
+| 10 GB: agents relist, s | 2 | not run | not run | not run | Not measured |
+| 10 GB: controllers relist, s | 15 | not run | not run | not run | Not measured |
+
+| Goal | Result |
+| --- | --- |
+| An edge with 20,000 of Million's agents needs 2 GB | Met, at slightly fewer: 1.06 GB with 18,000, and [0.94 to 1.04 GB with 19,000](slices.md#where-a-slices-events-live) |
+| Doubling the edges leaves what the store sends about the same | Met: 193, 192 and 191 MB in a relist with 2, 4 and 8 edges |
+| Doubling the edges makes no restart slower | **Not shown.** With [8 and 16 edges](wide-reads.md) a relist took 1.5 and 1.1 s on a quiet machine. With 2, 4 and 8 on a busy one it took 1.7, 1.5 and 4.1 s, and a resume 0.64, 1.1 and 1.0 s. Each is one run |
+
+## No figure worse than in 0.2.0
+
+**Missed.** These are worse, by more than the range of 0.2.0's runs:
+
+| What | 0.3.0 | 0.2.0 | What is known |
+| --- | --- | --- | --- |
+| 2 GB: controllers resume, s | 0.48, 0.40 | 0.31 (0.31–0.33) | [Seen when slices came](slices.md#speed). Letting wide slices go first did not cure it |
+| 2 GB: agents relist, s | 0.77, 0.75 | 0.72 (0.71–0.74) | Not traced |
+| 2 GB: write to event, ms | 6.2, 6.5 | 5.6 (5.2–6.2) | Not traced |
+| 2 GB: the stores' cores with no fault | 4.6, 4.8 | 4.3 (4.3–4.4) | Probably [the index for slices](busy-members.md#result). With whole nodes it is 4.0 to 4.1 against 2.9 to 3.5 |
+| Whole nodes: a cache's peak memory in a relist, GB | 3.1 (3.1–3.1) | 2.9 (2.9–3.0) | Not traced |
+
+Other runs found these:
+
+| What | 0.3.0 | 0.2.0 | What is known |
+| --- | --- | --- | --- |
+| 16 writers flat out, thousands a second | 7.2 to 7.3 | 8.1, 8.1 and 6.5 | [Not traced](busy-members.md#result) |
+| Write p99 while six caches restart at 15,000 writes a second, ms | 111 to 146 | 91 to 124 | [No profile](busy-members.md#result). The median fell in two runs of three |
+| A cold relist of 150,000 pods in front of kube-apiserver, s | 1.5 to 3.5 | 1.0 to 2.4 | The price of [serving only what kube-apiserver has shown](shown-versions.md). Measured on a busy machine |
+
+## Not measured: between machines
+
+| Workload | Goals | The nearest that ran |
+| --- | --- | --- |
+| Whole nodes | Resume in 1.5 s for pods and 2 s for shared collections. Relist in 2.5 and 18 s, and controllers in 20 s. Write to event in 25 ms for pods and 250 ms for endpoint slices | [Slow links between network namespaces](whole-nodes.md) |
+| Large | Resume in 1 s, and controllers in 3 s. Relist in 2.5 and 20 s. Write to event in 100 ms after a restart, and 25 ms with no fault. Writes in 50 ms | 10 GB on one machine, above. Writes during a restart of six caches [missed the 50 ms](busy-members.md#result) there |
+| Million | Resume in 3 s, relist in 6 s, and shard controllers in 20 s | 3.6% of it on one machine, with no controllers, and [twenty shard controllers on 2 GB](wide-reads.md) |
+| Million's writes | 50,000 a second in 50 ms, with all caches | [10 to 13 ms over loopback](busy-members.md#result), with a third of the pods and no cache. 0.2.0 also meets it there |
+
+## Gaps in the measurements
+
+- The simulator shares the machine with the servers. With whole nodes its readers take 5 to 7 cores, and its timers are up to 37 ms late at p99 during a restart.
+
+## What 0.2.0 missed
+
+These notes go with [its figures](figures-of-0.2.0.md).
 
 | Goal | Measured | What is known |
 | --- | --- | --- |
@@ -11,11 +93,11 @@ The figures are in [performance](../docs/performance.md). A cause that says "pro
 | A node's list in 5 ms | 6.3 ms | 0.1.0 missed it too; see below |
 | A lone informer within 15% of its decoding | 71% and 96% above | Most of that is [the client's TLS and HTTP/2](stock-clients.md). It is 7% and 11% above a server that only writes a buffer |
 | 5,000 nodes in 3 s, five times sooner than without Tidemark | 6.2 and 6.6 s, with no figure for the other side | Clients and servers overload one machine, so neither run is valid. Reviews make little difference. Why 2.5% of the informers listed again was not traced |
-| Large: relists, writes and steady latency | See the page | [The caches' hosts are out of processor time](many-machines.md#large-resume-and-relist-on-50-machines) |
+| Large: relists, writes and steady latency | See its figures | [The caches' hosts are out of processor time](many-machines.md#large-resume-and-relist-on-50-machines) |
 | Million | Only parts of it ran | [Feeds and writes share the members' serving threads](many-machines.md#million-rehearsed) |
 | 50,000 writes a second with a p99 of 25 ms | Hundreds of milliseconds on many machines | See [the write path](write-path.md) |
 
-## Gaps in the measurements
+### Gaps in the measurements
 
 - A time limit of ours cut off three runs of `compat/bench informers` on the peer, and one on Tidemark. Only the last of the peer's three left figures, for its two
   resumes, and it is the slower of the two runs in the table. So the peer has no figure for a lone controller or a relist, and 1.37 was not run on the quiet machine.
