@@ -1,0 +1,183 @@
+//! Large reads, range streams, and requests that are refused.
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn one_client_cannot_take_every_slot_for_large_reads() {
+    let mut server = Server::at(1);
+    (0..5).for_each(|key| _ = server.put(&key.to_string(), 1 << 20));
+    let mut greedy = KvClient::new(server.connect("greedy"));
+    let mut unread = Vec::new();
+    let refusal = loop {
+        let request = framed("KV/Range", &everything());
+        let response = server.connect("greedy").oneshot(request).await.unwrap();
+        match Status::from_header_map(response.headers()) {
+            None => unread.push(response),
+            Some(status) => break status,
+        }
+    };
+    assert!(Error::TooManyRequests.is(&refusal), "{refusal}");
+    assert_eq!(
+        greedy
+            .range(RangeRequest {
+                limit: 1,
+                ..everything()
+            })
+            .await
+            .unwrap()
+            .get_ref()
+            .kvs
+            .len(),
+        1
+    );
+    let mut other = KvClient::new(server.connect("other")).max_decoding_message_size(usize::MAX);
+    assert_eq!(
+        other.range(everything()).await.unwrap().get_ref().kvs.len(),
+        5
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_that_cannot_be_served_are_refused_by_name() {
+    let server = Server::at(1);
+    for (path, bytes, code) in [
+        ("KV/Range", &[0, 0, 0, 0, 9, 1][..], Code::DeadlineExceeded),
+        ("KV/Range", &[0, 255, 255, 255, 255], Code::InvalidArgument),
+        ("KV/Range", &[0, 0, 0, 0, 1, 255], Code::InvalidArgument),
+        ("KV/Range", &[1, 0, 0, 0, 0], Code::Unimplemented),
+        ("Auth/UserList", &[0, 0, 0, 0, 0], Code::Unimplemented),
+    ] {
+        let never_finished = futures::stream::iter([Ok::<_, Infallible>(Bytes::from(bytes))])
+            .chain(futures::stream::pending());
+        let request = http::Request::post(format!("/etcdserverpb.{path}"))
+            .body(tonic::body::Body::new(Body::from_stream(never_finished)));
+        let response = server
+            .connect("client")
+            .oneshot(request.unwrap())
+            .await
+            .unwrap();
+        assert_eq!(
+            Status::from_header_map(response.headers()).unwrap().code(),
+            code,
+            "{path} {bytes:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wide_tree_of_transactions_is_refused() {
+    let server = Server::at(1);
+    let nest = |inner: TxnRequest, copies| TxnRequest {
+        success: vec![
+            RequestOp {
+                request: Some(request_op::Request::RequestTxn(inner))
+            };
+            copies
+        ],
+        ..Default::default()
+    };
+    let mut client = KvClient::new(server.connect("client"));
+    let tree = |copies| nest(nest(nest(TxnRequest::default(), copies), copies), copies);
+    assert_eq!(
+        client
+            .txn(tree(15))
+            .await
+            .unwrap()
+            .get_ref()
+            .responses
+            .len(),
+        15
+    );
+    assert!(Error::TooManyOperations.is(&client.txn(tree(40)).await.unwrap_err()));
+}
+
+/// Reads a RangeStream to its end, and puts the pieces together as etcd's client does.
+async fn merged(mut stream: Streaming<RangeStreamResponse>) -> Result<RangeResponse, Status> {
+    let mut whole = RangeResponse::default();
+    while let Some(piece) = stream.message().await? {
+        let piece = piece.range_response.unwrap();
+        whole = RangeResponse {
+            kvs: [whole.kvs, piece.kvs].concat(),
+            ..piece
+        };
+    }
+    Ok(whole)
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_range_streams_hold_up_no_other_list_and_can_be_read_on() {
+    let mut server = Server::at(1);
+    (0..3000).for_each(|key| _ = server.put(&key.to_string(), 1000));
+    let mut client = KvClient::new(server.connect("client"));
+    let mut paused = Vec::new();
+    for _ in 0..100 {
+        paused.push(
+            client
+                .range_stream(everything())
+                .await
+                .unwrap()
+                .into_inner(),
+        );
+    }
+    let asked = Instant::now();
+    let whole = client.range(everything()).await.unwrap().into_inner();
+    assert_eq!((whole.kvs.len(), asked.elapsed()), (3000, Duration::ZERO));
+
+    sleep(Duration::from_secs(240)).await;
+    let too_slow = paused.pop().unwrap();
+    for stream in paused {
+        assert!(merged(stream).await.unwrap() == whole);
+    }
+    sleep(Duration::from_secs(120)).await;
+    assert_eq!(merged(too_slow).await.unwrap_err().code(), Code::Aborted);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_client_cannot_fill_the_memory_with_range_streams() {
+    let mut server = Server::at(1);
+    server.put("a", 1 << 20);
+    let mut greedy = KvClient::new(server.connect("greedy"));
+    let mut unread = Vec::new();
+    while let Ok(stream) = greedy.range_stream(everything()).await {
+        unread.push(stream);
+        assert!(unread.len() <= 1024);
+    }
+    let stream = KvClient::new(server.connect("other"))
+        .range_stream(everything())
+        .await;
+    assert_eq!(merged(stream.unwrap().into_inner()).await.unwrap().count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_stream_sorts_and_filters_as_a_range_does() {
+    let mut server = Server::at(1);
+    (0..3000).for_each(|key| _ = server.put(&key.to_string(), 100));
+    let mut client = KvClient::new(server.connect("client"));
+    let by_creation = RangeRequest {
+        sort_target: range_request::SortTarget::Create.into(),
+        ..everything()
+    };
+    for request in [
+        RangeRequest {
+            limit: 2000,
+            min_mod_revision: 500,
+            ..by_creation.clone()
+        },
+        RangeRequest {
+            count_only: true,
+            ..everything()
+        },
+        RangeRequest {
+            key: "absent".into(),
+            ..Default::default()
+        },
+        by_creation,
+    ] {
+        let stream = client
+            .range_stream(request.clone())
+            .await
+            .unwrap()
+            .into_inner();
+        assert!(merged(stream).await.unwrap() == client.range(request).await.unwrap().into_inner());
+    }
+}
