@@ -159,6 +159,68 @@ mostly to send the caches' copies at 1.2 GB/s in all. No copy ended within the 5
 **So we did not run 1,000 machines.** More hosts for agents would have changed nothing at the three stores. What breaks next, in order: the members' serving threads, which feeds and writes share;
 the full copy that every cache takes although its agents need a sixty-fourth of it; and a shard's wait for that whole copy.
 
+## 1,000 machines, with edges
+
+One sitting, on the servers of `17dca4b`, without TLS. Three stores, three full caches and the coordinator had 8 cores each. Forty hosts of two
+edges had 4, ten writers 2, and twenty controllers and 923 hosts of agents one each. Every row is one run, with shortened phases.
+
+| Run | Machines | Resume, s: agents' p99; last controller | Relist, s: the same | Steady write to event p99, ms | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| Tidewater | 1,000 | 1.06; 1.3 | 2.0; 15.2 | 14 | No promise broken |
+| Nodes | 77 | 2.5; 2.5. Whole nodes 3.4 | 3.0; 13.8. Whole nodes 23.4 | 50. Endpoint slices 297 | No promise broken |
+| Nodes | 1,000 | | 7% of the watches not fresh after 31 s | | None |
+| Large, on 12 edges | 77 | All agents within about 3 | Agents about 7; two controllers not fresh after 65 | | None |
+| A million agents on 80 edges, 2.8 GB, 20,000 writes a second | 1,000 | 30.9; 10.3. Agents' median 6.1 | 12% of the agents and two controllers not fresh after 29. Agents' median 13.9 | 79 | No promise broken |
+
+**Every goal for a restart's agents was missed,** and the whole of Million did not run. The rows with no verdict are read from the progress lines.
+
+**A machine sends 12,000 to 30,000 packets a second, and fewer the more peers it has.** That, and not Tidemark's own cores, seems to have set these times.
+In the storms of a million agents, the one edge host that we looked at sent 11,000 to 15,000 packets a second, which was under 10 MB/s, and dropped up to 30,000 more.
+The busiest edge used 0.6 of a core, and the stores' hosts dropped nothing. Such a host has 25,000 agents, and a connection takes several packets. An edge's own link to the store
+shares that queue: its probes and joins timed out, it moved from member to member, and the edges refused 1.9 million requests in all. The pacer holds back large and shared answers,
+and nothing holds back a flood of small ones.
+
+The second kill came while the resume was still going on, so its p99 includes agents that were hit twice, and so does the 3.8% that relisted. 0.2.0 brought a million agents back
+sooner (6.7 and 10.8 s), from fifty hosts of agents in place of 923. The two runs do not say which build is quicker.
+
+**Nodes is bound by the caches' links.** On 77 machines a cache sent 260 to 480 MB/s in the relist, on 2 of its 8 cores. On 1,000, two caches sent 180 to 290 MB/s.
+The third lost three cores to its host's other guests, and fell to 15 MB/s while the others could not take over its readers. A few watchers on 77 machines
+got changes 13 to 15 s late after the resume, and we did not find out why.
+
+**What held.** With a million agents connected, the stores committed 20,000 writes a second through both kills, at a p99 of 38 to 49 ms, on at most 4 cores each. 0.2.0 had
+190 and 1,100 ms, with ten times the data. No edge took over 740 MB for its 12,500 agents, which had one pod each. The leader lost power in the last seconds of the load:
+writes paused for 0.9 s, and no acknowledged write was lost. The checker went through 2 million answers, 1.2 million events and 17 million bookmarks in 35 s.
+Measured from outside, the busiest edge hosts were at 70% of their cores and 12% of their memory, and the stores at 17 to 19% of theirs. In Nodes' relist the caches were at 61 to 65% of their cores.
+The round trip was about 2 ms.
+
+**What we got wrong.** Machines could not be had until the last half hour, so the script met the real network unrehearsed, and gave each run a fixed time.
+
+- It stopped Large and the large Nodes while they were being checked, a mistake that this page already records twice. A run should end when its coordinator does.
+- Million's 25 GB took 108 s to load, not the 80 allowed, and the run missed its start. So there is no run at 50,000 writes a second, and no rolling restart or partition between machines.
+- 943 workers, each reporting ten times a second, nearly fill the coordinator's link. Its own load of 2 GB then took 35 s, which cost the first try of Tidewater; writers on other machines took 5.
+  Readers waited for the coordinator for up to 22 ms at p99 in Tidewater's restarts, and 0.6 s with a million agents, which is part of their times.
+
+**What breaks next,** in order:
+
+1. An edge whose link is full of small packets starves its own joins. It should admit new connections no faster than its link carries them. More hosts would also do.
+2. A cache on a slow host keeps the readers that it has begun to serve.
+3. Whole controllers share the full caches' links: at Large, six of twenty still had no first copy after 85 s.
+4. The simulator's reports, which should grow rarer as workers are added.
+
+### Edges on one machine
+
+These ran on a busy machine, so only their bytes and memory count. No promise was broken. With 36,000 of Million's agents (`dd72497`), doubling the edges left what the store sends as it was:
+
+| Edges | An edge's peak memory, MB | Sent by the store, MB: steady; resume; relist |
+| --- | --- | --- |
+| 2 | 1,060 | 23; 91; 193 |
+| 4 | 590 | 19; 90; 192 |
+| 8 | 340 | 24; 91; 191 |
+
+A tenth of `million-faults` ran in network namespaces (`261cccf`), with ten edges. Nobody had to relist in the rolling restart, the partition or the leader's death. The run was not valid, since
+the write p99 reached 2.1 s. It showed two faults in the simulator. Watchers on the edge that was cut off had no events for 14 s, and no figure said so: `backlog_*` now does. And after a restart, caches
+keep moving watchers, so a phase that waited for all of them to be fresh never ended.
+
 ## A million agents and 100 GB
 
 This estimate is older than the runs above. It is from the costs measured at 2 GB and 10 GB, with writes growing in step to 150,000 a second. They are from before
