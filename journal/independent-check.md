@@ -13,6 +13,7 @@ commit checked in full, every run passed. Two changes to the simulation's slow r
 
 That paragraph, and the sections from [Runs on ten machines](#runs-on-ten-machines) on, are about 0.1.0.
 [The check of 0.2.0](#the-check-of-020) was made by another model that wrote none of the servers, apart from one fix that it names.
+[That of 0.3.0](#the-check-of-030) was made by a third, which wrote none of them at all.
 
 ## Design
 
@@ -27,6 +28,112 @@ The checker needs the store's true history.
 Porcupine runs on each key apart, since it keeps a bit for every request in every state that it visits.
 That cannot see a wrong order across keys, so revisions are also checked against real time. Neither
 alternative was built.
+
+## The check of 0.3.0
+
+**On the final servers, `6b84826`, every run passed.** Before that the audit found two bugs in edges, both fixed: events of one revision
+in the wrong order, and a needless relist. One failure was the checker's own mistake. No run lost a write. Every long run is below, with its verdict at the time.
+
+### What the audit gained
+
+| Addition | Why in this way |
+|---|---|
+| Three edges: with the defaults, behind full caches with little memory, and tied to one member | Each has a way of its own to go wrong. Only the second showed bug 2 |
+| Readers that ask for a new shard each time | The audit has three nodes and few keys, so an edge soon holds every other slice and joins nothing. With random bounds a join is always under way |
+| An edge's busiest source is killed behind a slow link, and streams are torn inside messages | Timing a kill by the clock would seldom hit a join. A run is inconclusive unless some join was answered across such a death |
+| 24 machines, each with four stock clients on one HTTP/2 connection with gzip | A cache shares blocks and paces writes only for some 32 watchers of one collection, which no earlier client reached |
+| Two kube-apiservers, on etcd or the store, with three caches in front | The audit used to need a store to itself. Witnesses now mark the revisions of other writers, so the same checks apply. A second checker would have repeated most of the first |
+| Pods stored with no defaults, each version read from kube-apiserver at its revision | A model of the defaults could share a misreading with the cache. kube-apiserver is the definition |
+| Role bindings that are taken away under load | The binding is handed to a stand-in, and the ban begins once every kube-apiserver allows that one. A 403 alone could come from a server that has just started |
+
+### Can the new checks fail?
+
+Ten bugs were built into real servers, and each was given the short `edges` or `gateway` scenario. Two passed at first, and a third showed only in a check that was added for it.
+
+| Bug | Caught as |
+|---|---|
+| An object is lost as it moves between slices | `snapshot` (5 times), `stream` (4) |
+| A join is cut at the wrong revision | `stream` (6) |
+| Progress runs ahead of a slice | `snapshot` (1,432), `stream` (320), `fresh` (261) and others |
+| An edge skips the gap between two streams | `snapshot` (3,063), `stream` (167), `linearizable` (31) |
+| A join whose source dies is not asked for again | **Missed:** its reader only timed out, as many do during faults. A run now ends by tearing streams, and the last 500 shards must then be answered: `conduct` (11) |
+| A cache applies RBAC with no proof of freshness | `rights` (5) |
+| A consistent read does not wait for versions to be shown | `fresh` (60), `linearizable` (1) |
+| A pod is served as it is stored | `shown` (1,406) |
+| A write is sent to kube-apiserver twice | **Missed:** no fault broke a connection after kube-apiserver had acted. With `tearAnswers`: `durable` (7), `linearizable` (7) |
+| A crowd's block refers back to the wrong event | `conduct` (62 on edges, 65 in front of kube-apiserver). client-go takes damaged gzip for a broken connection, and recovers |
+
+CI also plants 45 faults in three sound records, and each is caught.
+
+### Runs
+
+On a machine of 32 cores with a load average of up to 230. Short runs made while the audit was being written are listed only for the scenario that failed.
+
+| Commit | Run | Acknowledged writes | Reads | Events | Result |
+|---|---|---|---|---|---|
+| `46da424` to `8a3eaa6` | short `edges`, seed 1, four times | | | | 3 of 4 fail by **bug 2**, the first also by **bug 1** |
+| `9979731` | long, seed 31, edges and gateways | 274,555 | 532,975 | 6,326,075 | 5 of 6 pass; **bug 2** |
+| `273b2bb` | long, seed 32, in part | 618,782 | 1,190,244 | 19,449,122 | 10 of 10 pass |
+| `9d9ce24` | Upgrades from 0.2.0, seed 33 | 39,328 | 73,660 | 817,303 | 3 of 3 pass |
+| `9d9ce24` | long, seed 33, in part | 440,516 | 897,564 | 12,876,437 | 8 of 9 pass; the checker's mistake |
+| `2af331d` | long, seed 34, in part | 554,978 | 1,162,056 | 18,605,988 | 9 of 9 pass |
+| `6b84826` | long, seed 41 | 1,222,803 | 2,477,059 | 34,976,176 | 20 of 20 pass |
+| `6b84826` | Seven machines, 290 s | 200,472 | 340,185 | 8,539,249 | pass |
+
+In the last long run, client-go delivered 12.8 million of those events. Edges answered 23,594 joins, 47 of them across their source's death. In front of
+kube-apiserver, 81,578 versions were compared, and none of 24,383 reads during a ban was served.
+
+The seven machines were three members, a full cache, two edges and a client. There were 27 power losses (7 of all members, 7 of one, 6 of the cache,
+7 of an edge) and 8 partitions (5 one-way, from the members to an edge). The members' disks were held to 1,000 operations a second, and the cache to 300 Mbit/s with 100 MiB to copy.
+The cache gave 503 answers before its copy was done, and the edges answered 12,863 joins. No log mentions a torn tail, so that path still rests on the simulation.
+No kube-apiserver took part, so power loss in front of one is not checked.
+
+| Commit | Seeds of each of the simulation's three tests | Seeds of `random_faults` and `random_members` |
+|---|---|---|
+| `2af331d` | 60000..60400 pass | 60000..60300 pass |
+| `6b84826` | 61000..62000 pass: 12 simulated hours, 917,651 acknowledged writes | 61000..62000 pass |
+
+### What failed
+
+**Bug 1: an edge reordered the events of one revision.** After it had lost its stream, it merged the pasts of overlapping slices wrongly. No event was lost,
+and revisions stayed in order. The simulation found it at the same time. Fixed in `5b5f109`.
+
+**Bug 2: an edge behind full caches said "too old" needlessly.** A full cache fetches older events for its own watchers, but did not for the slices that it serves.
+So it refused whatever lay before its own start. Fixed in `4f02b9b`.
+
+**The checker's mistake.** All members died while a starting cache stood at a revision of several events, so a watch ended with no bookmark, as the docs say.
+The check held that against the cache, because another watch there had gone further. But that one had been served from its slice's past, which comes straight from
+the store; readers of the feed passed the revision 2.5 s later. Since `2af331d`, a watch that may have joined a starting cache after the write is no proof.
+The saved record then passes. Another model read the change and accepted it.
+
+### The rule behind seed 29261
+
+`f490038` stops a slow reader's clock while its window is full, and fails it for any idle step on a stream that is under way. The checker accepts it as right.
+Other clients have the same 10 s as before, and no check of contents, order or freshness changed. It is stricter about idle steps, and less strict in two ways:
+
+- A slow reader's server may take 10 s to recover or to accept it again, on top of the backlog. That is what every other client is allowed.
+- Full windows are added up across connections. So a reader that is cut off again and again inside its initial state is excused. Promise 5 allows such a cut.
+
+In the 4,200 seeds above, it excused no reader.
+
+### Tests that changed since 0.2.0
+
+The checker read every change that removed a line from a test, apart from unit tests that share a file with their code.
+
+| Change | Finding |
+|---|---|
+| A watch from the future gets 410, and the old case runs on a lagging cache | Right, and stricter |
+| A value may be 3 MiB; the "later format" is 3; metrics and calls are renamed | The same checks, under the new rules |
+| Tests of rights no longer wait 5 s for a review to expire | Stricter |
+| The tests of comparing kinds and of a watcher's rest are gone | Right: so are those mechanisms, and their successors have tests |
+| The gateway's own test no longer demands that it is unready during a fill | Right: the cache fails `/readyz` before it asks the gateway |
+| A deeply nested object must be served, and its error is no longer searched for names | Stricter. No error arises now |
+| A kind is given up after 10 s only if kube-apiserver refuses a fetch | Right: a busy one gets 5 min, which has a test of its own |
+| Only an exact list counts as a read of the past | Right: watches no longer use that field |
+| Tests of a starting cache set `--slice-bytes`, and open two watches earlier | The same assertions |
+| The gateway's metrics in the alert rules are checked in `compat` | As strict |
+| A test of locks sleeps 150 ms, where it waited for a write that no longer happens | **A little weaker:** on a slow machine it can pass without meeting its case. It cannot fail falsely |
+| `aaf8e9b`: after a CRD's change, watches start from the cache's list, not from kube-apiserver's | **A little weaker:** the other resume now costs a relist, which promise 3 allows and the docs state |
 
 ## The check of 0.2.0
 
