@@ -3,7 +3,7 @@
 The figures and their method are in [performance](../docs/performance.md). Times are p99 unless they are of controllers, where they are the slowest one's.
 A goal is met if the median meets it. A cause that says "probably" has no profile behind it.
 
-**No goal that needs several machines was measured.** Every attempt to start a test cluster failed, whether of 43 machines or of 7.
+Figures marked † are from a second and faster machine. Goals between machines have one run each, not the two that were planned, and none of 0.2.0 beside them.
 
 ## Whole nodes, on one machine
 
@@ -25,21 +25,24 @@ A goal is met if the median meets it. A cause that says "probably" has no profil
 
 | Goal | Result |
 | --- | --- |
-| Stock informers and nodes | Not measured yet |
+| 5,000 nodes resume within 3 s, with `--authorization-mode Node,RBAC` | **Missed:** 6.3 s, in one run. Not profiled. The run is valid, which none of 0.2.0's was |
+| Five times sooner than without Tidemark | **Missed** when all servers restart: 12.9 s against 45 †, or 3.5 times. With only the caches killed it is 5.5 s †, or 8 times. One run each |
+| The same, one server at a time | Not measured. In a trial with 20 nodes, restarting three kube-apiservers gracefully took over three minutes |
+| Measure the informers again, with the peer at its best | Done. Agents resume in 0.29 (0.28–0.29) s against 4.6 (4.5–4.7) |
 | Find out whether late events make controllers send 40% more updates | [They cause more conflicts, but the 40% did not come back](stock-clients.md#do-late-events-make-controllers-write-more). Measured on a busy machine only |
 
 ## Agents and edges, on one machine
 
 [slices](slices.md#speed) has the profile of a relist and six variants that did not help: three caches that copy at once use up the machine's processors.
 
-| | Goal | JSON | Protobuf | 0.2.0, JSON | |
+| | Goal | JSON | Protobuf † | 0.2.0, JSON | |
 | --- | --- | --- | --- | --- | --- |
-| 2 GB: agents resume, s | As before | 0.28, 0.25 | not run | 0.25 (0.25–0.25) | Met |
-| 2 GB: agents relist, s | 0.5 | 0.77, 0.75 | not run | 0.72 (0.71–0.74) | **Missed** |
-| 2 GB: controllers relist, s | 3 | 4.0, 4.4 | not run | 3.9 (3.8–4.1) | **Missed** |
-| 10 GB: agents resume, s | 0.5 | not run | not run | not run | Not measured |
-| 10 GB: agents relist, s | 2 | not run | not run | not run | Not measured |
-| 10 GB: controllers relist, s | 15 | not run | not run | not run | Not measured |
+| 2 GB: agents resume, s | As before | 0.28, 0.25 | 0.24 | 0.25 (0.25–0.25) | Met |
+| 2 GB: agents relist, s | 0.5 | 0.77, 0.75 | 0.47 | 0.72 (0.71–0.74) | **Missed** in JSON. Met in the one run in protobuf |
+| 2 GB: controllers relist, s | 3 | 4.0, 4.4 | 2.5 | 3.9 (3.8–4.1) | **Missed** in JSON. Met in the one run in protobuf |
+| 10 GB: agents resume, s | 0.5 | 1.67 | not run | 0.81, earlier | **Missed** |
+| 10 GB: agents relist, s | 2 | 17.8 | not run | 5.4, earlier | **Missed** |
+| 10 GB: controllers relist, s | 15 | 44 | not run | 33, earlier | **Missed** |
 
 | Goal | Result |
 | --- | --- |
@@ -49,15 +52,19 @@ A goal is met if the median meets it. A cause that says "probably" has no profil
 
 ## No figure worse than in 0.2.0
 
-**Missed.** These are worse, by more than the range of 0.2.0's runs:
+**Missed.** These are worse:
 
 | What | 0.3.0 | 0.2.0 | What is known |
 | --- | --- | --- | --- |
+| 10 GB: agents resume; relist, s | 1.67; 17.8 | 0.81; 5.4, earlier | Not traced |
+| 10 GB: controllers resume; relist, s | 27; 44 | 1.6; 33, earlier | 11 of the 20 could not resume, and relisted. Not traced. Behind three edges, 6 of 20 did so at 2 GB |
 | 2 GB: controllers resume, s | 0.48, 0.40 | 0.31 (0.31–0.33) | [Seen when slices came](slices.md#speed). Letting wide slices go first did not cure it |
 | 2 GB: agents relist, s | 0.77, 0.75 | 0.72 (0.71–0.74) | Not traced |
-| 2 GB: write to event, ms | 6.2, 6.5 | 5.6 (5.2–6.2) | Not traced |
+| 2 GB: write to event, ms | 6.2, 6.5 | 5.6 (5.2–6.2) | Perhaps noise: one pair of `goals` had 6.9 against 7.8 |
 | 2 GB: the stores' cores with no fault | 4.6, 4.8 | 4.3 (4.3–4.4) | Probably [the index for slices](busy-members.md#result). With whole nodes it is 4.0 to 4.1 against 2.9 to 3.5 |
 | Whole nodes: a cache's peak memory in a relist, GB | 3.1 (3.1–3.1) | 2.9 (2.9–3.0) | Not traced |
+
+In the one pair of `goals`, no restart or read was more than 17% worse. One pair cannot tell that from noise.
 
 Other runs found these:
 
@@ -67,18 +74,28 @@ Other runs found these:
 | Write p99 while six caches restart at 15,000 writes a second, ms | 111 to 146 | 91 to 124 | [No profile](busy-members.md#result). The median fell in two runs of three |
 | A cold relist of 150,000 pods in front of kube-apiserver, s | 1.5 to 3.5 | 1.0 to 2.4 | The price of [serving only what kube-apiserver has shown](shown-versions.md). Measured on a busy machine |
 
-## Not measured: between machines
+## Between machines
 
-| Workload | Goals | The nearest that ran |
-| --- | --- | --- |
-| Whole nodes | Resume in 1.5 s for pods and 2 s for shared collections. Relist in 2.5 and 18 s, and controllers in 20 s. Write to event in 25 ms for pods and 250 ms for endpoint slices | [Slow links between network namespaces](whole-nodes.md) |
-| Large | Resume in 1 s, and controllers in 3 s. Relist in 2.5 and 20 s. Write to event in 100 ms after a restart, and 25 ms with no fault. Writes in 50 ms | 10 GB on one machine, above. Writes during a restart of six caches [missed the 50 ms](busy-members.md#result) there |
-| Million | Resume in 3 s, relist in 6 s, and shard controllers in 20 s | 3.6% of it on one machine, with no controllers, and [twenty shard controllers on 2 GB](wide-reads.md) |
-| Million's writes | 50,000 a second in 50 ms, with all caches | [10 to 13 ms over loopback](busy-members.md#result), with a third of the pods and no cache. 0.2.0 also meets it there |
+[many-machines](many-machines.md#1000-machines-with-edges) has the runs, and what limited them.
+
+| Workload | Goal | Measured | |
+| --- | --- | --- | --- |
+| Whole nodes | Resume: pods 1.5 s, shared collections 2 s | 2.5 and 3.2 s | **Missed** |
+| | Relist: pods and watches by name 2.5 s, shared collections 18 s | 3.0 s (secrets 2.5) and 23.4 s | **Missed** |
+| | Relist: controllers 20 s | 13.8 s | Met |
+| | Write to event: pods 25 ms, endpoint slices 250 ms | 50 and 297 ms | **Missed** |
+| Large | Resume 1 s. Relist 2.5 s, and controllers 20 s | About 3 and 7 s, and two controllers not fresh after 65 s. The run's answers were not checked | **Missed** |
+| | Resuming controllers 3 s. Write to event 100 ms after a restart, and 25 ms with no fault. Writes 50 ms | | Not measured |
+| Million | Resume 3 s. Relist 6 s, and shard controllers 20 s | With a ninth of the data and 20,000 writes a second: 30.9 s, and 12% of the agents and 2 controllers not fresh after 29 s | **Missed** |
+| | 50,000 writes a second in 50 ms, with all caches | 45 to 49 ms at 20,000 a second. [10 to 13 ms at 50,000](busy-members.md#result) over loopback, with no cache | Not measured |
 
 ## Gaps in the measurements
 
 - The simulator shares the machine with the servers. With whole nodes its readers take 5 to 7 cores, and its timers are up to 37 ms late at p99 during a restart.
+- Time ran out. `restarts` has two runs against three of 0.2.0. `goals`, protobuf, edges and each kind of stock nodes have one. A lone informer was not measured again.
+- The runs at `cf407a7` are from before one later change to how an HTTP/2 connection writes.
+- The host held the machine back for 1 to 37 core-seconds in a run. The slowest runs of whole nodes and of relisting informers were among those held back most.
+- One direct run of stock nodes was stopped by our time limit, so its informers' contents were not checked.
 
 ## What 0.2.0 missed
 
