@@ -40,9 +40,9 @@ Figures marked † are from a second and faster machine. Goals between machines 
 | 2 GB: agents resume, s | As before | 0.28, 0.25 | 0.24 | 0.25 (0.25–0.25) | Met |
 | 2 GB: agents relist, s | 0.5 | 0.77, 0.75 | 0.47 | 0.72 (0.71–0.74) | **Missed** in JSON. Met in the one run in protobuf |
 | 2 GB: controllers relist, s | 3 | 4.0, 4.4 | 2.5 | 3.9 (3.8–4.1) | **Missed** in JSON. Met in the one run in protobuf |
-| 10 GB: agents resume, s | 0.5 | 1.67 | not run | 0.81, earlier | **Missed** |
-| 10 GB: agents relist, s | 2 | 17.8 | not run | 5.4, earlier | **Missed** |
-| 10 GB: controllers relist, s | 15 | 44 | not run | 33, earlier | **Missed** |
+| 10 GB: agents resume, s | 0.5 | 0.57 †, 1.67 | not run | 0.45 † | **Missed** |
+| 10 GB: agents relist, s | 2 | 3.9 †, 17.8 | not run | 3.0 † | **Missed** |
+| 10 GB: controllers relist, s | 15 | 20 †, 44 | not run | 21 † | **Missed** |
 
 | Goal | Result |
 | --- | --- |
@@ -56,8 +56,9 @@ Figures marked † are from a second and faster machine. Goals between machines 
 
 | What | 0.3.0 | 0.2.0 | What is known |
 | --- | --- | --- | --- |
-| 10 GB: agents resume; relist, s | 1.67; 17.8 | 0.81; 5.4, earlier | Not traced |
-| 10 GB: controllers resume; relist, s | 27; 44 | 1.6; 33, earlier | 11 of the 20 could not resume, and relisted. Not traced. Behind three edges, 6 of 20 did so at 2 GB |
+| 10 GB: agents resume; relist, s | 0.57; 3.9 † | 0.45; 3.0 † | One pair. Not traced |
+| The same on the slower machine | 1.67; 17.8 | 0.81; 5.4, in its own figures | One run, with no 0.2.0 beside it. Not traced |
+| 10 GB: controllers resume; relist, in that run, s | 27; 44 | 1.6; 33, in its own figures | 11 of the 20 relisted instead of resuming. None did on the faster machine. Not traced. A guess: older events now stay within the window's limit, which is only 1 GiB while a cache holds little data. Behind three edges, 6 of 20 relisted at 2 GB, which is not traced either |
 | 2 GB: controllers resume, s | 0.48, 0.40 | 0.31 (0.31–0.33) | [Seen when slices came](slices.md#speed). Letting wide slices go first did not cure it |
 | 2 GB: agents relist, s | 0.77, 0.75 | 0.72 (0.71–0.74) | Not traced |
 | 2 GB: write to event, ms | 6.2, 6.5 | 5.6 (5.2–6.2) | Perhaps noise: one pair of `goals` had 6.9 against 7.8 |
