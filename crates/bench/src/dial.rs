@@ -174,6 +174,11 @@ impl Dialer {
             request = request.header(header::AUTHORIZATION, authorization);
         }
         request
+            // In client-go's form, since a cache compresses watches only for clients that it knows.
+            .header(
+                header::USER_AGENT,
+                "tidemark-bench/v0 (linux/amd64) kubernetes/0",
+            )
             .body(Empty::new())
             .expect("paths are built from URL-safe parts")
     }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 use http::{HeaderMap, HeaderValue, Response};
+use tidemark_kube::{Encoding, Read, Verb, WatchStart};
 
 use super::blocks::Block;
 use super::objects::CHUNK_BYTES;
@@ -52,6 +53,30 @@ pub fn accepts_gzip(headers: &HeaderMap) -> bool {
             .and_then(|weight| weight.parse::<f32>().ok());
         coding.trim().eq_ignore_ascii_case("gzip") && weight.is_some_and(|weight| weight > 0.0)
     })
+}
+
+/// Whether a client that accepts gzip can be relied on to inflate the answer to `read`.
+///
+/// kube-apiserver never compresses a plain watch, so a client may send `Accept-Encoding` with every
+/// request and still inflate only lists. Python's then skips every event without an error.
+pub fn client_inflates(read: &Read, user_agent: &str) -> bool {
+    let Verb::Watch { start, .. } = read.verb else {
+        return true;
+    };
+    // Go's transport inflates whatever it asked gzip for. A program may rename its user agent, but
+    // only client-go watches in protobuf.
+    let is_go = user_agent.starts_with("Go-http-client/")
+        || user_agent.contains(") kubernetes/")
+        || read.format.encoding == Encoding::Protobuf;
+    // kube-apiserver compresses streamed lists too, but only from 1.37, so Python's may have worked.
+    let is_streamed_list = matches!(
+        start,
+        WatchStart::State {
+            end_bookmark: true,
+            ..
+        }
+    );
+    is_go || (is_streamed_list && !user_agent.ends_with("/python"))
 }
 
 /// A response that sends `pieces` as fast as its client reads them.
@@ -157,7 +182,7 @@ fn stored_blocks(bytes: &[u8]) -> Bytes {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Read;
+    use std::io::Read as _;
 
     use super::*;
 

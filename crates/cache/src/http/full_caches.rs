@@ -12,7 +12,7 @@ use axum::body::Body;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use futures::StreamExt;
-use http::header::{ACCEPT, ACCEPT_ENCODING, CONTENT_LENGTH, DATE};
+use http::header::{ACCEPT, ACCEPT_ENCODING, CONTENT_LENGTH, DATE, USER_AGENT};
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use parking_lot::Mutex;
@@ -175,6 +175,12 @@ impl<'a> WideRead<'a> {
         headers.extend(given.get(ACCEPT).map(|accept| (ACCEPT, accept.clone())));
         if self.may_gzip {
             headers.insert(ACCEPT_ENCODING, HeaderValue::from_static("gzip"));
+            // The full cache goes by it to decide whether a watch may be compressed.
+            headers.extend(
+                given
+                    .get(USER_AGENT)
+                    .map(|agent| (USER_AGENT, agent.clone())),
+            );
         }
         let name = match self.peer.caller.is_anonymous() {
             true => self.transfer.client.to_string(),

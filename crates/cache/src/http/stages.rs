@@ -127,6 +127,7 @@ impl HttpApi {
         let outcome = match rights {
             Ok(rights) => {
                 self.metrics.requests.get_or_create(&[("verb", verb)]).inc();
+                let may_gzip = self.may_gzip(peer, &read, request);
                 let call = Call {
                     api: self.clone(),
                     read,
@@ -134,7 +135,7 @@ impl HttpApi {
                     rights,
                     transfer: Transfer::new(client, peer.connection.clone()),
                     viewed: Instant::now().into(),
-                    may_gzip: self.may_gzip(peer, request),
+                    may_gzip,
                     withdrawn: request.extensions.get().cloned(),
                 };
                 let wide = WideRead::of(&call, peer, request);
@@ -177,13 +178,15 @@ impl HttpApi {
         Ok(response)
     }
 
-    fn may_gzip(&self, peer: &Peer, request: &Parts) -> bool {
+    fn may_gzip(&self, peer: &Peer, read: &Read, request: &Parts) -> bool {
         let is_worthwhile = match self.settings.gzip {
             Gzip::Always => true,
             Gzip::Remote => !peer.address.ip().to_canonical().is_loopback(),
             Gzip::Never => false,
         };
-        is_worthwhile && encoding::accepts_gzip(&request.headers)
+        is_worthwhile
+            && encoding::accepts_gzip(&request.headers)
+            && encoding::client_inflates(read, header(request, USER_AGENT))
     }
 
     pub(super) fn refuse(&self, status: &Status, encoding: Encoding) -> Response<Body> {

@@ -23,7 +23,7 @@ async fn load(store: &Etcd) {
         let pods = (0..100).map(|nth| {
             let name = format!("big-{batch}-{nth}");
             let mut pod = pod(&name, "big");
-            pod["padding"] = "x".repeat(8000).into();
+            pod["metadata"]["annotations"]["padding"] = "x".repeat(8000).into();
             (pod_key(&name), pod.to_string())
         });
         store.put_all(pods).await;
@@ -78,6 +78,48 @@ async fn an_agent_needs_no_full_cache_and_does_not_notice_the_death_of_a_member(
     }
     assert_eq!(edge.http().names(ON_N1).await, ["a"]);
     assert_eq!(edge.metric(PASSED_ON).await, 0.0);
+}
+
+/// Python's client inflates lists but not watches, and skips the lines that it cannot parse.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watch_is_compressed_only_for_a_client_that_inflates_it() {
+    const JSON: &str = "application/json";
+    const PROTOBUF: &str = "application/vnd.kubernetes.protobuf";
+    const KUBELET: &str = "kubelet/v1.37.3 (linux/amd64) kubernetes/0123abc";
+    let gzip = ["--gzip=always"];
+    let cluster = start(Cluster::builder().cache_args(&gzip), 1, &gzip).await;
+    let revision = cluster.stores[0].etcd().revision().await;
+    let queries = [
+        String::new(),
+        "watch=true&sendInitialEvents=true&resourceVersionMatch=NotOlderThan&allowWatchBookmarks=true".into(),
+        "watch=true".into(),
+        format!("watch=true&resourceVersion={revision}"),
+    ];
+    for (agent, accept, expected) in [
+        (
+            "OpenAPI-Generator/35.0.0/python",
+            JSON,
+            [true, false, false, false],
+        ),
+        ("unknown/1.0", JSON, [true, true, false, false]),
+        ("Go-http-client/2.0", JSON, [true; 4]),
+        (KUBELET, JSON, [true; 4]),
+        ("an-operator-with-its-own-name", PROTOBUF, [true; 4]),
+    ] {
+        for cache in &cluster.caches {
+            let http = cache.http().header("accept-encoding", "gzip");
+            let http = http.header("user-agent", agent).header("accept", accept);
+            for (query, expected) in queries.iter().zip(expected) {
+                let response = http
+                    .try_send("GET", &format!("{PODS}?{query}"))
+                    .await
+                    .unwrap();
+                assert_eq!(response.status(), 200);
+                let is_gzipped = response.headers().contains_key("content-encoding");
+                assert_eq!(is_gzipped, expected, "{agent} at {}: {query}", cache.name);
+            }
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

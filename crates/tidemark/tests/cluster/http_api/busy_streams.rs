@@ -12,6 +12,7 @@ use crate::harness::{Cluster, Http, patiently, pod, pod_key};
 /// The changes of a gzipped watch through the pod `last`, and the bytes that they took to send.
 pub async fn read_gzipped(http: Http, path: &str) -> (Vec<String>, usize) {
     let response = http
+        .header("user-agent", "Go-http-client/2.0")
         .header("accept-encoding", "gzip")
         .try_send("GET", path)
         .await

@@ -108,6 +108,7 @@ async fn a_compressed_stream_is_one_member_that_holds_nothing_back() {
     let path = &watch_path(0, "allowWatchBookmarks=true");
     for http in both_versions(&cluster) {
         let response = http
+            .header("user-agent", "Go-http-client/2.0")
             .header("accept-encoding", "gzip")
             .try_send("GET", path)
             .await
@@ -131,7 +132,10 @@ async fn a_compressed_stream_is_one_member_that_holds_nothing_back() {
         assert_eq!(read_through("MODIFIED").await, COUNT);
     }
 
-    let http = cluster.caches[0].http().header("accept-encoding", "gzip");
+    let http = cluster.caches[0]
+        .http()
+        .header("user-agent", "Go-http-client/2.0")
+        .header("accept-encoding", "gzip");
     let ended = gunzip(&http.get(&format!("{path}&timeoutSeconds=1")).await.body);
     assert!(
         ended
@@ -147,7 +151,10 @@ async fn large_events_keep_their_places_among_small_ones_and_bookmarks() {
     let path = &watch_path(0, "allowWatchBookmarks=true");
     let mut bodies = Vec::new();
     for encoding in ["identity", "gzip"] {
-        let http = http.clone().header("accept-encoding", encoding);
+        let http = http
+            .clone()
+            .header("user-agent", "Go-http-client/2.0")
+            .header("accept-encoding", encoding);
         bodies.push(http.try_send("GET", path).await.unwrap().into_body());
     }
     let objects = [
