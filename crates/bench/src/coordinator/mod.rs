@@ -25,7 +25,7 @@ use crate::dial::Dialer;
 use crate::link::{Setup, Stage};
 use crate::objects::{Catalog, Filter};
 use crate::reader::selection_path;
-use crate::report::{Consumption, Measurer, Outcome, Process, Sort};
+use crate::report::{Consumption, Measurer, Outcome, Process};
 use crate::workload::Workload;
 use crate::writer::{Books, Store};
 use crate::{RunOptions, clock, usage};
@@ -234,11 +234,8 @@ impl Run<'_> {
             .map(|server| server.as_process())
             .collect();
         processes.extend(self.writers.processes());
-        processes.push(Process {
-            name: "coordinator".into(),
-            sort: Sort::Simulator,
-            consumption: own_consumption.lock().clone(),
-        });
+        let own_consumption = own_consumption.lock().clone();
+        processes.push(Process::of_simulator("coordinator".into(), own_consumption));
         let mut outcome = measurer.finish(self.books(), &processes, verdict);
         outcome.run.set("load_s", load_seconds);
         outcome

@@ -43,6 +43,7 @@ pub struct Server {
     pub consumption: Mutex<Consumption>,
     /// When each new process started, not counting the one that was running at first.
     pub starts: Mutex<Vec<Micros>>,
+    became_ready: Mutex<Vec<Micros>>,
     dialer: Dialer,
     is_edge: bool,
     argv: Vec<String>,
@@ -65,6 +66,7 @@ impl Server {
             name: node.name,
             consumption: Mutex::default(),
             starts: Mutex::default(),
+            became_ready: Mutex::default(),
             dialer,
             is_edge: node.edge,
             argv: node.argv,
@@ -84,6 +86,7 @@ impl Server {
             name: self.name.clone(),
             sort,
             consumption: self.consumption.lock().clone(),
+            became_ready: self.became_ready.lock().clone(),
         }
     }
 
@@ -208,10 +211,24 @@ impl Server {
                 tokio::time::sleep(SAMPLE_INTERVAL).await;
             }
         };
-        if local && self.role == Role::Cache {
-            return sample.await;
+        match self.role {
+            Role::Store => _ = tokio::join!(sample, self.scrape(local)),
+            Role::Cache if local => _ = tokio::join!(sample, self.note_readiness()),
+            Role::Cache => _ = tokio::join!(self.scrape(local), self.note_readiness()),
         }
-        tokio::join!(sample, self.scrape(local));
+    }
+
+    /// After each restart, asks until the new process says that it is ready.
+    async fn note_readiness(&self) {
+        loop {
+            let started = self.starts.lock().last().copied();
+            let ready = self.became_ready.lock().last().copied();
+            let probe = || self.dialer.get(&self.target, "/readyz", PROBE_TIMEOUT);
+            if started > ready && probe().await.is_ok() {
+                self.became_ready.lock().push(clock::now());
+            }
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+        }
     }
 
     async fn scrape(&self, local: bool) {

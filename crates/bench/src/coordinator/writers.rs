@@ -13,7 +13,7 @@ use crate::link::{
     FromWriter, Inbox, Outbox, REPORT_INTERVAL, SILENCE, Share, Stage, ToWriter, WriterReport,
 };
 use crate::objects::Revision;
-use crate::report::{Consumption, Process, Sort};
+use crate::report::{Consumption, Process};
 use crate::workload::{Phase, WriteMix};
 use crate::writer::{Books, Writer};
 
@@ -131,10 +131,11 @@ impl Writers {
 
     pub fn processes(&self) -> Vec<Process> {
         let each = self.remotes().map_or(&[][..], |remotes| &remotes.each);
-        let process = |(number, remote): (u32, &Remote)| Process {
-            name: format!("writer-{number}"),
-            sort: Sort::Simulator,
-            consumption: remote.consumption.lock().clone(),
+        let process = |(number, remote): (u32, &Remote)| {
+            Process::of_simulator(
+                format!("writer-{number}"),
+                remote.consumption.lock().clone(),
+            )
         };
         (1..).zip(each).map(process).collect()
     }

@@ -20,6 +20,19 @@ pub struct Process {
     pub name: String,
     pub sort: Sort,
     pub consumption: Consumption,
+    /// When it said that it was ready, once for each restart.
+    pub became_ready: Vec<Micros>,
+}
+
+impl Process {
+    pub fn of_simulator(name: String, consumption: Consumption) -> Self {
+        Self {
+            name,
+            sort: Sort::Simulator,
+            consumption,
+            became_ready: Vec::new(),
+        }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -48,6 +61,19 @@ impl Consumption {
 
     pub fn record_sent(&mut self, at: Micros, bytes: f64) {
         self.sent_bytes.push((at, bytes));
+    }
+
+    /// The processor time used in `span`. Use is taken to be even between two samples.
+    pub fn core_seconds(&self, span: &Range<Micros>) -> f64 {
+        let share = |&[(from, before), (to, after)]: &[(Micros, f64); 2]| {
+            if after < before {
+                // A new process began from zero, shortly before this sample.
+                return if span.contains(&to) { after } else { 0.0 };
+            }
+            let overlap = (to.min(span.end) - from.max(span.start)).max(0);
+            (after - before) * overlap as f64 / (to - from).max(1) as f64
+        };
+        self.cpu_seconds.array_windows().map(share).sum()
     }
 
     pub fn during(&self, span: &Range<Micros>) -> Figures {
@@ -84,4 +110,19 @@ fn growth(samples: &[(Micros, f64)], span: &Range<Micros>) -> f64 {
             }
         })
         .sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn core_seconds_leave_out_the_killed_process_and_what_came_after_the_span() {
+        let consumption = Consumption {
+            cpu_seconds: vec![(0, 40.0), (100, 50.0), (310, 1.0), (410, 3.0), (510, 7.0)],
+            ..Consumption::default()
+        };
+        assert_eq!(consumption.core_seconds(&(300..435)), 4.0);
+        assert_eq!(consumption.core_seconds(&(50..200)), 5.0);
+    }
 }

@@ -36,6 +36,13 @@ impl PhaseTally {
         *slowest = took.max(*slowest);
     }
 
+    /// The time to fresh of the slowest class, at the 99th percentile. `Micros::MAX` is never.
+    fn slowest_class(&self) -> Micros {
+        let synced = self.classes.iter().filter(|class| class.fresh.count() > 0);
+        let took = synced.map(|class| class.fresh.quantile(0.99) as Micros);
+        took.max().unwrap_or(0)
+    }
+
     fn whole_nodes(&self) -> Figures {
         let (mut fresh, mut figures) = (Spans::default(), Figures::default());
         for &took in self.nodes.values() {
@@ -290,6 +297,11 @@ impl<'a> Measurer<'a> {
                 .unfinished()
                 .inspect(|spell| self.count(reader, *spell));
         }
+        let workers: Vec<_> = std::mem::take(&mut self.workers)
+            .into_iter()
+            .map(|(number, used)| Process::of_simulator(format!("worker-{number}"), used))
+            .collect();
+        let all_processes: Vec<_> = processes.iter().chain(&workers).collect();
         let phases = self
             .workload
             .phases
@@ -309,6 +321,11 @@ impl<'a> Measurer<'a> {
                     groups.push((name.clone(), tally.figures(class, seconds)));
                 }
                 groups.push(("whole-nodes".into(), tally.whole_nodes()));
+                if let Some(&started) = self.cache_starts.iter().find(|at| span.contains(at)) {
+                    let fresh = started.saturating_add(tally.slowest_class());
+                    let cost = summary::cost(&all_processes, started, fresh, span.end);
+                    groups.push(("cost".into(), cost));
+                }
                 let usage: Vec<_> = processes
                     .iter()
                     .map(|process| (process, process.consumption.during(&span)))
@@ -329,8 +346,8 @@ impl<'a> Measurer<'a> {
                         summary::processes(members.map(|(_, figures)| figures.clone())),
                     ));
                 }
-                let mut workers =
-                    summary::processes(self.workers.values().map(|worker| worker.during(&span)));
+                let used = workers.iter().map(|each| each.consumption.during(&span));
+                let mut workers = summary::processes(used);
                 tally
                     .timer_lateness
                     .describe("lateness", Unit::Milliseconds, &mut workers);

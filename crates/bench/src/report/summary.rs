@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use super::Figures;
 use super::figures::{Spans, Unit};
+use super::{Figures, Process, Sort};
 use crate::clock::{self, Micros};
 use crate::writer::Books;
 
@@ -81,6 +81,29 @@ pub fn processes(each: impl Iterator<Item = Figures>) -> Figures {
             let total = format!("total_{name}");
             figures.set(&total, figures.get(&total).unwrap_or(0.0) + value);
         }
+    }
+    figures
+}
+
+/// What a restart of the caches cost. It lasts from `started` until the followers are `fresh` and
+/// every cache is ready, so that work which a cache puts off until after the storm counts too.
+pub fn cost(processes: &[&Process], started: Micros, fresh: Micros, phase_end: Micros) -> Figures {
+    let ready = processes
+        .iter()
+        .flat_map(|process| &process.became_ready)
+        .filter(|at| (started..phase_end).contains(at));
+    let span = started..ready.fold(fresh, |end, at| end.max(*at)).min(phase_end);
+    let mut figures = Figures::default();
+    figures.set("seconds", clock::seconds(span.end - span.start));
+    for (name, sort) in [
+        ("caches_core_s", Sort::Cache),
+        ("edges_core_s", Sort::Edge),
+        ("stores_core_s", Sort::Store),
+        ("simulator_core_s", Sort::Simulator),
+    ] {
+        let members = processes.iter().filter(|process| process.sort == sort);
+        let used = members.map(|process| process.consumption.core_seconds(&span));
+        figures.set_unless_zero(name, used.sum());
     }
     figures
 }

@@ -155,7 +155,9 @@ async fn clients_that_resume_need_no_relist_after_every_cache_was_killed() {
         .promises_kept()
         .expect("resume.agents.interruptions", |count| count >= AGENTS)
         .nobody_relisted("resume")
-        .expect("relist.agents.synced", |synced| synced >= AGENTS);
+        .expect("relist.agents.synced", |synced| synced >= AGENTS)
+        .expect("relist.cost.caches_core_s", |used| used > 0.0)
+        .expect("steady.cost.seconds", |seconds| seconds == 0.0);
 }
 
 /// A client whose last revision held several of its events may be told "too old". That is rare for an
