@@ -1,4 +1,4 @@
-//! Counts leases down. Every member counts, so any can say how long is left; the leader acts.
+//! Counts leases down. The leader does it, and a new leader starts every lease afresh.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -70,7 +70,10 @@ pub(crate) async fn run(member: &Member, countdowns: &Mutex<Countdowns>) -> Infa
     let (mut counted_until, mut counted_term) = (Instant::now(), 0);
     loop {
         sleep(TICK).await;
-        let term = member.status.borrow().term;
+        let Some(term) = member.leading_term() else {
+            *countdowns.lock() = Countdowns::default();
+            continue;
+        };
         let leases = member.published.state().leases.clone();
         let now = Instant::now();
         let expired: Vec<_> = {

@@ -6,6 +6,7 @@
 mod admission;
 mod assembly;
 pub mod backup;
+mod channels;
 mod expiry;
 mod first_revision;
 mod lookahead;

@@ -19,6 +19,7 @@ use tidemark_kv::secrets::SECRETS_PREFIX;
 use tidemark_mvcc::{Command, GuardedRevoke, Outcome};
 use tidemark_net::parse_url;
 use tidemark_proto::etcdserverpb as pb;
+use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
@@ -234,7 +235,7 @@ impl Store for Requests {
         &self,
         request: pb::LeaseTimeToLiveRequest,
     ) -> Result<pb::LeaseTimeToLiveResponse, Status> {
-        self.member.barrier().await?;
+        let leaders_ttl = self.seconds_left_at_leader(request.id).await?;
         let state = self.member.published.state();
         let mut response = pb::LeaseTimeToLiveResponse {
             header: header(state.view.revision()),
@@ -242,8 +243,11 @@ impl Store for Requests {
             ttl: -1,
             ..Default::default()
         };
-        if let Some(lease) = state.leases.get(request.id) {
-            response.ttl = self.countdowns.lock().whole_seconds_left(lease);
+        if let Some(lease) = state.leases.get(request.id)
+            && leaders_ttl != Some(-1)
+        {
+            let own_ttl = || self.countdowns.lock().whole_seconds_left(lease);
+            response.ttl = leaders_ttl.unwrap_or_else(own_ttl);
             response.granted_ttl = lease.ttl_seconds;
             if request.keys {
                 let keys = state.leases.keys(lease.id);
@@ -407,6 +411,35 @@ impl Requests {
     async fn propose(&self, command: Command) -> Result<Reply, Status> {
         let _under_way = self.proposals.token();
         self.member.propose(command).await
+    }
+
+    /// Only the leader's countdown ends a lease, and another member's may have begun much later.
+    /// Passes a barrier, and returns `None` if this member leads or there is no such lease.
+    async fn seconds_left_at_leader(&self, id: i64) -> Result<Option<i64>, Status> {
+        let mut changes = self.member.status.clone();
+        loop {
+            self.member.barrier().await?;
+            let status = changes.borrow_and_update().clone();
+            if status.is_leader() || self.member.published.state().leases.get(id).is_none() {
+                return Ok(None);
+            }
+            let leader = (status.members.iter()).find(|it| Some(it.id) == status.leader);
+            let channel = leader.and_then(|leader| self.substitutes.channels.to(&leader.url));
+            let mut client = LeaseClient::new(channel.ok_or(Error::NoLeader)?);
+            let asking = client.lease_time_to_live(pb::LeaseTimeToLiveRequest { id, keys: false });
+            let answer = tokio::select! {
+                biased;
+                answer = asking => answer,
+                // A frozen leader would not answer for seconds after it has been replaced.
+                Ok(()) = changes.changed() => continue,
+            };
+            // Clients send a read again after this error.
+            let answer = answer.or(Err(Error::LeaderChanged))?.into_inner();
+            return match answer.header.unwrap_or_default().cluster_id == status.history {
+                true => Ok(Some(answer.ttl)),
+                false => Err(Error::LeaderChanged.into()),
+            };
+        }
     }
 
     fn members(&self) -> Vec<pb::Member> {

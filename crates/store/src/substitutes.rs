@@ -1,26 +1,24 @@
 //! The members that take this one's writes while it is starting or stopping.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use parking_lot::Mutex;
 use tidemark_consensus as consensus;
 use tidemark_etcd::Upstream;
 use tidemark_net::Dialer;
 use tonic::transport::Channel;
 
+use crate::channels::Channels;
+
 /// Between attempts, so that a write does not spin while no member serves.
 const RESEND_PAUSE: Duration = Duration::from_millis(20);
 
 pub(crate) struct Substitutes {
-    dialer: Dialer,
-    /// Its list of members stands in until the log has been read, and its URLs always count first.
-    config: consensus::Config,
-    /// Made on first use, by URL.
-    channels: Mutex<BTreeMap<String, Channel>>,
+    pub channels: Channels,
+    /// The URLs on the command line, which stand in until the log has been read.
+    configured: Vec<String>,
     /// Where the latest write's search has got to, so that the next skips the members that are down.
     latest_turn: AtomicUsize,
 }
@@ -28,9 +26,8 @@ pub(crate) struct Substitutes {
 impl Substitutes {
     pub fn new(config: &consensus::Config, dialer: Dialer) -> Arc<Self> {
         Arc::new(Self {
-            dialer,
-            config: config.clone(),
-            channels: Mutex::default(),
+            channels: Channels::new(dialer),
+            configured: config.members.values().cloned().collect(),
             latest_turn: AtomicUsize::new(0),
         })
     }
@@ -38,29 +35,15 @@ impl Substitutes {
     /// Begins one write's search among `members`. This member is one of them, so a write that no
     /// other takes is carried out here once it serves.
     pub fn search(self: &Arc<Self>, members: &[consensus::Member]) -> Option<Arc<dyn Upstream>> {
-        let url_of =
-            |member: &consensus::Member| self.config.url_of(&member.name, &member.url).to_owned();
-        let urls: Vec<_> = match members {
-            [] => self.config.members.values().cloned().collect(),
-            _ => members.iter().map(url_of).collect(),
+        let urls = match members {
+            [] => self.configured.clone(),
+            _ => members.iter().map(|member| member.url.clone()).collect(),
         };
-        let mut channels = self.channels.lock();
-        let mut reachable = Vec::new();
-        for url in urls {
-            // A URL that does not fit this member's credentials is left out.
-            if let Some(channel) = channels
-                .get(&url)
-                .cloned()
-                .or_else(|| self.dialer.channel(&url).ok())
-            {
-                channels.insert(url.clone(), channel.clone());
-                reachable.push((url, channel));
-            }
-        }
+        let with_channel = |url: String| self.channels.to(&url).map(|channel| (url, channel));
         let search = Search {
             all: self.clone(),
             turn: self.latest_turn.load(Relaxed).into(),
-            members: reachable,
+            members: urls.into_iter().filter_map(with_channel).collect(),
         };
         (!search.members.is_empty()).then(|| Arc::new(search) as _)
     }
@@ -87,6 +70,7 @@ impl Upstream for Search {
 
     fn dedicated_channel(&self) -> Channel {
         self.all
+            .channels
             .dialer
             .channel(&self.member().0)
             .expect("the URL was accepted before")

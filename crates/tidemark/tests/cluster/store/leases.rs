@@ -102,3 +102,22 @@ async fn a_thawed_leader_does_not_revoke_a_lease_that_was_renewed_meanwhile() {
         (vec![], written + 1)
     );
 }
+
+#[tokio::test]
+async fn a_follower_that_has_restarted_promises_no_more_time_than_the_leader_gives() {
+    let cluster = stores(3, &["--election-timeout=10s"]).await;
+    let leader = cluster.leader().await;
+    let follower = cluster.stores_except(leader)[0];
+    let id = leader.etcd().grant(1000).await;
+    let seconds_left = async |store: &Node| time_to_live(&store.etcd(), id).await.ttl;
+    until("the lease to age", async || {
+        seconds_left(leader).await < 997
+    })
+    .await;
+    follower.stop().await;
+    follower.start();
+    follower.ready().await;
+    let before = seconds_left(leader).await;
+    let promised = seconds_left(follower).await;
+    assert!((seconds_left(leader).await..=before).contains(&promised));
+}
