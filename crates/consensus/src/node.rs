@@ -289,7 +289,7 @@ impl<R: Send + 'static> Node<R> {
         }
         let config = &self.shared.config;
         let forwarded = async {
-            let mut client = self.shared.dial(config.url_of(&leader.name, &leader.url))?;
+            let mut client = self.shared.dial(&leader.url)?;
             client.change_members(Change { body: Some(body) }).await
         };
         let Ok(Ok(outcome)) = tokio::time::timeout(config.request_timeout, forwarded).await else {

@@ -256,7 +256,7 @@ impl<R: Send + 'static> Engine<R> {
         let member = match change {
             Body::Add(member) => {
                 let clashes = |other: &MemberRecord| {
-                    other.url == member.url
+                    self.shared.config.url_of(&other.name, &other.url) == member.url
                         || (!member.name.is_empty() && other.name == member.name)
                 };
                 if membership.members.iter().any(clashes) {

@@ -413,7 +413,11 @@ impl<R: Send + 'static> Engine<R> {
         self.shared.status.send_modify(|status| {
             status.id = self.id;
             status.history = self.membership.history;
-            status.members = self.membership.members.iter().map(Member::from).collect();
+            let members = self.membership.members.iter();
+            status.members = Vec::from_iter(members.map(|member| Member {
+                url: self.shared.config.url_of(&member.name, &member.url).into(),
+                ..member.into()
+            }));
         });
         self.link_members();
         self.publish_lowest_version();

@@ -168,3 +168,29 @@ async fn a_mistaken_change_is_refused_and_says_why() {
     }
     only.etcd().put("/a", "").await;
 }
+
+#[tokio::test]
+async fn a_member_that_has_moved_is_listed_at_its_new_address() {
+    let cluster = stores(3, &[]).await;
+    let moved = &cluster.stores[2];
+    for store in &cluster.stores {
+        store.stop().await;
+        for argument in store.arguments.lock().iter_mut() {
+            *argument = argument.replace(&moved.proxied_url, &moved.url);
+        }
+        store.start();
+        store.ready().await;
+    }
+    for store in &cluster.stores {
+        let mut client = pb::cluster_client::ClusterClient::new(store.etcd().channel);
+        let listed = client.member_list(pb::MemberListRequest::default()).await;
+        let members = listed.unwrap().into_inner().members;
+        let member = members.iter().find(|it| it.name == moved.name).unwrap();
+        assert_eq!(member.client_ur_ls, [&*moved.url]);
+        assert_eq!(member.peer_ur_ls, [&*moved.url]);
+    }
+    let refused = cluster.cli(&["member", "add", "other", &moved.url]).await;
+    assert!(refused.failure().contains("already has"));
+    let at_old_address = ["member", "add", "other", &moved.proxied_url, "--learner"];
+    cluster.cli(&at_old_address).await.success();
+}
