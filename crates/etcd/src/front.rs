@@ -8,6 +8,7 @@ use tidemark_history::{HistoryId, KeyRange, Revision, View};
 use tidemark_proto::etcdserverpb::ResponseHeader;
 use tokio_util::sync::CancellationToken;
 
+use crate::acknowledged::Acknowledged;
 use crate::backend::{Authority, Backend, Upstream};
 use crate::budget::Budget;
 use crate::grpc::Stalls;
@@ -60,6 +61,7 @@ pub struct Front<B> {
     pub health_watches: Budget,
     pub range_streams: Budget,
     pub unsent_calls: Budget,
+    pub acknowledged: Acknowledged,
     /// The last compaction that was asked for through this server. A cache has no other way to
     /// learn of one, and must refuse older revisions to the client that asked for it.
     last_compaction: Mutex<(HistoryKey, Revision)>,
@@ -88,6 +90,7 @@ impl<B: Backend> Front<B> {
             health_watches: Budget::new(HEALTH_WATCHES),
             range_streams: Budget::new(RANGE_STREAM_BUDGET_BYTES),
             unsent_calls: Budget::new(UNSENT_BUDGET_BYTES),
+            acknowledged: Acknowledged::default(),
             last_compaction: Mutex::default(),
         }
     }

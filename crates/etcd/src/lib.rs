@@ -5,6 +5,7 @@
 //! is validated, authorized and handed to the backend's [`Authority`].
 
 mod access;
+mod acknowledged;
 mod admin;
 mod backend;
 mod budget;

@@ -17,10 +17,12 @@ use tonic::{Status, Streaming};
 use tonic_prost::ProstCodec;
 use tower::ServiceExt;
 
+use crate::acknowledged::HEADER_BYTES;
 use crate::backend::{Authority, Backend, Upstream};
 use crate::budget::Claim;
 use crate::call::Call;
 use crate::grpc::{self, Reply, ResponseWriter};
+use crate::metrics::Kind;
 use crate::route::Route;
 use crate::{bulk, unsent};
 
@@ -73,6 +75,9 @@ impl<B: Backend> Call<B> {
             .and_then(outcome_in)
             .unwrap_or_else(|| Err(ended()))?;
         let framed = Vec::from(body.to_bytes());
+        if self.method.kind == Kind::Write {
+            (self.front.acknowledged).note(self.front.backend.era(), &framed);
+        }
         match framed.split_first_chunk::<{ grpc::PREFIX_BYTES }>() {
             Some(([0, length @ ..], message))
                 if u32::from_be_bytes(*length) as usize == message.len() =>
@@ -136,8 +141,9 @@ impl<B: Backend> Call<B> {
             )
             .await?;
         let connection = self.peer.connection.clone();
+        let (front, is_write) = (self.front.clone(), self.method.kind == Kind::Write);
         tokio::spawn(async move {
-            let mut body = answer.into_body();
+            let (mut body, mut start) = (answer.into_body(), Vec::<u8>::new());
             let copy = async {
                 while let Some(frame) = body.frame().await {
                     // Upstream was lost, perhaps in the middle of a message. Sending a status there
@@ -145,7 +151,13 @@ impl<B: Backend> Call<B> {
                     // when the connection breaks.
                     let frame = frame.inspect_err(|_| connection.abort());
                     match frame.map_err(unreachable)?.into_data() {
-                        Ok(bytes) => writer.send(bytes).await?,
+                        Ok(bytes) => {
+                            if is_write && start.len() < HEADER_BYTES {
+                                start.extend(bytes.iter().take(HEADER_BYTES));
+                                front.acknowledged.note(front.backend.era(), &start);
+                            }
+                            writer.send(bytes).await?;
+                        }
                         Err(last) => {
                             return last
                                 .trailers_ref()

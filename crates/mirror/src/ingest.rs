@@ -309,9 +309,12 @@ impl<'a> Ingest<'a> {
             .ages
             .pop_front_if(|(at, _)| now - *at >= settings.window_age)
         {
-            // A watch may start from the head only if it is known to hold at most one event.
-            let is_worth_keeping = aged == head && view.events(head - 1, head).len() <= 1;
-            floor = floor.max(aged - i64::from(is_worth_keeping));
+            // Clients watch from the revision of a read, which this may have been until just now.
+            floor = floor.max(aged - 1);
+        }
+        // For the same reason the head's events stay, however large they are.
+        if !matches!(self.phase, Phase::Edge(_)) {
+            floor = floor.min(head - 1);
         }
         if self.ages.back().is_none_or(|&(_, last)| last < head) {
             self.ages.push_back((now, head));

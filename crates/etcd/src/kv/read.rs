@@ -70,7 +70,10 @@ pub async fn txn<B: Backend>(call: &Call<B>, request: TxnRequest, footprint: Foo
         return write::pass_on(call, &*upstream, request, &footprint).await;
     }
     let oldest = footprint.revisions.iter().copied().min().unwrap_or(0);
-    let view = fresh_view(&call.front, is_serializable(&request), oldest).await?;
+    let newest = footprint.revisions.iter().copied().max().unwrap_or(0);
+    let may_be_stale =
+        is_serializable(&request) && Revision(newest) <= call.front.view().revision();
+    let view = fresh_view(&call.front, may_be_stale, oldest).await?;
     let visits = match footprint.revisions.is_empty() {
         true => footprint
             .keys
@@ -119,7 +122,7 @@ pub async fn fresh_view<B: Backend>(
     revision: i64,
 ) -> Result<Arc<View<B::Indexes>>, Status> {
     match serializable {
-        true => front.backend.ready().await?,
+        true => catch_up_with_client(front, Revision(revision)).await?,
         false => front.backend.barrier().await?,
     }
     let view = front.view();
@@ -133,6 +136,22 @@ pub async fn fresh_view<B: Backend>(
         return Ok(front.view());
     }
     Ok(view)
+}
+
+/// A serializable read may be stale, but it includes the writes that this server has acknowledged.
+/// And a cache does not know that a revision is a future one until it has asked the store.
+async fn catch_up_with_client<B: Backend>(front: &Front<B>, named: Revision) -> Result<(), Status> {
+    front.backend.ready().await?;
+    let (history, head) = {
+        let view = front.view();
+        ((view.identity.0, front.backend.era()), view.revision())
+    };
+    let missing = front.acknowledged.missing_from(history, head);
+    if missing.is_some() || (named > head && front.is_cache()) {
+        front.backend.barrier().await?;
+        missing.inspect(|&write| front.acknowledged.settle(write));
+    }
+    Ok(())
 }
 
 /// About how many keys answering a Range will look at.
