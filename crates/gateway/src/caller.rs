@@ -12,6 +12,7 @@ use tidemark_net::{Chain, Subject};
 
 use crate::refusal::Refusal;
 
+const ANONYMOUS: &str = "system:anonymous";
 const AUTHENTICATED: &str = "system:authenticated";
 const CREDENTIAL_ID: &str = "authentication.kubernetes.io/credential-id";
 
@@ -36,6 +37,7 @@ pub enum Certificate<'a> {
 }
 
 /// The credential that kube-apiserver would go by.
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub enum Credential {
     Certified(Arc<User>),
     /// A bearer token, not yet reviewed.
@@ -69,6 +71,10 @@ fn bearer_token(headers: &HeaderMap) -> Option<&str> {
 }
 
 impl User {
+    pub fn is_anonymous(&self) -> bool {
+        self.name == ANONYMOUS
+    }
+
     fn from_certificate(der: &[u8]) -> Result<Self, Refusal> {
         let Subject {
             common_name: name,
@@ -83,7 +89,7 @@ impl User {
         }
         let is_classed =
             |group: &String| group == AUTHENTICATED || group == "system:unauthenticated";
-        if name != "system:anonymous" && !groups.iter().any(is_classed) {
+        if name != ANONYMOUS && !groups.iter().any(is_classed) {
             groups.push(AUTHENTICATED.into());
         }
         let mut credential_id = String::from("X509SHA256=");

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::body::Body;
-use http::header::{ACCEPT_ENCODING, AUTHORIZATION, CONNECTION, HOST, UPGRADE, VIA};
+use http::header::{ACCEPT_ENCODING, CONNECTION, UPGRADE, VIA};
 use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderValue, Request, Response, StatusCode, Version};
@@ -12,15 +12,11 @@ use hyper::body::Incoming;
 use hyper_util::rt::TokioIo;
 use tidemark_net::{Peer, Upgrade};
 
-use crate::apiservers::{
-    ApiServers, Connection, Failed, Lane, MAX_TURNED_AWAY, OUR_MARK, Progress, Server,
-    USUAL_PREFIX, remove_headers,
-};
+use crate::apiservers::{ApiServers, AsCaller, Connection, OUR_MARK, USUAL_PREFIX, remove_headers};
 use crate::attributes::has_broken_escape;
 use crate::caller::Credential;
 use crate::passed_watch::PassedWatch;
 use crate::refusal::Refusal;
-use crate::replay::Replayable;
 
 const FORWARDED_FOR: &str = "x-forwarded-for";
 /// These describe one connection, and not the message.
@@ -37,8 +33,6 @@ const HOP_BY_HOP: [&str; 10] = [
     "upgrade",
 ];
 
-/// Beyond one for each server, because a server that is up may have just closed a connection.
-const EXTRA_ATTEMPTS: usize = 3;
 /// kube-apiserver closes an HTTP/2 connection, with all its streams, on a head well over 1 MiB.
 const MAX_SHARED_HEAD_BYTES: usize = 256 << 10;
 /// What HTTP/2 adds to the size of each header. HTTP/1.1 adds only 4.
@@ -59,34 +53,26 @@ pub struct Errand<'a> {
 
 impl Errand<'_> {
     pub async fn forward(&self, servers: &ApiServers, body: Body) -> Result<Forwarded, Refusal> {
-        servers.ensure_some_left().await?;
-        let body = Replayable::new(body);
-        let is_repeatable = self.request.method.is_safe() && !self.is_upgrade();
-        let order = Vec::from_iter(servers.in_turn());
-        let (mut failure, mut failures, mut turned_away) = (String::new(), 0, 0);
-        while failures < order.len() + EXTRA_ATTEMPTS
-            && turned_away < MAX_TURNED_AWAY
-            && let Some(body) = body.replay()
-        {
-            let server = order[failures % order.len()];
-            let Failed { why, progress } = match self.attempt(server, body).await {
-                Ok(forwarded) => return Ok(forwarded),
-                Err(failed) => failed,
-            };
-            failure = format!("{why:#}");
-            match progress {
-                Progress::TurnedAway => turned_away += 1,
-                Progress::BrokenBody => return Err(Refusal::BrokenBody),
-                Progress::Unknown if !is_repeatable => {
-                    let why = format!("kube-apiserver was lost during the request: {failure}");
-                    return Err(Refusal::OutcomeUnknown(why));
-                }
-                Progress::Unsent | Progress::Unknown => failures += 1,
-            }
+        let request = AsCaller {
+            caller: self.caller,
+            head: self
+                .head()
+                .map_err(|why| Refusal::Unreachable(format!("{why:#}")))?,
+            is_known: self.is_known,
+            needs_http1: self.is_upgrade() || self.has_odd_head(),
+            is_repeatable: self.request.method.is_safe() && !self.is_upgrade(),
+        };
+        // Only strangers take turns, so that they can hold up nobody else.
+        let _turn = match request.shared_lane() {
+            None => servers.stranger_turns.acquire().await.ok(),
+            Some(_) => None,
+        };
+        let sent = request.send(servers, body).await;
+        if let Err(Refusal::Unreachable(_)) = sent {
+            // The client's next attempt should get the chance of another cache.
+            self.peer.connection.close_gracefully();
         }
-        // The client's next attempt should get the chance of another cache.
-        self.peer.connection.close_gracefully();
-        Err(Refusal::Unreachable(failure))
+        sent.map(|(response, stream)| (self.relay(response), stream))
     }
 
     fn is_upgrade(&self) -> bool {
@@ -104,56 +90,7 @@ impl Errand<'_> {
         sizes.sum::<usize>() > MAX_SHARED_HEAD_BYTES || has_broken_escape(self.request.uri.path())
     }
 
-    /// The lane of the HTTP/2 connections that this caller may share. kube-apiserver closes one on
-    /// which a caller turns out to be unauthenticated, so a stranger could disturb all the others.
-    fn shared_lane(&self) -> Option<Lane> {
-        match self.caller {
-            Credential::Certified(_) => Some(Lane::FrontProxy),
-            Credential::Bearer(_) if self.is_known => Some(Lane::Bare),
-            Credential::Bearer(_) | Credential::Anonymous => None,
-        }
-    }
-
-    async fn attempt(&self, server: &Server, body: Body) -> Result<Forwarded, Failed> {
-        let preparing = async {
-            let shared = match self.shared_lane() {
-                Some(lane) => Some(server.connection(lane).await?),
-                None => None,
-            };
-            let unshared = match shared.is_none() || self.is_upgrade() || self.has_odd_head() {
-                true => {
-                    // Only strangers take turns, so that they can hold up nobody else.
-                    let turn = match shared {
-                        None => Some(server.stranger_turns.acquire().await?),
-                        Some(_) => None,
-                    };
-                    Some((server.unshared_connection(shared.as_deref()).await?, turn))
-                }
-                false => None,
-            };
-            let head = self.head(server, shared.as_deref(), unshared.is_some())?;
-            anyhow::Ok((head, shared, unshared))
-        };
-        let (head, shared, unshared) = preparing.await.map_err(Failed::unsent)?;
-        let request = head.map(|()| body);
-        if let Some((mut sender, _turn)) = unshared {
-            let response = sender.try_send_request(request).await?;
-            if shared.is_none() {
-                server.recycle(sender);
-            }
-            return Ok((self.relay(response), None));
-        }
-        let shared = shared.expect("there is one connection or the other");
-        let response = server.send_on(&shared, request).await?;
-        Ok((self.relay(response), Some(shared)))
-    }
-
-    fn head(
-        &self,
-        server: &Server,
-        shared: Option<&Connection>,
-        is_http1: bool,
-    ) -> anyhow::Result<Request<()>> {
+    fn head(&self) -> anyhow::Result<Parts> {
         let mut headers = self.request.headers.clone();
         remove_hop_by_hop(&mut headers);
         remove_headers(&mut headers, |name| name.starts_with(USUAL_PREFIX));
@@ -165,14 +102,6 @@ impl Errand<'_> {
         let route = Vec::from_iter(earlier.chain([&*address])).join(", ");
         headers.insert(FORWARDED_FOR, route.try_into()?);
         headers.append(VIA, OUR_MARK);
-        // The identity comes last, so that nothing that the caller sent can remove a part of it.
-        if let Credential::Certified(user) = self.caller {
-            headers.remove(AUTHORIZATION);
-            let names = shared.and_then(|shared| shared.identity_headers.as_ref());
-            names
-                .expect("it is the front proxy's lane")
-                .write(user, &mut headers)?;
-        }
 
         let path = self.request.uri.path_and_query().cloned();
         let mut path = path.unwrap_or(PathAndQuery::from_static("/"));
@@ -184,19 +113,12 @@ impl Errand<'_> {
                 path = format!("{route}?allowWatchBookmarks=true&{query}").parse()?;
             }
         }
-        let mut head = Request::new(());
         if self.is_upgrade() {
             headers.insert(CONNECTION, HeaderValue::from_static("Upgrade"));
             headers.insert(UPGRADE, self.request.headers[UPGRADE].clone());
         }
-        if is_http1 {
-            headers.insert(HOST, server.authority.as_str().try_into()?);
-            *head.uri_mut() = path.into();
-        } else {
-            *head.uri_mut() = server.uri(path);
-        }
-        *head.method_mut() = self.request.method.clone();
-        *head.headers_mut() = headers;
+        let (mut head, ()) = Request::new(()).into_parts();
+        (head.method, head.uri, head.headers) = (self.request.method.clone(), path.into(), headers);
         Ok(head)
     }
 

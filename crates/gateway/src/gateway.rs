@@ -149,8 +149,8 @@ impl Gateway {
         let may_list_everything = async {
             let certificate = self.authorities.judge(peer).await.ok()?;
             let caller = Credential::of(&certificate, &request.headers).ok()?;
-            let user = self.rights.authenticate(&caller).await.ok()??;
-            self.rights.reviews.may_list_everything(&user).await.ok()
+            self.rights.authenticate(&caller).await.ok()??;
+            self.rights.reviews.may_list_everything(&caller).await.ok()
         };
         let is_allowed = tokio::time::timeout(REPORT_PATIENCE, may_list_everything).await;
         let mut report = self.report();
@@ -247,7 +247,12 @@ impl Gateway {
             let caller = Credential::of(&self.authorities.judge_by_file(peer), &request.headers)?;
             let is_allowed = match (&caller, self.rights.authenticate(&caller).await?) {
                 (Credential::Certified(_), _) => true,
-                (_, Some(user)) => self.rights.reviews.may_get_path(&user, "/metrics").await?,
+                (_, Some(_)) => {
+                    self.rights
+                        .reviews
+                        .may_get_path(&caller, "/metrics")
+                        .await?
+                }
                 (Credential::Bearer(_), None) => return Err(Refusal::Unauthorized),
                 (Credential::Anonymous, None) => false,
             };
@@ -367,7 +372,7 @@ impl Gateway {
         let asked = watch.as_ref().unwrap_or(request);
         let kind = read.kind();
         let answering = self.memory.read(peer, &user.name, &kind, asked);
-        let Some(mut response) = self.rights.guard(user, read, answering).await? else {
+        let Some(mut response) = self.rights.guard(caller, user, read, answering).await? else {
             return Ok(Outcome::pass_on("not allowed"));
         };
         visit.is_allowed = true;

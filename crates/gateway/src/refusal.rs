@@ -1,5 +1,7 @@
 //! The few errors that the gateway gives itself. All others are the cache's or kube-apiserver's.
 
+use std::fmt;
+
 use axum::body::Body;
 use http::header::{CONTENT_TYPE, RETRY_AFTER};
 use http::{Response, StatusCode};
@@ -26,6 +28,27 @@ pub enum Refusal {
     Loop,
 }
 
+impl std::error::Error for Refusal {}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Unreachable(why) => write!(formatter, "cannot reach kube-apiserver: {why}"),
+            Self::RetryLater(why) | Self::OutcomeUnknown(why) => formatter.write_str(why),
+            Self::Unauthorized => formatter.write_str("Unauthorized"),
+            Self::Forbidden => formatter.write_str(
+                "this path needs a client certificate, or a token that may get /metrics",
+            ),
+            Self::ContinueExpired => formatter
+                .write_str("the continue token can no longer be used; start a new list without it"),
+            Self::BrokenBody => formatter.write_str("the body of the request ended early"),
+            Self::Loop => formatter.write_str(
+                "--kubeconfig or --apiservers names a Tidemark cache, and must name kube-apiserver",
+            ),
+        }
+    }
+}
+
 impl From<Refusal> for Response<Body> {
     fn from(refusal: Refusal) -> Self {
         let retry_seconds: Option<u16> = match &refusal {
@@ -35,39 +58,20 @@ impl From<Refusal> for Response<Body> {
             Refusal::Unreachable(_) => Some(1),
             _ => None,
         };
-        let (code, reason, message) = match &refusal {
-            Refusal::Unreachable(why) => (
-                StatusCode::TOO_MANY_REQUESTS,
-                "TooManyRequests",
-                &*format!("cannot reach kube-apiserver: {why}"),
-            ),
-            Refusal::Unauthorized => (StatusCode::UNAUTHORIZED, "Unauthorized", "Unauthorized"),
-            Refusal::Forbidden => (
-                StatusCode::FORBIDDEN,
-                "Forbidden",
-                "this path needs a client certificate, or a token that may get /metrics",
-            ),
-            Refusal::ContinueExpired => (
-                StatusCode::GONE,
-                "Expired",
-                "the continue token can no longer be used; start a new list without it",
-            ),
-            Refusal::RetryLater(why) => (StatusCode::TOO_MANY_REQUESTS, "TooManyRequests", &**why),
-            Refusal::OutcomeUnknown(why) => (StatusCode::BAD_GATEWAY, "InternalError", &**why),
-            Refusal::BrokenBody => (
-                StatusCode::BAD_REQUEST,
-                "BadRequest",
-                "the body of the request ended early",
-            ),
-            Refusal::Loop => (
-                StatusCode::LOOP_DETECTED,
-                "InternalError",
-                "--kubeconfig or --apiservers names a Tidemark cache, and must name kube-apiserver",
-            ),
+        let (code, reason) = match &refusal {
+            Refusal::Unreachable(_) | Refusal::RetryLater(_) => {
+                (StatusCode::TOO_MANY_REQUESTS, "TooManyRequests")
+            }
+            Refusal::Unauthorized => (StatusCode::UNAUTHORIZED, "Unauthorized"),
+            Refusal::Forbidden => (StatusCode::FORBIDDEN, "Forbidden"),
+            Refusal::ContinueExpired => (StatusCode::GONE, "Expired"),
+            Refusal::OutcomeUnknown(_) => (StatusCode::BAD_GATEWAY, "InternalError"),
+            Refusal::BrokenBody => (StatusCode::BAD_REQUEST, "BadRequest"),
+            Refusal::Loop => (StatusCode::LOOP_DETECTED, "InternalError"),
         };
         let mut status = json!({
             "kind": "Status", "apiVersion": "v1", "metadata": {}, "status": "Failure",
-            "message": message, "reason": reason, "code": code.as_u16(),
+            "message": refusal.to_string(), "reason": reason, "code": code.as_u16(),
         });
         let mut response = Response::builder()
             .status(code)

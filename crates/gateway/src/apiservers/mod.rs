@@ -1,5 +1,6 @@
 //! The kube-apiservers behind the gateway: which are up, and which release each runs.
 
+mod as_caller;
 mod client_authorities;
 mod credentials;
 mod failure;
@@ -21,13 +22,13 @@ use futures::future::join_all;
 use http::HeaderValue;
 use parking_lot::Mutex;
 use tidemark_net::Security;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
+pub use self::as_caller::AsCaller;
 pub use self::client_authorities::ClientAuthorities;
 pub use self::credentials::Lane;
 use self::credentials::{Credentials, Files};
-pub use self::failure::{Failed, MAX_TURNED_AWAY, Progress};
 pub use self::front_proxy::{USUAL_PREFIX, remove_headers};
 pub use self::health::Reach;
 pub use self::pinned::Pinned;
@@ -40,6 +41,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const CHECK_INTERVAL_WHILE_DOWN: Duration = Duration::from_millis(200);
 /// A server that has just come back is noticed within this time.
 const RETURN_PATIENCE: Duration = Duration::from_millis(500);
+/// For each server. Above the 600 requests that kube-apiserver works on at once by default.
+const MAX_STRANGERS: usize = 1024;
 
 /// One kube-apiserver's condition.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -56,6 +59,9 @@ pub struct ApiServers {
     servers: Vec<Server>,
     /// The latest check of each server, in the same order.
     pub reports: watch::Sender<Vec<ServerReport>>,
+    /// For the unanswered requests of callers whom we have not authenticated. Anyone can make
+    /// those, and each takes a file descriptor.
+    pub stranger_turns: Semaphore,
     turn: AtomicUsize,
     files: Files,
     credentials: Arc<ArcSwap<Credentials>>,
@@ -87,6 +93,7 @@ impl ApiServers {
         });
         Ok(Self {
             reports: watch::Sender::new(unchecked.collect()),
+            stranger_turns: Semaphore::new(MAX_STRANGERS * servers.len()),
             servers,
             turn: AtomicUsize::new(0),
             files,
@@ -107,8 +114,7 @@ impl ApiServers {
 
     /// Whether a caller whom we have not authenticated might have to wait behind others like it.
     pub fn is_crowded(&self) -> bool {
-        let is_full = |server: &Server| server.stranger_turns.available_permits() == 0;
-        self.servers.iter().any(is_full)
+        self.stranger_turns.available_permits() == 0
     }
 
     /// Makes a request as the cache itself, at the first server that answers. It may be repeated.

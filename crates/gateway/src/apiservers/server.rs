@@ -22,7 +22,6 @@ use rustls::pki_types::ServerName;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tidemark_net::{Io, Security};
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 
@@ -39,8 +38,6 @@ pub const JSON: &str = "application/json";
 const STREAMS_PER_CONNECTION: usize = 90;
 /// The most that is held here for a caller who does not read.
 const STREAM_WINDOW_BYTES: u32 = 1 << 20;
-/// Above the 600 requests that kube-apiserver works on at once by default.
-const MAX_UNANSWERED: usize = 1024;
 /// Each warning about an object is a header of its own.
 const MAX_ANSWER_HEADERS: usize = 4096;
 const MAX_IDLE: usize = 64;
@@ -67,9 +64,6 @@ pub struct Server {
     pools: [Pool; 3],
     /// HTTP/1.1 connections with no certificate, each with the time since which it is unused.
     idle: Arc<Mutex<Vec<IdleConnection>>>,
-    /// For the unanswered requests of callers whom we have not authenticated. Anyone can make
-    /// those, and each takes a file descriptor.
-    pub stranger_turns: Semaphore,
 }
 
 type IdleConnection = (http1::SendRequest<Body>, Instant);
@@ -182,7 +176,6 @@ impl Server {
             credentials,
             pools: Default::default(),
             idle: Arc::default(),
-            stranger_turns: Semaphore::new(MAX_UNANSWERED),
         })
     }
 
@@ -256,22 +249,9 @@ impl Server {
     }
 
     pub(super) fn request(&self, query: &Query<'_>) -> anyhow::Result<Request<Body>> {
-        let content_type = match query.method {
-            Method::PATCH => "application/merge-patch+json",
-            _ => JSON,
-        };
-        let request = Request::builder()
-            .method(&query.method)
-            .uri(self.uri(query.path.parse()?))
-            .header(USER_AGENT, concat!("tidemark/", env!("CARGO_PKG_VERSION")))
-            .header(VIA, OUR_MARK)
-            .header(ACCEPT, query.accept);
-        Ok(match query.body {
-            Some(body) => request
-                .header(CONTENT_TYPE, content_type)
-                .body(body.to_string().into()),
-            None => request.body(Body::empty()),
-        }?)
+        let mut request = own_message(query)?;
+        *request.uri_mut() = self.uri(query.path.parse()?);
+        Ok(request)
     }
 
     /// A connection with room for one more stream, which is taken for as long as the result is held.
@@ -445,6 +425,26 @@ impl Server {
         let stream = connector.connect(name, socket).await;
         stream.with_context(|| format!("the TLS handshake with {} failed", self.url))
     }
+}
+
+/// The request that `query` stands for, with no server's address and no identity.
+pub(super) fn own_message(query: &Query<'_>) -> anyhow::Result<Request<Body>> {
+    let content_type = match query.method {
+        Method::PATCH => "application/merge-patch+json",
+        _ => JSON,
+    };
+    let request = Request::builder()
+        .method(&query.method)
+        .uri(query.path)
+        .header(USER_AGENT, concat!("tidemark/", env!("CARGO_PKG_VERSION")))
+        .header(VIA, OUR_MARK)
+        .header(ACCEPT, query.accept);
+    Ok(match query.body {
+        Some(body) => request
+            .header(CONTENT_TYPE, content_type)
+            .body(body.to_string().into()),
+        None => request.body(Body::empty()),
+    }?)
 }
 
 pub(super) async fn exchange(

@@ -74,7 +74,7 @@ impl Rights {
     pub async fn authenticate(&self, caller: &Credential) -> Result<Option<Arc<User>>, Refusal> {
         match caller {
             Credential::Certified(user) => Ok(Some(user.clone())),
-            Credential::Bearer(token) => Box::pin(self.reviews.holder(token)).await,
+            Credential::Bearer(_) => Box::pin(self.reviews.holder(caller)).await,
             Credential::Anonymous => Ok(None),
         }
     }
@@ -82,6 +82,7 @@ impl Rights {
     /// Runs `answering` and gives its response, unless `user` may not make this read.
     pub async fn guard(
         &self,
+        caller: &Credential,
         user: &User,
         read: &Attributes,
         answering: impl Future<Output = Response<Body>>,
@@ -94,7 +95,7 @@ impl Rights {
             self.decided_here.inc_by(is_allowed.into());
             is_allowed
         };
-        let review = || Box::pin(self.reviews.may_read(user, read));
+        let review = || Box::pin(self.reviews.may_read(caller, read));
         let is_allowed = match allows_now() {
             // The yes has yet to be proven. The read runs meanwhile, so that both wait for the same
             // probe. Nothing is read for a caller who does not get this far.

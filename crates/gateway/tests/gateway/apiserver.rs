@@ -16,7 +16,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::memory::{REVISION, page};
 
 pub const PODS: &str = "/api/v1/pods";
-pub const REVIEWS: &str = "/apis/authorization.k8s.io/v1/subjectaccessreviews";
+pub const REVIEWS: &str = "/apis/authorization.k8s.io/v1/selfsubjectaccessreviews";
 
 /// What a test can change. The defaults give a healthy server that allows everything.
 #[derive(Default)]
@@ -44,6 +44,8 @@ pub struct Script {
     /// The `Warning` of every answer about pods.
     pub warning: Option<&'static str>,
     pub seen: Vec<Seen>,
+    /// Those of the requests in `seen`.
+    pub bodies: Vec<String>,
 }
 
 #[derive(Clone)]
@@ -106,11 +108,11 @@ async fn answer(script: &Mutex<Script>, request: Request) -> Response<Body> {
         _ => {}
     }
     let body = body.collect().await.unwrap().to_bytes();
-    let (status, document) = document(
-        &mut script.lock(),
-        &request,
-        serde_json::from_slice(&body).unwrap_or_default(),
-    );
+    script
+        .lock()
+        .bodies
+        .push(String::from_utf8_lossy(&body).into());
+    let (status, document) = document(&mut script.lock(), &request);
     let mut response = Response::builder().status(status);
     if let Some(warning) = script.lock().warning
         && request.uri.path().contains("/pods")
@@ -147,7 +149,13 @@ fn switch_to_echo() -> Response<Body> {
     response.extension(echo).body(Body::empty()).unwrap()
 }
 
-fn document(script: &mut Script, request: &Parts, body: Value) -> (u16, Value) {
+/// Whom a front proxy names, or the holder of the only good token.
+fn caller(request: &Parts) -> Option<&str> {
+    let header = |name| Some(request.headers.get(name)?.to_str().unwrap());
+    header("x-remote-user").or((header("authorization") == Some("Bearer good")).then_some("robot"))
+}
+
+fn document(script: &mut Script, request: &Parts) -> (u16, Value) {
     let (path, query) = (request.uri.path(), request.uri.query().unwrap_or_default());
     match path.rsplit('/').next().unwrap() {
         "version" => (200, json!({"gitVersion": script.release})),
@@ -165,19 +173,12 @@ fn document(script: &mut Script, request: &Parts, body: Value) -> (u16, Value) {
         "selfsubjectreviews" if script.ignores_identity_headers => {
             (201, json!({"username": "front-proxy"}))
         }
-        "selfsubjectreviews" => (
-            201,
-            json!({"username": request.headers["x-remote-user"].to_str().unwrap()}),
-        ),
-        "tokenreviews" => {
-            let is_good = body["spec"]["token"] == "good";
-            (
-                201,
-                json!({"status": {"authenticated": is_good, "user": {"username": "robot"}}}),
-            )
-        }
-        "subjectaccessreviews" if script.reviews_fail => (500, json!({})),
-        "subjectaccessreviews" => (201, json!({"status": {"allowed": !script.denies}})),
+        "selfsubjectreviews" => match caller(request) {
+            Some(name) => (201, json!({"status": {"userInfo": {"username": name}}})),
+            None => (401, json!({})),
+        },
+        "selfsubjectaccessreviews" if script.reviews_fail => (500, json!({})),
+        "selfsubjectaccessreviews" => (201, json!({"status": {"allowed": !script.denies}})),
         "pods"
             if script
                 .unknown_field

@@ -38,6 +38,29 @@ async fn only_a_known_and_allowed_caller_is_answered_from_memory() {
     );
 }
 
+/// Admission webhooks are shown the body of every review.
+#[tokio::test]
+async fn reviews_are_asked_as_the_caller_and_a_token_is_in_no_body() {
+    let world = World::new(1);
+    let (gateway, token) = (
+        world.ready_gateway().await,
+        ("authorization", "Bearer good"),
+    );
+    let by_token = get(&gateway, &uncertified(), PODS, &[token]).await;
+    let by_certificate = get(&gateway, &world.certified("ann"), PODS, &[]).await;
+    let bodies = world.script.lock().bodies.concat();
+    assert!(!bodies.contains("good"), "{bodies}");
+    assert_eq!([source(&by_token), source(&by_certificate)], ["memory"; 2]);
+
+    let [robot, ann] = &world.seen(REVIEWS)[..] else {
+        panic!("they were not reviewed once each")
+    };
+    assert_eq!(robot.certificate, None);
+    assert_eq!(robot.headers["authorization"], token.1);
+    assert_eq!(ann.certificate.as_deref(), Some("front-proxy"));
+    assert_eq!(ann.headers["x-remote-user"], "ann");
+}
+
 #[tokio::test]
 async fn equal_reads_share_a_review_whose_yes_is_not_kept() {
     let world = World::new(1);

@@ -1,0 +1,152 @@
+//! Sends a request under a caller's own identity, and tries again where that is safe.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use http::header::{AUTHORIZATION, HOST};
+use http::request::Parts;
+use http::uri::PathAndQuery;
+use http::{HeaderValue, Request, Response};
+use hyper::body::Incoming;
+
+use super::failure::{Failed, MAX_TURNED_AWAY, Progress};
+use super::server::{own_message, read_whole};
+use super::{Answer, ApiServers, Connection, Lane, Query, Server};
+use crate::caller::Credential;
+use crate::refusal::Refusal;
+use crate::replay::Replayable;
+
+/// Beyond one for each server, because a server that is up may have just closed a connection.
+const EXTRA_ATTEMPTS: usize = 3;
+
+/// A response, and the shared connection on which it occupies a stream until its body ends.
+pub type Sent = (Response<Incoming>, Option<Arc<Connection>>);
+
+/// A request that kube-apiserver is to take for the caller's own.
+pub struct AsCaller<'a> {
+    pub caller: &'a Credential,
+    /// Its URI has only a path and a query. A token is already among its headers.
+    pub head: Parts,
+    /// Whether kube-apiserver has accepted the caller's token a moment ago.
+    pub is_known: bool,
+    /// Whether it must have an HTTP/1.1 connection to itself.
+    pub needs_http1: bool,
+    /// Whether it may be sent again after kube-apiserver may have acted on it.
+    pub is_repeatable: bool,
+}
+
+impl ApiServers {
+    /// Asks a question in the caller's name. A token travels only in its header, because
+    /// admission webhooks are shown the body.
+    pub async fn ask_as(
+        &self,
+        caller: &Credential,
+        is_known: bool,
+        query: Query<'_>,
+    ) -> anyhow::Result<Answer> {
+        let (mut head, body) = own_message(&query)?.into_parts();
+        if let Credential::Bearer(token) = caller {
+            let mut bearer = HeaderValue::try_from(format!("Bearer {token}"))?;
+            bearer.set_sensitive(true);
+            head.headers.insert(AUTHORIZATION, bearer);
+        }
+        let request = AsCaller {
+            caller,
+            head,
+            is_known,
+            needs_http1: false,
+            is_repeatable: true,
+        };
+        read_whole(async { Ok(request.send(self, body).await?) }).await
+    }
+}
+
+impl AsCaller<'_> {
+    pub async fn send(&self, servers: &ApiServers, body: Body) -> Result<Sent, Refusal> {
+        servers.ensure_some_left().await?;
+        let body = Replayable::new(body);
+        let order = Vec::from_iter(servers.in_turn());
+        let (mut failure, mut failures, mut turned_away) = (String::new(), 0, 0);
+        while failures < order.len() + EXTRA_ATTEMPTS
+            && turned_away < MAX_TURNED_AWAY
+            && let Some(body) = body.replay()
+        {
+            let server = order[failures % order.len()];
+            let Failed { why, progress } = match self.attempt(server, body).await {
+                Ok(sent) => return Ok(sent),
+                Err(failed) => failed,
+            };
+            failure = format!("{why:#}");
+            match progress {
+                Progress::TurnedAway => turned_away += 1,
+                Progress::BrokenBody => return Err(Refusal::BrokenBody),
+                Progress::Unknown if !self.is_repeatable => {
+                    let why = format!("kube-apiserver was lost during the request: {failure}");
+                    return Err(Refusal::OutcomeUnknown(why));
+                }
+                Progress::Unsent | Progress::Unknown => failures += 1,
+            }
+        }
+        Err(Refusal::Unreachable(failure))
+    }
+
+    /// The lane of the HTTP/2 connections that this caller may share. kube-apiserver closes one on
+    /// which a caller turns out to be unauthenticated, so a stranger could disturb all the others.
+    pub fn shared_lane(&self) -> Option<Lane> {
+        match self.caller {
+            Credential::Certified(_) => Some(Lane::FrontProxy),
+            Credential::Bearer(_) if self.is_known => Some(Lane::Bare),
+            Credential::Bearer(_) | Credential::Anonymous => None,
+        }
+    }
+
+    async fn attempt(&self, server: &Server, body: Body) -> Result<Sent, Failed> {
+        let preparing = async {
+            let shared = match self.shared_lane() {
+                Some(lane) => Some(server.connection(lane).await?),
+                None => None,
+            };
+            let unshared = match shared.is_none() || self.needs_http1 {
+                true => Some(server.unshared_connection(shared.as_deref()).await?),
+                false => None,
+            };
+            let head = self.head_for(server, shared.as_deref(), unshared.is_some())?;
+            anyhow::Ok((head, shared, unshared))
+        };
+        let (head, shared, unshared) = preparing.await.map_err(Failed::unsent)?;
+        let request = Request::from_parts(head, body);
+        if let Some(mut sender) = unshared {
+            let response = sender.try_send_request(request).await?;
+            if shared.is_none() {
+                server.recycle(sender);
+            }
+            return Ok((response, None));
+        }
+        let shared = shared.expect("there is one connection or the other");
+        Ok((server.send_on(&shared, request).await?, Some(shared)))
+    }
+
+    fn head_for(
+        &self,
+        server: &Server,
+        shared: Option<&Connection>,
+        is_http1: bool,
+    ) -> anyhow::Result<Parts> {
+        let mut head = self.head.clone();
+        // The identity comes last, so that nothing that the caller sent can remove a part of it.
+        if let Credential::Certified(user) = self.caller {
+            head.headers.remove(AUTHORIZATION);
+            let names = shared.and_then(|shared| shared.identity_headers.as_ref());
+            names
+                .expect("it is the front proxy's lane")
+                .write(user, &mut head.headers)?;
+        }
+        if is_http1 {
+            (head.headers).insert(HOST, server.authority.as_str().try_into()?);
+        } else {
+            let path = head.uri.path_and_query().cloned();
+            head.uri = server.uri(path.unwrap_or(PathAndQuery::from_static("/")));
+        }
+        Ok(head)
+    }
+}
