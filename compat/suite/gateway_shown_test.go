@@ -141,9 +141,7 @@ func TestGatewayServesWhatKubeAPIServerChangesOnReadAtOnceAndFromMemory(t *testi
 
 func TestGatewayServesTheDefaultsOfAFeatureGateAsSoonAsKubeAPIServerIsBack(t *testing.T) {
 	z, cache := startShown(t, "--feature-gates=MaxUnavailableStatefulSet=false")
-	sets := "/apis/apps/v1/namespaces/default/statefulsets"
-	z.write("POST", sets, `{"metadata":{"name":"s"},"spec":{"selector":{"matchLabels":{"a":"b"}},
-		"template":{"metadata":{"labels":{"a":"b"}},"spec":{"containers":[{"name":"c","image":"i"}]}}}}`)
+	sets := z.createStatefulSet()
 	z.expectFromMemory(sets)
 	for _, isOn := range []bool{true, false} {
 		if !isOn {

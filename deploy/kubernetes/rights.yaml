@@ -17,6 +17,9 @@ rules:
   # To tell a restart of kube-apiserver from a new connection.
   - nonResourceURLs: [/metrics/slis]
     verbs: [get]
+  # To see its feature gates, which decide its defaults, and its authorizers.
+  - nonResourceURLs: [/metrics, /flagz]
+    verbs: [get]
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRoleBinding
@@ -58,7 +61,7 @@ spec:
       resourceRules:
         - {apiGroups: [""], resources: [configmaps], verbs: [get], namespaces: [kube-system]}
       nonResourceRules:
-        - {nonResourceURLs: [/metrics/slis, /version], verbs: [get]}
+        - {nonResourceURLs: [/metrics/slis, /version, /flagz], verbs: [get]}
     - subjects:
         - {kind: User, user: {name: "tidemark:front-proxy-check"}}
       resourceRules:

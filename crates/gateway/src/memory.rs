@@ -121,6 +121,15 @@ pub trait Memory: Send + Sync + 'static {
     /// The store's revision at some moment during this call. It does not wait for a fill.
     async fn store_revision(&self) -> anyhow::Result<i64>;
 
+    /// Notes in the store which defaults kube-apiserver applies, and returns the revision at which
+    /// they last changed, or zero. If `have_changed`, that is now, whatever the store says. There is
+    /// no revision if the store will not keep the note.
+    async fn record_defaults(
+        &self,
+        defaults: &str,
+        have_changed: bool,
+    ) -> anyhow::Result<Option<i64>>;
+
     /// What a continue token says, if a cache issued it.
     fn own_token(&self, token: &str) -> Option<OwnToken>;
 }

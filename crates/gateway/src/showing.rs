@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 /// One version of an object.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,6 +42,8 @@ pub enum Showing {
     Deleted(Version),
     /// The list that was announced.
     Listed(List),
+    /// kube-apiserver now applies other defaults, so every watcher has to list again.
+    NewDefaults,
     /// Nothing more comes until the kind is located again.
     Lost(Loss),
 }
@@ -98,9 +100,9 @@ pub struct Supply {
     pub showings: mpsc::Receiver<Showing>,
     /// For what the news does not bring.
     pub archive: Arc<dyn Archive>,
-    /// A watcher at an earlier revision may hold objects as an earlier definition showed them. It
-    /// has to list again, as it would at kube-apiserver.
-    pub defined_at: i64,
+    /// A watcher at an earlier revision may hold objects as an earlier definition or earlier defaults
+    /// showed them. It has to list again, as it would at kube-apiserver.
+    pub defined_at: oneshot::Receiver<i64>,
 }
 
 /// Why the cache has stopped following a kind.

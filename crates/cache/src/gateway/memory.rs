@@ -16,6 +16,7 @@ use tidemark_net::Peer;
 use tidemark_net::threads::run_apart;
 use tokio::time::timeout;
 
+use super::defaults_record;
 use super::shown::{Shown, follow};
 use crate::Cache;
 use crate::http::{ShownKind, Wanted};
@@ -191,6 +192,14 @@ impl Memory for GatewayMemory {
             .await?
             .revision()
             .0)
+    }
+
+    async fn record_defaults(
+        &self,
+        defaults: &str,
+        have_changed: bool,
+    ) -> anyhow::Result<Option<i64>> {
+        defaults_record::record(&self.cache.mirror, &self.root, defaults, have_changed).await
     }
 
     fn own_token(&self, token: &str) -> Option<OwnToken> {

@@ -1,5 +1,6 @@
 //! Puts a cache behind a gateway, in front of kube-apiserver.
 
+mod defaults_record;
 mod memory;
 mod outages;
 mod shown;

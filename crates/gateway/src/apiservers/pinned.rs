@@ -11,7 +11,7 @@ use hyper::body::Incoming;
 
 use super::process::Process;
 use super::server::read_whole;
-use super::{ApiServers, Connection, Lane, Query, Server};
+use super::{Answer, ApiServers, Connection, Lane, Query, Server};
 
 /// A balancer that takes its servers in turn comes round within this many connections.
 const MAX_DIALS: usize = 6;
@@ -43,6 +43,19 @@ impl Pinned {
 
     pub fn server(&self) -> &Server {
         &self.servers.servers[self.position]
+    }
+
+    pub fn is_same_process(&self, other: &Self) -> bool {
+        self.position == other.position && self.process == other.process
+    }
+
+    /// As [`Server::ask`].
+    pub async fn ask(&self, query: Query<'_>) -> anyhow::Result<Answer> {
+        read_whole(async {
+            let (response, connection) = self.open_stream(query).await?;
+            Ok((response, Some(connection)))
+        })
+        .await
     }
 
     /// Whether its server is not ready, while another is.

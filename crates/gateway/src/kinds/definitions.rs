@@ -25,6 +25,8 @@ const FETCHED_AT_ONCE: usize = 16;
 pub struct Stamp {
     pub uid: String,
     pub generation: i64,
+    /// A webhook can be upgraded, which changes objects with no sign in the store.
+    pub is_converted_by_webhook: bool,
 }
 
 /// The definitions by name, each with the revision at which it was read.
@@ -131,6 +133,7 @@ fn plan(definition: &Value, version: &Value) -> Plan {
         generation: definition["metadata"]["generation"]
             .as_i64()
             .unwrap_or_default(),
+        is_converted_by_webhook: spec["conversion"]["strategy"] == "Webhook",
     };
     Plan {
         kind,

@@ -5,6 +5,7 @@
 //! on, and sets its way in [`Routes`].
 
 mod archive;
+mod defaults;
 mod definitions;
 mod discovery;
 mod listing;
@@ -20,11 +21,13 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use serde_json::Value;
 use tidemark_net::threads::run_apart;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use self::defaults::KnownDefaults;
 use self::definitions::{DEFINITIONS_PREFIX, Definitions, Stamp};
 use self::discovery::{SERVICES_PREFIX, foreign_services, listable_kinds, service_name};
 use self::reason::Reason;
@@ -59,6 +62,7 @@ struct Shared {
     servers: Arc<ApiServers>,
     memory: SharedMemory,
     routes: Arc<Routes>,
+    defaults: KnownDefaults,
 }
 
 impl Shared {
@@ -88,6 +92,7 @@ pub async fn follow(servers: Arc<ApiServers>, memory: SharedMemory, routes: Arc<
             servers,
             memory,
             routes,
+            defaults: KnownDefaults::default(),
         }),
         definitions: Definitions::default(),
         running: BTreeMap::new(),
@@ -137,6 +142,7 @@ impl Surveyor {
             servers,
             memory,
             routes,
+            ..
         } = &*shared;
         // The lists below are consistent, so they reflect all that was written up to here.
         let revision = memory.store_revision().await?;
@@ -222,7 +228,7 @@ impl Surveyor {
             _ = supplier.await;
         }
         let reason = plan.obstacle.clone().unwrap_or(Reason::Unused);
-        routes.define(&plan.kind, plan.definition.is_some(), reason);
+        routes.define(&plan.kind, plan.definition.as_ref(), reason);
         let was_ever_changed = plan.definition.as_ref().is_some_and(|it| it.generation > 1);
         let written = self.definitions.0.get(&name.0).filter(|_| was_ever_changed);
         let supplier = plan.obstacle.is_none().then(|| {
@@ -231,6 +237,7 @@ impl Surveyor {
                 shared: self.shared.clone(),
                 kind: plan.kind.clone(),
                 is_custom: plan.definition.is_some(),
+                defaults: Mutex::default(),
             };
             AbortOnDropHandle::new(tokio::spawn(async move {
                 if is_redefined {

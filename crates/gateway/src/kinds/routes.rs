@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::definitions::DEFINITIONS_PREFIX;
+use super::definitions::{DEFINITIONS_PREFIX, Stamp};
 use super::discovery::{SERVICES_PREFIX, service_name};
 use super::location::Conduct;
 use super::reason::Reason;
@@ -82,6 +82,7 @@ struct Entry {
     prefix: String,
     namespaced: bool,
     is_custom: bool,
+    is_converted_by_webhook: bool,
     reason: Reason,
     /// When the kind was last located. An earlier state may have been shown by another process.
     located_at: i64,
@@ -183,7 +184,10 @@ impl Routes {
             };
         };
         let entry = entry.borrow();
-        if !read.fits_scope(entry.namespaced) {
+        // kube-apiserver asks the webhook anew for each get. Its lists and watches keep a conversion
+        // for as long as ours do.
+        let needs_webhook = entry.is_converted_by_webhook && read.verb == Verb::Get;
+        if needs_webhook || !read.fits_scope(entry.namespaced) {
             return NEVER_OURS;
         }
         match &entry.reason {
@@ -235,13 +239,16 @@ impl Routes {
 
     /// Enters a kind that is new or has a new plan. Watches from memory end, as kube-apiserver's do
     /// when a definition changes.
-    pub(super) fn define(&self, kind: &Kind, is_custom: bool, reason: Reason) {
+    pub(super) fn define(&self, kind: &Kind, definition: Option<&Stamp>, reason: Reason) {
+        let is_custom = definition.is_some();
+        let is_converted_by_webhook = definition.is_some_and(|it| it.is_converted_by_webhook);
         let mut entries = self.entries.write();
         let entry = entries.entry(kind.name()).or_insert_with(|| {
             Arc::new(watch::Sender::new(Entry {
                 prefix: String::new(),
                 namespaced: kind.namespaced,
                 is_custom,
+                is_converted_by_webhook,
                 reason: reason.clone(),
                 located_at: 0,
                 conduct: Conduct::default(),
@@ -251,6 +258,7 @@ impl Routes {
         });
         entry.send_modify(|entry| {
             entry.prefix.clone_from(&kind.prefix);
+            entry.is_converted_by_webhook = is_converted_by_webhook;
             std::mem::take(&mut entry.served).cancel();
             // Its watchers come back, and so put it in use.
             if reason == Reason::Unused {

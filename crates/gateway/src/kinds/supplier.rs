@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use arc_swap::ArcSwapOption;
-use tokio::sync::{Notify, mpsc};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Shared;
@@ -41,8 +42,10 @@ pub struct Supplier {
     pub shared: Arc<Shared>,
     pub kind: Kind,
     pub is_custom: bool,
-    /// See [`Supply::defined_at`].
+    /// When its definition last changed, or zero.
     pub defined_at: i64,
+    /// The name of the defaults that the kind's watchers have been shown, and since when they hold.
+    pub defaults: Mutex<Option<(String, i64)>>,
 }
 
 /// One run of a [`Supplier`], which feeds one history in the cache.
@@ -51,6 +54,8 @@ struct Run<'a> {
     showings: mpsc::Sender<Showing>,
     source: Arc<ArcSwapOption<Pinned>>,
     located: Notify,
+    /// The other end of [`Supply::defined_at`], until it is known.
+    defined_at: Mutex<Option<oneshot::Sender<i64>>>,
 }
 
 impl Supplier {
@@ -60,6 +65,7 @@ impl Supplier {
             routes,
             memory,
             servers,
+            ..
         } = &*self.shared;
         routes.wait_for_use(&self.kind).await;
         let mut pause = FIRST_RETRIAL;
@@ -70,16 +76,18 @@ impl Supplier {
                 servers: servers.clone(),
                 source: Arc::default(),
             });
+            let (announcer, defined_at) = oneshot::channel();
             let run = Run {
                 supplier: &self,
                 showings: sender,
                 source: archive.source.clone(),
                 located: Notify::new(),
+                defined_at: Mutex::new(Some(announcer)),
             };
             let supply = Supply {
                 showings,
                 archive,
-                defined_at: self.defined_at,
+                defined_at,
             };
             let began = Instant::now();
             let reason = tokio::select! {
@@ -197,10 +205,44 @@ impl Run<'_> {
         let outcome = tokio::select! {
             ended = self.watch(&source, revision, &opened) => ended,
             Err(failure) = listing => Err(failure),
+            Err(why) = self.check_defaults(&source) => Err(Failure::Refused(why)),
             () = stays_unready(&source) => Ok(()),
         };
         self.source.store(None);
         outcome
+    }
+
+    /// Tells a new history how far back it may reach, and ends one that has shown other defaults.
+    /// It runs beside the list, because a busy kube-apiserver may take a second to name its gates.
+    async fn check_defaults(&self, source: &Pinned) -> anyhow::Result<()> {
+        let Supplier {
+            shared, defaults, ..
+        } = self.supplier;
+        let current = shared.defaults.of(source).await?;
+        let shown = defaults.lock().clone();
+        let since = match shown {
+            Some((shown, since)) if shown == current => since,
+            _ if self.defined_at.lock().is_none() => {
+                // The next run records the change, once nothing more is served in the old form.
+                self.show(Showing::NewDefaults).await;
+                return Ok(());
+            }
+            _ => {
+                let have_changed = shown.is_some();
+                let recording = shared.memory.record_defaults(&current, have_changed);
+                let recorded = timeout(LOCATE_TIMEOUT, recording).await;
+                match recorded.context("the store does not answer")?? {
+                    Some(since) => since,
+                    None if have_changed => shared.memory.store_revision().await? + 1,
+                    None => 0,
+                }
+            }
+        };
+        *defaults.lock() = Some((current, since));
+        if let Some(announcer) = self.defined_at.lock().take() {
+            _ = announcer.send(since.max(self.supplier.defined_at));
+        }
+        Ok(())
     }
 
     async fn list(&self, source: &Pinned) -> Result<(), Failure> {

@@ -117,6 +117,10 @@ impl Memory for FakeMemory {
         Ok(REVISION)
     }
 
+    async fn record_defaults(&self, _: &str, _: bool) -> anyhow::Result<Option<i64>> {
+        Ok(Some(0))
+    }
+
     fn own_token(&self, token: &str) -> Option<OwnToken> {
         (token == "ours").then_some(OwnToken {
             revision: REVISION,

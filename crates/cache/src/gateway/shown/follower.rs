@@ -76,6 +76,9 @@ pub async fn follow(
     while mirror.fresh_view(Need::Everything).await.is_err() {
         sleep(TICK).await;
     }
+    let Ok(defined_at) = defined_at.await else {
+        return Ending::Broken;
+    };
     let view = mirror.reach_back(start).await;
     if !(view.floor..=view.revision()).contains(&start) {
         return Ending::Broken;
@@ -118,7 +121,7 @@ pub async fn follow(
     };
     if ending == Ending::Broken {
         let resource = follower.admitter.collection().resource();
-        tracing::warn!(resource, "a kind's history has a gap; listing it again");
+        tracing::warn!(resource, "a kind's history cannot go on; listing it again");
         follower.shown.end();
         follower.matcher.abandon();
     }
@@ -134,7 +137,7 @@ impl Follower {
             self.read_mirror()?;
             // Before anything is fetched, since the news may make that needless.
             news.extend(std::iter::from_fn(|| showings.try_recv().ok()).take(SHOWINGS_AT_ONCE));
-            news.drain(..).for_each(|showing| self.take(showing));
+            news.drain(..).try_for_each(|showing| self.take(showing))?;
             self.matcher.advance()?;
             self.publish();
             self.ask();
@@ -166,7 +169,7 @@ impl Follower {
         Ok(())
     }
 
-    fn take(&mut self, showing: Showing) {
+    fn take(&mut self, showing: Showing) -> Result<(), Ending> {
         match showing {
             Showing::Located(revision) => {
                 (self.loss, self.admitting) = (None, None);
@@ -188,7 +191,9 @@ impl Follower {
                 self.refused_since = (loss == Loss::Refused).then_some(since);
                 self.matcher.lose_supply();
             }
+            Showing::NewDefaults => return Err(Ending::Broken),
         }
+        Ok(())
     }
 
     fn take_past(&mut self, past: Past) {

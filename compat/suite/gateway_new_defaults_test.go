@@ -1,0 +1,130 @@
+package suite
+
+import (
+	"context"
+	"encoding/json"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"tidemark/compat/internal/harness"
+)
+
+// createStatefulSet makes an object whose defaults depend on the gate MaxUnavailableStatefulSet, and returns its kind's path.
+func (z *zoo) createStatefulSet() string {
+	sets := "/apis/apps/v1/namespaces/default/statefulsets"
+	z.write("POST", sets, `{"metadata":{"name":"s"},"spec":{"selector":{"matchLabels":{"a":"b"}},
+		"template":{"metadata":{"labels":{"a":"b"}},"spec":{"containers":[{"name":"c","image":"i"}]}}}}`)
+	return sets
+}
+
+// listedAt lists at the cache, and returns the URL with which an informer would then watch.
+func (z *zoo) listedAt(path string) string {
+	z.awaitOK(z.cache + path)
+	z.expectFromMemory(path)
+	_, list := fetch(z.t, z.client, "GET", z.cache+path, "")
+	return fmt.Sprint(z.cache, path, "?watch=1&resourceVersion=", revisionOf(decodeAll(list)[0]))
+}
+
+// outcomeOf changes the stateful set, and returns the type of the watch's next event, or the code of its error.
+func (z *zoo) outcomeOf(sets string, watch *http.Response) string {
+	z.write("PATCH", sets+"/s", fmt.Sprintf(`{"metadata":{"labels":{"at":%q}}}`, z.revision()))
+	event := z.nextEvent(json.NewDecoder(watch.Body))
+	if event.Type == "ERROR" {
+		return fmt.Sprint(event.Object["code"])
+	}
+	return event.Type
+}
+
+// New defaults change objects at the same revision, so only a new list shows them to an informer.
+func TestGatewayHasInformersListAgainOnlyIfKubeAPIServerComesBackWithOtherGatesOrAnotherRelease(t *testing.T) {
+	gate := func(isOn bool) func([]string) []string {
+		return func(argv []string) []string {
+			return append(argv, fmt.Sprint("--feature-gates=MaxUnavailableStatefulSet=", isOn))
+		}
+	}
+	upgrade := func(argv []string) []string {
+		return slices.Concat([]string{harness.Newest.Program("kube-apiserver")}, argv[1:])
+	}
+	z, cache := startShown(t, gate(false)(nil)...)
+	sets := z.createStatefulSet()
+	for _, round := range []struct {
+		name          string
+		change        func([]string) []string
+		restartsCache bool
+		expected      string
+	}{
+		{"a plain restart", slices.Clone[[]string], false, "MODIFIED"},
+		{"another gate", gate(true), false, "410"},
+		{"a plain restart of both", slices.Clone[[]string], true, "MODIFIED"},
+		{"the first gate again, and a new cache", gate(false), true, "410"},
+		{"another release", upgrade, false, "410"},
+	} {
+		resume := z.listedAt(sets)
+		open := z.open(resume)
+		z.restartAPIServer(round.change)
+		if round.restartsCache {
+			cache.Crash()
+			cache.Launch().Await()
+		} else if round.expected == "410" {
+			// It ends with a 410, unless its client was sent away while no kube-apiserver ran.
+			_, err := io.ReadAll(open.Body)
+			assert.NotErrorIs(t, err, context.DeadlineExceeded, "an open watch goes on after %s", round.name)
+		}
+		z.awaitOK(z.cache + sets)
+		assert.Equal(t, round.expected, z.outcomeOf(sets, z.open(resume)), round.name)
+	}
+}
+
+// A cache that never reads the kind while kube-apiserver has its old gates must still not resume it.
+func TestGatewayNoticesNewDefaultsInAKindThatOnlyAnotherCacheHadShown(t *testing.T) {
+	z, _ := startShown(t, "--feature-gates=MaxUnavailableStatefulSet=false")
+	sets, first := z.createStatefulSet(), z.cache
+	resume := z.listedAt(sets)
+	z.cache = z.StartCaches(1)[0].HTTP
+	z.restartAPIServer(func(argv []string) []string { return append(argv, "--feature-gates=MaxUnavailableStatefulSet=true") })
+	z.awaitOK(z.cache + sets)
+	assert.Equal(t, "410", z.outcomeOf(sets, z.open(strings.Replace(resume, first, z.cache, 1))))
+}
+
+// kube-apiserver asks the webhook at each get, and nothing in etcd says that the webhook was upgraded.
+func TestGatewayGetsWhatAnUpgradedConversionWebhookMakes(t *testing.T) {
+	z, _ := startShown(t)
+	var mode atomic.Value
+	webhook := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var review struct {
+			Request struct {
+				UID, DesiredAPIVersion string
+				Objects                []map[string]any
+			}
+		}
+		assert.NoError(t, json.NewDecoder(r.Body).Decode(&review))
+		for _, converted := range review.Request.Objects {
+			converted["apiVersion"], converted["spec"] = review.Request.DesiredAPIVersion, map[string]any{"mode": mode.Load()}
+		}
+		w.Header().Set("Content-Type", acceptJSON)
+		fmt.Fprintf(w, `{"apiVersion":"apiextensions.k8s.io/v1","kind":"ConversionReview",
+			"response":{"uid":%q,"result":{"status":"Success"},"convertedObjects":%s}}`, review.Request.UID, sure(json.Marshal(review.Request.Objects)))
+	}))
+	t.Cleanup(webhook.Close)
+	mode.Store("old")
+	authority := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: webhook.Certificate().Raw})
+	stored := z.defineWidgets(fmt.Sprintf(`,"conversion":{"strategy":"Webhook","webhook":{"conversionReviewVersions":["v1"],
+		"clientConfig":{"url":%q,"caBundle":%s}}}`, webhook.URL, sure(json.Marshal(authority))))
+	z.write("POST", stored, widget("w"))
+	converted := strings.Replace(stored, "/v1/", "/v2/", 1)
+	z.awaitOK(z.URL() + converted)
+	z.listedAt(converted)
+
+	mode.Store("new")
+	got, _ := z.answerOf(z.cache + converted + "/w")
+	assert.Equal(t, "new", at(got, "spec")["mode"])
+}

@@ -1,0 +1,95 @@
+//! Names the defaults that a kube-apiserver applies to what it reads, by its release and its
+//! feature gates.
+//!
+//! New defaults change objects with no new revision, so only a new list shows them to an informer.
+//! kube-apiserver makes sure of that by refusing every resume across its restart. A cache refuses
+//! only if this name has changed. journal/new-defaults.md has the other options.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use aws_lc_rs::digest::{SHA256, digest};
+use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
+use http::StatusCode;
+use parking_lot::Mutex;
+use serde_json::Value;
+use tokio::sync::OnceCell;
+
+use super::string;
+use crate::apiservers::{JSON, Pinned, Query};
+
+/// Older releases ignore the filter, and send some megabytes.
+const GATES_PATH: &str = "/metrics?name%5B%5D=kubernetes_feature_enabled";
+const GATE_PREFIX: &str = "kubernetes_feature_enabled{";
+const REMEMBERED_PROCESSES: usize = 64;
+
+/// Asks each process once, however many kinds are followed there.
+#[derive(Default)]
+pub struct KnownDefaults(Mutex<VecDeque<(Pinned, Arc<OnceCell<String>>)>>);
+
+impl KnownDefaults {
+    pub async fn of(&self, source: &Pinned) -> anyhow::Result<String> {
+        let name = self.entry(source);
+        name.get_or_try_init(|| ask(source)).await.cloned()
+    }
+
+    fn entry(&self, source: &Pinned) -> Arc<OnceCell<String>> {
+        let mut known = self.0.lock();
+        if let Some((_, name)) = known
+            .iter()
+            .find(|(other, _)| other.is_same_process(source))
+        {
+            return name.clone();
+        }
+        known.truncate(REMEMBERED_PROCESSES - 1);
+        known.push_front((source.clone(), Arc::default()));
+        known[0].1.clone()
+    }
+}
+
+async fn ask(source: &Pinned) -> anyhow::Result<String> {
+    let (version, metrics) = tokio::try_join!(
+        source.ask(Query::get("/version", JSON)),
+        source.ask(Query::get(GATES_PATH, "text/plain"))
+    )?;
+    let version = version.json().context("cannot get /version")?;
+    if matches!(
+        metrics.status,
+        StatusCode::FORBIDDEN | StatusCode::NOT_FOUND
+    ) {
+        tracing::warn!(
+            url = source.server().url,
+            why = metrics.complaint(),
+            "cannot see kube-apiserver's feature gates, so informers will not list again when they change; apply deploy/kubernetes/rights.yaml"
+        );
+        return Ok(name(&version, ""));
+    }
+    let is_ok = metrics.status.is_success();
+    ensure!(is_ok, "cannot get /metrics: {}", metrics.complaint());
+    Ok(name(&version, &String::from_utf8_lossy(&metrics.body)))
+}
+
+fn name(version: &Value, metrics: &str) -> String {
+    let mut gates = Vec::from_iter(metrics.lines().filter(|it| it.starts_with(GATE_PREFIX)));
+    gates.sort_unstable();
+    let gates = BASE64_STANDARD_NO_PAD.encode(digest(&SHA256, gates.concat().as_bytes()));
+    let [release, major, minor] =
+        ["gitVersion", "emulationMajor", "emulationMinor"].map(|part| string(&version[part]));
+    format!("{release} as {major}.{minor} with gates {gates}")
+}
+
+#[test]
+fn the_name_changes_with_the_release_its_emulation_or_a_gate_and_with_nothing_else() {
+    let of = |release, minor, gate, started| {
+        let version = serde_json::json!({"gitVersion": release, "emulationMinor": minor});
+        let metrics =
+            format!("{GATE_PREFIX}name=\"A\"}} {gate}\nprocess_start_time_seconds {started}\n");
+        name(&version, &metrics)
+    };
+    let first = of("v1.34.3", "34", 0, 100);
+    assert_eq!(first, of("v1.34.3", "34", 0, 200));
+    assert_ne!(first, of("v1.34.4", "34", 0, 100));
+    assert_ne!(first, of("v1.34.3", "33", 0, 100));
+    assert_ne!(first, of("v1.34.3", "34", 1, 100));
+}
