@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::net::IpAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -11,6 +12,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose,
 };
+use x509_parser::extensions::GeneralName;
 
 use crate::caller::NODE_PREFIX;
 use crate::pem_file::PemFile;
@@ -38,6 +40,48 @@ impl Subject {
     /// What its two files are called, before `.crt` and `.key`.
     pub fn file_stem(&self) -> String {
         self.name.replace(NODE_PREFIX, "node-")
+    }
+
+    /// Its certificate and its key in an authority's `directory`.
+    pub fn files(&self, directory: &Path) -> anyhow::Result<[PathBuf; 2]> {
+        let stem = self.file_stem();
+        ensure!(
+            !stem.is_empty() && stem != "ca" && !stem.contains('/'),
+            "{:?} cannot name a certificate",
+            self.name
+        );
+        Ok(["crt", "key"].map(|extension| directory.join(format!("{stem}.{extension}"))))
+    }
+
+    /// Fails unless a certificate for this subject can take the place of the one in `file`: it must
+    /// have the same name and roles, and at least the same hosts.
+    pub fn check_renews(&self, file: &Path) -> anyhow::Result<()> {
+        let der = PemFile::read(file)?.certificates()?.swap_remove(0);
+        let mut old = crate::verifier::Subject::of(&der).map_err(rustls::Error::from)?;
+        let (file, name) = (file.display(), old.common_name);
+        ensure!(name == self.name, "{file} is for {name:?}");
+        let mut groups = Vec::from_iter(self.roles.iter().map(|role| role.group()));
+        groups.sort();
+        old.organizations.sort();
+        ensure!(
+            old.organizations == groups,
+            "{file} has the groups {:?}, not {groups:?}",
+            old.organizations
+        );
+        let (_, certificate) = x509_parser::parse_x509_certificate(&der)?;
+        let names = certificate.subject_alternative_name()?;
+        for name in names.iter().flat_map(|names| &names.value.general_names) {
+            let old = host_in(name);
+            let is_same = |host: &String| match host.parse::<IpAddr>() {
+                Ok(address) => address.to_string() == old,
+                Err(_) => host.eq_ignore_ascii_case(&old),
+            };
+            ensure!(
+                self.hosts.iter().any(is_same),
+                "{file} is also for the host {old}"
+            );
+        }
+        Ok(())
     }
 
     /// A client with the given roles, valid for a year.
@@ -132,12 +176,7 @@ impl Authority {
     /// Writes `NAME.crt` and `NAME.key`, replacing any before them, and returns the flags that use
     /// them. A node's files are called `node-NAME`.
     pub fn issue(&self, subject: &Subject) -> anyhow::Result<SecurityArgs> {
-        let stem = subject.file_stem();
-        ensure!(
-            !stem.is_empty() && stem != "ca" && !stem.contains('/'),
-            "{:?} cannot name a certificate",
-            subject.name
-        );
+        let [cert, key] = subject.files(&self.directory)?;
         let mut params = parameters(&subject.name, subject.hosts.clone(), subject.valid_days)?;
         // rcgen keeps one value for each attribute, so a second organization goes by its number.
         let organizations = [
@@ -161,10 +200,6 @@ impl Authority {
                 .push(ExtendedKeyUsagePurpose::ServerAuth);
         }
         let pair = generate_key()?;
-        let (cert, key) = (
-            self.directory.join(format!("{stem}.crt")),
-            self.directory.join(format!("{stem}.key")),
-        );
         write_private(&key, &pair.serialize_pem())?;
         write_public(&cert, &params.signed_by(&pair, &self.issuer)?.pem())?;
         Ok(SecurityArgs {
@@ -173,6 +208,19 @@ impl Authority {
             key: Some(key),
             ..SecurityArgs::default()
         })
+    }
+}
+
+fn host_in(name: &GeneralName) -> String {
+    match *name {
+        GeneralName::DNSName(name) => name.to_owned(),
+        GeneralName::IPAddress(bytes) if let Ok(v4) = <[u8; 4]>::try_from(bytes) => {
+            IpAddr::from(v4).to_string()
+        }
+        GeneralName::IPAddress(bytes) if let Ok(v6) = <[u8; 16]>::try_from(bytes) => {
+            IpAddr::from(v6).to_string()
+        }
+        _ => name.to_string(),
     }
 }
 

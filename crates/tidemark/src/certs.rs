@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use tidemark_net::Role;
 use tidemark_net::pki::{Authority, Subject};
 
@@ -36,6 +36,9 @@ pub struct Options {
     /// Grant secrets to this command's readers and writers
     #[arg(long, help_heading = crate::config::REQUEST)]
     secrets: bool,
+    /// Also replace files that the new certificates do not merely renew
+    #[arg(long, help_heading = crate::config::REQUEST)]
+    overwrite: bool,
     /// Days until the certificates expire
     #[arg(long, default_value_t = 365, value_parser = clap::value_parser!(u32).range(1..=3650))]
     days: u32,
@@ -120,6 +123,26 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         );
     }
 
+    // All are checked first, so that a refusal leaves every file as it was.
+    let mut replaced = String::new();
+    for subject in &subjects {
+        let [cert, key] = subject.files(&options.dir)?;
+        let renewal = match (cert.exists(), key.exists()) {
+            (false, false) => continue,
+            (false, true) => Err(anyhow!("{} has no certificate beside it", key.display())),
+            (true, _) => subject.check_renews(&cert),
+        };
+        let action = match renewal {
+            Ok(()) => "renewed",
+            Err(_) if options.overwrite => "overwrote",
+            Err(why) => bail!(
+                "{why:#}, so this is no renewal: choose another name, or give --overwrite to replace the files of {}",
+                subject.name
+            ),
+        };
+        replaced += &format!("{action} {} and {}\n", cert.display(), key.display());
+    }
+
     let authority = Authority::open_or_create(&options.dir)?;
     // Printed last, since a closed pipe ends the command as a success.
     let mut report = format!("authority: {}\n", options.dir.join("ca.crt").display());
@@ -127,5 +150,6 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         let flags = authority.issue(subject)?.flags();
         report += &format!("{}: {}\n", subject.name, flags.join(" "));
     }
+    std::io::stderr().write_all(replaced.as_bytes())?;
     Ok(std::io::stdout().write_all(report.as_bytes())?)
 }

@@ -3,7 +3,7 @@
 use std::io::{Write, stdout};
 use std::path::PathBuf;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use tidemark_net::parse_url;
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
@@ -17,8 +17,11 @@ use crate::endpoints::{Endpoints, explain};
 
 #[derive(clap::Args)]
 pub struct Backup {
-    /// Where to write it. A file of this name is replaced only by a complete backup
+    /// Where to write it
     file: PathBuf,
+    /// Replace a file of that name, once the new backup is complete
+    #[arg(long, help_heading = crate::config::REQUEST)]
+    overwrite: bool,
     #[command(flatten)]
     cluster: Endpoints,
 }
@@ -86,6 +89,11 @@ pub struct Newcomer {
 }
 
 pub async fn backup(options: Backup) -> anyhow::Result<()> {
+    let name = options.file.display();
+    ensure!(
+        options.overwrite || !options.file.exists(),
+        "{name} exists: choose another name, or give --overwrite to replace it"
+    );
     let mut client = MaintenanceClient::new(options.cluster.locate()?.connect().await?);
     let mut pieces = client
         .snapshot(pb::SnapshotRequest {})
@@ -102,12 +110,17 @@ pub async fn backup(options: Backup) -> anyhow::Result<()> {
     }
     file.as_file().sync_all()?;
     backup::verify(file.as_file()).context("the download is unusable")?;
-    let bytes = file.persist(&path)?.metadata()?.len();
+    let persisted = match options.overwrite {
+        true => file.persist(&path),
+        // The name may have been taken during the download.
+        false => file.persist_noclobber(&path),
+    };
+    let file = persisted.with_context(|| format!("cannot write {name}"))?;
+    let bytes = file.metadata()?.len();
     std::fs::File::open(directory)?.sync_all()?;
     Ok(writeln!(
         stdout(),
-        "wrote {} ({})",
-        options.file.display(),
+        "wrote {name} ({})",
         bytesize::ByteSize(bytes)
     )?)
 }

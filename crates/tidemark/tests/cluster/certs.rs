@@ -57,3 +57,55 @@ async fn nothing_is_signed_with_the_key_of_another_authority() {
     let error = issue(new.path()).await.failure();
     assert!(error.contains("is not the key of"), "{error}");
 }
+
+#[tokio::test]
+async fn a_certificate_is_replaced_only_by_its_renewal_unless_that_is_asked_for() {
+    let pki = authority().await;
+    let run = async |flags: &[&str]| Output::of(certs(pki.path(), flags)).await;
+    let files = || ["a.crt", "a.key"].map(|name| fs::read(pki.path().join(name)).unwrap());
+    run(&["--cache=a=10.0.0.1,a.example"]).await.success();
+
+    let before = files();
+    for other in [
+        "--reader=a",
+        "--store=a=10.0.0.1,a.example",
+        "--cache=a=10.0.0.1",
+        "--cache=a=a.example",
+    ] {
+        let error = run(&["--admin=first", other]).await.failure();
+        assert!(
+            error.contains("a.crt") && error.contains("--overwrite"),
+            "{error}"
+        );
+        assert!(files() == before && !pki.path().join("first.crt").exists());
+    }
+    for renewal in [
+        "--cache=a=a.example,10.0.0.1",
+        "--cache=a=10.0.0.1,A.example,::1",
+        "--cache=a=0::1,10.0.0.1,a.example",
+    ] {
+        let before = files();
+        let output = run(&[renewal]).await;
+        assert!(output.stderr.contains("renewed"), "{output:?}");
+        output.success();
+        assert!(files() != before);
+    }
+    let output = run(&["--reader=a", "--overwrite"]).await;
+    assert!(output.stderr.contains("overwrote"), "{output:?}");
+    output.success();
+}
+
+#[tokio::test]
+async fn a_file_that_is_no_earlier_certificate_of_that_name_is_kept() {
+    let pki = authority().await;
+    Output::of(certs(pki.path(), &["--node=a"])).await.success();
+    for file in ["b.key", "c.crt"] {
+        fs::write(pki.path().join(file), "precious").unwrap();
+    }
+    for (name, file) in [("node-a", "node-a.crt"), ("b", "b.key"), ("c", "c.crt")] {
+        let before = fs::read(pki.path().join(file)).unwrap();
+        let output = Output::of(certs(pki.path(), &["--monitor", name])).await;
+        assert!(output.failure().contains(file));
+        assert!(fs::read(pki.path().join(file)).unwrap() == before);
+    }
+}

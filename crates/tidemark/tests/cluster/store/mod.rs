@@ -1,5 +1,6 @@
 //! The store alone: durability, history, leases, limits and the operator's commands.
 
+mod backups;
 mod durability;
 mod formats;
 mod leases;
