@@ -34,6 +34,8 @@ pub enum Found<I: Indexes> {
         floor: Revision,
         /// See [`super::quiet::Forgotten::last_in`].
         forgotten: Revision,
+        /// The source has seen every event after this, and so knows that they are of this history.
+        known_from: Revision,
     },
     /// The owner's records, and the unreadable ones.
     Owner([Option<Snapshot<I::Note>>; 2], Past<I::Note>, Revision),
@@ -82,8 +84,10 @@ impl<I: Indexes> Cut<I> {
                 view,
                 floor,
                 forgotten,
+                known_from,
             } => {
-                let (past, quiet_from) = past_in(&view, keys, self.after, floor, forgotten, room)?;
+                let (past, quiet_from) =
+                    past_in(&view, keys, self.after, floor, forgotten, known_from, room)?;
                 let positions = view.head.positions(keys);
                 ((positions, view.head.records().clone()), past, quiet_from)
             }
@@ -159,6 +163,7 @@ fn past_in<I: Indexes>(
     after: Revision,
     floor: Revision,
     forgotten: Revision,
+    known_from: Revision,
     mut room: Room,
 ) -> Result<(Past<I::Note>, Revision), Refusal> {
     let (topic, is_one_key) = (Topic::of_range(keys), keys.single_key().is_some());
@@ -197,7 +202,9 @@ fn past_in<I: Indexes>(
     }
     past.reverse();
     let quiet_from = match version {
-        Some(version) => version.mod_revision,
+        // A restore or an import keeps the revisions of the keys, although the history that it
+        // replaced may have changed them since.
+        Some(version) => version.mod_revision.max(known_from),
         None if after <= floor => forgotten,
         None => after,
     };

@@ -27,7 +27,7 @@ impl LastChanges {
 /// What is known of the keys' forgotten events. A key that exists tells of its own last change.
 pub struct Forgotten {
     /// Nothing is known of the events up to here.
-    known_from: Revision,
+    pub known_from: Revision,
     directories: LastChanges,
     deleted_keys: LastChanges,
 }

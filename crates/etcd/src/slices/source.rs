@@ -219,6 +219,7 @@ impl<I: Indexes> Source<I> {
                     view: self.view.clone(),
                     floor: self.floor,
                     forgotten: self.forgotten.last_in(&slice.keys).min(self.floor),
+                    known_from: self.forgotten.known_from.min(self.floor),
                 };
                 (None, found)
             }

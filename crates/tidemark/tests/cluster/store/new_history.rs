@@ -124,6 +124,85 @@ async fn a_restore_under_a_running_cache_makes_its_watchers_relist() {
     }
 }
 
+/// The pod `a` was last written before `lost`, as far as the new history knows.
+async fn assert_nothing_is_served_from(cluster: &mut Cluster, lost: i64) {
+    const ONE_NAME: &str = "/api/v1/namespaces/default/pods?fieldSelector=metadata.name=a";
+    cluster.stores[0].etcd().put_pod("other", "n2").await;
+    let upstream = cluster.stores[0].proxied_url.clone();
+    cluster.add_cache(&upstream, &[]).start();
+    cluster.add_edge(1, &[]).start();
+    cluster.ready().await;
+    for cache in &cluster.caches {
+        let (http, path) = (cache.http(), format!("{ONE_NAME}&resourceVersion={lost}"));
+        let watch = http
+            .get(&format!("{path}&watch=true&timeoutSeconds=1"))
+            .await;
+        assert!(watch.text().contains(r#""code":410"#), "{}", cache.name);
+        let list = http
+            .get(&format!("{path}&resourceVersionMatch=Exact"))
+            .await;
+        assert_eq!(list.status, 410, "{}", cache.name);
+    }
+}
+
+#[tokio::test]
+async fn a_keys_own_revision_proves_nothing_about_the_time_before_a_restore() {
+    let mut cluster = stores(1, &[]).await;
+    cluster.stores[0].etcd().put_pod("a", "in-backup").await;
+    let file = back_up(&cluster).await;
+    let lost = cluster.stores[0].etcd().put_pod("a", "lost").await;
+    restore(&cluster, &file).await;
+    assert_nothing_is_served_from(&mut cluster, lost).await;
+}
+
+#[tokio::test]
+async fn a_keys_own_revision_proves_nothing_about_the_time_before_an_import() {
+    let (source, mut cluster) = (stores(1, &[]).await, stores(1, &[]).await);
+    let (old, new) = (&source.stores[0], &cluster.stores[0]);
+    old.etcd().put_pod("a", "imported").await;
+    new.wipe();
+    tidemark([
+        "import".into(),
+        format!("--etcd-servers={}", old.url),
+        format!("--name={}", new.name),
+        format!("--data-dir={}", new.data_dir.display()),
+        format!("--members={}={}", new.name, new.proxied_url),
+    ])
+    .await
+    .success();
+    let lost = old.etcd().put_pod("a", "lost").await;
+    new.start();
+    new.ready().await;
+    assert_nothing_is_served_from(&mut cluster, lost).await;
+}
+
+#[tokio::test]
+async fn a_keys_own_revision_proves_nothing_about_the_time_before_an_overrule() {
+    let mut cluster = stores(3, &[]).await;
+    let (survivor, others) = cluster.stores.split_first().unwrap();
+    survivor.etcd().put_pod("a", "kept").await;
+    survivor.kill();
+    let value = pod("a", "lost").to_string();
+    let lost = others[0].etcd().put_eventually(&pod_key("a"), value).await;
+    others.iter().for_each(Node::kill);
+    survivor.start();
+    let overrule = [
+        "overrule",
+        "--accept-data-loss",
+        "--endpoints",
+        &survivor.url,
+    ];
+    until("the survivor to wait", async || {
+        let reply = survivor.http().try_get("/readyz").await;
+        reply.is_ok_and(|reply| reply.text().contains(&others[0].name))
+    })
+    .await;
+    tidemark(overrule).await.success();
+    others.iter().for_each(Node::start);
+    cluster.ready().await;
+    assert_nothing_is_served_from(&mut cluster, lost).await;
+}
+
 #[tokio::test]
 async fn a_backup_under_load_holds_exactly_one_revision() {
     let (cluster, other) = (stores(3, &[]).await, stores(1, &[]).await);
