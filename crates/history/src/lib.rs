@@ -7,6 +7,7 @@
 mod cursor;
 mod history;
 mod key_range;
+mod last_changes;
 mod record;
 mod runway;
 mod search;
@@ -20,6 +21,7 @@ mod view;
 pub use cursor::{Cursor, Flow, Reader, Replay};
 pub use history::History;
 pub use key_range::KeyRange;
+pub use last_changes::LastChanges;
 pub use record::{Event, HistoryId, Indexes, Key, Record, Revision};
 pub use runway::Runway;
 pub use snapshot::{Place, Snapshot};

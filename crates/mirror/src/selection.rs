@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidemark_history::{Key, KeyRange, Revision, Topic};
-use tidemark_kube::{Decoded, Read, Selector, Status};
+use tidemark_kube::{Decoded, Read, Selector, Status, Term, TermKind};
 
 use crate::index::{Postings, Record, Snapshot, View, foreign_topic, malformed_topic, term_topic};
 use crate::slices::Lease;
@@ -39,8 +39,9 @@ impl Selection {
     /// `snapshot` is one of `view`'s states.
     pub fn new(view: &View, snapshot: Snapshot, read: &Read) -> Self {
         let positions = snapshot.positions(&read.keys);
+        let is_cheaper = |count| is_by_owner(read) || count * LOOKUP_COST < positions.len();
         let indexed = narrowest_term(view, read)
-            .filter(|&(count, _)| view.indexes.has_terms && count * LOOKUP_COST < positions.len())
+            .filter(|&(count, _)| view.indexes.has_terms && is_cheaper(count))
             .map(|(_, topic)| candidates(view, snapshot.revision, topic, read));
         Self {
             filter: (!read.selector.takes_whole_range()).then(|| read.selector.clone()),
@@ -199,6 +200,16 @@ impl Selection {
     }
 }
 
+/// The owner that every match has, whether it is named in the value or by the key. It is `None` if
+/// the selector demands two different ones.
+pub fn sole_owner(selector: &Selector) -> Option<&[u8]> {
+    let field = selector.collection().owner_field()?.as_bytes();
+    let is_owner = |term: &Term<'_>| term.kind != TermKind::Label && term.name == field;
+    let mut owners = selector.terms().filter(is_owner).map(|term| term.value);
+    let first = owners.next().filter(|first| !first.is_empty())?;
+    owners.all(|other| other == first).then_some(first)
+}
+
 /// Whether `selector` takes a record from its own key range.
 pub fn matches(selector: &Selector, record: &Record) -> bool {
     record
@@ -222,8 +233,9 @@ pub fn watch_topic(view: &View, read: &Read, after: Revision) -> Topic {
     }
     let range = &read.keys;
     let in_range = view.head.positions(range).len();
-    let term = narrowest_term(view, read).filter(|&(count, _)| count <= in_range);
-    term.filter(|_| range.single_key().is_none())
+    let is_narrower = |count| count <= in_range && range.single_key().is_none();
+    narrowest_term(view, read)
+        .filter(|&(count, _)| is_by_owner(read) || is_narrower(count))
         .map_or(Topic::of_range(range), |(_, topic)| topic)
 }
 
@@ -294,10 +306,17 @@ pub fn unreadable(record: &Record) -> Status {
     )
 }
 
+/// Such a read goes by its owner's index alone. How a node's answer is framed, and when its watch
+/// wakes, then tells it nothing about the objects of others.
+fn is_by_owner(read: &Read) -> bool {
+    read.selector.owner().is_some()
+}
+
 fn narrowest_term(view: &View, read: &Read) -> Option<(usize, Topic)> {
-    let keys = read.key_bounds();
+    let (keys, owner) = (read.key_bounds(), read.selector.owner());
+    let terms = (read.selector.terms()).filter(|term| owner.is_none_or(|owner| owner == *term));
     // Without a state every count is zero, and the kind of term decides.
-    let ranked = read.selector.terms().filter_map(|term| {
+    let ranked = terms.filter_map(|term| {
         let topic = term_topic(read.collection(), term)?;
         Some((view.indexes.count(topic, keys.clone()), term.kind, topic))
     });

@@ -1,49 +1,61 @@
-//! Remembers where each collection last changed among the events that have left the window.
+//! Remembers where each collection and each owner's objects last changed, among the events that have
+//! left the window.
 //!
-//! A watch from before the window misses nothing if none of those events were in its collection.
-//! So the watcher of an idle collection can resume from a revision of any age.
+//! A watch from before the window misses nothing if none of those events concerned it. So the watcher
+//! of an idle collection, or of an idle node, can resume from a revision of any age.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 
-use tidemark_history::Revision;
-use tidemark_kube::Collection;
+use tidemark_history::{LastChanges, Revision, Topic};
+use tidemark_kube::{Collection, Read};
 
-use crate::index::{View, group_of};
+use crate::index::{View, group_of, malformed_topic};
+use crate::selection::sole_owner;
 
 /// It describes one unbroken run of the window, and must be cleared before another is published.
 #[derive(Default)]
 pub struct Trimmed {
-    /// For each collection, by its group: the lowest revision such that the trimmed events include
-    /// none of the collection after it, and at most one in it.
-    quiet_from: BTreeMap<u64, Revision>,
+    /// For each topic, the lowest revision such that the trimmed events include none on the topic
+    /// after it, and at most one in it. `None` until something is trimmed.
+    quiet_from: Option<LastChanges>,
 }
 
 impl Trimmed {
     /// Call before publishing a view in which `view`'s events up to `floor` are gone.
     pub fn note(&mut self, view: &View, floor: Revision) {
-        let catalog = &view.indexes.catalog;
-        // Nothing is known of a collection from before it was first seen here.
-        let known = catalog.collections().iter().map(|collection| {
-            let group = group_of(collection);
-            let from = self.quiet_from.get(&group);
-            (group, from.copied().unwrap_or(view.floor + 1))
-        });
-        self.quiet_from = known.collect();
-        let mut previous = BTreeMap::new();
+        let quiet_from = (self.quiet_from).get_or_insert_with(|| LastChanges::new(view.floor + 1));
+        let mut previous = HashMap::new();
         for event in view.events(view.floor, floor) {
-            if let Some(group) = catalog
-                .collection_of(&event.record.key)
-                .map(|it| group_of(it))
-            {
-                let is_first = previous.insert(group, event.revision) != Some(event.revision);
-                let from = event.revision + i64::from(!is_first);
-                self.quiet_from.insert(group, from);
+            let (key, revision) = (&event.record.key, event.revision);
+            let Some(collection) = view.indexes.catalog.collection_of(key) else {
+                continue;
+            };
+            let mut topics = vec![topic_of(collection, None)];
+            let versions = event.versions().filter_map(|it| it.note.as_ref());
+            for version in versions.filter(|_| collection.owner_field().is_some()) {
+                match version.owner(collection, key) {
+                    Some(owner) => topics.push(topic_of(collection, Some(owner))),
+                    // It could be anybody's, and so a second event in anybody's revision.
+                    None => quiet_from.note(malformed_topic(collection), revision + 1),
+                }
+            }
+            topics.dedup();
+            for topic in topics {
+                let is_second = previous.insert(topic, revision) == Some(revision);
+                quiet_from.note(topic, revision + i64::from(is_second));
             }
         }
     }
 
-    pub fn is_quiet_from(&self, collection: &Collection, revision: Revision) -> bool {
-        let from = self.quiet_from.get(&group_of(collection));
-        from.is_some_and(|&from| from <= revision)
+    pub fn is_quiet_from(&self, read: &Read, revision: Revision) -> bool {
+        let (collection, owner) = (read.collection(), sole_owner(&read.selector));
+        let unreadable = owner.map(|_| malformed_topic(collection));
+        let mut topics = unreadable.into_iter().chain([topic_of(collection, owner)]);
+        (self.quiet_from.as_ref()).is_some_and(|from| topics.all(|it| from.of(it) <= revision))
     }
+}
+
+fn topic_of(collection: &Collection, owner: Option<&[u8]>) -> Topic {
+    let whole = Topic(group_of(collection));
+    owner.map_or(whole, |owner| whole.and(owner))
 }

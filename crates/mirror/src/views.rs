@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{FutureExt, TryFutureExt};
 use tidemark_history::Revision;
-use tidemark_kube::{Collection, Read};
+use tidemark_kube::Read;
 use tokio::time::{Instant, sleep};
 
 use crate::barrier::{Unproven, Wants};
@@ -119,13 +119,13 @@ impl Mirror {
         Watch::new(past, window, lease)
     }
 
-    /// Whether the events before `view`'s floor are known to include none of `collection` after
+    /// Whether the events before `view`'s floor are known to include none for `read` after
     /// `revision`, and at most one in it.
-    pub fn was_quiet_from(&self, view: &View, collection: &Collection, revision: Revision) -> bool {
+    pub fn was_quiet_from(&self, view: &View, read: &Read, revision: Revision) -> bool {
         // A slice's floor says that by itself, and an edge has seen only some of the collection.
         !view.indexes.is_of_slice()
             && !self.is_edge()
-            && self.trimmed.lock().is_quiet_from(collection, revision)
+            && self.trimmed.lock().is_quiet_from(read, revision)
     }
 
     async fn view(&self, need: Need<'_>, age: Age) -> Result<Arc<View>, Unproven> {

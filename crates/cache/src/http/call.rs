@@ -41,6 +41,14 @@ impl Call {
         matches!(self.rights, Rights::Collection)
     }
 
+    /// Whether the caller is a node that asks for its own name in all namespaces. No slice is
+    /// narrower for that than the whole collection.
+    fn shares_slice_with_others(&self) -> bool {
+        let selector = &self.read.selector;
+        let is_own = || selector.owner().is_some() || selector.keys().single_key().is_some();
+        matches!(self.rights, Rights::Selection) && !is_own()
+    }
+
     /// A refusal that makes clients ask again, each at its own time, and not list again.
     pub fn retry_later(&self, why: impl ToString) -> Status {
         let wait = self.api.jitter(RETRY_AFTER);
@@ -149,6 +157,14 @@ impl Call {
         revision: Revision,
     ) -> Result<Arc<View>, Status> {
         let Some(kind) = &self.shown else {
+            // How far back a slice reaches depends on when its objects changed. If some of them are
+            // not the caller's to read, only the past of all keys may decide.
+            let is_late = || self.history().view().floor > revision;
+            let need = match self.shares_slice_with_others() && is_late() {
+                true if need.has_state() => Need::Everything,
+                true => Need::Changes,
+                false => need,
+            };
             return self
                 .wait_for(self.api.mirror.view_back_to(need, revision))
                 .await;

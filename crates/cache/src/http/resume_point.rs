@@ -56,7 +56,9 @@ impl Call {
         // As late as possible, because the floor may move on before the watch first reads.
         is_quiet.then(|| {
             let mut events = view.events_on(watch_topic(view, read, view.floor), view.floor, head);
-            events.next().map_or(head, |first| first.revision - 1)
+            events
+                .find(|event| concerns(read, event))
+                .map_or(head, |first| first.revision - 1)
         })
     }
 

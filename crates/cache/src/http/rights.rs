@@ -1,6 +1,7 @@
 //! What a client certificate allows its holder to read.
 
 use tidemark_kube::{Read, Status, Verb};
+use tidemark_mirror::selection::sole_owner;
 use tidemark_net::Caller;
 
 /// What is left to check, or to hide, while an authorized read is answered.
@@ -23,7 +24,9 @@ pub fn authorize(caller: &Caller, read: &Read) -> Result<Rights, Status> {
         None if caller.may_read() => return Ok(Rights::Collection),
         None => "is not a reader".into(),
         Some(_) if collection.shared => return Ok(Rights::Collection),
-        Some(node) if read.selector.pins_owner(node) => return Ok(Rights::Selection),
+        Some(node) if sole_owner(&read.selector) == Some(node.as_bytes()) => {
+            return Ok(Rights::Selection);
+        }
         Some(node) => match collection.owner_field() {
             Some(_) if matches!(read.verb, Verb::Get(_)) => {
                 return Ok(Rights::ObjectOf(caller.clone()));

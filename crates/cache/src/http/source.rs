@@ -82,7 +82,7 @@ impl Call {
     pub fn was_quiet_from(&self, view: &View, revision: Revision) -> bool {
         match &self.shown {
             Some(kind) => kind.was_quiet_from(revision),
-            None => (self.api.mirror).was_quiet_from(view, self.read.collection(), revision),
+            None => (self.api.mirror).was_quiet_from(view, &self.read, revision),
         }
     }
 

@@ -8,11 +8,11 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_history::{Event, Indexes, KeyRange, Record, Revision, Snapshot, Topic, Tree, View};
+use tidemark_history::{
+    Event, Indexes, KeyRange, LastChanges, Record, Revision, Snapshot, Topic, Tree, View,
+};
 use tidemark_kube::{Collection, Decoded, decode};
 use tidemark_kv::slices::{Part, Slice};
-
-use super::quiet::LastChanges;
 
 /// About 5 ms of decoding, for which every stream waits.
 const VERSIONS_PER_STEP: usize = 1024;
@@ -110,7 +110,7 @@ impl<N> Index<N> {
             log: VecDeque::new(),
             floor: revision,
             first_serial: 0,
-            dropped: LastChanges::default(),
+            dropped: LastChanges::new(Revision(0)),
             known_from: revision,
         }
     }

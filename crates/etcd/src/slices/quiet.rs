@@ -1,28 +1,7 @@
 //! Remembers when things last changed among the events that have left the window, so that a slice
 //! which none of them concerned can resume from a revision of any age.
 
-use tidemark_history::{Event, KeyRange, Revision, Topic};
-
-/// Half a megabyte, once anything has been noted.
-const SLOTS: usize = 1 << 16;
-
-/// For each topic, a revision at or above its last change. Topics share slots, which can only make
-/// one seem to have changed later than it did.
-#[derive(Clone, Default)]
-pub struct LastChanges(Vec<Revision>);
-
-impl LastChanges {
-    pub fn note(&mut self, topic: Topic, revision: Revision) {
-        self.0.resize(SLOTS, Revision(0));
-        let slot = &mut self.0[topic.0 as usize % SLOTS];
-        *slot = revision.max(*slot);
-    }
-
-    pub fn of(&self, topic: Topic) -> Revision {
-        let slot = self.0.get(topic.0 as usize % SLOTS);
-        slot.copied().unwrap_or_default()
-    }
-}
+use tidemark_history::{Event, KeyRange, LastChanges, Revision, Topic};
 
 /// What is known of the keys' forgotten events. A key that exists tells of its own last change.
 pub struct Forgotten {
@@ -36,8 +15,8 @@ impl Forgotten {
     pub fn new(known_from: Revision) -> Self {
         Self {
             known_from,
-            directories: LastChanges::default(),
-            deleted_keys: LastChanges::default(),
+            directories: LastChanges::new(known_from),
+            deleted_keys: LastChanges::new(known_from),
         }
     }
 
@@ -56,6 +35,6 @@ impl Forgotten {
             Some(_) => &self.deleted_keys,
             None => &self.directories,
         };
-        changes.of(Topic::of_range(keys)).max(self.known_from)
+        changes.of(Topic::of_range(keys))
     }
 }

@@ -197,10 +197,7 @@ impl<I: Indexes> Source<I> {
         let (collection, found) = match &slice.filter {
             Some(filter) => {
                 let index = self.index_for(&slice.keys, filter, join.after)?;
-                let (past, mut quiet_from) = index.past_of(&slice, &filter.part, after);
-                if quiet_from > after {
-                    quiet_from = quiet_from.min(self.forgotten.last_in(&index.keys));
-                }
+                let (past, quiet_from) = index.past_of(&slice, &filter.part, after);
                 searched = match filter.part {
                     Part::Owner(_) => past.len(),
                     Part::Shard(_) => index.events_after(after),

@@ -12,11 +12,13 @@ pub fn slice_of(read: &Read) -> Slice {
     let (collection, selector) = (read.collection(), &read.selector);
     let keys = selector.keys();
     let (keys, part) = match (selector.owner(), selector.shard()) {
-        _ if keys.single_key().is_some() => (keys, None),
+        // The owner counts even beside a name. That key may be another node's, and then not even
+        // the age of its slice is the reader's to know.
         (Some(owner), _) => (
             KeyRange::prefix(collection.prefix.as_bytes()),
             Some(Part::Owner(Bytes::copy_from_slice(owner.value))),
         ),
+        _ if keys.single_key().is_some() => (keys, None),
         // A source cuts shards only of the kinds that it indexes.
         (None, Some((by_namespace, hashes))) if collection.has_owner_in_value() => {
             let shard = Shard {

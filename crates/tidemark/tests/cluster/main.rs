@@ -16,6 +16,7 @@ mod http_api;
 mod input;
 mod limits;
 mod odd_upstreams;
+mod others_objects;
 mod overtaken;
 mod replaced_midway;
 mod runbook;
