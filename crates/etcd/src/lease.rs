@@ -7,7 +7,7 @@ use tidemark_history::KeyRange;
 use tidemark_kv::Error;
 use tidemark_proto::etcdserverpb::{
     LeaseGrantRequest, LeaseKeepAliveRequest, LeaseKeepAliveResponse, LeaseLeasesRequest,
-    LeaseRevokeRequest, LeaseTimeToLiveRequest, LeaseTimeToLiveResponse,
+    LeaseRevokeRequest, LeaseTimeToLiveRequest,
 };
 use tonic::Status;
 
@@ -36,25 +36,30 @@ pub async fn grant<B: Backend>(mut call: Call<B>) -> Reply {
 pub async fn revoke<B: Backend>(mut call: Call<B>) -> Reply {
     let request: LeaseRevokeRequest = call.request().await?;
     access::require(call.peer.caller.may_write())?;
-    // Revoking deletes the lease's keys. The store checks them in the same step, but the server
-    // behind a cache may be etcd, which does not, so a cache looks first as well.
-    let lacks_grant = !call.peer.caller.may_read_secrets();
-    if lacks_grant && matches!(call.authority()?, Authority::Upstream(_)) {
-        inspect(
-            &call,
-            LeaseTimeToLiveRequest {
-                id: request.id,
-                keys: true,
-            },
-        )
-        .await?;
-    }
-    call.route.spares_secrets |= lacks_grant;
+    call.route.spares_secrets |= !call.peer.caller.may_read_secrets();
     let spares_secrets = call.route.spares_secrets;
+    if spares_secrets && call.front.is_cache() {
+        require_guard(&*call.front.backend).await?;
+    }
     call.delegate(request, async |store, request| {
         store.lease_revoke(request, spares_secrets).await
     })
     .await
+}
+
+/// Revoking deletes the lease's keys. Our store checks them in the same step, and etcd does not.
+/// Looking first would not do, because a secret could be attached in between.
+async fn require_guard(backend: &impl Backend) -> Result<(), Status> {
+    // Only our store names its history, and a cache learns that from its first probe.
+    if !backend.names_history() {
+        backend.barrier_for_watches().await?;
+    }
+    match backend.names_history() {
+        true => Ok(()),
+        false => Err(Status::permission_denied(
+            "tidemark: in front of etcd, revoking a lease needs the right to secrets: let it expire instead",
+        )),
+    }
 }
 
 pub async fn time_to_live<B: Backend>(mut call: Call<B>) -> Reply {
@@ -63,7 +68,14 @@ pub async fn time_to_live<B: Backend>(mut call: Call<B>) -> Reply {
         true => Some(turn_to_list(&call).await?),
         false => None,
     };
-    let answer = inspect(&call, request).await?;
+    let answer = call
+        .ask(TIME_TO_LIVE, request, async |store, request| {
+            store.lease_time_to_live(request).await
+        })
+        .await?;
+    for key in &answer.keys {
+        access::keys(&call.peer.caller, &KeyRange::key(key))?;
+    }
     call.reply(answer).await
 }
 
@@ -71,23 +83,6 @@ pub async fn time_to_live<B: Backend>(mut call: Call<B>) -> Reply {
 /// bounds how many can wait.
 async fn turn_to_list<B: Backend>(call: &Call<B>) -> Result<Claim, Error> {
     call.front.large_reads.take(&call.peer, 1).await
-}
-
-/// Looks a lease up, and refuses if that shows a key which the caller may not touch.
-async fn inspect<B: Backend>(
-    call: &Call<B>,
-    request: LeaseTimeToLiveRequest,
-) -> Result<LeaseTimeToLiveResponse, Status> {
-    let answer = call
-        .ask(TIME_TO_LIVE, request, async |store, request| {
-            store.lease_time_to_live(request).await
-        })
-        .await?;
-    answer
-        .keys
-        .iter()
-        .try_for_each(|key| access::keys(&call.peer.caller, &KeyRange::key(key)))?;
-    Ok(answer)
 }
 
 pub async fn list<B: Backend>(mut call: Call<B>) -> Reply {

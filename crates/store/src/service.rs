@@ -194,19 +194,11 @@ impl Store for Requests {
                 protected_prefix: SECRETS_PREFIX.into(),
             })
         } else {
-            // An older member would stop at the guarded command. Until it is upgraded, a secret that
-            // is attached between this check and the revocation is deleted.
-            self.member.barrier().await?;
-            if self
-                .member
-                .published
-                .state()
-                .leases
-                .holds_key_under(id, SECRETS_PREFIX)
-            {
-                return Err(Error::PermissionDenied.into());
-            }
-            Command::Revoke(id)
+            // An older member would stop at the guarded command. Checking the keys first would not
+            // do, because a secret could be attached between the check and the revocation.
+            return Err(Status::unavailable(
+                "tidemark: revoking a lease needs the right to secrets while a member is older than 0.2.0, or has not been heard from",
+            ));
         };
         let outcome = self.propose(command).await??;
         Ok(pb::LeaseRevokeResponse {

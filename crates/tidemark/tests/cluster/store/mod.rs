@@ -3,6 +3,7 @@
 mod backups;
 mod durability;
 mod formats;
+mod guarded_revokes;
 mod leases;
 mod limits;
 mod membership;
