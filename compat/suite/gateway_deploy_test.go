@@ -67,3 +67,12 @@ func TestGatewayRunsAsItsStaticPodSaysAndExportsWhatItsAlertsRead(t *testing.T) 
 	assert.Contains(t, metrics, `tidemark_gateway_requests_total{way="passed-on",why="not a plain read",resource="configmaps"} 1`)
 	assert.NotContains(t, metrics, "inventions", "anybody could add series")
 }
+
+func TestGatewayAuditsSecretsWithoutBeingAsked(t *testing.T) {
+	t.Parallel()
+	plane := harness.Newest.StartControlPlane(t, harness.OnEtcd.Start(t, 1), 1)
+	cache, admin := plane.StartCaches(1)[0], clientOver(t, plane, "h2")
+	awaitFromMemory(t, admin, cache, []string{"v1/configmaps", "v1/secrets"})
+	cache.AwaitOutput(`"requestURI":"/api/v1/secrets"`)
+	assert.NotContains(t, cache.Log(), `"requestURI":"/api/v1/configmaps"`)
+}

@@ -28,6 +28,7 @@ const MAX_EVENTS_PER_WRITE: usize = 1024;
 pub struct AuditLog {
     queue: SyncSender<Entry>,
     lost: Counter,
+    is_for_secrets_only: bool,
 }
 
 enum Entry {
@@ -44,11 +45,11 @@ pub struct Audited {
 }
 
 impl AuditLog {
-    pub fn open(path: &Path, lost: Counter) -> anyhow::Result<Self> {
-        let path = match path.to_str() {
-            Some("-") => None,
-            _ => Some(path.to_owned()),
-        };
+    /// Without a path, reads of secrets still go to standard output. kube-apiserver never sees what
+    /// the cache answers, so they would otherwise leave no trace.
+    pub fn open(path: Option<&Path>, lost: Counter) -> anyhow::Result<Self> {
+        let is_for_secrets_only = path.is_none();
+        let path = path.filter(|path| *path != "-").map(Path::to_owned);
         if let Some(path) = &path {
             append_to(path)
                 .with_context(|| format!("cannot use --audit-log-path {}", path.display()))?;
@@ -58,7 +59,11 @@ impl AuditLog {
         std::thread::Builder::new()
             .name("audit-log".into())
             .spawn(move || keep_writing(path, &events, &counter))?;
-        Ok(Self { queue, lost })
+        Ok(Self {
+            queue,
+            lost,
+            is_for_secrets_only,
+        })
     }
 
     /// Waits until everything that was logged so far has been written.
@@ -68,14 +73,19 @@ impl AuditLog {
         _ = is_flushed.await;
     }
 
-    /// Notes an answer or a refusal, and gives the response the event's ID.
-    pub fn begin(&self, visit: &Visit, response: &mut Response<Body>) -> Audited {
+    /// Notes an answer or a refusal, and gives the response the event's ID. `None` if this log
+    /// leaves such requests out.
+    pub fn begin(&self, visit: &Visit, response: &mut Response<Body>) -> Option<Audited> {
         let Visit {
             peer,
             request,
             read,
             ..
         } = visit;
+        let is_secret = read.is_some_and(|read| read.group.is_empty() && read.plural == "secrets");
+        if self.is_for_secrets_only && !is_secret {
+            return None;
+        }
         let header = |name| {
             request
                 .headers
@@ -114,7 +124,7 @@ impl AuditLog {
         if visit.verb() == Verb::Watch && response.status().is_success() {
             audited.log_stage("ResponseStarted");
         }
-        audited
+        Some(audited)
     }
 }
 

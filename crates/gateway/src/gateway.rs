@@ -44,7 +44,7 @@ pub struct Gateway {
     authorities: Arc<ClientAuthorities>,
     routes: Arc<Routes>,
     rights: Rights,
-    audit: Option<AuditLog>,
+    audit: AuditLog,
     is_store_down: AtomicBool,
     /// Dropping it stops the checks of kube-apiserver and of the kinds.
     _upkeep: JoinSet<()>,
@@ -91,12 +91,10 @@ impl Gateway {
     ) -> anyhow::Result<Arc<Self>> {
         let metrics = Metrics::default();
         let servers = Arc::new(ApiServers::new(options, security)?);
-        let open_log = |path| AuditLog::open(path, metrics.audit_events_lost.clone());
-        let audit = options
-            .audit_log_path
-            .as_deref()
-            .map(open_log)
-            .transpose()?;
+        let audit = AuditLog::open(
+            options.audit_log_path.as_deref(),
+            metrics.audit_events_lost.clone(),
+        )?;
         let routes = Arc::new(Routes::new(memory.clone()));
         let authorizers = options.authorization_mode.clone();
         let rights = Rights::new(
@@ -207,9 +205,7 @@ impl Gateway {
             let why = response.status().canonical_reason().unwrap_or_default();
             self.metrics
                 .count_request(&request, &response, "refused", why);
-            if let Some(log) = &self.audit {
-                drop(log.begin(&visit, &mut response));
-            }
+            drop(self.audit.begin(&visit, &mut response));
             self.complete(&visit, response)
         })
     }
@@ -235,9 +231,7 @@ impl Gateway {
 
     /// Waits for the audit log to be written, before the process ends.
     pub async fn finish(&self) {
-        if let Some(log) = &self.audit {
-            _ = tokio::time::timeout(FLUSH_PATIENCE, log.flush()).await;
-        }
+        _ = tokio::time::timeout(FLUSH_PATIENCE, self.audit.flush()).await;
     }
 
     /// The refusal of a caller who may not see the cache's own metrics and status. As on a cache
@@ -389,10 +383,7 @@ impl Gateway {
         for warning in warnings {
             response.headers_mut().append(WARNING, warning);
         }
-        let audited = self
-            .audit
-            .as_ref()
-            .map(|log| log.begin(visit, &mut response));
+        let audited = self.audit.begin(visit, &mut response);
         Ok(Outcome::Answered(response.map(|body| {
             Body::new(Followed {
                 body,

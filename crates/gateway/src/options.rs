@@ -36,7 +36,8 @@ pub struct Options {
         requires = "kubeconfig"
     )]
     pub authorization_mode: Vec<Authorizer>,
-    /// Where to append an audit event for each request that the cache answers itself; - is standard output
+    /// Where to append an audit event for each request that the cache answers itself; - is
+    /// standard output [default: only reads of secrets, to standard output]
     #[arg(long, value_name = "FILE", requires = "kubeconfig")]
     pub audit_log_path: Option<PathBuf>,
     /// How long the cache goes on serving after SIGTERM, while /readyz fails so that balancers notice
