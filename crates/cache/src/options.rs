@@ -11,7 +11,7 @@ pub struct Options {
     /// Where to serve the Kubernetes read API
     #[arg(long, value_name = "HOST:PORT")]
     pub listen: String,
-    /// Where to serve etcd v3, if anywhere
+    /// Where to serve etcd v3, if anywhere. Not with --kubeconfig, since RBAC does not apply there
     #[arg(long, value_name = "HOST:PORT", conflicts_with = "edge")]
     pub etcd_listen: Option<String>,
     /// The client URLs that MemberList gives there, such as those of all caches or of their

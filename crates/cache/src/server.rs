@@ -27,6 +27,10 @@ pub async fn run(options: Options, told_to_stop: CancellationToken) -> anyhow::R
         !options.settings.mirror.edge || options.gateway.kubeconfig.is_none(),
         "--edge cannot be used with --kubeconfig: only a full cache stands in front of kube-apiserver"
     );
+    anyhow::ensure!(
+        options.etcd_listen.is_none() || options.gateway.kubeconfig.is_none(),
+        "--etcd-listen cannot be used with --kubeconfig, because that port would go round RBAC and the audit log: serve etcd's clients from another cache"
+    );
     let security = options.security.load()?;
     let catalog = read_catalog(&options)?;
     // Before anything slow: a client that is held is served sooner than one that is refused.

@@ -62,3 +62,25 @@ async fn the_unit_does_not_restart_a_removed_member() {
     let unit = std::fs::read_to_string(format!("{DEPLOY}/tidemark-store.service")).unwrap();
     assert!(unit.contains(&format!("\nRestartPreventExitStatus={code}\n")));
 }
+
+#[tokio::test]
+async fn in_front_of_kube_apiserver_no_port_goes_round_rbac() {
+    let run = async |further: &[&str]| {
+        let own = [
+            "cache",
+            &format!("--config={DEPLOY}/tidemark.toml"),
+            "--ca=/no/such/ca.crt",
+            "--kubeconfig=/no/such/kubeconfig",
+            "--proxy-client-cert=/no/such.crt",
+            "--proxy-client-key=/no/such.key",
+        ];
+        tidemark([&own, further].concat()).await.failure()
+    };
+    let error = run(&["--etcd-listen=127.0.0.1:0"]).await;
+    assert!(
+        error.contains("--etcd-listen") && error.contains("RBAC"),
+        "{error}"
+    );
+    let error = run(&[]).await;
+    assert!(error.contains("cannot read /no/such/ca.crt"), "{error}");
+}
