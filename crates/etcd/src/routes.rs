@@ -28,6 +28,7 @@ pub fn routes<B: Backend>(
     let frames = Arc::new(refill::SharedFrames::default());
     let groups = Arc::new(watch::Groups::default());
     let slices = slices::Slices::start(front.clone(), frames.clone());
+    let old_starts = Arc::new(watch::OldStarts::new(front.clone()));
     #[rustfmt::skip]
     let methods = [
         front.method(Other, "/etcdserverpb.KV/Range", kv::range),
@@ -36,7 +37,7 @@ pub fn routes<B: Backend>(
         front.method(Write, "/etcdserverpb.KV/DeleteRange", kv::delete_range),
         front.method(Write, "/etcdserverpb.KV/Txn", kv::txn),
         front.method(Write, "/etcdserverpb.KV/Compact", kv::compact),
-        front.method(Other, "/etcdserverpb.Watch/Watch", move |call| watch::watch(call, groups.clone())),
+        front.method(Other, "/etcdserverpb.Watch/Watch", move |call| watch::watch(call, groups.clone(), old_starts.clone())),
         front.method(Write, "/etcdserverpb.Lease/LeaseGrant", lease::grant),
         front.method(Write, "/etcdserverpb.Lease/LeaseRevoke", lease::revoke),
         front.method(Other, "/etcdserverpb.Lease/LeaseKeepAlive", lease::keep_alive),

@@ -6,7 +6,8 @@ use std::sync::{Arc, OnceLock};
 
 use crate::subscriptions::Hub;
 use crate::{
-    Event, HistoryId, Indexes, Place, Reader, Record, Revision, Snapshot, Topic, Tree, View,
+    Event, Forgotten, HistoryId, Indexes, Place, Reader, Record, Revision, Snapshot, Topic, Tree,
+    View,
 };
 
 /// The most events that rewinding to a past revision undoes. Each checkpoint keeps the tree nodes
@@ -58,6 +59,7 @@ impl<I: Indexes> History<I> {
             first_serial: 0,
             blocks: Arc::default(),
             checkpoints: Tree::default(),
+            forgotten: None,
             rewound: Arc::default(),
         };
         Self {
@@ -67,6 +69,11 @@ impl<I: Indexes> History<I> {
             events_since_checkpoint: 0,
             retired: Vec::new(),
         }
+    }
+
+    /// From now on, notes which keys the trimmed events concerned, for [`View::last_forgotten_in`].
+    pub fn keep_track_of_forgotten(&mut self) {
+        self.draft.forgotten = Some(Arc::new(Forgotten::new(self.draft.floor).into()));
     }
 
     /// A handle for readers. Taking the first one publishes everything so far.
@@ -207,7 +214,11 @@ impl<I: Indexes> History<I> {
             .get(0)
             .is_some_and(|event| event.revision <= view.floor)
         {
-            view.window_bytes -= view.window.remove(0).bytes();
+            let event = view.window.remove(0);
+            if let Some(forgotten) = &view.forgotten {
+                forgotten.lock().note(&event);
+            }
+            view.window_bytes -= event.bytes();
             view.first_serial += 1;
         }
         view.blocks.forget_before(view.first_serial);

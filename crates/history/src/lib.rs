@@ -5,6 +5,7 @@
 //! touches a socket, a disk or a clock.
 
 mod cursor;
+mod forgotten;
 mod history;
 mod key_range;
 mod last_changes;
@@ -19,6 +20,7 @@ mod value;
 mod view;
 
 pub use cursor::{Cursor, Flow, Reader, Replay};
+pub use forgotten::Forgotten;
 pub use history::History;
 pub use key_range::KeyRange;
 pub use last_changes::LastChanges;

@@ -6,7 +6,9 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 use crate::search::Blocks;
-use crate::{Event, HistoryId, Indexes, Iter, Revision, Snapshot, Topic, Tree};
+use crate::{
+    Event, Forgotten, HistoryId, Indexes, Iter, KeyRange, Revision, Snapshot, Topic, Tree,
+};
 
 /// Past states kept for readers that come back page after page.
 const REWOUND_KEPT: usize = 64;
@@ -55,6 +57,8 @@ pub struct View<I: Indexes = ()> {
     pub(crate) blocks: Arc<Blocks>,
     /// States within the window, in revision order, which bound the cost of rewinding.
     pub(crate) checkpoints: Tree<Snapshot<I::Note>>,
+    /// See [`crate::History::keep_track_of_forgotten`].
+    pub(crate) forgotten: Option<Arc<Mutex<Forgotten>>>,
     /// Shared by all views of one history.
     pub(crate) rewound: Arc<Mutex<VecDeque<Snapshot<I::Note>>>>,
 }
@@ -76,6 +80,7 @@ impl<I: Indexes> Clone for View<I> {
             window: self.window.clone(),
             blocks: self.blocks.clone(),
             checkpoints: self.checkpoints.clone(),
+            forgotten: self.forgotten.clone(),
             rewound: self.rewound.clone(),
             ..*self
         }
@@ -91,6 +96,11 @@ impl<I: Indexes> View<I> {
     /// Equal for two views unless the history's contents were replaced between them.
     pub fn origin(&self) -> Origin<I::Note> {
         Origin(Arc::downgrade(&self.rewound))
+    }
+
+    /// [`Forgotten::last_in`] for the events that have left the window.
+    pub fn last_forgotten_in(&self, keys: &KeyRange) -> Revision {
+        (self.forgotten.as_ref()).map_or(self.floor, |it| it.lock().last_in(keys).min(self.floor))
     }
 
     /// The window's events with revisions above `after` and up to `through`.

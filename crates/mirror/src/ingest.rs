@@ -182,12 +182,16 @@ impl<'a> Ingest<'a> {
     }
 
     /// Publishes a history that does not continue the last one.
-    fn serve(&mut self, history: History<Index>, course: &Course) {
+    fn serve(&mut self, mut history: History<Index>, course: &Course) {
         let (oldest, floor) = (course.oldest(), history.draft().floor);
         let is_extensible = oldest < floor && !matches!(self.phase, Phase::Edge(_));
         self.backfill =
             is_extensible.then(|| Backfill::new(self.upstream, self.start, oldest, floor));
         self.mirror.reach.open(oldest, is_extensible);
+        // An edge sees only some of the events.
+        if !matches!(self.phase, Phase::Edge(_)) {
+            history.keep_track_of_forgotten();
+        }
         self.history.restart(history);
         self.note_holding();
     }

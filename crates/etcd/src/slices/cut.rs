@@ -32,7 +32,7 @@ pub enum Found<I: Indexes> {
         view: Arc<View<I>>,
         /// No events up to here are served.
         floor: Revision,
-        /// See [`super::quiet::Forgotten::last_in`].
+        /// See [`tidemark_history::Forgotten::last_in`].
         forgotten: Revision,
         /// The source has seen every event after this, and so knows that they are of this history.
         known_from: Revision,

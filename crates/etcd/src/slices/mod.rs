@@ -9,7 +9,6 @@ mod cut;
 mod index;
 mod mailbox;
 mod older;
-mod quiet;
 mod source;
 mod stream;
 

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, OnceLock};
 
-use tidemark_history::{Event, Indexes, KeyRange, Revision, View};
+use tidemark_history::{Event, Forgotten, Indexes, KeyRange, Revision, View};
 use tidemark_kube::Collection;
 use tidemark_kv::block::TARGET_BYTES;
 use tidemark_kv::slices::{Filter, Join, Part, Refusal, State};
@@ -14,7 +14,6 @@ use super::audience::{Audience, StreamId, Subscriber};
 use super::cut::{Cut, Found};
 use super::index::{Index, Noted};
 use super::mailbox::{Delivery, Ended, Mailbox};
-use super::quiet::Forgotten;
 
 /// Events are handed to the streams in runs of at most this many, or about a block's bytes.
 const EVENTS_PER_RUN: usize = 1024;

@@ -224,7 +224,14 @@ impl<B: Backend> WatchStream<B> {
             .history()
             .watch(identity, Topic::of_range(&keys), after);
         let view = backend.history().view();
-        let before_window = after < view.floor;
+        let reaching_back = (after < view.floor).then(|| {
+            // A cache that follows this one asks in order to learn how far the window reaches.
+            if self.call.front.is_cache() && !self.call.accepts_zstd {
+                let (old_starts, history) = (self.old_starts.clone(), (identity.0, backend.era()));
+                return old_starts.resume(history, keys.clone(), after).boxed();
+            }
+            async move { backend.reach_back(after).map(|()| None).await }.boxed()
+        });
         let wants = |filter: FilterType| !request.filters.contains(&filter.into());
         Source::Local(Local {
             cursor,
@@ -233,8 +240,7 @@ impl<B: Backend> WatchStream<B> {
             wants_deletes: wants(FilterType::Nodelete),
             wants_previous: request.prev_kv,
             created_at: view.revision(),
-            reaching_back: before_window
-                .then(|| async move { backend.reach_back(after).await }.boxed()),
+            reaching_back,
         })
     }
 

@@ -7,6 +7,7 @@ mod create;
 mod ending;
 mod events;
 mod notify;
+mod old_start;
 mod progress;
 mod ready;
 mod relay;
@@ -31,6 +32,7 @@ use crate::backend::Backend;
 use crate::call::Call;
 use crate::grpc::{self, Reply, RequestReader};
 use events::CHUNK_BYTES;
+pub use old_start::OldStarts;
 use progress::Progress;
 pub use sharing::Groups;
 use stream::WatchStream;
@@ -44,6 +46,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 pub async fn watch<B: Backend>(
     mut call: Call<B>,
     groups: Arc<Groups<<B::Indexes as Indexes>::Note>>,
+    old_starts: Arc<OldStarts<B>>,
 ) -> Reply {
     let arrived = Instant::now();
     call.front.backend.ready_to_watch().await?;
@@ -64,6 +67,7 @@ pub async fn watch<B: Backend>(
         ready: Default::default(),
         progress: Progress::default(),
         groups,
+        old_starts,
         relay_channel: None,
     };
     runtime.spawn(async move {

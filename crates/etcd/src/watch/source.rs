@@ -1,6 +1,6 @@
 //! Where a watch's events come from.
 
-use std::task::{Context, Waker};
+use std::task::{Context, Poll, Waker};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -28,8 +28,9 @@ pub struct Local<I: Indexes> {
     /// The head when the watch was created. Events before it have to be searched for, in steps of
     /// [`SEARCH_STEP`].
     pub created_at: Revision,
-    /// Extends a cache's window back to the cursor, which is not read until that has been tried.
-    pub reaching_back: Option<BoxFuture<'static, ()>>,
+    /// Extends a cache's window back to the cursor, or gives a later cursor that has missed nothing.
+    /// The watch is not read until that has been tried.
+    pub reaching_back: Option<BoxFuture<'static, Option<Cursor<I>>>>,
 }
 
 impl<I: Indexes> Source<I> {
@@ -96,11 +97,10 @@ impl<I: Indexes> Local<I> {
     fn read(&mut self, limit: Revision, waker: &Waker) -> Result<Vec<Change<I::Note>>, Ending> {
         let (mut changes, mut bytes) = (Vec::new(), 0);
         if let Some(reaching_back) = &mut self.reaching_back {
-            if reaching_back
-                .poll_unpin(&mut Context::from_waker(waker))
-                .is_pending()
-            {
-                return Ok(changes);
+            match reaching_back.poll_unpin(&mut Context::from_waker(waker)) {
+                Poll::Pending => return Ok(changes),
+                Poll::Ready(Some(later)) => self.cursor = later,
+                Poll::Ready(None) => {}
             }
             self.reaching_back = None;
         }

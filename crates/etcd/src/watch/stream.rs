@@ -16,6 +16,7 @@ use tonic::transport::Channel;
 
 use super::ending::Ending;
 use super::events::{self, BUSY_BYTES, CHUNK_BYTES};
+use super::old_start::OldStarts;
 use super::progress::Progress;
 use super::ready::ReadyQueue;
 use super::sharing::{Batch, Group, Groups, Next};
@@ -39,6 +40,7 @@ pub struct WatchStream<B: Backend> {
     pub ready: Arc<ReadyQueue>,
     pub progress: Progress,
     pub groups: Arc<Groups<<B::Indexes as Indexes>::Note>>,
+    pub old_starts: Arc<OldStarts<B>>,
     /// Carries this stream's watches on keys that a cache does not hold.
     pub relay_channel: Option<Channel>,
 }

@@ -1,7 +1,7 @@
-//! Remembers when things last changed among the events that have left the window, so that a slice
+//! Remembers when things last changed among the events that have left the window, so that a reader
 //! which none of them concerned can resume from a revision of any age.
 
-use tidemark_history::{Event, KeyRange, LastChanges, Revision, Topic};
+use crate::{Event, KeyRange, LastChanges, Revision, Topic};
 
 /// What is known of the keys' forgotten events. A key that exists tells of its own last change.
 pub struct Forgotten {
@@ -12,6 +12,7 @@ pub struct Forgotten {
 }
 
 impl Forgotten {
+    /// It is to be told of every event after `known_from` that is forgotten.
     pub fn new(known_from: Revision) -> Self {
         Self {
             known_from,
@@ -20,6 +21,7 @@ impl Forgotten {
         }
     }
 
+    /// Notes an event that is leaving the window.
     pub fn note<N>(&mut self, event: &Event<N>) {
         let key = &event.record.key;
         Topic::of_directories(key).for_each(|topic| self.directories.note(topic, event.revision));
