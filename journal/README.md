@@ -32,6 +32,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [large-answers](large-answers.md) | Shards, rendering ahead, and compressing a live stream once |
 | [equal-kinds](equal-kinds.md) | Comparing each kind with kube-apiserver's, which sampling could not keep true |
 | [shown-versions](shown-versions.md) | Serving only the versions that kube-apiserver has shown |
+| [local-rules](local-rules.md) | When the cache applies Node and RBAC itself |
 | [new-defaults](new-defaults.md) | When informers must list again after kube-apiserver restarts |
 | [passing-on](passing-on.md) | kube-apiserver's rights, and passing requests on to it |
 | [who-gets-in](who-gets-in.md) | Verifying certificates as Go does, and keeping no review |

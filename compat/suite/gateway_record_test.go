@@ -32,7 +32,7 @@ import (
 // against what the same client gets from kube-apiserver. One node keeps asking for another's pods meanwhile.
 func TestGatewayGivesEveryInformerExactlyItsOwnChanges(t *testing.T) {
 	t.Parallel()
-	plane := harness.Newest.StartControlPlane(t, harness.OnTidemark.Start(t, 1), 1)
+	plane := harness.Newest.StartControlPlane(t, harness.OnTidemark.Start(t, 1), 1, hideFlags)
 	caches := append(plane.StartCaches(1), plane.StartCaches(1, "--authorization-mode=Node,RBAC")...)
 	admin, err := plane.Admin.HTTPClient()
 	require.NoError(t, err)

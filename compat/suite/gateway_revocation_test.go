@@ -24,7 +24,7 @@ import (
 func TestGatewayRefusesAReadAsSoonAsKubeAPIServerDoes(t *testing.T) {
 	t.Parallel()
 	etcd := harness.StartEtcd(t, 1)[0]
-	plane := harness.Newest.StartControlPlane(t, cluster.Description{Stores: []cluster.Node{etcd.Node}}, 1)
+	plane := harness.Newest.StartControlPlane(t, cluster.Description{Stores: []cluster.Node{etcd.Node}}, 1, hideFlags)
 	plane.Store.Stores[0].Endpoint = "http://" + startSlowRelay(t, etcd.Address(), 100*time.Millisecond)
 	caches := slices.Concat(plane.StartCaches(1), plane.StartCaches(1, "--authorization-mode", "Node,RBAC"))
 	kubectl := kubectlFor(t, harness.Kubeconfig(t, plane.URL(), plane.Admin))

@@ -25,7 +25,7 @@ import (
 func TestGatewayGrantsExactlyKubeAPIServersRights(t *testing.T) {
 	eachRelease(t, func(t *testing.T, release harness.Release) {
 		tokens := harness.WriteFile(t, "token-of-carol,carol,uid-of-carol,\"staff,auditors\"\n")
-		plane := release.StartControlPlane(t, harness.OnTidemark.Start(t, 1), 1, "--token-auth-file", tokens)
+		plane := release.StartControlPlane(t, harness.OnTidemark.Start(t, 1), 1, "--token-auth-file", tokens, hideFlags)
 		w := newRightsWorld(t, plane, &requests{Rand: rand.New(rand.NewPCG(*seed, 0))})
 		caches := map[string]*harness.Server{
 			"reviews":     plane.StartCaches(1)[0],

@@ -29,8 +29,6 @@ spec:
         - --upstream-ca=/etc/kubernetes/pki/etcd/ca.crt
         - --upstream-cert=/etc/kubernetes/pki/apiserver-etcd-client.crt
         - --upstream-key=/etc/kubernetes/pki/apiserver-etcd-client.key
-        # Only if these are kube-apiserver's only authorizers.
-        - --authorization-mode=Node,RBAC
         # To the container's log, which the kubelet rotates.
         - --audit-log-path=-
       livenessProbe:

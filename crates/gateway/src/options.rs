@@ -26,8 +26,8 @@ pub struct Options {
         requires = "kubeconfig"
     )]
     pub apiservers: Vec<String>,
-    /// kube-apiserver's flag of this name, if it lists no other authorizers. The cache then applies
-    /// their rules itself, which spares kube-apiserver a review for each read
+    /// kube-apiserver's flag of this name, for one that does not show it at /flagz and has no other
+    /// authorizers. The cache then applies their rules itself, which spares a review for each read
     #[arg(
         long,
         value_name = "MODE,..",
@@ -35,6 +35,7 @@ pub struct Options {
         ignore_case = true,
         requires = "kubeconfig"
     )]
+    // Off by default, because it would skip a webhook that denies. See journal/local-rules.md.
     pub authorization_mode: Vec<Authorizer>,
     /// Where to append an audit event for each request that the cache answers itself; - is
     /// standard output [default: only reads of secrets, to standard output]

@@ -102,6 +102,11 @@ impl ApiServers {
         })
     }
 
+    /// All servers, in the order in which they were given.
+    pub fn all(&self) -> impl Iterator<Item = &Server> {
+        self.servers.iter()
+    }
+
     /// All servers, in the order in which one request should try them. The ready ones take turns
     /// at being first. The others come last, since an unready server may still answer.
     pub fn in_turn(&self) -> impl Iterator<Item = &Server> {

@@ -5,6 +5,7 @@
 //!
 //! A no from either is never final. The request then goes to kube-apiserver, which decides itself.
 
+mod authorizers;
 mod node;
 mod rbac;
 mod reviews;
@@ -19,7 +20,9 @@ use http::{Response, StatusCode};
 use parking_lot::RwLock;
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
+use self::authorizers::Authorizers;
 use self::rbac::Bindings;
 use self::reviews::Reviews;
 use crate::Authorizer;
@@ -44,8 +47,8 @@ struct Rules<'a> {
 
 pub struct Rights {
     pub reviews: Reviews,
-    /// Those whose yes the operator has declared to be kube-apiserver's yes.
-    authorizers: Vec<Authorizer>,
+    pub authorizers: Arc<Authorizers>,
+    _reading_flags: AbortOnDropHandle<()>,
     bindings: RwLock<Bindings>,
     memory: SharedMemory,
     routes: Arc<Routes>,
@@ -54,15 +57,18 @@ pub struct Rights {
 
 impl Rights {
     pub fn new(
-        authorizers: Vec<Authorizer>,
+        declared: Vec<Authorizer>,
         servers: &Arc<ApiServers>,
         memory: SharedMemory,
         routes: Arc<Routes>,
         metrics: &Metrics,
     ) -> Self {
+        let authorizers = Arc::new(Authorizers::new(&declared, servers.clone()));
+        let reading = tokio::spawn(authorizers.clone().keep_reading());
         Self {
             reviews: Reviews::new(servers, metrics),
             authorizers,
+            _reading_flags: AbortOnDropHandle::new(reading),
             bindings: RwLock::default(),
             memory,
             routes,
@@ -118,12 +124,12 @@ impl Rights {
     async fn rules_for<'a>(&self, user: &'a User) -> Rules<'a> {
         // Otherwise the objects that we hold may not be the ones that kube-apiserver goes by.
         let holds = async |group, plural| self.routes.is_in_store(group, plural).await == Ok(true);
-        let is_stated = |authorizer| self.authorizers.contains(&authorizer);
-        let node = node::node_of(user).filter(|_| is_stated(Authorizer::Node));
+        let local = self.authorizers.local_rules();
+        let node = node::node_of(user).filter(|_| local.node);
         let (holds_pods, rbac) =
             tokio::join!(async { node.is_some() && holds("", "pods").await }, async {
                 let each = || join_all(rbac::PLURALS.map(|plural| holds(rbac::GROUP, plural)));
-                is_stated(Authorizer::Rbac) && !each().await.contains(&false)
+                local.rbac && !each().await.contains(&false)
             });
         Rules {
             node: node.filter(|_| holds_pods),

@@ -1,0 +1,22 @@
+# When the cache applies Node and RBAC itself
+
+**Result.** It does so by default wherever the `/flagz` of every running kube-apiserver that it uses proves them right. `--authorization-mode` now speaks only for a
+kube-apiserver that hides its flags, and is refused where they contradict it.
+
+**Problem.** The flag was the operator's word, and the shipped static pod gave it. With `--authorization-mode=Webhook,Node,RBAC` at kube-apiserver, a user whom the
+webhook denied could read secrets at the cache. Without the flag each read costs a review, which limits a fleet's return. This is a matter of right answers, so only the chosen option was built.
+
+| Source of proof | Why not |
+| --- | --- |
+| Reviews of a few sample reads | A webhook may deny only the read that was not tried |
+| kube-apiserver's mirror pod | Only some installers make one, it lags behind the process, and a kubelet writes it |
+| The metrics of its authorizers | A webhook appears there only once it has been asked |
+| `/debug/pprof/cmdline` | 404 on 1.34 and 1.37 |
+| **`/flagz`** | Chosen. It is on by default from 1.36, and has the gate `ComponentFlagz` before |
+
+- **Order counts.** The first authorizer with an opinion decides, and only a webhook ever denies. So `Node,RBAC,Webhook` proves both, and `Node,Webhook,RBAC` proves one.
+- **`--authorization-config` proves nothing.** kube-apiserver reloads that file, so it can gain a webhook with no restart.
+- **A proof lasts as long as its connection.** A restart closes it, so nothing is decided by the flags of a process that has gone. While no kube-apiserver runs, only the flag counts.
+- **Behind a balancer** the cache sees the flags of the process that its connection leads to. A review would be decided by one process too.
+- **A refused flag does not end the cache.** The webhook arrives with a restart of kube-apiserver, and all caches would then stop together. The cache goes by
+  kube-apiserver's flags, logs an error, and `tidemark status` reports a problem.
