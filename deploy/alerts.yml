@@ -40,6 +40,11 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} cannot prove freshness, and refuses consistent reads"}
+      - alert: TidemarkStrayMember
+        expr: tidemark_cache_stray_members > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "A member in the upstream of {{ $labels.instance }} serves a history that the cache does not follow"}
       - alert: TidemarkSlowBarrier
         expr: histogram_quantile(0.99, rate(tidemark_cache_barrier_wait_seconds_bucket[5m])) > 0.25
         for: 10m

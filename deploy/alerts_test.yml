@@ -32,6 +32,18 @@ tests:
             exp_annotations: {summary: out-of-memory keeps copying the whole store}
       - {alertname: TidemarkRefillLoop, eval_time: 30m, exp_alerts: []}
 
+  - name: StrayMember ignores the moment in which a restore is voted on
+    interval: 30s
+    input_series:
+      - {series: 'tidemark_cache_stray_members{instance="restored"}', values: "0 0 0 0 0 1 1 0"}
+      - {series: 'tidemark_cache_stray_members{instance="beside"}', values: "0 1x6"}
+    alert_rule_test:
+      - alertname: TidemarkStrayMember
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: beside}
+            exp_annotations: {summary: A member in the upstream of beside serves a history that the cache does not follow}
+
   - name: NoKubeAPIServer waits for the last one
     interval: 1m
     input_series:

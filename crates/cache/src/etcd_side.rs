@@ -124,6 +124,11 @@ impl Backend for EtcdSide {
         self.cache.mirror.names_history()
     }
 
+    fn predecessors(&self) -> Vec<u64> {
+        let predecessors = self.cache.mirror.predecessors();
+        predecessors.into_iter().map(|it| it.0).collect()
+    }
+
     fn era(&self) -> u64 {
         self.cache.mirror.era().0
     }

@@ -96,6 +96,11 @@ impl Collector for Exporter {
                 &gauge(now.foreign_values),
             ),
             (
+                "stray_members",
+                "Members of upstream that serve a history which this cache does not follow.",
+                &gauge(now.strays.len()),
+            ),
+            (
                 "live_bytes",
                 "Memory of the current state.",
                 &gauge(now.live_bytes),

@@ -53,6 +53,8 @@ pub struct Status {
     pub id: MemberId,
     /// The identity of the cluster's history; zero until it is known.
     pub history: u64,
+    /// The histories that overrules ended on the way to that one.
+    pub predecessors: Vec<u64>,
     /// Whether this member may answer, and if not, why.
     pub phase: Phase,
     /// The current Raft term.

@@ -95,6 +95,11 @@ pub trait Backend: Send + Sync + 'static {
         true
     }
 
+    /// The identities of the histories that overrules ended on the way to this one.
+    fn predecessors(&self) -> Vec<u64> {
+        Vec::new()
+    }
+
     /// The collections that a view with these indexes knows without being told by a holder of slices.
     fn catalog(_indexes: &Self::Indexes) -> Arc<Catalog> {
         static BUILT_IN: LazyLock<Arc<Catalog>> = LazyLock::new(|| {

@@ -117,6 +117,11 @@ impl Mirror {
         self.upstream.proof.names_history()
     }
 
+    /// The histories that the one which it follows has replaced, as far as upstream records them.
+    pub fn predecessors(&self) -> Vec<HistoryId> {
+        self.upstream.members.predecessors()
+    }
+
     /// Whether the mirror holds all that it ever will of the store's present history: its copy, or
     /// on an edge just a window.
     pub fn is_filled(&self) -> bool {

@@ -40,6 +40,9 @@ pub struct Report {
     pub slices: usize,
     #[serde(default)]
     pub slice_bytes: usize,
+    /// The members of upstream that serve a history which the cache does not follow.
+    #[serde(default)]
+    pub strays: Vec<String>,
 }
 
 impl Report {
@@ -80,6 +83,7 @@ impl Report {
             edge: mirror.is_edge(),
             slices,
             slice_bytes,
+            strays: members.strays().map(|it| it.url.clone()).collect(),
         }
     }
 }

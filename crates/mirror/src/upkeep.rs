@@ -56,10 +56,7 @@ async fn tend_connections(upstream: Arc<Upstream>, mut random: SmallRng) -> anyh
     loop {
         let pause = tokio::time::sleep(random.random_range(HOMECOMING_INTERVAL));
         tokio::join!(upstream.members.connect_all(), pause);
-        upstream
-            .members
-            .try_home(upstream.proof.trial_probe())
-            .await;
+        upstream.members.survey(upstream.proof.trial_probe()).await;
     }
 }
 

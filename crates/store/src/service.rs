@@ -112,6 +112,10 @@ impl Backend for Service {
         self.0.member.barrier().await
     }
 
+    fn predecessors(&self) -> Vec<u64> {
+        self.0.member.status.borrow().predecessors.clone()
+    }
+
     fn has_leader(&self) -> watch::Receiver<bool> {
         self.0.member.has_quorum.subscribe()
     }

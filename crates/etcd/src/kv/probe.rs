@@ -19,6 +19,10 @@ pub async fn probe<B: Backend>(mut call: Call<B>) -> Reply {
     let keys = KeyRange::from_etcd(&request.key, &request.range_end);
     access::keys(&call.peer.caller, &keys)?;
     let answer = match call.front.upstream_for(&keys) {
+        _ if request.is_greeting => ProbeResponse {
+            is_cache: call.front.is_cache(),
+            ..ProbeResponse::default()
+        },
         Some(upstream) => {
             call.ask_upstream(&*upstream, call.method.path, request)
                 .await?
@@ -32,6 +36,8 @@ pub async fn probe<B: Backend>(mut call: Call<B>) -> Reply {
                 quiet_after: quiet_after(&view, &keys, Revision(request.known)).0,
                 names_history: call.front.backend.names_history(),
                 era: call.front.backend.era(),
+                predecessors: call.front.backend.predecessors(),
+                is_cache: call.front.is_cache(),
             }
         }
     };

@@ -232,6 +232,7 @@ impl Feed<'_> {
 
     async fn move_on(&mut self, failure: &anyhow::Error) {
         (self.failures).note("follow the store", &self.member.url, failure);
+        self.member.note_failure(failure);
         self.upstream.metrics.feed_moves.inc();
         self.channel = None;
         // Only a second failure in a row suggests that the next member may be down too.

@@ -18,6 +18,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::source::Source;
+use super::unsuitable::check_live;
 use super::{is_compacted, revision_in};
 use crate::Era;
 use crate::barrier::Probed;
@@ -242,6 +243,7 @@ async fn read(
     *busy += asked.elapsed();
     let answer = answer?.into_inner();
     revision_in(answer.header.as_ref(), source.start.identity)?;
+    answer.kvs.iter().try_for_each(check_live)?;
     let is_in_page = |it: &KeyValue| page.contains(&it.key) && it.mod_revision <= revision.0;
     ensure!(
         answer.kvs.is_sorted_by(|a, b| a.key < b.key) && answer.kvs.iter().all(is_in_page),

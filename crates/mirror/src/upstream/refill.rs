@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep};
 
 use super::revision_in;
 use super::source::Source;
+use super::unsuitable::check_live;
 use crate::barrier::Probed;
 use crate::index::{Index, IndexPart, Record, Snapshot, admit};
 use crate::throttle::Throttle;
@@ -233,6 +234,7 @@ async fn read(source: &mut Source, part: &mut Part) -> anyhow::Result<()> {
     loop {
         let page = page(source, &part.rest, ETCD_PAGE_KEYS, false).await?;
         let revision = revision_in(page.header.as_ref(), start.identity)?;
+        page.kvs.iter().try_for_each(check_live)?;
         let records = page.kvs.iter().map(|kv| admit(catalog, kv.into()));
         part.extend(catalog, start, revision, records.collect())?;
         if !page.more {

@@ -98,6 +98,7 @@ impl Source {
             return;
         }
         self.failures.note(task, &self.member.url, failure);
+        self.member.note_failure(failure);
         (self.channel, self.is_plain) = (None, false);
         tokio::time::sleep(RETRY_PAUSE).await;
         self.member = self.upstream.members.instead_of(&self.member).clone();

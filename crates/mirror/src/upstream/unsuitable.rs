@@ -1,13 +1,14 @@
 //! The servers that speak etcd v3 but cannot vouch for freshness.
 
-use tidemark_proto::etcdserverpb::MemberListResponse;
+use tidemark_proto::etcdserverpb::{MemberListResponse, ResponseHeader};
+use tidemark_proto::mvccpb::KeyValue;
 
 /// The first release of each series without a known bug that lets progress overtake events, loses
 /// an event at a compaction, or answers a linearizable read with stale data.
 const FIRST_SAFE: [[u64; 3]; 3] = [[3, 4, 42], [3, 5, 28], [3, 6, 9]];
 
 /// An upstream server whose answers would make the barrier false.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum Unsuitable {
     #[error(
         "{url} runs etcd {version}, whose progress notifications or linearizable reads are unsafe, so \
@@ -23,6 +24,40 @@ pub enum Unsuitable {
          proven; give --upstream the etcd members themselves"
     )]
     GrpcProxy { url: String },
+    #[error(
+        "{url} speaks etcd's protocol but does not keep its rules, as is the case with kine: {breach}; \
+         give --upstream etcd or Tidemark's store"
+    )]
+    Imitation { url: String, breach: Breach },
+}
+
+/// Something that the mirror relies on, and that etcd never gets wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Breach {
+    #[error("it has no cluster id, so a replaced history would go unnoticed")]
+    NoIdentity,
+    #[error("it does not count a key's versions from 1, starting at its create revision")]
+    Versions,
+}
+
+pub fn check_identity(url: &str, header: &ResponseHeader) -> Result<(), Unsuitable> {
+    match header.cluster_id {
+        0 => Err(Unsuitable::Imitation {
+            url: url.into(),
+            breach: Breach::NoIdentity,
+        }),
+        _ => Ok(()),
+    }
+}
+
+/// Checks a version of a key that exists. Everywhere past this check, version 0 means a deletion,
+/// and version 1 that there is no earlier one.
+pub fn check_live(version: &KeyValue) -> Result<(), Breach> {
+    let is_created_now = version.create_revision == version.mod_revision;
+    match version.version > 1 || (version.version == 1 && is_created_now) {
+        true => Ok(()),
+        false => Err(Breach::Versions),
+    }
 }
 
 /// grpc-proxy passes on the version of the etcd behind it, but answers MemberList itself, with no header.

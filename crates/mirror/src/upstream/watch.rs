@@ -8,13 +8,15 @@ use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{
     WatchCreateRequest, WatchProgressRequest, WatchRequest, WatchResponse,
 };
-use tidemark_proto::mvccpb::Event;
+use tidemark_proto::mvccpb::event::EventType;
+use tidemark_proto::mvccpb::{Event, KeyValue};
 use tokio::time::Instant;
 use tonic::Streaming;
 use tonic::codec::CompressionEncoding;
 use tonic::transport::Channel;
 
 use super::revision_in;
+use super::unsuitable::check_live;
 use crate::change::RawEvent;
 use crate::timing::{HUGE_REVISION_PATIENCE, PROGRESS_RETRY};
 
@@ -164,8 +166,20 @@ impl Watch {
     /// Adds a response's events to those that are held, and returns the revision of its last.
     fn take_in_order(&mut self, events: Vec<Event>) -> anyhow::Result<Option<Revision>> {
         let mut last = None;
-        for Event { kv, prev_kv, .. } in events {
-            let version = kv.context("an event has no key")?;
+        for event in events {
+            let (kind, prev_kv) = (event.r#type(), event.prev_kv);
+            let mut version = event.kv.context("an event has no key")?;
+            match kind {
+                EventType::Put => check_live(&version)?,
+                EventType::Delete => {
+                    version = KeyValue {
+                        key: version.key,
+                        mod_revision: version.mod_revision,
+                        ..KeyValue::default()
+                    }
+                }
+            }
+            prev_kv.iter().try_for_each(check_live)?;
             let held = self
                 .unfinished
                 .last()

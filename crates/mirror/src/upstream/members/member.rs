@@ -1,7 +1,7 @@
 //! One upstream server: its connections, and its revision probe.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
 use parking_lot::Mutex;
@@ -10,18 +10,21 @@ use tidemark_net::Dialer;
 use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
-use tidemark_proto::etcdserverpb::{MemberListRequest, RangeRequest, StatusRequest};
+use tidemark_proto::etcdserverpb::{
+    MemberListRequest, MemberListResponse, RangeRequest, StatusRequest,
+};
 use tidemark_proto::tidemark::v1::barrier_client::BarrierClient;
 use tidemark_proto::tidemark::v1::{ProbeRequest, ProbeResponse};
 use tokio::time::timeout;
 use tonic::Code;
 use tonic::transport::Channel;
 
+use super::roster::Roster;
 use crate::Era;
 use crate::timing::{PROBE_TIMEOUT, REPLAY_TIMEOUT};
 use crate::upstream::absent_key;
 use crate::upstream::retry::Patience;
-use crate::upstream::unsuitable::{check_members, check_version};
+use crate::upstream::unsuitable::{Unsuitable, check_identity, check_members, check_version};
 
 /// What a member said to a probe.
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +52,10 @@ pub struct Connection {
     pub trusted_at: Mutex<Option<(Era, Era)>>,
     /// How long it may take to show which history it leads to.
     pub patience: Mutex<Patience>,
+    /// The members of the cluster that it leads to, unless it leads to a cache or they are kept secret.
+    pub roster: Mutex<Option<Roster>>,
+    /// The histories that the member's has replaced, as of its latest answer.
+    pub predecessors: Mutex<Vec<HistoryId>>,
     /// The member does not know Tidemark's own probe, as etcd does not.
     lacks_probe: AtomicBool,
 }
@@ -64,6 +71,11 @@ pub struct Member {
     passing_on: Mutex<Channel>,
     /// It has answered with a history other than the mirror's, and not with the mirror's since.
     pub(super) has_diverged: AtomicBool,
+    /// Its latest answer was a vote for a history that the mirror does not follow.
+    pub(super) is_stray: AtomicBool,
+    pub(super) is_cache: AtomicBool,
+    /// What it has sent that no etcd would. It is never asked again.
+    disqualified: OnceLock<Unsuitable>,
     /// So that a member that stays down is logged once.
     pub(super) is_failing: AtomicBool,
 }
@@ -83,8 +95,28 @@ impl Member {
             control: Mutex::default(),
             passing_on: Mutex::new(dialer.channel(url)?),
             has_diverged: false.into(),
+            is_stray: false.into(),
+            is_cache: false.into(),
+            disqualified: OnceLock::new(),
             is_failing: false.into(),
         })
+    }
+
+    /// Whether its latest answer came from another history than the mirror's.
+    pub fn is_stray(&self) -> bool {
+        self.is_stray.load(Relaxed) || self.has_diverged.load(Relaxed)
+    }
+
+    /// Stops all use of the member, if `failure` shows that it is no true etcd.
+    pub fn note_failure(&self, failure: &anyhow::Error) {
+        if let Some(breach) = failure.downcast_ref() {
+            let (url, breach) = (self.url.clone(), *breach);
+            _ = self.disqualified.set(Unsuitable::Imitation { url, breach });
+        }
+    }
+
+    fn check_qualified(&self) -> Result<(), Unsuitable> {
+        self.disqualified.get().cloned().map_or(Ok(()), Err)
     }
 
     /// The connection that clients' calls share.
@@ -106,36 +138,81 @@ impl Member {
 
     /// A new connection, to a server whose version is safe.
     pub(super) async fn connect(&self) -> anyhow::Result<Connection> {
-        let channel = self.dialer.single_connection(&self.url)?;
+        let channel = self.open()?;
+        self.check_version(&channel).await?;
+        Ok(self.number(channel))
+    }
+
+    fn open(&self) -> anyhow::Result<Channel> {
+        self.check_qualified()?;
+        self.dialer.single_connection(&self.url)
+    }
+
+    async fn check_version(&self, channel: &Channel) -> anyhow::Result<()> {
         let mut client = MaintenanceClient::new(channel.clone());
         let status = client.status(StatusRequest {}).await?;
-        check_version(&self.url, &status.get_ref().version)?;
-        Ok(Connection {
+        Ok(check_version(&self.url, &status.get_ref().version)?)
+    }
+
+    /// A channel connects at its first call, so it must have been answered once.
+    fn number(&self, channel: Channel) -> Connection {
+        Connection {
             channel,
             serial: self.connections.fetch_add(1, SeqCst) + 1,
             trusted_at: Mutex::default(),
             patience: Mutex::new(Patience(REPLAY_TIMEOUT)),
+            roster: Mutex::default(),
+            predecessors: Mutex::default(),
             lacks_probe: false.into(),
-        })
+        }
     }
 
     /// The connection for probes, made anew if it was lost.
-    pub(super) async fn control(&self) -> anyhow::Result<Arc<Connection>> {
+    pub(super) async fn control(&self, keys: &KeyRange) -> anyhow::Result<Arc<Connection>> {
         if let Some(control) = self.control.lock().clone() {
             return Ok(control);
         }
-        let connection = Arc::new(self.connect().await?);
+        let channel = self.open()?;
+        let (key, range_end) = keys.to_etcd();
+        let greeting = ProbeRequest {
+            key,
+            range_end,
+            known: i64::MAX,
+            is_greeting: true,
+        };
+        let greeted = BarrierClient::new(channel.clone()).probe(greeting).await;
+        let lacks_probe = (greeted.as_ref()).is_err_and(|it| it.code() == Code::Unimplemented);
+        match greeted {
+            // A cache has checked its own upstream. It would pass Status on, perhaps back to here.
+            Ok(answer) => self.is_cache.store(answer.get_ref().is_cache, Relaxed),
+            Err(refusal) if std::error::Error::source(&refusal).is_some() => Err(refusal)?,
+            Err(_) => self.check_version(&channel).await?,
+        }
+        let connection = Arc::new(self.number(channel));
+        connection.lacks_probe.store(lacks_probe, Relaxed);
         Ok(self.control.lock().get_or_insert(connection).clone())
     }
 
-    /// Reads the revision linearizably, and returns the connection that it came over.
+    /// Brings the roster of `connection` up to date. A server that refuses to give it keeps the last.
+    pub(super) async fn read_roster(&self, connection: &Connection) -> anyhow::Result<()> {
+        if let Some(members) = connection.list_members().await? {
+            check_members(&self.url, &members)?;
+            *connection.roster.lock() = Some(Roster::new(members.members));
+        }
+        Ok(())
+    }
+
+    /// Reads the revision linearizably, and returns the connection that it came over. That has a fresh
+    /// roster if it is not trusted yet, or if the caller `wants_roster`.
     pub(super) async fn probe(
         &self,
         keys: &KeyRange,
         applied: Revision,
+        wants_roster: bool,
     ) -> anyhow::Result<(Answer, Arc<Connection>)> {
         let probing = async {
-            let control = self.control().await?;
+            self.check_qualified()?;
+            let control = self.control(keys).await?;
             let answer = control.probe(keys, applied).await.inspect_err(|failure| {
                 // A refusal from the server has no source. Anything else has broken the connection.
                 if std::error::Error::source(failure).is_some() {
@@ -144,14 +221,14 @@ impl Member {
                         .take_if(|held| Arc::ptr_eq(held, &control));
                 }
             })?;
-            if control.lacks_probe.load(Relaxed) && control.trusted_at.lock().is_none() {
-                let mut cluster = ClusterClient::new(control.channel.clone());
-                if let Ok(members) = cluster.member_list(MemberListRequest::default()).await {
-                    check_members(&self.url, members.get_ref())?;
-                }
-            }
             let header = answer.header.context("a response has no header")?;
+            check_identity(&self.url, &header)?;
             let is_cache = header.member_id == 0;
+            self.is_cache.store(is_cache, Relaxed);
+            if !is_cache && (wants_roster || control.trusted_at.lock().is_none()) {
+                self.read_roster(&control).await?;
+            }
+            *control.predecessors.lock() = answer.predecessors.into_iter().map(HistoryId).collect();
             let answer = Answer {
                 identity: HistoryId(header.cluster_id),
                 revision: Revision(header.revision),
@@ -175,6 +252,18 @@ impl Member {
 }
 
 impl Connection {
+    /// `None` if the server refuses.
+    pub async fn list_members(&self) -> tonic::Result<Option<MemberListResponse>> {
+        let mut cluster = ClusterClient::new(self.channel.clone());
+        match cluster.member_list(MemberListRequest::default()).await {
+            Ok(members) => Ok(Some(members.into_inner())),
+            Err(refusal) => match refusal.code() {
+                Code::PermissionDenied | Code::Unauthenticated | Code::Unimplemented => Ok(None),
+                _ => Err(refusal),
+            },
+        }
+    }
+
     async fn probe(&self, keys: &KeyRange, applied: Revision) -> tonic::Result<ProbeResponse> {
         let (key, range_end) = keys.to_etcd();
         if !self.lacks_probe.load(Relaxed) {
@@ -182,6 +271,7 @@ impl Connection {
                 key,
                 range_end,
                 known: applied.0,
+                is_greeting: false,
             };
             match BarrierClient::new(self.channel.clone())
                 .probe(request)

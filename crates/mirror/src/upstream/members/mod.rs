@@ -2,27 +2,27 @@
 
 mod continuity;
 mod member;
+mod probing;
+mod roster;
 mod trust;
+mod vote;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use futures::StreamExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tidemark_history::{KeyRange, Reader};
+use tidemark_history::{HistoryId, KeyRange, Reader};
 use tidemark_net::Dialer;
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 pub use self::continuity::Witness;
+use self::member::Connection;
 pub use self::member::{Answer, Member};
 use self::trust::Vouched;
 use super::slices::Sources;
-use super::unsuitable::Unsuitable;
-use crate::barrier::Probe;
-use crate::timing::{HEDGE_DELAY, PROBE_TIMEOUT};
+use crate::timing::PROBE_TIMEOUT;
 use crate::{Era, Index, Settings};
 
 pub struct Members {
@@ -39,6 +39,10 @@ pub struct Members {
     /// The serial number of the latest connection to any member.
     connections: Arc<AtomicU64>,
     vouched: watch::Sender<Vouched>,
+    /// The connection whose answer was believed last.
+    believed: Mutex<Option<Arc<Connection>>>,
+    /// The latest survey found that the history of this era is to be replaced.
+    outvoted: Mutex<Era>,
     /// What a new connection is compared with: the latest events, and else the state.
     history: Reader<Index>,
     pub witness: Mutex<Witness>,
@@ -66,6 +70,8 @@ impl Members {
             home_answered: Notify::new(),
             connections,
             vouched: watch::Sender::default(),
+            believed: Mutex::default(),
+            outvoted: Mutex::default(),
             history,
             witness: Mutex::default(),
             sources: Mutex::new(Sources::new(urls.len())),
@@ -97,7 +103,7 @@ impl Members {
     /// Deals turns out to the members, alike on every mirror. One that fails is stood in for.
     pub fn in_turn(&self, turn: usize) -> &Arc<Member> {
         let member = &self.all[self.by_url[turn % self.all.len()]];
-        match member.is_failing.load(Relaxed) {
+        match member.is_failing.load(Relaxed) || member.is_stray() {
             true => self.instead_of(member),
             false => member,
         }
@@ -105,31 +111,34 @@ impl Members {
 
     /// Where to go when `failed` has let a stream down.
     pub fn instead_of(&self, failed: &Member) -> &Arc<Member> {
-        let next = &self.all[(failed.position + 1) % self.all.len()];
-        Some(self.preferred())
-            .filter(|member| member.position != failed.position)
-            .unwrap_or(next)
+        let following = self.all.iter().cycle().skip(failed.position + 1);
+        let mut others = [self.preferred()]
+            .into_iter()
+            .chain(following.take(self.count()));
+        let other = others.find(|it| it.position != failed.position && !it.is_stray());
+        other.unwrap_or(&self.all[failed.position])
+    }
+
+    /// The members that are up, and last answered with a history that the mirror does not follow.
+    pub fn strays(&self) -> impl Iterator<Item = &Arc<Member>> {
+        (self.all.iter()).filter(|member| member.is_stray() && member.control.lock().is_some())
+    }
+
+    /// The histories that the mirror's has replaced, as far as upstream records them.
+    pub fn predecessors(&self) -> Vec<HistoryId> {
+        let believed = self.believed.lock().clone();
+        believed.map_or(Vec::new(), |it| it.predecessors.lock().clone())
     }
 
     /// Connects to every member that has no connection for probes. The next probe vouches for those,
     /// so that a move to another member has nothing to prove.
     pub async fn connect_all(&self) {
         let connecting = self.all.iter().map(|member| async {
-            if let Ok(Ok(_)) = timeout(PROBE_TIMEOUT, member.control()).await {
+            if let Ok(Ok(_)) = timeout(PROBE_TIMEOUT, member.control(&self.keys)).await {
                 member.is_failing.store(false, Relaxed);
             }
         });
         join_all(connecting).await;
-    }
-
-    /// Prefers the home member again, if it answers `probe` with the mirror's history. Not if it is
-    /// a cache: two that name each other would keep forming a cycle.
-    pub async fn try_home(&self, probe: Probe) {
-        let answer = self.ask(self.home(), probe).await;
-        if answer.is_ok_and(|answer| !answer.is_cache && !answer.is_replaced) {
-            self.preferred.store(self.home, Relaxed);
-            self.home_answered.notify_one();
-        }
     }
 
     /// Completes when a stream on `member` should move to the preferred one. Cancelling it loses
@@ -141,55 +150,5 @@ impl Members {
                 return;
             }
         }
-    }
-
-    /// Asks until some member gives the store's current revision. An unsuitable member is an error
-    /// for the first probe, and later only skipped.
-    pub async fn probe(&self, probe: Probe) -> Result<Answer, Unsuitable> {
-        let keep_asking = |(turn, member): (u32, &'_ Arc<Member>)| {
-            let member = &self.all[member.position];
-            async move {
-                if turn > 0 {
-                    sleep(HEDGE_DELAY * turn).await;
-                }
-                loop {
-                    match self.ask(member, probe).await {
-                        Ok(answer) => {
-                            self.preferred.store(member.position, Relaxed);
-                            return Ok(answer);
-                        }
-                        Err(error) if probe.era == Era::NONE && error.is::<Unsuitable>() => {
-                            return Err(error.downcast().expect("just checked"));
-                        }
-                        Err(_) => sleep(HEDGE_DELAY).await,
-                    }
-                }
-            }
-        };
-        let mut attempts = FuturesUnordered::new();
-        attempts.extend(
-            (0..)
-                .zip(self.rotation().take(self.all.len()))
-                .map(keep_asking),
-        );
-        attempts.next().await.expect("there is a member")
-    }
-
-    async fn ask(&self, member: &Member, probe: Probe) -> anyhow::Result<Answer> {
-        let answer = async {
-            let (answer, connection) = member.probe(&self.keys, probe.applied).await?;
-            self.verify(member, &connection, probe, answer).await
-        };
-        let answer = answer.await;
-        let was_failing = member.is_failing.swap(answer.is_err(), Relaxed);
-        if let (Err(error), false) = (&answer, was_failing) {
-            // The whole chain says the same several times, over several lines.
-            let cause = error.root_cause();
-            tracing::warn!(
-                member = member.url,
-                "no answer to a revision probe: {cause}"
-            );
-        }
-        answer
     }
 }

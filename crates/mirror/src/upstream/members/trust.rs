@@ -2,8 +2,10 @@
 //!
 //! A history is replaced only while its servers are down, so one connection sees one history. A
 //! connection is trusted if a trusted one answered a probe after it was made, or else once it has
-//! replayed the mirror's latest events.
+//! replayed the mirror's latest events. A single member can also split off while the others run.
+//! Ours then has another identity. etcd may not, so it must also list the cluster's members.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use anyhow::{bail, ensure};
@@ -13,9 +15,12 @@ use tonic::transport::Channel;
 use super::Members;
 use super::continuity::{Verdict, compare_state};
 use super::member::{Answer, Connection, Member};
+use super::probing::Reply;
+use super::roster::Roster;
+use super::vote::{Lineage, Vote};
 use crate::Era;
 use crate::barrier::Probe;
-use crate::timing::REPLAY_TIMEOUT;
+use crate::timing::{BULK_SILENCE, REPLAY_TIMEOUT};
 use crate::upstream::Upstream;
 use crate::upstream::retry::Patience;
 
@@ -50,16 +55,16 @@ impl Members {
         });
     }
 
-    /// Passes on an answer that can be believed, marked if it comes from a replaced history.
+    /// Finds out whether an answer comes from the mirror's history, or is a vote for another.
     pub(super) async fn verify(
         &self,
         member: &Member,
-        connection: &Connection,
+        connection: Arc<Connection>,
         probe: Probe,
         mut answer: Answer,
-    ) -> anyhow::Result<Answer> {
+    ) -> anyhow::Result<Reply> {
         if probe.era != Era::NONE && answer.identity == probe.identity {
-            let verdict = self.compare(connection, probe, answer).await?;
+            let verdict = self.compare(member, &connection, probe, answer).await?;
             answer.is_replaced = match verdict {
                 Verdict::Same => false,
                 // Our store never goes back under one identity, so this member is at fault.
@@ -81,34 +86,67 @@ impl Members {
                 Verdict::Differs => true,
                 Verdict::Unknown if answer.names_history => member.has_diverged.load(Relaxed),
                 Verdict::Unknown => {
-                    let others = self
-                        .all
-                        .iter()
-                        .filter(|other| other.position != member.position);
+                    let others = (self.all.iter())
+                        .filter(|other| other.position != member.position && !other.is_stray());
                     let mut others = others.filter_map(|other| other.control.lock().clone());
                     ensure!(
                         !others.any(|other| self.is_trusted(&other, probe.era, Era::FIRST)),
                         "its history cannot be checked before another member has answered"
                     );
-                    tracing::warn!(
-                        member = member.url,
-                        "it has compacted all that this cache could compare, so a restore cannot be ruled out"
-                    );
+                    if !member.is_stray() {
+                        tracing::warn!(
+                            member = member.url,
+                            "it has compacted all that this cache could compare, so a restore cannot be ruled out"
+                        );
+                    }
                     true
                 }
             };
         }
-        // The barrier begins a new era for an answer from any other history.
+        // A survey runs beside the probes, and may have judged by a history that is gone.
+        let era = self.vouched.borrow().era;
+        ensure!(era == probe.era, "the history was replaced meanwhile");
         let is_same =
             probe.era != Era::NONE && answer.identity == probe.identity && !answer.is_replaced;
-        let era = if is_same { probe.era } else { probe.era.next() };
-        *connection.trusted_at.lock() = Some((era, answer.member_era));
+        *connection.trusted_at.lock() = is_same.then_some((probe.era, answer.member_era));
         member.has_diverged.fetch_and(!is_same, Relaxed);
-        Ok(answer)
+        let vote = (!is_same).then(|| Vote {
+            lineage: Lineage {
+                identity: answer.identity,
+                predecessors: connection.predecessors.lock().clone(),
+            },
+            revision: answer.revision,
+            roster: connection.roster.lock().clone(),
+        });
+        Ok(Reply {
+            answer,
+            connection,
+            vote,
+        })
+    }
+
+    /// Whether `connection` leads to a cluster that lacks most members of the mirror's.
+    async fn has_split_off(&self, connection: &Connection) -> bool {
+        let (believed, roster) = (
+            self.believed.lock().clone(),
+            connection.roster.lock().clone(),
+        );
+        let (Some(believed), Some(roster)) = (believed, roster) else {
+            return false;
+        };
+        let differs = || (believed.roster.lock().as_ref()).is_some_and(|it| !roster.continues(it));
+        // Members may have been replaced since the last survey.
+        if differs()
+            && let Ok(Ok(Some(now))) = timeout(BULK_SILENCE, believed.list_members()).await
+        {
+            *believed.roster.lock() = Some(Roster::new(now.members));
+        }
+        differs()
     }
 
     async fn compare(
         &self,
+        member: &Member,
         connection: &Connection,
         probe: Probe,
         answer: Answer,
@@ -123,9 +161,14 @@ impl Members {
                 .any(|member| member.has_diverged.load(Relaxed))
         };
         let is_checked = *connection.trusted_at.lock() == Some((probe.era, answer.member_era));
-        if is_checked
-            || (self.is_trusted(connection, probe.era, answer.member_era) && !has_diverged())
-        {
+        if is_checked {
+            return Ok(Verdict::Same);
+        }
+        if !answer.names_history && self.has_split_off(connection).await {
+            return Ok(Verdict::Differs);
+        }
+        let is_suspect = member.is_stray() || has_diverged();
+        if self.is_trusted(connection, probe.era, answer.member_era) && !is_suspect {
             return Ok(Verdict::Same);
         }
         let witness = self.witness.lock().clone();
@@ -178,15 +221,17 @@ impl Upstream {
         patience: &mut Patience,
     ) -> anyhow::Result<Channel> {
         let connection = patience.wait(member.connect()).await?;
+        if !self.proof.names_history() && !member.is_cache.load(Relaxed) {
+            patience.wait(member.read_roster(&connection)).await?;
+            let has_split_off = self.members.has_split_off(&connection).await;
+            ensure!(!has_split_off, "it has left this cache's cluster");
+        }
         let mut vouched = self.members.vouched.subscribe();
         self.proof.request_probe();
         _ = vouched
             .wait_for(|vouched| vouched.era == era && vouched.through >= connection.serial)
             .await;
-        ensure!(
-            !member.has_diverged.load(Relaxed),
-            "its history is not this cache's"
-        );
+        ensure!(!member.is_stray(), "its history is not this cache's");
         Ok(connection.channel)
     }
 }

@@ -12,6 +12,7 @@ async fn quiet(node: &Node, prefix: &str, known: i64) -> (i64, i64) {
         key: bytes(prefix),
         range_end: prefix_end(prefix),
         known,
+        ..Default::default()
     };
     let mut client = BarrierClient::new(node.etcd().channel);
     let answer = patiently("a probe", client.probe(request)).await;

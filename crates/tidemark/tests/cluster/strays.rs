@@ -1,0 +1,94 @@
+//! One member leaves its cluster and serves a history of its own, at the address that caches know.
+
+use crate::harness::*;
+
+const PODS: &str = "/api/v1/pods";
+const STRAYS: &str = "tidemark_cache_stray_members";
+
+/// Empties `store`, and starts it as a cluster of its own.
+async fn start_alone(store: &Node) {
+    store.wipe();
+    {
+        let mut arguments = store.arguments.lock();
+        let members = arguments.iter().position(|it| it == "--members").unwrap();
+        arguments[members + 1] = format!("{}={}", store.name, store.proxied_url);
+    }
+    store.start();
+    store.ready().await;
+}
+
+async fn names_once_served(cache: &Node) -> Vec<String> {
+    let list = eventually("a consistent list", async || {
+        Some(cache.http().get(PODS).await).filter(|list| list.status == 200)
+    });
+    let list = list.await.json();
+    Vec::from_iter(list["items"].as_array().unwrap().iter().map(name_of))
+}
+
+#[tokio::test]
+async fn a_member_that_comes_back_empty_and_alone_replaces_nothing() {
+    let cluster = Cluster::start(3, 1).await;
+    cluster.stores[1].etcd().put_pod("a", "n1").await;
+    assert_eq!(cluster.caches[0].http().names(PODS).await, ["a"]);
+    let (stray, good) = cluster.stores.split_first().unwrap();
+    stray.kill();
+    let remove = ["member", "remove", &stray.name, "--endpoints", &good[0].url];
+    good[0].etcd().put_eventually("/has-a-leader", "").await;
+    tidemark(remove).await.success();
+    start_alone(stray).await;
+    let (cache, mut expected) = (&cluster.caches[0], vec!["a"]);
+    for name in ["while-running", "while-starting"] {
+        cluster.separate(cache, good, Link::Cut);
+        if name == "while-starting" {
+            cache.kill();
+            cache.start();
+            cache.listening().await;
+        } else {
+            let list = cache.http().get(PODS).await;
+            assert_eq!(list.status, 429, "{}", list.text());
+        }
+        until("the alert", async || cache.metric(STRAYS).await == 1.0).await;
+        _ = cache.etcd().try_put("/written", "").await;
+        assert_eq!(stray.etcd().get("/written").await, None);
+        good[0].etcd().put_pod(name, "n1").await;
+        expected.push(name);
+        cluster.heal();
+        assert_eq!(names_once_served(cache).await, expected);
+        cache.ready().await;
+        assert_eq!(cache.metric("tidemark_cache_refills_total").await, 1.0);
+    }
+}
+
+#[tokio::test]
+async fn a_cache_follows_an_overrule_that_only_one_member_serves() {
+    let cluster = Cluster::start(3, 1).await;
+    let (survivor, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    survivor.etcd().put_pod("a", "n1").await;
+    assert_eq!(cache.http().names(PODS).await, ["a"]);
+    cluster.stores[1..].iter().for_each(Node::kill);
+    survivor.kill();
+    survivor.start();
+    survivor.listening().await;
+    let overrule = [
+        "overrule",
+        "--accept-data-loss",
+        "--endpoints",
+        &survivor.url,
+    ];
+    until("the overrule", async || tidemark(overrule).await.succeeded).await;
+    survivor.ready().await;
+    survivor.etcd().put_pod("b", "n1").await;
+    assert_eq!(names_once_served(cache).await, ["a", "b"]);
+}
+
+#[tokio::test]
+async fn a_cache_that_knows_two_members_starts_while_one_is_down() {
+    let mut cluster = Cluster::start(3, 0).await;
+    cluster.stores[1].etcd().put_pod("a", "n1").await;
+    cluster.stores[0].kill();
+    let known = [0, 1].map(|at| cluster.stores[at].proxied_url.clone());
+    let cache = cluster.add_cache(&known.join(","), &[]);
+    cache.start();
+    cache.ready().await;
+    assert_eq!(names_once_served(cache).await, ["a"]);
+}
