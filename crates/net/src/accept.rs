@@ -139,28 +139,24 @@ fn listen(address: SocketAddr, shared: bool) -> io::Result<std::net::TcpListener
     Ok(socket.into())
 }
 
-/// Accepts the next connection that can be served, or at least told why not. Others are just closed.
+/// Accepts the next connection, and waits for a slot in which to serve it or tell it why not.
 pub(crate) async fn next(queue: &RegisteredQueue) -> Accepted {
     loop {
         match queue.accept().await {
             Ok((stream, address)) => {
                 COUNTERS.accepted.inc();
                 let slot = CAPACITY.admit().await;
-                if slot.as_ref().is_none_or(|slot| slot.refused)
-                    && COUNTERS.refused.inc().is_multiple_of(10_000)
-                {
+                if slot.is_over_limit && COUNTERS.refused.inc().is_multiple_of(10_000) {
                     tracing::warn!(
                         limit = CAPACITY.limit,
                         "refusing connections: raise the limit on open files"
                     );
                 }
-                if let Some(slot) = slot {
-                    return Accepted {
-                        stream,
-                        address,
-                        slot,
-                    };
-                }
+                return Accepted {
+                    stream,
+                    address,
+                    slot,
+                };
             }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {

@@ -1,9 +1,8 @@
 //! Shares the process's file descriptors, so that clients can never take those that the log, the
-//! upstream connections or a refusal need.
+//! upstream connections, the other members or a refusal need.
 
 use std::collections::HashMap;
 use std::sync::LazyLock;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -14,10 +13,12 @@ use crate::monitoring::COUNTERS;
 
 /// The most that Linux grants by default, and more than one process should carry.
 const MOST_DESCRIPTORS: u64 = 1 << 20;
-/// Descriptors kept from clients: half for files and outgoing connections, half for refusals.
+/// Descriptors kept from clients: half for files and outgoing connections, and half for
+/// connections over the limit.
 const RESERVED: usize = 384;
-/// How long a connection over the limit waits for its turn to be told why.
-const REFUSAL_QUEUE_WAIT: Duration = Duration::from_millis(2);
+/// How many of the second half are for other members of the store. Each needs a few, and as many
+/// again while those of its last run time out.
+const FOR_MEMBERS: usize = 48;
 
 /// Raises the soft limit on open files to the hard one, and grows the descriptor table to match.
 ///
@@ -41,7 +42,9 @@ pub fn raise_open_file_limit() -> std::io::Result<()> {
 pub(crate) struct Capacity {
     pub limit: usize,
     served: Semaphore,
-    refused: Semaphore,
+    /// For connections over the limit, until they have been refused or moved to `members`.
+    overflow: Semaphore,
+    members: Semaphore,
     /// How many served connections each named caller has. No count is zero.
     held: Mutex<HashMap<Caller, usize>>,
 }
@@ -52,38 +55,53 @@ pub(crate) static CAPACITY: LazyLock<Capacity> = LazyLock::new(|| {
         .unwrap_or(MOST_DESCRIPTORS) as usize;
     let reserved = RESERVED.min(descriptors / 2);
     let limit = descriptors - reserved;
+    let for_members = FOR_MEMBERS.min(reserved / 4);
     Capacity {
         limit,
         served: Semaphore::new(limit),
-        refused: Semaphore::new(reserved / 2),
+        overflow: Semaphore::new(reserved / 2 - for_members),
+        members: Semaphore::new(for_members),
         held: Mutex::default(),
     }
 });
 
 /// The right to hold a descriptor, given back on drop.
 pub(crate) struct Slot {
-    pub refused: bool,
-    /// Whom this slot is counted against in `held`. Never set on a refused slot.
+    pub is_over_limit: bool,
+    /// Whom this slot is counted against in `held`. Never set on one that is over the limit.
     holder: Option<Caller>,
-    _permit: SemaphorePermit<'static>,
+    permit: SemaphorePermit<'static>,
 }
 
 impl Slot {
     /// Counts the slot against a named client, and refuses one that would leave no room for others.
     pub fn assign(&mut self, caller: &Caller) {
         assert!(self.holder.is_none(), "a slot is counted only once");
-        if self.refused || caller.is_anonymous() {
+        if self.is_over_limit || caller.is_anonymous() {
             return;
         }
         let mut held = CAPACITY.held.lock();
         let count = held.get(caller).copied().unwrap_or(0);
-        self.refused = count >= CAPACITY.limit / 4 * 3;
-        if self.refused {
+        self.is_over_limit = count >= CAPACITY.limit / 4 * 3;
+        if self.is_over_limit {
             COUNTERS.refused.inc();
+            if let Ok(permit) = CAPACITY.overflow.try_acquire() {
+                self.permit = permit;
+            }
         } else {
             held.insert(caller.clone(), count + 1);
             self.holder = Some(caller.clone());
         }
+    }
+
+    /// Moves a slot that is over the limit among those kept for members. False if none is free.
+    pub fn move_to_members(&mut self) -> bool {
+        if self.is_over_limit
+            && let Ok(permit) = CAPACITY.members.try_acquire()
+        {
+            (self.permit, self.is_over_limit) = (permit, false);
+        }
+        !self.is_over_limit
     }
 }
 
@@ -104,20 +122,22 @@ impl Capacity {
         self.limit - self.served.available_permits()
     }
 
-    /// A slot to serve a connection, or else one to refuse it. `None` if there is neither.
-    pub async fn admit(&'static self) -> Option<Slot> {
-        if let Ok(permit) = self.served.try_acquire() {
-            return Some(Slot {
-                refused: false,
-                holder: None,
-                _permit: permit,
-            });
-        }
-        let permit = tokio::time::timeout(REFUSAL_QUEUE_WAIT, self.refused.acquire()).await;
-        Some(Slot {
-            refused: true,
+    pub fn is_overflow_full(&self) -> bool {
+        self.overflow.available_permits() == 0
+    }
+
+    /// A slot to serve a connection, or else one over the limit. Those are given up quickly while
+    /// there is none left, and later connections wait in the kernel's queue meanwhile.
+    pub async fn admit(&'static self) -> Slot {
+        let (permit, is_over_limit) = tokio::select! {
+            biased;
+            permit = self.served.acquire() => (permit, false),
+            permit = self.overflow.acquire() => (permit, true),
+        };
+        Slot {
+            is_over_limit,
             holder: None,
-            _permit: permit.ok()?.ok()?,
-        })
+            permit: permit.expect("the semaphores are never closed"),
+        }
     }
 }

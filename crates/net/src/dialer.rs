@@ -15,6 +15,7 @@ use crate::preface::Greeted;
 use crate::read_ahead::ReadAhead;
 use crate::server::FRAME_BYTES;
 use crate::socket::{Io, Socket};
+use crate::tls::HTTP2;
 use crate::{BoxError, Security};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -92,7 +93,8 @@ fn channel(security: &Security, url: &str, reconnects: bool) -> anyhow::Result<C
                 if !is_allowed {
                     return Err(BoxError::from("the connection was closed"));
                 }
-                let greeting = Greeted::wait(security.connect_to(&target, &Limits::OWN).await?);
+                let greeting =
+                    Greeted::wait(security.connect_to(&target, &[HTTP2], &Limits::OWN).await?);
                 let io = tokio::time::timeout(PING_INTERVAL + PING_TIMEOUT, greeting).await??;
                 Ok::<_, BoxError>(TokioIo::new(io))
             }
@@ -101,9 +103,15 @@ fn channel(security: &Security, url: &str, reconnects: bool) -> anyhow::Result<C
 }
 
 impl Security {
-    /// Opens a byte stream to a URL's host, through TLS if it is `https`.
+    /// Opens a byte stream to a URL's host, through TLS if it is `https`. It agrees on no protocol.
     pub async fn connect(&self, url: &str) -> anyhow::Result<Box<dyn Io>> {
-        self.connect_to(&self.target(url)?, &Limits::OWN).await
+        self.connect_to(&self.target(url)?, &[], &Limits::OWN).await
+    }
+
+    /// The same for a caller that will speak HTTP/2.
+    pub async fn connect_http2(&self, url: &str) -> anyhow::Result<Box<dyn Io>> {
+        self.connect_to(&self.target(url)?, &[HTTP2], &Limits::OWN)
+            .await
     }
 
     /// Opens a plain TCP stream to a URL's host, whatever its scheme, for a caller with TLS of its own.
@@ -111,7 +119,7 @@ impl Security {
     pub async fn connect_tcp(&self, url: &str) -> anyhow::Result<Box<dyn Io>> {
         let mut target = Target::parse(url)?;
         target.secure = None;
-        self.connect_to(&target, &Limits::KUBE_APISERVER).await
+        self.connect_to(&target, &[], &Limits::KUBE_APISERVER).await
     }
 
     /// The full URL of an endpoint, which may lack its scheme.
@@ -152,7 +160,12 @@ impl Security {
             .await?)
     }
 
-    async fn connect_to(&self, target: &Target, limits: &Limits) -> anyhow::Result<Box<dyn Io>> {
+    async fn connect_to(
+        &self,
+        target: &Target,
+        protocols: &[&[u8]],
+        limits: &Limits,
+    ) -> anyhow::Result<Box<dyn Io>> {
         let connecting = async {
             let stream = self.open(target).await?;
             let port = stream.local_addr()?.port();
@@ -163,6 +176,7 @@ impl Security {
             let name = ServerName::try_from(target.bare_host().to_owned())?;
             Ok(Box::new(
                 tls.connector()
+                    .with_alpn(protocols.iter().map(|name| name.to_vec()).collect())
                     .connect(name, ReadAhead::new(socket))
                     .await?,
             ))

@@ -6,13 +6,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustls::pki_types::UnixTime;
-use tokio_rustls::TlsAcceptor;
+use rustls::server::Acceptor;
+use tokio_rustls::LazyConfigAcceptor;
 
 use crate::Caller;
 use crate::monitoring::COUNTERS;
 use crate::read_ahead::ReadAhead;
 use crate::socket::{Io, Socket};
-use crate::tls::Tls;
+use crate::tls::{HTTP2, Tls};
 use crate::verifier::{Chain, explain};
 
 /// The first byte that a TLS client sends. No HTTP request starts with it.
@@ -40,6 +41,8 @@ pub(crate) struct Client {
     pub certificate: Option<Arc<Chain>>,
     /// `None` if all its requests go to the service.
     pub lack: Option<Lack>,
+    /// Whether its handshake agreed on HTTP/2, so that it may speak nothing else.
+    pub chose_http2: bool,
 }
 
 impl Client {
@@ -48,6 +51,7 @@ impl Client {
             caller: Caller::anonymous(),
             certificate: None,
             lack: None,
+            chose_http2: false,
         }
     }
 }
@@ -63,18 +67,21 @@ pub(crate) async fn accept(
             caller: Caller::unauthenticated(),
             certificate: None,
             lack: Some(Lack::Tls),
+            chose_http2: false,
         };
         return Ok((Box::new(socket), client));
     }
     let serving = tls.serving().expect("binding needs a certificate");
-    let config = if is_open {
-        &serving.lenient
-    } else {
-        &serving.strict
-    };
     let began = UnixTime::now();
-    let accepting = TlsAcceptor::from(config.clone()).accept(ReadAhead::new(socket));
-    let mut stream = match accepting.into_fallible().await {
+    let accepting = async {
+        let mut reading = LazyConfigAcceptor::new(Acceptor::default(), ReadAhead::new(socket));
+        let start = (&mut reading).await;
+        let start =
+            start.map_err(|error| (error, reading.take_io().expect("it has not been taken")))?;
+        let config = serving.config_for(&start.client_hello(), is_open);
+        start.into_stream(config).into_fallible().await
+    };
+    let mut stream = match accepting.await {
         Ok(stream) => stream,
         Err((error, mut socket)) => {
             COUNTERS.failed_handshakes.inc();
@@ -108,12 +115,14 @@ pub(crate) async fn accept(
         None => Caller::unauthenticated(),
     };
     let lack = (!is_trusted && !is_open).then_some(Lack::Certificate);
+    let chose_http2 = stream.get_ref().1.alpn_protocol() == Some(HTTP2);
     Ok((
         Box::new(stream),
         Client {
             caller,
             certificate,
             lack,
+            chose_http2,
         },
     ))
 }

@@ -19,6 +19,8 @@ mod inherited;
 mod limits;
 pub mod monitoring;
 mod moving;
+mod over_limit;
+mod p521;
 mod pem_file;
 pub mod pki;
 mod preface;

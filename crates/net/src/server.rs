@@ -1,6 +1,5 @@
 //! Serves one port: the handshake, the choice of protocol, its limits, and the drain.
 
-use std::convert::Infallible;
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::pin::Pin;
@@ -26,6 +25,7 @@ use crate::accept::{self, Accepted};
 use crate::handshake::{self, Client, Lack};
 use crate::http2::{Executor, Task};
 use crate::monitoring::HEALTH_PATHS;
+use crate::over_limit::{self, OverLimit};
 use crate::preface::Sniffed;
 use crate::recheck::while_trusted;
 use crate::socket::{Io, Socket};
@@ -37,7 +37,7 @@ use crate::{
 
 /// The time that open requests get to finish after a shutdown begins.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
-/// The whole life of a connection that is over the limit.
+/// The time that a client gets to read why its request was malformed or late.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds what is queued for a reader of an HTTP/2 stream, beyond the body's current chunk.
 const BUFFER_BYTES: usize = 128 << 10;
@@ -197,12 +197,13 @@ impl<S: Service> Port<S> {
         } = accepted;
         let socket = Socket::new(stream, address.port(), self.limits)?.serving(connection.clone());
         // Each phase is boxed apart, so that an idle watcher holds memory only for the one it is in.
-        let patience = if slot.refused {
-            REFUSAL_TIMEOUT
-        } else {
-            self.limits.greeting
-        };
-        let greeting = Box::pin(timeout(patience, self.greet(socket, address)));
+        let greeting = Box::pin(async {
+            tokio::select! {
+                biased;
+                greeted = timeout(self.limits.greeting, self.greet(socket, address)) => greeted.ok(),
+                () = over_limit::turn_ends(), if slot.is_over_limit => None,
+            }
+        });
         let (io, is_http2, client) = greeting.await.context("no request in time")??;
         slot.assign(&client.caller);
         let peer = Peer {
@@ -211,22 +212,25 @@ impl<S: Service> Port<S> {
             address,
             connection: connection.clone(),
         };
-        if slot.refused {
-            let refuse = tower::service_fn(|request: Request<Incoming>| async move {
-                let port = close_after(&request).address.port();
-                // Clients are told different delays, so that they do not all return together.
-                Ok::<_, Infallible>(refusal::too_many_connections(&request, 1 + port % 5))
-            });
-            return Box::pin(timeout(
-                REFUSAL_TIMEOUT,
-                speak(io, is_http2, refuse, peer, self.clock, self.limits),
-            ))
-            .await?;
-        }
         let service = self.service.clone();
+        // The service of an open port judges certificates itself.
+        let judge = self.tls.clone().filter(|_| !self.is_open);
+        if slot.is_over_limit {
+            let place = OverLimit::new(slot);
+            let service = place
+                .clone()
+                .screen(while_trusted(service, judge), client.lack.is_none());
+            return Box::pin(async move {
+                tokio::select! {
+                    biased;
+                    outcome = speak(io, is_http2, service, peer, self.clock, self.limits) => outcome,
+                    () = place.ends() => Ok(()),
+                }
+            })
+            .await;
+        }
         let Some(lack) = client.lack else {
-            // The service of an open port judges certificates itself.
-            let service = while_trusted(service, self.tls.clone().filter(|_| !self.is_open));
+            let service = while_trusted(service, judge);
             return speak(io, is_http2, service, peer, self.clock, self.limits).await;
         };
         assert_eq!(peer.caller, Caller::unauthenticated(), "despite {lack:?}");
@@ -251,18 +255,9 @@ impl<S: Service> Port<S> {
         };
         let mut io = Sniffed::new(io);
         let is_http2 = io.is_http2().await?;
+        anyhow::ensure!(is_http2 || !client.chose_http2, "a wrong HTTP/2 preface");
         Ok((io, is_http2, client))
     }
-}
-
-/// Makes `request` the last of its connection.
-fn close_after(request: &Request<Incoming>) -> &Peer {
-    let peer: &Peer = request
-        .extensions()
-        .get()
-        .expect("every request has a peer");
-    peer.connection.close_gracefully();
-    peer
 }
 
 /// Serves a client without credentials, such as a kubelet's probe or a balancer's check.
@@ -271,7 +266,8 @@ async fn health_checks_only<S: Service>(
     request: Request<Incoming>,
     lack: Lack,
 ) -> Result<Response<Either<S::Body, Full<Bytes>>>, BoxError> {
-    close_after(&request);
+    let peer: &Peer = (request.extensions().get()).expect("every request has a peer");
+    peer.connection.close_gracefully();
     if HEALTH_PATHS.contains(&request.uri().path()) {
         Ok(service.respond(request).await?.map(Either::Left))
     } else {

@@ -5,17 +5,30 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::crypto::aws_lc_rs::{self, cipher_suite, kx_group};
+use rustls::crypto::{CryptoProvider, SupportedKxGroup};
 use rustls::pki_types::UnixTime;
-use rustls::server::NoServerSessionStorage;
+use rustls::server::{ClientHello, NoServerSessionStorage};
 use rustls::sign::SingleCertAndKey;
-use rustls::{ClientConfig, ServerConfig};
+use rustls::{ClientConfig, NamedGroup, ServerConfig};
 use tokio_rustls::TlsConnector;
 
+use crate::p521::P521;
 use crate::pem_file::PemFile;
 use crate::verifier::{Authorities, Chain, ClientVerifier};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+/// The name by which a handshake agrees on that protocol.
+pub(crate) const HTTP2: &[u8] = b"h2";
+/// Those that Go's servers take. When we dial, we send a share for the first.
+static KEY_EXCHANGES: [&dyn SupportedKxGroup; 5] = [
+    kx_group::X25519MLKEM768,
+    kx_group::X25519,
+    kx_group::SECP256R1,
+    kx_group::SECP384R1,
+    &P521,
+];
+const FAST_KEY_EXCHANGES: usize = 3;
 
 pub(crate) struct Files {
     pub ca: PathBuf,
@@ -43,10 +56,32 @@ impl Files {
 /// What the listening side needs.
 pub(crate) struct Serving {
     /// Fails the handshake of a client whose certificate is not trusted.
-    pub strict: Arc<ServerConfig>,
+    strict: ServerConfigs,
     /// Leaves the certificate for `authorities` to judge after the handshake.
-    pub lenient: Arc<ServerConfig>,
+    lenient: ServerConfigs,
     pub authorities: Arc<Authorities>,
+}
+
+impl Serving {
+    pub fn config_for(&self, hello: &ClientHello, is_lenient: bool) -> Arc<ServerConfig> {
+        let configs = if is_lenient {
+            &self.lenient
+        } else {
+            &self.strict
+        };
+        let offered = hello.named_groups().unwrap_or_default();
+        match offered.contains(&NamedGroup::X25519) || offered.contains(&NamedGroup::secp256r1) {
+            true => configs.usual.clone(),
+            false => configs.with_slow_curves.clone(),
+        }
+    }
+}
+
+/// rustls prefers P-384 and P-521 to the key share that a client has sent, which costs a round trip
+/// and half of a restarted cache's CPU. So only a client that offers no faster curve gets them.
+struct ServerConfigs {
+    usual: Arc<ServerConfig>,
+    with_slow_curves: Arc<ServerConfig>,
 }
 
 struct Configs {
@@ -56,28 +91,33 @@ struct Configs {
 
 impl Configs {
     fn new(Contents { ca, own }: &Contents) -> anyhow::Result<Self> {
-        let provider = Arc::new(cheap_provider());
         let authorities = Arc::new(ca.authorities()?);
-        let client = ClientConfig::builder_with_provider(provider.clone())
+        let client = ClientConfig::builder_with_provider(provider(&KEY_EXCHANGES))
             .with_safe_default_protocol_versions()?;
         let client = authorities.trusted_by(client);
         let Some([cert, key]) = own else {
             ca.report_expiry();
             return Ok(Self {
-                client: for_http2(client.with_no_client_auth()),
+                client: Arc::new(client.with_no_client_auth()),
                 serving: None,
             });
         };
         let own = cert.with_key(key)?;
         let server = |is_strict| {
-            let verifier = ClientVerifier::new(&authorities, is_strict);
-            server_config(provider.clone(), verifier, own.clone())
+            let config = |key_exchanges| {
+                let verifier = ClientVerifier::new(&authorities, is_strict);
+                server_config(provider(key_exchanges), verifier, own.clone())
+            };
+            anyhow::Ok(ServerConfigs {
+                usual: config(&KEY_EXCHANGES[..FAST_KEY_EXCHANGES])?,
+                with_slow_curves: config(&KEY_EXCHANGES)?,
+            })
         };
         let (strict, lenient) = (server(true)?, server(false)?);
         ca.report_expiry();
         cert.report_expiry();
         Ok(Self {
-            client: for_http2(client.with_client_cert_resolver(own)),
+            client: Arc::new(client.with_client_cert_resolver(own)),
             serving: Some(Arc::new(Serving {
                 strict,
                 lenient,
@@ -85,11 +125,6 @@ impl Configs {
             })),
         })
     }
-}
-
-fn for_http2(mut client: ClientConfig) -> Arc<ClientConfig> {
-    client.alpn_protocols = vec![b"h2".to_vec()];
-    Arc::new(client)
 }
 
 fn server_config(
@@ -101,7 +136,7 @@ fn server_config(
         .with_safe_default_protocol_versions()?
         .with_client_cert_verifier(Arc::new(verifier))
         .with_cert_resolver(own);
-    server.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    server.alpn_protocols = vec![HTTP2.to_vec(), b"http/1.1".to_vec()];
     server.ignore_client_order = true;
     // Most handshakes follow a restart, which no session ticket survives, so tickets only add work.
     server.send_tls13_tickets = 0;
@@ -109,16 +144,14 @@ fn server_config(
     Ok(Arc::new(server))
 }
 
-/// The default algorithms with the cheapest first: a restart means thousands of handshakes at once.
-fn cheap_provider() -> CryptoProvider {
-    use aws_lc_rs::{cipher_suite, kx_group};
+/// The default ciphers with the cheapest first: a restart means thousands of handshakes at once.
+fn provider(key_exchanges: &[&'static dyn SupportedKxGroup]) -> Arc<CryptoProvider> {
     let mut provider = aws_lc_rs::default_provider();
-    // No P-384: rustls would prefer it to the share that the client sent, at a round trip's cost.
-    provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    provider.kx_groups = key_exchanges.to_vec();
     provider
         .cipher_suites
         .sort_by_key(|suite| *suite != cipher_suite::TLS13_AES_128_GCM_SHA256);
-    provider
+    Arc::new(provider)
 }
 
 /// The newest usable credentials. Open connections keep the ones that they began with.

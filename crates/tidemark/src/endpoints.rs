@@ -133,7 +133,7 @@ pub async fn fetch(
     path: &str,
 ) -> anyhow::Result<(StatusCode, String)> {
     let exchange = async {
-        let io = TokioIo::new(security.connect(url).await?);
+        let io = TokioIo::new(security.connect_http2(url).await?);
         let (mut sender, connection) =
             hyper::client::conn::http2::handshake(TokioExecutor::new(), io).await?;
         tokio::spawn(connection);

@@ -1,15 +1,19 @@
 //! Half-sent requests, and more connections than there are descriptors.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use http_body_util::StreamBody;
+use http_body_util::{Empty, StreamBody};
 use hyper::body::Frame;
+use hyper::client::conn::http2;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustix::process::Resource;
-use tidemark_net::Role;
 use tidemark_net::pki::Subject;
+use tidemark_net::{Role, Security};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::task::JoinSet;
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
@@ -169,4 +173,98 @@ async fn one_identity_cannot_take_every_connection() {
     }
     assert_eq!(held.last().unwrap().status(), 429);
     assert_unharmed(&cluster).await;
+}
+
+/// Far fewer than [`IDLE_CLIENTS`].
+const FEW_DESCRIPTORS: u64 = 128;
+const IDLE_CLIENTS: usize = 150;
+
+/// Clients that connect again whenever they are dropped, and never ask for anything. There are
+/// enough to take every connection that `node` serves, and every one that it refuses.
+fn idle_clients(node: &Node, identities: &[Security]) -> JoinSet<()> {
+    let clients = identities.iter().cycle().take(IDLE_CLIENTS);
+    JoinSet::from_iter(clients.map(|security| {
+        let (security, url) = (security.clone(), node.url.clone());
+        async move {
+            loop {
+                if let Ok(io) = security.connect(&url).await
+                    && let Ok((_sender, connection)) = http2::handshake::<_, _, Empty<Bytes>>(
+                        TokioExecutor::new(),
+                        TokioIo::new(io),
+                    )
+                    .await
+                {
+                    _ = connection.await;
+                }
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        }
+    }))
+}
+
+async fn until_full(node: &Node) {
+    until("the connections to run out", async || {
+        node.log().contains("refusing connections")
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_rejoins_others_that_are_full_of_idle_clients() {
+    for has_tls in [false, true] {
+        let builder = Cluster::builder().stores(3).caches(0);
+        let cluster = if has_tls { builder.tls() } else { builder }.build();
+        for node in cluster.nodes() {
+            node.limits.lock().push((Resource::Nofile, FEW_DESCRIPTORS));
+            node.start();
+        }
+        cluster.ready().await;
+        let identities = ["a", "b"].map(|name| match has_tls {
+            true => cluster.credentials(&Subject::client(name, &[Role::Reader])),
+            false => Security::default(),
+        });
+        let (absent, full) = cluster.stores.split_first().unwrap();
+        absent.kill();
+        let _clients = Vec::from_iter(full.iter().map(|node| idle_clients(node, &identities)));
+        for node in full {
+            until_full(node).await;
+        }
+        absent.start();
+        absent.ready().await;
+        absent.etcd().put("/back", "1").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_server_answers_probes_and_scrapes_with_its_usual_checks() {
+    let cluster = Cluster::builder().tls().build();
+    for node in cluster.nodes() {
+        node.limits.lock().push((Resource::Nofile, FEW_DESCRIPTORS));
+        node.start();
+    }
+    cluster.ready().await;
+    let readers =
+        ["a", "b"].map(|name| cluster.credentials(&Subject::client(name, &[Role::Reader])));
+    let monitor = cluster.credentials(&Subject::client("monitor", &[]));
+    for node in cluster.nodes() {
+        let _clients = idle_clients(node, &readers);
+        until_full(node).await;
+        let monitor = Http::new(&monitor, &node.url);
+        let probe = Http::new(&Security::default(), &node.url.replace("https:", "http:"));
+        // On a starved machine, a request may take longer to arrive than a full server waits for it.
+        let status = async |http: &Http, path| {
+            eventually("an answer", async || http.try_get(path).await.ok())
+                .await
+                .status
+        };
+        assert_eq!(status(&probe, "/livez").await, 200);
+        assert_eq!(status(&monitor, "/livez").await, 200);
+        assert_eq!(status(&monitor, "/metrics").await, 200);
+        assert_ne!(status(&probe, "/metrics").await, 200);
+        // So that a balancer sends new clients elsewhere.
+        until("it to be called unready", async || {
+            status(&probe, "/readyz").await == 429
+        })
+        .await;
+    }
 }

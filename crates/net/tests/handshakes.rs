@@ -1,0 +1,93 @@
+//! What a TLS port agrees on with its clients.
+
+#[path = "../src/p521.rs"]
+mod p521;
+
+use std::sync::Arc;
+
+use axum::Router;
+use rustls::crypto::aws_lc_rs::{self, kx_group};
+use rustls::crypto::{CryptoProvider, SupportedKxGroup};
+use rustls::{ClientConfig, HandshakeKind, NamedGroup, RootCertStore};
+use tidemark_net::pki::{Authority, Subject};
+use tidemark_net::{PemFile, serve};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_util::sync::CancellationToken;
+
+/// Starts a server, and connects with these key exchanges and this protocol on offer.
+async fn connect(groups: &[&'static dyn SupportedKxGroup], protocol: &str) -> TlsStream<TcpStream> {
+    let directory = tempfile::tempdir().unwrap();
+    let authority = Authority::open_or_create(directory.path()).unwrap();
+    let files = authority
+        .issue(&Subject::cache("cache", &["127.0.0.1".into()]))
+        .unwrap();
+    let listener = files.load().unwrap().bind("127.0.0.1:0").unwrap();
+    let socket = TcpStream::connect(listener.local_addr()).await.unwrap();
+    tokio::spawn(serve(listener, Router::new(), CancellationToken::new()));
+
+    let mut roots = RootCertStore::empty();
+    let ca = PemFile::read(&files.ca.unwrap()).unwrap();
+    roots.add_parsable_certificates(ca.certificates().unwrap());
+    let provider = CryptoProvider {
+        kx_groups: groups.to_vec(),
+        ..aws_lc_rs::default_provider()
+    };
+    let mut config = ClientConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    config.alpn_protocols = vec![protocol.into()];
+    let connector = TlsConnector::from(Arc::new(config));
+    connector
+        .connect("127.0.0.1".try_into().unwrap(), socket)
+        .await
+        .unwrap()
+}
+
+#[tokio::test]
+async fn every_usual_offer_of_key_exchanges_is_taken_in_one_round_trip() {
+    use kx_group::{SECP256R1, SECP384R1, X25519, X25519MLKEM768};
+    for (offer, expected) in [
+        (
+            &[X25519MLKEM768, X25519, SECP256R1, SECP384R1][..],
+            NamedGroup::X25519MLKEM768,
+        ),
+        (&[X25519MLKEM768], NamedGroup::X25519MLKEM768),
+        (&[X25519, SECP256R1, SECP384R1], NamedGroup::X25519),
+        (&[SECP256R1, SECP384R1], NamedGroup::secp256r1),
+        (&[SECP384R1], NamedGroup::secp384r1),
+        (&[&p521::P521], NamedGroup::secp521r1),
+    ] {
+        let stream = connect(offer, "h2").await;
+        let (_, session) = stream.get_ref();
+        assert_eq!(
+            session.negotiated_key_exchange_group().unwrap().name(),
+            expected
+        );
+        assert_eq!(
+            session.handshake_kind(),
+            Some(HandshakeKind::Full),
+            "{offer:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn once_http2_is_agreed_nothing_is_answered_in_http1() {
+    for (protocol, is_answered) in [("http/1.1", true), ("h2", false)] {
+        for text in [
+            "these words are no preface\r\n\r\n",
+            "GET / HTTP/1.1\r\nhost: a\r\n\r\n",
+        ] {
+            let mut stream = connect(&[kx_group::X25519], protocol).await;
+            stream.write_all(text.as_bytes()).await.unwrap();
+            let mut start = [0; 7];
+            _ = stream.read_exact(&mut start).await;
+            assert_eq!(&start == b"HTTP/1.", is_answered, "{protocol}: {text}");
+        }
+    }
+}
