@@ -165,11 +165,13 @@ impl Dialer {
         Ok(Either::Right(Box::new(secured)))
     }
 
-    pub fn request(&self, target: &Target, path: &str, http2: bool) -> Request<Empty<Bytes>> {
-        let mut request = match http2 {
-            true => Request::get(format!("{}{path}", target.url)),
-            false => Request::get(path).header(header::HOST, &target.authority),
-        };
+    pub fn authorization(&self) -> Option<&[u8]> {
+        self.authorization.as_ref().map(HeaderValue::as_bytes)
+    }
+
+    /// A GET in HTTP/1.
+    pub fn request(&self, target: &Target, path: &str) -> Request<Empty<Bytes>> {
+        let mut request = Request::get(path).header(header::HOST, &target.authority);
         if let Some(authorization) = &self.authorization {
             request = request.header(header::AUTHORIZATION, authorization);
         }
@@ -192,9 +194,7 @@ impl Dialer {
             let (mut sender, connection) =
                 hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
             tokio::spawn(connection);
-            let response = sender
-                .send_request(self.request(target, path, false))
-                .await?;
+            let response = sender.send_request(self.request(target, path)).await?;
             if !response.status().is_success() {
                 return Err(
                     anyhow::Error::msg(response.status()).context(format!("{}{path}", target.url))

@@ -5,19 +5,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::{HeaderMap, HeaderValue, StatusCode, header};
+use http::{HeaderValue, StatusCode, header};
 use http_body_util::{BodyExt, Empty};
 use hyper::body::Incoming;
-use hyper::client::conn::{http1, http2};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper::client::conn::http1;
+use hyper_util::rt::TokioIo;
 use socket2::{SockRef, Socket};
+use tokio::io::BufReader;
+use tokio_util::either::Either;
 
-use super::Outcome;
 use super::inflate::Inflater;
 use super::log::Log;
 use super::parse::failure;
 use super::route::{Attempt, Route};
-use crate::dial::{CONNECTION_WINDOW, Dialer, SMALL_READ_BYTES, STREAM_WINDOW, Target};
+use super::{Outcome, http2};
+use crate::dial::{Dialer, SMALL_READ_BYTES, Target};
+use crate::objects::{Revision, decimal};
 use crate::observation::Interruption;
 use crate::workload::{Action, Class, Encoding, Protocol};
 
@@ -27,12 +30,49 @@ const BULK_READ_BYTES: usize = 256 << 10;
 const FEW_READERS: u32 = 1000;
 /// Only guards against a server that never answers: holding a request is allowed.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
-const PROTOBUF: HeaderValue = HeaderValue::from_static("application/vnd.kubernetes.protobuf");
+pub const PROTOBUF: &str = "application/vnd.kubernetes.protobuf";
+
+/// A GET, and what it accepts.
+pub struct Request<'a> {
+    pub path: &'a str,
+    pub protobuf: bool,
+    pub gzip: bool,
+}
+
+/// What readers need of a response's status and headers.
+#[derive(Debug, Default)]
+pub struct Head {
+    pub status: StatusCode,
+    pub gzip: bool,
+    pub length: Option<u64>,
+    pub retry_after_seconds: Option<u32>,
+    /// Tidemark states the revision of the snapshot that a get was answered from.
+    pub revision: Option<Revision>,
+}
+
+impl Head {
+    pub fn new<'a>(status: StatusCode, fields: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> Self {
+        let mut head = Self {
+            status,
+            ..Self::default()
+        };
+        for (name, value) in fields {
+            match name {
+                b"content-encoding" => head.gzip = value == b"gzip",
+                b"content-length" => head.length = decimal(value),
+                b"retry-after" => head.retry_after_seconds = decimal(value),
+                b"tidemark-revision" => head.revision = decimal(value),
+                _ => {}
+            }
+        }
+        head
+    }
+}
 
 /// A client's choice of server, and its HTTP/2 connection there. All its readers share them.
 pub struct Way {
     route: Route,
-    http2: Option<(Target, http2::SendRequest<Empty<Bytes>>)>,
+    http2: Option<http2::Connection>,
 }
 
 pub type SharedWay = Arc<tokio::sync::Mutex<Way>>;
@@ -44,15 +84,15 @@ impl Way {
 }
 
 enum Sender {
-    Http1(http1::SendRequest<Empty<Bytes>>),
-    Http2(http2::SendRequest<Empty<Bytes>>),
+    Http1(Box<Target>, http1::SendRequest<Empty<Bytes>>),
+    Http2(http2::Connection),
 }
 
 pub struct Client {
     dialer: Dialer,
     way: SharedWay,
     class: Arc<Class>,
-    connection: Option<(Target, Sender)>,
+    connection: Option<Sender>,
     /// Lets a reader that has stopped reading see a reset.
     socket: Option<Socket>,
     log: Arc<Log>,
@@ -83,8 +123,8 @@ impl Client {
     /// Keeps the connection if it still works. Otherwise makes one attempt at a new one.
     pub async fn connect(&mut self) -> Outcome<()> {
         let usable = match &mut self.connection {
-            Some((_, Sender::Http1(sender))) => sender.ready().await.is_ok(),
-            Some((_, Sender::Http2(sender))) => sender.ready().await.is_ok(),
+            Some(Sender::Http1(_, sender)) => sender.ready().await.is_ok(),
+            Some(Sender::Http2(connection)) => connection.takes_requests(),
             None => false,
         };
         if usable {
@@ -92,10 +132,8 @@ impl Client {
         }
         (self.connection, self.socket) = (None, None);
         let mut way = self.way.clone().lock_owned().await;
-        if let Some((target, sender)) = &mut way.http2
-            && sender.ready().await.is_ok()
-        {
-            self.connection = Some((target.clone(), Sender::Http2(sender.clone())));
+        if let Some(shared) = way.http2.as_ref().filter(|shared| shared.takes_requests()) {
+            self.connection = Some(Sender::Http2(shared.clone()));
             return Ok(());
         }
         way.http2 = None;
@@ -107,12 +145,10 @@ impl Client {
                 continue;
             };
             way.route.accepted(attempt);
-            // A copy, because only the route counts as a client of the server.
-            let target = Target::clone(&target);
-            if let Sender::Http2(sender) = &sender {
-                way.http2 = Some((target.clone(), sender.clone()));
+            if let Sender::Http2(connection) = &sender {
+                way.http2 = Some(connection.clone());
             }
-            self.connection = Some((target, sender));
+            self.connection = Some(sender);
             return Ok(());
         }
         Err(Interruption::Unreachable)
@@ -136,86 +172,108 @@ impl Client {
             self.socket = Some(SockRef::from(&stream).try_clone()?);
         }
         let read_bytes = self.read_bytes();
-        let stream = TokioIo::new(
-            self.dialer
-                .secure(target, stream, self.is_http2(), read_bytes)
-                .await?,
-        );
+        let stream = (self.dialer)
+            .secure(target, stream, self.is_http2(), read_bytes)
+            .await?;
         if self.is_http2() {
-            let mut builder = http2::Builder::new(TokioExecutor::new());
-            builder
-                .initial_stream_window_size(STREAM_WINDOW)
-                .initial_connection_window_size(CONNECTION_WINDOW);
-            let (sender, connection) = builder
-                .max_frame_size(1 << 20)
-                .handshake(stream)
-                .await
-                .map_err(io::Error::other)?;
-            tokio::spawn(connection);
-            return Ok(Sender::Http2(sender));
+            let origin = http2::Origin {
+                tls: matches!(stream, Either::Right(_)),
+                authority: target.authority.as_bytes().into(),
+                authorization: self.dialer.authorization().map(Vec::from),
+            };
+            return Ok(Sender::Http2(match stream {
+                Either::Left(plain) => {
+                    http2::Connection::start(BufReader::with_capacity(read_bytes, plain), origin)
+                }
+                Either::Right(secured) => http2::Connection::start(secured, origin),
+            }));
         }
-        let mut builder = http1::Builder::new();
-        builder.read_buf_exact_size(Some(read_bytes));
-        let (sender, connection) = builder.handshake(stream).await.map_err(io::Error::other)?;
+        let (sender, connection) = http1::Builder::new()
+            .read_buf_exact_size(Some(read_bytes))
+            .handshake(TokioIo::new(stream))
+            .await
+            .map_err(io::Error::other)?;
         tokio::spawn(connection);
-        Ok(Sender::Http1(sender))
+        // A copy, because only the route counts as a client of the server.
+        Ok(Sender::Http1(Box::new(target.clone()), sender))
+    }
+
+    async fn send(&mut self, request: &Request<'_>) -> Outcome<(Head, Chunks)> {
+        let (target, sender) = match self.connection.as_mut().ok_or(Interruption::Unreachable)? {
+            Sender::Http1(target, sender) => (target, sender),
+            Sender::Http2(connection) => {
+                let (head, body) = connection.get(request).await?;
+                return Ok((head, Chunks::Http2(body)));
+            }
+        };
+        let mut message = self.dialer.request(target, request.path);
+        for (name, value, wanted) in [
+            (header::ACCEPT, PROTOBUF, request.protobuf),
+            (header::ACCEPT_ENCODING, "gzip", request.gzip),
+        ] {
+            if wanted {
+                let value = HeaderValue::from_static(value);
+                message.headers_mut().insert(name, value);
+            }
+        }
+        let response = sender.send_request(message).await;
+        let response = response.map_err(|_| Interruption::Broken)?;
+        let fields = response.headers().iter();
+        let fields = fields.map(|(name, value)| (name.as_str().as_bytes(), value.as_bytes()));
+        let head = Head::new(response.status(), fields);
+        Ok((head, Chunks::Http1(response.into_body())))
     }
 
     /// Any status but 200 and 404 is an interruption.
-    pub async fn get(
-        &mut self,
-        path: &str,
-        encoding: Encoding,
-    ) -> Outcome<(StatusCode, HeaderMap, Body)> {
+    pub async fn get(&mut self, path: &str, encoding: Encoding) -> Outcome<(Head, Body)> {
         self.connect().await?;
-        let is_http2 = self.is_http2();
-        let (target, sender) = self.connection.as_mut().ok_or(Interruption::Unreachable)?;
-        let mut request = self.dialer.request(target, path, is_http2);
-        if encoding == Encoding::Protobuf {
-            request.headers_mut().insert(header::ACCEPT, PROTOBUF);
-        }
-        if self.class.gzip {
-            request
-                .headers_mut()
-                .insert(header::ACCEPT_ENCODING, HeaderValue::from_static("gzip"));
-        }
-        let response = match sender {
-            Sender::Http1(sender) => futures::future::Either::Left(sender.send_request(request)),
-            Sender::Http2(sender) => futures::future::Either::Right(sender.send_request(request)),
+        let request = Request {
+            path,
+            protobuf: encoding == Encoding::Protobuf,
+            gzip: self.class.gzip,
         };
-        let Ok(Ok(response)) = tokio::time::timeout(RESPONSE_TIMEOUT, response).await else {
-            self.connection = None;
-            return Err(Interruption::Broken);
-        };
-        let (head, incoming) = response.into_parts();
-        let gzip = head
-            .headers
-            .get(header::CONTENT_ENCODING)
-            .is_some_and(|encoding| encoding == "gzip");
+        let response = tokio::time::timeout(RESPONSE_TIMEOUT, self.send(&request)).await;
+        let (head, chunks) = response
+            .unwrap_or(Err(Interruption::Broken))
+            .inspect_err(|_| self.connection = None)?;
         let mut body = Body {
-            incoming,
+            chunks,
             inflater: None,
-            inflates_in: gzip.then(|| self.read_bytes()),
+            inflates_in: head.gzip.then(|| self.read_bytes()),
             bytes_per_second: self.class.bytes_per_second,
             log: self.log.clone(),
         };
         if matches!(head.status, StatusCode::OK | StatusCode::NOT_FOUND) {
-            return Ok((head.status, head.headers, body));
+            return Ok((head, body));
         }
         Err(failure(
             head.status.as_u16(),
-            number(&head.headers, header::RETRY_AFTER.as_str()),
+            head.retry_after_seconds,
             &body.whole().await?,
         ))
     }
 }
 
-pub fn number<T: std::str::FromStr>(headers: &HeaderMap, name: &str) -> Option<T> {
-    headers.get(name)?.to_str().ok()?.parse().ok()
+enum Chunks {
+    Http1(Incoming),
+    Http2(http2::Body),
+}
+
+impl Chunks {
+    async fn next(&mut self) -> Outcome<Option<Bytes>> {
+        match self {
+            Self::Http1(incoming) => {
+                let frame = incoming.frame().await.transpose();
+                let frame = frame.map_err(|_| Interruption::Broken)?;
+                Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
+            }
+            Self::Http2(body) => Ok(body.chunk().await?.map(Bytes::from)),
+        }
+    }
 }
 
 pub struct Body {
-    incoming: Incoming,
+    chunks: Chunks,
     /// For a gzipped body, the size of the pieces to inflate it in.
     inflates_in: Option<usize>,
     inflater: Option<Inflater>,
@@ -231,11 +289,8 @@ impl Body {
 
     /// Hands the next chunk to `consume`, decompressed. Returns false at the body's end.
     pub async fn read(&mut self, mut consume: impl FnMut(&[u8]) -> Outcome<()>) -> Outcome<bool> {
-        let Some(frame) = self.incoming.frame().await else {
+        let Some(chunk) = self.chunks.next().await? else {
             return Ok(false);
-        };
-        let Ok(chunk) = frame.map_err(|_| Interruption::Broken)?.into_data() else {
-            return Ok(true);
         };
         self.log.count_received(chunk.len());
         match self.inflates_in {

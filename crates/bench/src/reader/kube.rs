@@ -3,15 +3,13 @@
 use http::StatusCode;
 
 use super::blocks::BlockReader;
-use super::http::{Body, Client, number};
+use super::http::{Body, Client};
 use super::parse::{self, ListParser, Page, WatchParser, malformed};
 use super::{Item, Outcome};
 use crate::objects::{Collection, Contents, Filter, Revision, Selector, namespace_name, node_name};
 use crate::observation::{Demand, Interruption};
 use crate::workload::{Encoding, Kind};
 
-/// Where Tidemark states the revision of the snapshot that a get was answered from.
-const REVISION_HEADER: &str = "tidemark-revision";
 const HAS_CLUSTER_IP: &str = "fieldSelector=spec.clusterIP%21%3DNone&";
 
 fn collection_path(collection: &Collection, filter: Filter) -> String {
@@ -68,8 +66,8 @@ async fn found(client: &mut Client, path: &str, encoding: Encoding) -> Outcome<B
         .get(path.trim_end_matches(['&', '?']), encoding)
         .await?
     {
-        (StatusCode::OK, _, body) => Ok(body),
-        (status, ..) => Err(Interruption::Failed(format!("{status} for {path}"))),
+        (head, body) if head.status == StatusCode::OK => Ok(body),
+        (head, _) => Err(Interruption::Failed(format!("{} for {path}", head.status))),
     }
 }
 
@@ -121,7 +119,7 @@ pub async fn get(
     }: Selector,
 ) -> Outcome<(Option<Revision>, Contents)> {
     let name = collection.object_name(collection.keys_for(filter).start);
-    let (status, headers, mut body) = client
+    let (head, mut body) = client
         .get(
             &format!("{}/{name}", collection_path(collection, filter)),
             encoding,
@@ -129,10 +127,10 @@ pub async fn get(
         .await?;
     let text = body.whole().await?;
     let mut contents = Contents::default();
-    if status == StatusCode::OK {
+    if head.status == StatusCode::OK {
         contents.add(parse::object(collection, encoding, &text)?);
     }
-    Ok((number(&headers, REVISION_HEADER), contents))
+    Ok((head.revision, contents))
 }
 
 pub struct Watch {
@@ -152,6 +150,8 @@ impl Watch {
         }: Selector,
         after: Option<Revision>,
     ) -> Outcome<Self> {
+        // Most tries of an outage end here, before any work has gone into a request.
+        client.connect().await?;
         let start = match after {
             Some(revision) => format!("resourceVersion={revision}"),
             None => "sendInitialEvents=true&resourceVersionMatch=NotOlderThan".into(),

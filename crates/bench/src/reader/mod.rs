@@ -4,6 +4,7 @@ mod blocks;
 pub mod etcd;
 mod follow;
 mod http;
+mod http2;
 mod inflate;
 mod kube;
 mod log;
