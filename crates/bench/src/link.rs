@@ -19,12 +19,12 @@ use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 use crate::clock::Micros;
 use crate::cluster::Endpoints;
 use crate::objects::{Catalog, Revision};
-use crate::observation::Record;
+use crate::observation::{Milestone, ReaderId, Record};
 use crate::usage::Usage;
 use crate::workload::{Class, WriteMix};
 use crate::writer::{Pace, Records};
 
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 pub const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// A worker or a writer that has not reported for this long is gone.
 pub const SILENCE: Duration = Duration::from_secs(30);
@@ -85,13 +85,29 @@ impl Share {
     pub const WHOLE: Self = Self { position: 0, of: 1 };
 }
 
+/// In its frame, the readers' records follow, which nobody decodes until the run is over.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Report {
     pub at: Micros,
     pub usage: Option<Usage>,
     /// How late the worker's timers fired, one sample for each tick since the last report.
     pub lateness: Vec<Micros>,
-    pub records: Vec<Record>,
+    pub milestones: Vec<(ReaderId, Micros, Milestone)>,
+}
+
+impl Report {
+    pub fn decode(frame: &[u8]) -> Result<(Self, impl Iterator<Item = Result<Record>>)> {
+        let (report, mut rest) = postcard::take_from_bytes(frame)?;
+        let records = std::iter::from_fn(move || {
+            let encoded = Some(std::mem::take(&mut rest)).filter(|bytes| !bytes.is_empty())?;
+            let decoded = postcard::take_from_bytes(encoded).map(|(record, later)| {
+                rest = later;
+                record
+            });
+            Some(decoded.map_err(Into::into))
+        });
+        Ok((report, records))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -197,9 +213,10 @@ impl Inbox {
 
 impl Outbox {
     pub async fn send(&mut self, message: &(impl Serialize + Sync)) -> Result<()> {
-        Ok(self
-            .0
-            .send(Bytes::from(postcard::to_stdvec(message)?))
-            .await?)
+        self.send_frame(postcard::to_stdvec(message)?).await
+    }
+
+    pub async fn send_frame(&mut self, frame: Vec<u8>) -> Result<()> {
+        Ok(self.0.send(Bytes::from(frame)).await?)
     }
 }

@@ -53,6 +53,29 @@ pub enum Observation {
     Stopped,
 }
 
+/// The little that the coordinator needs during a run, to know who is still waiting.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Milestone {
+    Started,
+    /// The server ended its watch in good order.
+    SentAway,
+    Interrupted,
+    /// It has a watch, or needs none any more.
+    Served,
+}
+
+impl Observation {
+    pub fn milestone(&self) -> Option<Milestone> {
+        match self {
+            Self::Started(_) => Some(Milestone::Started),
+            Self::Interrupted(Interruption::Closed) => Some(Milestone::SentAway),
+            Self::Interrupted(_) => Some(Milestone::Interrupted),
+            Self::Synced(_) | Self::Watching { .. } | Self::Stopped => Some(Milestone::Served),
+            _ => None,
+        }
+    }
+}
+
 /// A complete list, initial state or get.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Answer {

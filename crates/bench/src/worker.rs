@@ -146,14 +146,18 @@ async fn report(lanes: Arc<[Lane]>, mut outbox: Outbox) -> Result<()> {
             at: clock::now(),
             usage: usage::of_this_process(),
             lateness: Vec::new(),
-            records: Vec::new(),
+            milestones: Vec::new(),
         };
+        let mut records = Vec::new();
         for lane in lanes.iter() {
             report.lateness.append(&mut lane.lateness.lock());
-            let mut records = std::mem::take(&mut *lane.recorder.lock());
-            report.records.append(&mut records);
+            let recorded = &mut *lane.recorder.lock();
+            report.milestones.append(&mut recorded.milestones);
+            records.append(&mut recorded.records);
         }
-        outbox.send(&report).await?;
+        let mut frame = postcard::to_stdvec(&report)?;
+        frame.append(&mut records);
+        outbox.send_frame(frame).await?;
     }
 }
 

@@ -16,7 +16,7 @@ use crate::link::{
     self, AskFloor, Hello, Inbox, Outbox, Purpose, Report, SILENCE, Setup, Share, ToWorker,
 };
 use crate::objects::Revision;
-use crate::observation::{Interruption, Observation, ReaderId};
+use crate::observation::{Milestone, ReaderId};
 use crate::workload::Class;
 
 /// Caches keep moving watchers to even out their load, so in a large fleet some are always between
@@ -177,38 +177,21 @@ impl Fleet {
             let frame = tokio::time::timeout(SILENCE, inbox.frame())
                 .await
                 .context("it fell silent")??;
-            let report: Report = postcard::from_bytes(&frame)?;
-            let changes = report
-                .records
-                .iter()
-                .filter_map(|record| match record.observation {
-                    Observation::Started(_)
-                        if self.comes_and_goes[usize::from(record.reader.class)] =>
-                    {
-                        None
-                    }
-                    Observation::Interrupted(Interruption::Closed) => {
-                        Some((record.reader, Some(record.at + HANDOVER)))
-                    }
-                    Observation::Started(_) | Observation::Interrupted(_) => {
-                        Some((record.reader, Some(record.at)))
-                    }
-                    Observation::Synced(_)
-                    | Observation::Watching { .. }
-                    | Observation::Stopped => Some((record.reader, None)),
-                    _ => None,
-                });
-            let changes: Vec<_> = changes
-                .filter(|(reader, _)| self.must_be_fresh[usize::from(reader.class)])
-                .collect();
+            let milestones = Report::decode(&frame)?.0.milestones;
             // Copied, or each would pin the whole buffer that it was read into.
             let frame = Bytes::copy_from_slice(&frame);
             let mut state = self.state.lock();
             let waiting = &mut state.workers[number as usize].waiting;
-            for (reader, counts_from) in changes {
-                match counts_from {
-                    Some(at) => _ = waiting.entry(reader).or_insert(at),
-                    None => _ = waiting.remove(&reader),
+            for (reader, at, milestone) in milestones {
+                let class = usize::from(reader.class);
+                match milestone {
+                    _ if !self.must_be_fresh[class] => {}
+                    Milestone::Started if self.comes_and_goes[class] => {}
+                    Milestone::Started | Milestone::Interrupted => {
+                        _ = waiting.entry(reader).or_insert(at)
+                    }
+                    Milestone::SentAway => _ = waiting.entry(reader).or_insert(at + HANDOVER),
+                    Milestone::Served => _ = waiting.remove(&reader),
                 }
             }
             state.reports.push((number, frame));

@@ -26,10 +26,11 @@ impl Judge<'_> {
     /// Says whether a follower got any further.
     fn examine(&mut self, worker: u32, frame: &[u8]) -> Result<bool> {
         let Self { checker, measurer } = self;
-        let report: Report = postcard::from_bytes(frame)?;
+        let (report, records) = Report::decode(frame)?;
         measurer.worker(worker, &report);
         let mut progressed = false;
-        for record in &report.records {
+        for record in records {
+            let record = &record?;
             progressed |= matches!(record.observation, Observation::Event(_))
                 && measurer.must_be_fresh(record.reader);
             let origin = checker.observe(record);

@@ -6,14 +6,21 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 
 use super::Item;
-use crate::clock;
-use crate::observation::{Observation, ReaderId, Record};
+use crate::clock::{self, Micros};
+use crate::observation::{Milestone, Observation, ReaderId, Record};
 
 /// A long answer's bytes are reported in steps of this, so they count in the phase they came in.
 const RECEIVED_STEP: u64 = 1 << 20;
 
 /// Shared by the readers of one thread.
-pub type Recorder = Arc<Mutex<Vec<Record>>>;
+pub type Recorder = Arc<Mutex<Recorded>>;
+
+#[derive(Default)]
+pub struct Recorded {
+    /// Encoded at once, while they are in this core's cache.
+    pub records: Vec<u8>,
+    pub milestones: Vec<(ReaderId, Micros, Milestone)>,
+}
 
 #[derive(Default)]
 pub struct Log {
@@ -44,13 +51,17 @@ impl Log {
 
     fn record_all(&self, observations: impl IntoIterator<Item = Observation>) {
         let (reader, at) = (self.reader, clock::now());
-        self.recorder
-            .lock()
-            .extend(observations.into_iter().map(|observation| Record {
+        let recorded = &mut *self.recorder.lock();
+        for observation in observations {
+            let milestone = observation.milestone().map(|reached| (reader, at, reached));
+            recorded.milestones.extend(milestone);
+            let record = Record {
                 reader,
                 at,
                 observation,
-            }));
+            };
+            postcard::to_io(&record, &mut recorded.records).expect("a record can be encoded");
+        }
     }
 
     pub fn count_received(&self, bytes: usize) {
