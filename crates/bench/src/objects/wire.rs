@@ -3,7 +3,6 @@
 use prost::encoding::{WireType, decode_key, decode_varint, encode_key, encode_varint};
 
 /// A message that is being written. Fields come out in the order of the calls.
-#[derive(Default)]
 pub struct Message(pub Vec<u8>);
 
 impl AsRef<[u8]> for Message {
@@ -14,7 +13,8 @@ impl AsRef<[u8]> for Message {
 
 impl Message {
     pub fn new() -> Self {
-        Self::default()
+        // Most messages fit, and so never have to grow.
+        Self(Vec::with_capacity(128))
     }
 
     /// Text, bytes or an inner message.

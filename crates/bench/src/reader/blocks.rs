@@ -5,15 +5,19 @@
 //! hash from then on. Every byte of every reader's answer is still hashed, and the checker still
 //! gets each reader's own events. Like Go's gzip reader, this hands nothing over before a flush.
 
+mod checksum;
+
 use std::cell::RefCell;
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
 
+use foldhash::HashMap;
 use memchr::memmem::Finder;
 use sirocco::Format;
 use sirocco::inflate::Decoder;
 use twox_hash::XxHash3_64;
 
+use self::checksum::Checksum;
 use super::inflate::HISTORY_BYTES;
 use super::parse::{WatchParser, malformed};
 use super::{Item, Outcome};
@@ -34,7 +38,7 @@ struct Block {
     /// The end of its text, as far back as later blocks can refer.
     tail: Vec<u8>,
     tail_hash: u64,
-    checksum: crc32fast::Hasher,
+    checksum: Checksum,
     length: usize,
 }
 
@@ -99,7 +103,7 @@ pub struct BlockReader {
     /// The newest first, and no more than the next block can refer to.
     history: VecDeque<Arc<Block>>,
     history_bytes: usize,
-    checksum: crc32fast::Hasher,
+    checksum: u32,
     length: usize,
 }
 
@@ -111,7 +115,7 @@ impl BlockReader {
             pending: Vec::new(),
             history: VecDeque::new(),
             history_bytes: 0,
-            checksum: crc32fast::Hasher::new(),
+            checksum: 0,
             length: 0,
         }
     }
@@ -173,7 +177,7 @@ impl BlockReader {
                 }
                 Part::Trailer if rest.len() >= TRAILER_BYTES => {
                     let member = std::mem::replace(self, Self::new(self.seed));
-                    let expected = [member.checksum.finalize(), member.length as u32];
+                    let expected = [member.checksum, member.length as u32];
                     if !rest.starts_with(expected.map(u32::to_le_bytes).as_flattened()) {
                         return Err(malformed("bad gzip trailer", &rest[..TRAILER_BYTES]));
                     }
@@ -228,13 +232,11 @@ impl BlockReader {
             let (text, before) = (&buffer[text], items.len());
             parser.feed(text, items)?;
             let tail = text[text.len().saturating_sub(HISTORY_BYTES)..].to_vec();
-            let mut checksum = crc32fast::Hasher::new();
-            checksum.update(text);
             let block = Block {
                 items: items[before..].to_vec(),
                 tail_hash: XxHash3_64::oneshot(&tail),
                 tail,
-                checksum,
+                checksum: Checksum::of(text),
                 length: text.len(),
             };
             Outcome::Ok(Some((depth, end, Arc::new(block))))
@@ -257,7 +259,7 @@ impl BlockReader {
         if block.length == 0 {
             return;
         }
-        self.checksum.combine(&block.checksum);
+        self.checksum = block.checksum.after(self.checksum);
         self.length += block.length;
         self.history_bytes += block.tail.len();
         self.history.push_front(block);

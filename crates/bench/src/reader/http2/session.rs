@@ -201,6 +201,7 @@ impl Session {
 
     /// Takes the next bytes from the server. Fails if they break the protocol.
     pub fn receive(&mut self, mut input: &[u8]) -> Outcome<()> {
+        let chunk_bytes = input.len();
         let mut take = |most: usize| input.split_off(..most.min(input.len())).unwrap_or_default();
         loop {
             let (header, left) = match self.arriving.take() {
@@ -222,7 +223,7 @@ impl Session {
             };
             let part = take(left);
             if header.kind == frame::DATA && !header.has(frame::PADDED) {
-                self.append(header.stream, part);
+                self.append(header.stream, part, chunk_bytes);
             } else {
                 self.partial.extend_from_slice(part);
             }
@@ -277,8 +278,12 @@ impl Session {
         self.position(id).map(|found| &mut self.streams[found])
     }
 
-    fn append(&mut self, id: StreamId, data: &[u8]) {
+    /// `likely_bytes` spares a run of small frames from growing the buffer one by one.
+    fn append(&mut self, id: StreamId, data: &[u8], likely_bytes: usize) {
         if let Some(stream) = self.stream(id).filter(|_| !data.is_empty()) {
+            if stream.received.is_empty() {
+                stream.received.reserve(likely_bytes);
+            }
             stream.received.extend_from_slice(data);
             if let Some(promised) = &mut stream.promised {
                 *promised = promised.wrapping_sub(data.len() as u64);
@@ -292,7 +297,7 @@ impl Session {
         match header.kind {
             frame::DATA => {
                 if header.has(frame::PADDED) {
-                    self.append(header.stream, content()?);
+                    self.append(header.stream, content()?, 0);
                 }
                 return self.end_stream_if_flagged(header);
             }
