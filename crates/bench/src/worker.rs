@@ -1,11 +1,11 @@
 //! A process that hosts readers for a coordinator.
 
+mod lane;
+
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail};
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
@@ -17,11 +17,10 @@ use crate::link::{
 };
 use crate::objects::Revision;
 use crate::observation::ReaderId;
-use crate::reader::{Balancer, Context, Reader, Recorder};
+use crate::reader::{Balancer, Context, Reader};
 use crate::usage;
 use crate::workload::Class;
-
-const LATENESS_INTERVAL: Duration = Duration::from_millis(50);
+use lane::Lane;
 
 /// Hosts readers for a coordinator, and exits when that run ends.
 #[derive(clap::Args, Debug)]
@@ -104,38 +103,6 @@ async fn ask_for_floors(
         let (acknowledged, reading) = answers.recv().await.context("the link was closed")?;
         offset.observe(asked, reading);
         fetcher.answer_and_wait(acknowledged).await;
-    }
-}
-
-/// One thread of readers. A reader stays on its lane, so its observations stay in order.
-struct Lane {
-    runtime: Handle,
-    recorder: Recorder,
-    lateness: Arc<Mutex<Vec<Micros>>>,
-}
-
-impl Lane {
-    fn start() -> Result<Self> {
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()?;
-        let lane = Self {
-            runtime: runtime.handle().clone(),
-            recorder: Recorder::default(),
-            lateness: Arc::default(),
-        };
-        let lateness = lane.lateness.clone();
-        let measure_lateness = async move {
-            loop {
-                let due = tokio::time::Instant::now() + LATENESS_INTERVAL;
-                tokio::time::sleep_until(due).await;
-                lateness.lock().push(due.elapsed().as_micros() as Micros);
-            }
-        };
-        std::thread::Builder::new()
-            .name("readers".into())
-            .spawn(move || runtime.block_on(measure_lateness))?;
-        Ok(lane)
     }
 }
 
@@ -230,6 +197,9 @@ impl Host {
                 &self.lanes[ordinal % self.lanes.len()],
                 CancellationToken::new(),
             );
+            if class.inflate_once {
+                lane.expect_crowds();
+            }
             for index in agent * class.watches..(agent + 1) * class.watches {
                 let id = ReaderId {
                     class: number,
