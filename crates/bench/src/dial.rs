@@ -1,6 +1,7 @@
 //! Opens connections to the cluster: plain or TLS by the URL's scheme, for HTTP or gRPC.
 
 mod socket;
+mod trust;
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -26,6 +27,7 @@ use tonic::transport::{Channel, Endpoint};
 
 use crate::cluster::{Credentials, read_json};
 use socket::Socket;
+use trust::Trust;
 
 /// Allows for one lost SYN.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -106,18 +108,18 @@ impl Dialer {
     /// Takes its credentials from a file in the form of `cluster.json`.
     pub fn new(file: Option<&Path>) -> Result<Self> {
         let credentials: Credentials = file.map(read_json).transpose()?.unwrap_or_default();
-        let mut roots = rustls::RootCertStore::empty();
-        if let Some(ca) = &credentials.ca {
-            for certificate in CertificateDer::pem_file_iter(ca).context("reading ca")? {
-                roots.add(certificate?)?;
-            }
-        }
         let mut provider = aws_lc_rs::default_provider();
         // A post-quantum key share would only add to the simulator's share of a handshake.
         provider.kx_groups = vec![aws_lc_rs::kx_group::X25519];
-        let builder = rustls::ClientConfig::builder_with_provider(provider.into())
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots);
+        let provider = Arc::new(provider);
+        let builder = rustls::ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?;
+        let builder = match &credentials.ca {
+            Some(ca) => builder
+                .dangerous()
+                .with_custom_certificate_verifier(Arc::new(Trust::new(ca, provider)?)),
+            None => builder.with_root_certificates(rustls::RootCertStore::empty()),
+        };
         let mut config = match (&credentials.cert, &credentials.key) {
             (Some(cert), Some(key)) => builder.with_client_auth_cert(
                 CertificateDer::pem_file_iter(cert)
