@@ -55,6 +55,7 @@ pub fn routes<B: Backend>(
         front.method(Other, "/etcdserverpb.Maintenance/MoveLeader", admin::move_leader),
         front.method(Other, "/tidemark.v1.Barrier/Probe", kv::probe),
         front.method(Other, "/tidemark.v1.Slices/Follow", move |call| slices::follow(call, slices.clone())),
+        front.method(Other, "/tidemark.v1.Refill/Replaced", refill::replaced),
         front.method(Other, "/tidemark.v1.Refill/Split", refill::split),
         front.method(Other, "/tidemark.v1.Refill/Scan", {
             let frames = frames.clone();

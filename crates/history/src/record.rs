@@ -109,7 +109,8 @@ impl<N> Record<N> {
     /// Roughly the memory that this record holds, or would hold if its value were not packed.
     pub fn bytes(&self) -> usize {
         const ALLOCATION_OVERHEAD: usize = 64;
-        self.key.len() + self.value.len() + size_of::<Self>() + ALLOCATION_OVERHEAD
+        let replaced = self.value.replaced().map_or(0, |it| it.len());
+        self.key.len() + self.value.len() + replaced + size_of::<Self>() + ALLOCATION_OVERHEAD
     }
 }
 

@@ -25,6 +25,7 @@ pub struct Value {
     length: usize,
     /// Nobody ever waits to write, so a reader waits at most for one assignment.
     form: RwLock<Form>,
+    replaced: Option<Arc<[u8]>>,
 }
 
 #[derive(Clone)]
@@ -76,6 +77,7 @@ impl Base {
         self.unpack(code, bytes).then(|| Value {
             length: bytes.len(),
             form: RwLock::new(self.packed(code)),
+            replaced: None,
         })
     }
 
@@ -98,6 +100,19 @@ impl Value {
     /// Whether it has no bytes.
     pub fn is_empty(&self) -> bool {
         self.length == 0
+    }
+
+    /// For a damaged value, the last value of its key before it that was not damaged. That is empty
+    /// if there was none, and `None` if it is not known. It only tells a cache whom the damage
+    /// concerns, so it counts in no comparison or digest.
+    pub fn replaced(&self) -> Option<&Arc<[u8]>> {
+        self.replaced.as_ref()
+    }
+
+    /// Sets [`Value::replaced`].
+    #[must_use]
+    pub fn replacing(self, replaced: Option<Arc<[u8]>>) -> Self {
+        Self { replaced, ..self }
     }
 
     /// Its bytes. Unpacking a pod takes about a microsecond.
@@ -183,6 +198,14 @@ impl<'a> ValueRef<'a> {
         self.len() == 0
     }
 
+    /// See [`Value::replaced`].
+    pub fn replaced(self) -> Option<&'a [u8]> {
+        match self {
+            Self::Slice(_) => None,
+            Self::Value(value) => value.replaced.as_deref(),
+        }
+    }
+
     /// Its bytes.
     pub fn read(self) -> Contents<'a> {
         match self {
@@ -216,6 +239,7 @@ impl From<Bytes> for Value {
         Self {
             length: bytes.len(),
             form: RwLock::new(Form::Fresh(bytes)),
+            replaced: None,
         }
     }
 }
@@ -231,6 +255,7 @@ impl Clone for Value {
         Self {
             length: self.length,
             form: RwLock::new(self.form.read().clone()),
+            replaced: self.replaced.clone(),
         }
     }
 }

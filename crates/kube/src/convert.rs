@@ -120,7 +120,7 @@ pub(crate) fn convert(
             layout.write(&mut source, collection, stored, is_whole);
             // Behind a gateway, the kube-apiserver that showed the object still has all its fields.
             let json = protobuf::to_json(message, &source, !collection.is_behind_gateway)?;
-            let twin = json::decode(collection, &json)?;
+            let twin = json::decode(collection, None, &json)?;
             (twin.replacement().map_or(json, <[u8]>::to_vec), twin.layout)
         }
     };

@@ -48,7 +48,10 @@ mod token;
 
 pub use catalog::{Catalog, CatalogError};
 pub use collection::{Collection, CollectionId, ObjectName};
-pub use decoded::{Decoded, Defect, ForeignEncoding, Object, OtherType, Term, TermKind, decode};
+pub use decoded::{
+    Decoded, Defect, ForeignEncoding, Malformed, Object, OtherObject, Term, TermKind, decode,
+    decode_stored, is_damaged,
+};
 pub use definition::Definition;
 pub use format::{Encoding, Format, IncludeObject, Shape};
 pub use json::MAX_NESTING;

@@ -174,7 +174,7 @@ impl Status {
     /// 500: the answer depends on the value at `key`, which is malformed or foreign.
     pub fn unreadable(key: &[u8], decoded: &Decoded) -> Self {
         let cause = match decoded {
-            Decoded::Malformed(defect) => format!(": {defect}"),
+            Decoded::Malformed(malformed) => format!(": {}", malformed.defect),
             Decoded::Foreign(encoding) => {
                 format!(": it is stored as {encoding}")
             }
@@ -190,7 +190,13 @@ impl Status {
         )
     }
 
-    /// 500: as [`Status::unreadable`], for a client that may not learn the key.
+    /// 500: a damaged value could be among those that the client selects, and it may not learn the key.
+    pub fn damaged_collection(collection: &Collection) -> Self {
+        let message = format!("{} cannot be served: one is damaged", collection.plural);
+        Self::new(500, "InternalError", message)
+    }
+
+    /// 500: the same for a value in a foreign encoding.
     pub fn unreadable_collection(collection: &Collection, encoding: ForeignEncoding) -> Self {
         let message = format!(
             "{} cannot be served: one is stored as {encoding}",

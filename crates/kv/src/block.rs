@@ -119,9 +119,10 @@ impl Entry<'_> {
         }
     }
 
-    /// How many bytes [`Entry::encode`] appends.
+    /// How many bytes it adds to a block, [its note](crate::replaced) included.
     pub fn encoded_len(&self) -> usize {
-        HEAD_BYTES + self.key.len() + self.value.len()
+        let replaced = self.value.replaced().map_or(0, <[u8]>::len);
+        HEAD_BYTES + self.key.len() + self.value.len() + replaced
     }
 
     /// Appends this entry to a block.
@@ -172,6 +173,11 @@ fn take_entry<'a>(block: &mut &'a [u8]) -> Option<Entry<'a>> {
 
 pub(crate) fn take_array<const N: usize>(block: &mut &[u8]) -> Option<[u8; N]> {
     block.split_off(..N)?.try_into().ok()
+}
+
+pub(crate) fn take_number(bytes: &mut &[u8]) -> Result<usize, Malformed> {
+    let number = take_array(bytes).ok_or(Malformed::Truncated)?;
+    Ok(u32::from_le_bytes(number) as usize)
 }
 
 thread_local! {

@@ -11,6 +11,7 @@ pub mod packed;
 mod packing;
 pub mod protobuf;
 pub mod query;
+pub mod replaced;
 pub mod secrets;
 pub mod slices;
 pub mod validate;

@@ -19,7 +19,19 @@ use std::collections::HashSet;
 use bytes::BufMut;
 use tidemark_history::{Base, Value, ValueRef};
 
-use crate::block::{self, Entry, MAX_BYTES, Malformed};
+use crate::block::{self, Entry, MAX_BYTES, Malformed, take_number};
+use crate::replaced::{NoteReader, NoteWriter};
+
+/// The payload for `entries` as it is sent: compressed, and followed by their notes. `raw` is left
+/// holding it uncompressed.
+pub fn compress(entries: &[Entry<'_>], raw: &mut Vec<u8>) -> Vec<u8> {
+    raw.clear();
+    write(entries, raw);
+    let (mut frames, mut notes) = (block::compress(raw), NoteWriter::default());
+    entries.iter().for_each(|entry| notes.push(entry));
+    notes.append_to(&mut frames);
+    frames
+}
 
 /// Appends the payload for `entries`.
 pub fn write(entries: &[Entry<'_>], out: &mut Vec<u8>) {
@@ -102,6 +114,21 @@ pub struct Reader {
 }
 
 impl Reader {
+    /// Like [`Reader::read`], for what [`compress`] gave. No bytes hold no entries.
+    pub fn read_compressed<T>(
+        &mut self,
+        frames: &[u8],
+        raw_length: usize,
+        mut each: impl FnMut(Entry<'_>, Value) -> T,
+    ) -> Result<Vec<T>, Malformed> {
+        if frames.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (mut raw, mut notes) = (Vec::new(), NoteReader::new(frames)?);
+        block::decompress(frames, raw_length, &mut raw)?;
+        self.read(&raw, |entry, value| each(entry, notes.attach(value)))
+    }
+
     /// Maps each entry of a payload, given unpacked and with its value in the form to keep.
     pub fn read<T>(
         &mut self,
@@ -144,9 +171,4 @@ impl Reader {
         let kept = base.adopt(sent, bytes).ok_or(Malformed::Packing)?;
         Ok((bytes, kept))
     }
-}
-
-fn take_number(bytes: &mut &[u8]) -> Result<usize, Malformed> {
-    let number = block::take_array(bytes).ok_or(Malformed::Truncated)?;
-    Ok(u32::from_le_bytes(number) as usize)
 }

@@ -11,6 +11,7 @@ use tidemark_kv::slices;
 use tidemark_proto::mvccpb::KeyValue;
 
 use crate::index::{Event, Index, Record, admit};
+use crate::upstream::ReplacedVersions;
 
 /// A longer run of events is decoded on all cores.
 const SHORT_RUN: usize = 4096;
@@ -119,6 +120,19 @@ impl Changes {
                 self.latest.remove(&oldest.record.key);
             }
             self.incomplete = self.incomplete.max(Some(oldest.record.mod_revision));
+        }
+    }
+
+    /// Gives each damaged value [the version that it replaced](ReplacedVersions).
+    pub async fn complete_damaged(&mut self, replaced: &mut ReplacedVersions) {
+        replaced.complete_changes(self.all.make_contiguous()).await;
+        for Change { record, .. } in &self.all {
+            if record.value.replaced().is_some()
+                && let Some(latest) = self.latest.get_mut(&record.key)
+                && latest.mod_revision == record.mod_revision
+            {
+                *latest = record.clone();
+            }
         }
     }
 

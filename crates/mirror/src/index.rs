@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tidemark_history::{Indexes, Key, Revision, Topic, Tree, Value};
-use tidemark_kube::{Catalog, Collection, Decoded, Term, TermKind, decode};
+use tidemark_kube::{Catalog, Collection, Decoded, Term, TermKind, decode_stored};
 use tidemark_kv::block::Entry;
 
 use crate::Era;
@@ -32,7 +32,11 @@ pub fn admit_as(catalog: &Catalog, entry: Entry<'_>, value: Value) -> Arc<Record
     let collection = catalog
         .collection_of(entry.key)
         .filter(|_| entry.version > 0);
-    let note = collection.map(|collection| decode(collection, &entry.value.read()));
+    let replaced = match entry.version {
+        1 => Some(&[][..]),
+        _ => value.replaced().map(|replaced| &**replaced),
+    };
+    let note = collection.map(|it| decode_stored(it, entry.key, &entry.value.read(), replaced));
     Arc::new(entry.to_record_with(value, note))
 }
 
@@ -46,7 +50,7 @@ pub fn term_topic(collection: &Collection, term: Term<'_>) -> Option<Topic> {
     Some(kind_topic(collection, kind).and(term.name).and(term.value))
 }
 
-/// The topic of a collection's values that are not JSON objects.
+/// The topic of a collection's values that are not the objects that their keys name.
 pub fn malformed_topic(collection: &Collection) -> Topic {
     kind_topic(collection, 3).and(b"malformed")
 }
@@ -308,6 +312,9 @@ impl Indexes for Index {
             && let Some(collection) = self.catalog.collection_of(&record.key)
             && self.all_keys(foreign_topic(collection)).next().is_none()
         {
+            found(Topic::EVERY);
+        }
+        if record.note.as_ref().is_some_and(Decoded::could_be_anybodys) {
             found(Topic::EVERY);
         }
         topics_of(&self.catalog, record).into_iter().for_each(found);

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use tidemark_history::{KeyRange, Record, Revision, View};
+use tidemark_history::{KeyRange, Record, Revision, Value, View};
+use tidemark_kube::is_damaged;
+use tidemark_kv::secrets::SECRETS;
 use tidemark_kv::{Error, StepResult, TxnOutcome, query};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::request_op::Request;
@@ -114,14 +116,14 @@ impl Machine {
     }
 
     fn put(&mut self, put: pb::PutRequest, revision: Revision) -> StepResult {
-        let value = put.value.into();
+        let value = Value::from(put.value);
         let record = match self.history.draft().head.get(&put.key) {
             Some(old) => Record {
                 key: old.key.clone(),
                 value: if put.ignore_value {
                     old.value.clone()
                 } else {
-                    value
+                    noting_replaced(value, old)
                 },
                 lease: if put.ignore_lease {
                     old.lease
@@ -183,4 +185,18 @@ impl Machine {
             previous: if delete.prev_kv { needed } else { Vec::new() },
         }
     }
+}
+
+/// Notes beside a damaged value [what it replaced](Value::replaced), which compaction would take away.
+fn noting_replaced(value: Value, old: &Record) -> Value {
+    // A secret must not outlive its replacement.
+    if SECRETS.contains(&old.key) || !is_damaged(&value.read()) {
+        return value;
+    }
+    let before = old.value.read();
+    value.replacing(match old.value.replaced() {
+        Some(earlier) => Some(earlier.clone()),
+        None if !is_damaged(&before) => Some((*before).into()),
+        None => (old.version == 1).then(Arc::default),
+    })
 }

@@ -55,12 +55,15 @@ impl Call {
         Status::too_many_requests(why.to_string(), wait.as_secs() as u32)
     }
 
-    /// The error of an answer that would have to hold `record`. A malformed value fails only those
-    /// who select it or held it, but a foreign one may be anybody's.
+    /// The error of an answer that would have to hold `record`. It names the key unless the value may
+    /// be one that the caller has no right to.
     pub fn unreadable(&self, record: &Record) -> Status {
         match record.note {
             Some(Decoded::Foreign(encoding)) if !self.may_name_others() => {
                 Status::unreadable_collection(self.read.collection(), encoding)
+            }
+            Some(ref bad) if bad.could_be_anybodys() && !self.may_name_others() => {
+                Status::damaged_collection(self.read.collection())
             }
             _ => unreadable(record),
         }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_history::Revision;
-use tidemark_kv::block::{self, Entry, TARGET_BYTES};
+use tidemark_kv::block::{Entry, TARGET_BYTES};
 use tidemark_kv::packed;
 use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_64;
@@ -90,10 +90,8 @@ pub struct Frame {
 
 impl Frame {
     pub fn new(entries: &[Entry<'_>], scratch: &mut Vec<u8>) -> Self {
-        scratch.clear();
-        packed::write(entries, scratch);
         Self {
-            payload: block::compress(scratch).into(),
+            payload: packed::compress(entries, scratch).into(),
             raw_length: scratch.len(),
         }
     }

@@ -2,6 +2,7 @@
 
 mod changes;
 mod frames;
+mod replaced;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use crate::grpc::{self, Reply, ResponseWriter};
 use crate::{access, bulk};
 pub use changes::changes;
 pub use frames::{Contents, Frame, Frames, SharedFrames, ends_block};
+pub use replaced::replaced;
 
 const MAX_PARTS: u32 = 4096;
 /// `Block.payload`.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tidemark_history::{
     Event, Indexes, KeyRange, LastChanges, Record, Revision, Snapshot, Topic, Tree, View,
 };
-use tidemark_kube::{Collection, Decoded, decode};
+use tidemark_kube::{Collection, Decoded, decode_stored};
 use tidemark_kv::slices::{Part, Slice};
 
 /// About 5 ms of decoding, for which every stream waits.
@@ -126,7 +126,12 @@ impl<N> Index<N> {
         };
         match (self.noted)(&record.note) {
             Some(decoded) => place(decoded),
-            None => place(&decode(&self.collection, &record.value.read())),
+            None => place(&decode_stored(
+                &self.collection,
+                &record.key,
+                &record.value.read(),
+                None,
+            )),
         }
     }
 

@@ -3,6 +3,25 @@
 use super::findings::Summary;
 use crate::json::MAX_NESTING;
 
+/// A value that is not the object that its key names.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Malformed {
+    /// What is wrong with it.
+    pub defect: Defect,
+    pub(super) selected_as: SelectedAs,
+}
+
+/// The labels and fields by which selectors take a malformed value.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum SelectedAs {
+    /// Its own, or those of the last version before it that had any.
+    Object(Summary),
+    /// No version of its key has had any. It lacks even the fields that are usually empty.
+    Nothing,
+    /// The version that it replaced cannot be had, so it could have any.
+    Anything,
+}
+
 /// What is wrong with a malformed value.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Defect {
@@ -25,16 +44,17 @@ pub enum Defect {
     /// It starts like Kubernetes' protobuf, but is cut short or does not fit its kind.
     #[error("it is not valid protobuf for its kind")]
     Protobuf,
-    /// It names another `apiVersion` or `kind` than its collection.
+    /// It names another `apiVersion` or `kind` than its collection, or another name or namespace
+    /// than its key.
     #[error(transparent)]
-    OtherType(Box<OtherType>),
+    OtherObject(Box<OtherObject>),
 }
 
-/// An object that informers would drop without a word if it were sent to them. It keeps its labels
-/// and fields, so that those who select it get an error and not a short list.
+/// An object that informers would drop without a word, or take for another, if it were sent to them.
+/// It keeps its labels and fields, so that those who select it get an error and not a short list.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{problem}")]
-pub struct OtherType {
+pub struct OtherObject {
     pub(super) problem: String,
     pub(super) summary: Summary,
 }

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use super::{Defect, Layout, Object, OtherType};
+use super::{Defect, Layout, Object, OtherObject};
 use crate::collection::Collection;
 use crate::convert::Conversions;
 use crate::selector::shard_hash;
@@ -15,6 +15,8 @@ pub(crate) type Text<'a> = Cow<'a, [u8]>;
 pub(crate) struct Findings<'a> {
     pub api_version: Text<'a>,
     pub kind: Text<'a>,
+    pub name: Text<'a>,
+    pub namespace: Text<'a>,
     pub uid: Text<'a>,
     /// One for each of the collection's fields.
     pub fields: Vec<Option<Text<'a>>>,
@@ -47,13 +49,27 @@ impl Findings<'_> {
         equivalents.any(|version| *self.api_version == *version.as_bytes())
     }
 
-    /// Fails if the value names a kind or a version that the collection does not hold.
-    pub fn require_type(&self, collection: &Collection) -> Result<(), Defect> {
-        let differs = |found: &[u8], own: &str| !found.is_empty() && found != own.as_bytes();
-        let problem = if differs(&self.kind, &collection.kind) {
+    /// Fails if the value names a kind or a version that the collection does not hold, or another
+    /// object than `key` does.
+    pub fn require_identity(
+        &self,
+        collection: &Collection,
+        key: Option<&[u8]>,
+    ) -> Result<(), Defect> {
+        let differs = |found: &[u8], own: &[u8]| !found.is_empty() && found != own;
+        let mut names = key
+            .map(|key| collection.name_of(key))
+            .into_iter()
+            .flat_map(|own| {
+                [
+                    ("name", &self.name, own.name),
+                    ("namespace", &self.namespace, own.namespace),
+                ]
+            });
+        let problem = if differs(&self.kind, collection.kind.as_bytes()) {
             let found = String::from_utf8_lossy(&self.kind);
             format!("its kind is {found:.128}, not {}", collection.kind)
-        } else if differs(&self.api_version, &collection.api_version)
+        } else if differs(&self.api_version, collection.api_version.as_bytes())
             && !self.has_equivalent_version(collection)
         {
             let found = String::from_utf8_lossy(&self.api_version);
@@ -62,11 +78,18 @@ impl Findings<'_> {
                  list its version in the collection's equivalent-versions",
                 collection.api_version
             )
+        } else if let Some((member, found, own)) = names.find(|(_, found, own)| differs(found, own))
+        {
+            let [found, own] = [found, own].map(String::from_utf8_lossy);
+            format!("its metadata.{member} is \"{found:.256}\", but its key says \"{own:.256}\"")
         } else {
             return Ok(());
         };
         let summary = self.summary(collection);
-        Err(Defect::OtherType(Box::new(OtherType { problem, summary })))
+        Err(Defect::OtherObject(Box::new(OtherObject {
+            problem,
+            summary,
+        })))
     }
 
     pub fn into_object(self, collection: &Collection, layout: Layout) -> Object {

@@ -1,11 +1,14 @@
 //! What is learned from a stored value, once, and kept beside it.
 
+mod damage;
 mod defect;
 mod findings;
 mod job_labels;
 mod span;
 
-pub use self::defect::{Defect, ForeignEncoding, OtherType};
+pub use self::damage::is_damaged;
+use self::defect::SelectedAs;
+pub use self::defect::{Defect, ForeignEncoding, Malformed, OtherObject};
 pub(crate) use self::findings::{Findings, Text};
 use self::findings::{Summary, unpack};
 use self::job_labels::with_template_labels;
@@ -17,34 +20,77 @@ use crate::protobuf::envelope::MAGIC;
 use crate::selector::shard_hash;
 use crate::{json, protobuf};
 
-/// Reads what selectors and rendering need from `value`, checking all of it.
+/// Like [`decode_stored`], for a value whose key was made from its own name.
 pub fn decode(collection: &Collection, value: &[u8]) -> Decoded {
-    let foreign = if value.starts_with(MAGIC) && collection.message.is_none() {
-        ForeignEncoding::Protobuf
-    } else if value.starts_with(b"k8s:enc:") {
-        ForeignEncoding::Encrypted
-    } else if value.starts_with(b"\xd9\xd9\xf7") {
-        ForeignEncoding::Cbor
-    } else {
-        match decode_object(collection, value) {
-            Ok(object) => return Decoded::Object(object),
-            // An object of another type keeps its labels, so it is known whom it concerns.
-            Err(defect @ Defect::OtherType(_)) => return Decoded::Malformed(defect),
-            Err(_) if collection.is_behind_gateway => ForeignEncoding::Unparsed,
-            Err(defect) => return Decoded::Malformed(defect),
-        }
-    };
-    Decoded::Foreign(foreign)
+    decode_at(collection, None, value, Some(&[]))
 }
 
-fn decode_object(collection: &Collection, value: &[u8]) -> Result<Object, Defect> {
-    let object = decode_either(collection, value)?;
+/// Reads what selectors and rendering need from the value at `key`, checking all of it.
+///
+/// A value that cannot be decoded keeps the labels and fields of `replaced`: the key's last value
+/// before it that was not [damaged](is_damaged). That is empty if there was none, and `None` if it is
+/// not known.
+pub fn decode_stored(
+    collection: &Collection,
+    key: &[u8],
+    value: &[u8],
+    replaced: Option<&[u8]>,
+) -> Decoded {
+    // kube-apiserver serves an object under the name in its value, whatever its key.
+    let key = Some(key).filter(|_| !collection.is_behind_gateway);
+    decode_at(collection, key, value, replaced)
+}
+
+fn decode_at(
+    collection: &Collection,
+    key: Option<&[u8]>,
+    value: &[u8],
+    replaced: Option<&[u8]>,
+) -> Decoded {
+    if value.starts_with(MAGIC) && collection.message.is_none() {
+        return Decoded::Foreign(ForeignEncoding::Protobuf);
+    } else if let Some(encoding) = foreign_encoding(value) {
+        return Decoded::Foreign(encoding);
+    }
+    let defect = match decode_object(collection, key, value) {
+        Ok(object) => return Decoded::Object(object),
+        Err(defect) => defect,
+    };
+    let selected_as = match (&defect, replaced) {
+        (Defect::OtherObject(other), _) => SelectedAs::Object(other.summary.clone()),
+        _ if collection.is_behind_gateway => return Decoded::Foreign(ForeignEncoding::Unparsed),
+        (_, Some([])) => SelectedAs::Nothing,
+        (_, Some(replaced)) => (decode(collection, replaced).summary().cloned())
+            .map_or(SelectedAs::Anything, SelectedAs::Object),
+        (_, None) => SelectedAs::Anything,
+    };
+    Decoded::Malformed(Malformed {
+        defect,
+        selected_as,
+    })
+}
+
+/// The encodings that are read in no collection.
+fn foreign_encoding(value: &[u8]) -> Option<ForeignEncoding> {
+    if value.starts_with(b"k8s:enc:") {
+        Some(ForeignEncoding::Encrypted)
+    } else {
+        (value.starts_with(b"\xd9\xd9\xf7")).then_some(ForeignEncoding::Cbor)
+    }
+}
+
+fn decode_object(
+    collection: &Collection,
+    key: Option<&[u8]>,
+    value: &[u8],
+) -> Result<Object, Defect> {
+    let object = decode_either(collection, key, value)?;
     let has_labels = || unpack(&object.summary.strings).count() > collection.fields.len();
     if collection.inherits_labels
         && !has_labels()
         && let Some(labelled) = with_template_labels(object.replacement().unwrap_or(value))
     {
-        return decode_instead(collection, labelled);
+        return decode_instead(collection, key, labelled);
     }
     Ok(object)
 }
@@ -52,17 +98,22 @@ fn decode_object(collection: &Collection, value: &[u8]) -> Result<Object, Defect
 /// Decodes a corrected copy of a value, and keeps it to be served in the value's place.
 pub(crate) fn decode_instead(
     collection: &Collection,
+    key: Option<&[u8]>,
     corrected: Vec<u8>,
 ) -> Result<Object, Defect> {
-    let mut object = decode_either(collection, &corrected)?;
+    let mut object = decode_either(collection, key, &corrected)?;
     object.replacement.get_or_insert(Box::new(corrected));
     Ok(object)
 }
 
-fn decode_either(collection: &Collection, value: &[u8]) -> Result<Object, Defect> {
+fn decode_either(
+    collection: &Collection,
+    key: Option<&[u8]>,
+    value: &[u8],
+) -> Result<Object, Defect> {
     match collection.message.filter(|_| value.starts_with(MAGIC)) {
-        Some(message) => protobuf::decode(collection, message, value),
-        None => json::decode(collection, value),
+        Some(message) => protobuf::decode(collection, message, key, value),
+        None => json::decode(collection, key, value),
     }
 }
 
@@ -71,8 +122,8 @@ fn decode_either(collection: &Collection, value: &[u8]) -> Result<Object, Defect
 pub enum Decoded {
     /// An object of the collection's kind, in JSON or in protobuf.
     Object(Object),
-    /// Not such an object. Unless only its type is wrong, it has no labels and no fields.
-    Malformed(Defect),
+    /// Not such an object, or not the one that its key names.
+    Malformed(Malformed),
     /// A Kubernetes encoding that is not read here. It could match any selector.
     Foreign(ForeignEncoding),
 }
@@ -169,8 +220,8 @@ impl<'a> Term<'a> {
 }
 
 impl Decoded {
-    /// The object's name, namespace, indexed fields and labels. Unless it is foreign, these include
-    /// all [`terms`](crate::Selector::terms) of any selector that matches it.
+    /// The object's name, namespace, indexed fields and labels. Unless it could match anything,
+    /// these include all [`terms`](crate::Selector::terms) of any selector that matches it.
     pub fn terms<'a>(
         &'a self,
         collection: &'a Collection,
@@ -192,12 +243,26 @@ impl Decoded {
             .chain(labels)
     }
 
-    /// Whether this is a readable object whose owner field names `node`.
+    /// Whether it is malformed, and has no labels and fields of its own.
+    pub fn is_damaged(&self) -> bool {
+        matches!(self, Self::Malformed(it) if !matches!(it.defect, Defect::OtherObject(_)))
+    }
+
+    /// Whether it is damaged and what it replaced is not known, so that it could have any labels and
+    /// fields.
+    pub fn could_be_anybodys(&self) -> bool {
+        matches!(self, Self::Malformed(it) if it.selected_as == SelectedAs::Anything)
+    }
+
+    /// Whether it has values for the collection's fields, if only empty ones.
+    pub(crate) fn has_fields(&self) -> bool {
+        self.summary().is_some()
+    }
+
+    /// Whether it is known to belong to `node`.
     pub fn is_owned_by(&self, collection: &Collection, key: &[u8], node: &str) -> bool {
         let is_owner = |field| self.field(collection, key, field) == node.as_bytes();
-        matches!(self, Self::Object(_))
-            && !node.is_empty()
-            && collection.owner.is_some_and(is_owner)
+        !node.is_empty() && collection.owner.is_some_and(is_owner)
     }
 
     /// Brings the labels and fields of these objects into the processor's cache side by side,
@@ -249,7 +314,10 @@ impl Decoded {
     fn summary(&self) -> Option<&Summary> {
         match self {
             Self::Object(object) => Some(&object.summary),
-            Self::Malformed(Defect::OtherType(other)) => Some(&other.summary),
+            Self::Malformed(Malformed {
+                selected_as: SelectedAs::Object(summary),
+                ..
+            }) => Some(summary),
             _ => None,
         }
     }

@@ -9,14 +9,18 @@ use crate::decoded::{self, Defect, Findings, Object, Span, Text, decode_instead}
 
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
-pub(crate) fn decode(collection: &Collection, value: &[u8]) -> Result<Object, Defect> {
+pub(crate) fn decode(
+    collection: &Collection,
+    key: Option<&[u8]>,
+    value: &[u8],
+) -> Result<Object, Defect> {
     let Pass {
         found,
         layout,
         needs_repair,
         ..
     } = match Pass::over(collection, value) {
-        Err(Defect::Unicode(_)) => return decode_instead(collection, mend_unicode(value)),
+        Err(Defect::Unicode(_)) => return decode_instead(collection, key, mend_unicode(value)),
         pass => pass?,
     };
     let has_equivalent_version = found.has_equivalent_version(collection);
@@ -24,7 +28,7 @@ pub(crate) fn decode(collection: &Collection, value: &[u8]) -> Result<Object, De
         // Rendering puts the collection's own version into an object that has none.
         let left_out = has_equivalent_version.then_some(&b"apiVersion"[..]);
         let repaired = repair(layout.body.of(value), &collection.paths, left_out)?;
-        return decode_instead(collection, repaired);
+        return decode_instead(collection, key, repaired);
     }
     if layout
         .metadata
@@ -32,7 +36,7 @@ pub(crate) fn decode(collection: &Collection, value: &[u8]) -> Result<Object, De
     {
         return Err(Defect::Metadata);
     }
-    found.require_type(collection)?;
+    found.require_identity(collection, key)?;
     Ok(found.into_object(collection, decoded::Layout::Json(layout)))
 }
 
@@ -114,11 +118,12 @@ impl<'a> Pass<'a> {
             Role::Uid => self.found.uid = text.unwrap_or_default(),
             Role::Required(member) => {
                 self.layout.mark_present(member);
-                match member {
-                    Required::Kind => self.found.kind = text.unwrap_or(raw.into()),
-                    Required::ApiVersion => self.found.api_version = text.unwrap_or(raw.into()),
-                    Required::Name | Required::Namespace => {}
-                }
+                *match member {
+                    Required::Kind => &mut self.found.kind,
+                    Required::ApiVersion => &mut self.found.api_version,
+                    Required::Name => &mut self.found.name,
+                    Required::Namespace => &mut self.found.namespace,
+                } = text.unwrap_or(raw.into());
             }
             Role::Labels | Role::None => {}
         }

@@ -14,6 +14,7 @@ const LABELS: usize = 11;
 pub(crate) fn decode(
     collection: &Collection,
     message: MessageId,
+    key: Option<&[u8]>,
     value: &[u8],
 ) -> Result<Object, Defect> {
     let (named, object) = envelope::open(value)?;
@@ -30,9 +31,19 @@ pub(crate) fn decode(
         }
     };
     // An object of another kind or version may well not fit the schema. Its type is the cause.
-    found.require_type(collection)?;
+    found.require_identity(collection, key.filter(|_| fields.is_ok()))?;
     fields?;
     Ok(found.into_object(collection, decoded::Layout::Protobuf(layout)))
+}
+
+/// Checks a value against the kind that it names itself, if that is built in.
+pub(crate) fn check_as_named(value: &[u8]) -> Result<(), Defect> {
+    let (named, object) = envelope::open(value)?;
+    let [api_version, kind] = [named.api_version, named.kind].map(String::from_utf8_lossy);
+    if let Some(message) = MessageId::of_kind(&api_version, &kind) {
+        check::check(message, object)?;
+    }
+    read_metadata(value, object, &mut Findings::default()).map(drop)
 }
 
 /// Checks a value that we made ourselves, and finds only its layout.
@@ -50,12 +61,11 @@ fn read_metadata<'a>(
     let span = |part: &[u8]| Span::within(value, part);
     let (metadata_field, metadata) = only_metadata(object)?;
     let mut resource_version = None;
-    let (mut has_name, mut has_namespace) = (false, false);
     let mut reader = Reader(metadata);
     while let (before, Some((number, payload))) = (reader.0, reader.field()?) {
         match number {
-            NAME => has_name = !payload.is_zero(),
-            NAMESPACE => has_namespace = !payload.is_zero(),
+            NAME => found.name = payload.bytes()?.into(),
+            NAMESPACE => found.namespace = payload.bytes()?.into(),
             UID => found.uid = payload.bytes()?.into(),
             RESOURCE_VERSION if resource_version.is_some() => return Err(Defect::Protobuf),
             RESOURCE_VERSION => resource_version = Some(&before[..before.len() - reader.0.len()]),
@@ -77,8 +87,8 @@ fn read_metadata<'a>(
         metadata_field: span(metadata_field),
         metadata: span(metadata),
         resource_version: span(resource_version.unwrap_or(reader.0)),
-        has_name,
-        has_namespace,
+        has_name: !found.name.is_empty(),
+        has_namespace: !found.namespace.is_empty(),
     })
 }
 

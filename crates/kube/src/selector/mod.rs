@@ -105,17 +105,21 @@ impl Selector {
     }
 
     /// Whether an answer has to hold the object at `key`, which must belong to the collection.
-    /// A malformed value has no labels and empty fields. A foreign one always matches.
+    /// A foreign value always matches.
     pub fn matches(&self, key: &[u8], decoded: &Decoded) -> bool {
-        let field_holds = |requirement: &FieldRequirement| {
-            let value = decoded.field(&self.collection, key, requirement.field);
-            (value == requirement.value.as_bytes()) == requirement.equal
+        let is_unknown = decoded.could_be_anybodys();
+        let field_holds = |requirement: &FieldRequirement| match requirement.field {
+            FieldId::Declared(_) if !decoded.has_fields() => is_unknown || !requirement.equal,
+            field => {
+                let value = decoded.field(&self.collection, key, field);
+                (value == requirement.value.as_bytes()) == requirement.equal
+            }
         };
         let is_in_shard = |shards: &Shards| shards.contain(&self.collection, key, decoded);
         matches!(decoded, Decoded::Foreign(_))
             || (self.shards.as_deref().is_none_or(is_in_shard)
                 && self.fields.iter().all(field_holds)
-                && (self.labels.is_empty() || self.labels_hold(decoded)))
+                && (self.labels.is_empty() || is_unknown || self.labels_hold(decoded)))
     }
 
     /// Requirements and labels are both sorted by name, so one pass over each is enough.

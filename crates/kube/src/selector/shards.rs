@@ -50,6 +50,7 @@ impl Shards {
 
     pub fn contain(&self, collection: &Collection, key: &[u8], decoded: &Decoded) -> bool {
         let hash = match self.is_by_uid {
+            true if decoded.could_be_anybodys() => return true,
             true => decoded.uid_hash(),
             false => collection.namespace_hash(key),
         };

@@ -2,7 +2,8 @@
 
 use tidemark_history::{Revision, ValueRef};
 use tidemark_kube::{
-    Catalog, Decoded, Defect, ForeignEncoding, Format, MAX_NESTING, Renderer, Shape, Stored, decode,
+    Catalog, Decoded, Defect, ForeignEncoding, Format, MAX_NESTING, Renderer, Shape, Stored,
+    decode, decode_stored, is_damaged,
 };
 
 use crate::{POD_KEY, get, object_model, pods, read, read_from};
@@ -57,10 +58,70 @@ fn a_client_sees_one_revision_and_one_set_of_labels_however_often_the_value_repe
     );
 }
 
+pub fn defect_of(value: &[u8]) -> Option<Defect> {
+    match decode_stored(pods(), POD_KEY, value, None) {
+        Decoded::Malformed(malformed) => Some(malformed.defect),
+        _ => None,
+    }
+}
+
+#[test]
+fn an_object_that_names_another_than_its_key_is_malformed_but_not_damaged() {
+    let in_protobuf = |metadata: &[u8]| {
+        let length = metadata.len() as u8;
+        [
+            b"k8s\0\x0a\x09\x0a\x02v1\x12\x03Pod\x12",
+            &[length + 2, 0x0a, length][..],
+            metadata,
+        ]
+        .concat()
+    };
+    let in_json = |metadata: &str| format!(r#"{{"metadata":{{{metadata}}}}}"#).into_bytes();
+    for (value, is_other) in [
+        (in_json(r#""name":"w\u0065b","namespace":"shop""#), false),
+        (in_json(r#""name":"","namespace":null"#), false),
+        (in_json(r#""name":"db","name":"web""#), false),
+        (in_json(r#""name":"web","name":"db""#), true),
+        (in_json(r#""name":"db""#), true),
+        (in_json(r#""name":["web"]"#), true),
+        (in_json(r#""name":"web","namespace":"staging""#), true),
+        (in_protobuf(b"\x0a\x03web\x1a\x04shop"), false),
+        (in_protobuf(b"\x0a\x02db"), true),
+        (in_protobuf(b"\x0a\x03web\x1a\x04test"), true),
+    ] {
+        let shown = value.escape_ascii();
+        let defect = defect_of(&value).map(|it| matches!(it, Defect::OtherObject(_)));
+        assert_eq!(defect, is_other.then_some(true), "{shown}");
+        assert!(!is_damaged(&value), "{shown}");
+    }
+}
+
+#[test]
+fn a_damaged_value_is_selected_as_the_version_that_it_replaced() {
+    let good = br#"{"metadata":{"labels":{"app":"a"}},"spec":{"nodeName":"n1"}}"#;
+    // Whether it matches if it replaced `good`, nothing, and a version that is not known.
+    for (query, expected) in [
+        ("fieldSelector=spec.nodeName=n1", [true, false, true]),
+        ("fieldSelector=spec.nodeName=n2", [false, false, true]),
+        ("fieldSelector=spec.nodeName=", [false, false, true]),
+        ("fieldSelector=spec.nodeName!=n1", [false, true, true]),
+        ("labelSelector=app=a", [true, false, true]),
+        ("labelSelector=!app", [false, true, true]),
+        ("fieldSelector=metadata.name=web", [true; 3]),
+        ("fieldSelector=metadata.namespace=other", [false; 3]),
+    ] {
+        let selector = read(&format!("/api/v1/pods?{query}")).selector;
+        let found = [Some(&good[..]), Some(b""), None].map(|replaced| {
+            selector.matches(POD_KEY, &decode_stored(pods(), POD_KEY, b"{,}", replaced))
+        });
+        assert_eq!(found, expected, "{query}");
+    }
+}
+
 #[test]
 fn a_bad_value_fails_with_its_key_and_the_cause() {
-    let malformed = Decoded::Malformed;
-    let cases: [(&[u8], Decoded, &str); 8] = [
+    let malformed = Ok;
+    let cases: [(&[u8], Result<Defect, ForeignEncoding>, &str); 8] = [
         (b"", malformed(Defect::NotAnObject), "not a JSON object"),
         (b"[{}]", malformed(Defect::NotAnObject), "not a JSON object"),
         (b"{\"a\":1,}", malformed(Defect::Syntax(7)), "byte 7"),
@@ -73,17 +134,17 @@ fn a_bad_value_fails_with_its_key_and_the_cause() {
         (b"k8s\0\n\x09", malformed(Defect::Protobuf), "protobuf"),
         (
             b"k8s:enc:aescbc:v1:key1:",
-            Decoded::Foreign(ForeignEncoding::Encrypted),
+            Err(ForeignEncoding::Encrypted),
             "encrypted",
         ),
-        (
-            b"\xd9\xd9\xf7\xa0",
-            Decoded::Foreign(ForeignEncoding::Cbor),
-            "CBOR",
-        ),
+        (b"\xd9\xd9\xf7\xa0", Err(ForeignEncoding::Cbor), "CBOR"),
     ];
     for (value, decoded, cause) in cases {
-        assert_eq!(decode(pods(), value), decoded);
+        assert_eq!(is_damaged(value), decoded.is_ok());
+        match decoded {
+            Ok(defect) => assert_eq!(defect_of(value), Some(defect)),
+            Err(encoding) => assert_eq!(decode(pods(), value), Decoded::Foreign(encoding)),
+        }
         let status = get(&read("/api/v1/namespaces/shop/pods/web"), value, 0).unwrap_err();
         assert_eq!(status.code, 500);
         assert!(
@@ -105,10 +166,7 @@ fn nesting_is_accepted_up_to_the_limit_and_no_further() {
         };
         assert!(served(&nested(MAX_NESTING)).ends_with(&nested(MAX_NESTING)[1..]));
         for depth in [MAX_NESTING + 1, MAX_NESTING * 500] {
-            assert_eq!(
-                decode(pods(), nested(depth).as_bytes()),
-                Decoded::Malformed(Defect::TooDeep)
-            );
+            assert_eq!(defect_of(nested(depth).as_bytes()), Some(Defect::TooDeep));
         }
     }
 }
@@ -166,9 +224,6 @@ fn an_equivalent_version_is_served_as_the_collections_own() {
     let protobuf = b"k8s\0\x0a\x0e\x0a\x07v1beta3\x12\x03Pod\x12\0";
     for value in [&br#"{"apiVersion":"v1beta3"}"#[..], protobuf] {
         assert_eq!(get(&read, value, 0).unwrap()["apiVersion"], "v1");
-        assert!(matches!(
-            decode(pods(), value),
-            Decoded::Malformed(Defect::OtherType(_))
-        ));
+        assert!(matches!(defect_of(value), Some(Defect::OtherObject(_))));
     }
 }

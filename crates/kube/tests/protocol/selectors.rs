@@ -138,7 +138,7 @@ fn a_malformed_value_has_only_its_key_and_a_foreign_one_could_be_anything() {
     for (labels, fields, matches) in [
         ("", "", true),
         ("app!=x", "metadata.name=web,metadata.namespace=shop", true),
-        ("", "spec.nodeName=", true),
+        ("", "spec.nodeName=", false),
         ("app=x", "", false),
         ("", "spec.nodeName=n1", false),
         ("", "metadata.name=other", false),

@@ -5,7 +5,7 @@ use tidemark_proto::tidemark::v1::slice_answer::Kind;
 use tidemark_proto::tidemark::v1::{SliceAnswer, SliceUpdate};
 
 use super::SliceId;
-use crate::block::{self, Entry, Malformed};
+use crate::block::{Entry, Malformed};
 use crate::packed;
 
 /// One step of the stream. `R` is a version of a key, in the form that its reader keeps.
@@ -83,12 +83,11 @@ pub fn read_update<R>(
     admit: impl FnMut(Entry<'_>, Value) -> R,
 ) -> Result<Vec<Update<R>>, Malformed> {
     let position = Revision(message.header.ok_or(Malformed::Miscounted)?.revision);
-    let mut raw = Vec::new();
-    if !message.payload.is_empty() {
-        block::decompress(&message.payload, message.raw_length as usize, &mut raw)?;
-    }
+    let raw_length = message.raw_length as usize;
+    let versions =
+        packed::Reader::default().read_compressed(&message.payload, raw_length, admit)?;
     let mut unread = Unread {
-        versions: packed::Reader::default().read(&raw, admit)?.into_iter(),
+        versions: versions.into_iter(),
         has_previous: message.has_previous.iter(),
     };
     let updates = if message.answers.is_empty() {

@@ -17,6 +17,7 @@ use tidemark_proto::tidemark::v1::{Block, ChangesRequest};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Streaming;
 
+use super::replaced::ReplacedVersions;
 use super::retry::Patience;
 use super::source::Source;
 use super::watch::{Update, Watch};
@@ -206,7 +207,7 @@ impl Segment {
     async fn read(mut self, source: &mut Source) -> Past {
         let (upstream, through) = (source.upstream.clone(), self.through);
         let is_next = |view: &View| view.floor <= through;
-        let (changes, indexes) = loop {
+        let (mut changes, indexes) = loop {
             let view = upstream.history.view();
             let limit = upstream.window_limit(&view);
             let free = limit.saturating_sub(view.window_bytes);
@@ -233,6 +234,8 @@ impl Segment {
                 Err(failure) => source.move_on("read older events", &failure).await,
             }
         };
+        let mut replaced = ReplacedVersions::new(&upstream, source.start);
+        changes.complete_damaged(&mut replaced).await;
         let floor = changes.incomplete.unwrap_or(self.after);
         Past {
             floor,

@@ -11,6 +11,7 @@ use tonic::transport::Channel;
 
 use super::lag::{Lag, Step};
 use super::members::Member;
+use super::replaced::ReplacedVersions;
 use super::retry::{Failures, Patience};
 use super::slices::{Decline, SliceStream};
 use super::watch::{Update, Watch};
@@ -52,9 +53,14 @@ pub fn feed<'a>(
             link: None,
             failures: Failures::default(),
         };
+        let mut replaced = ReplacedVersions::new(upstream, start);
         loop {
             match feed.next().await {
-                Ok(batch) => yield batch,
+                Ok(Ok(mut batch)) => {
+                    replaced.complete_changes(&mut batch.changes).await;
+                    yield Ok(batch);
+                }
+                Ok(Err(compacted)) => yield Err(compacted),
                 Err(failure) => feed.move_on(&failure).await,
             }
         }

@@ -10,6 +10,7 @@ mod lag;
 mod members;
 mod old_states;
 mod refill;
+mod replaced;
 mod retry;
 mod slices;
 mod source;
@@ -22,6 +23,7 @@ pub use intake::intake;
 pub use members::{Answer, Members, Witness};
 pub use old_states::OldStates;
 pub use refill::{Copy, refill};
+pub use replaced::ReplacedVersions;
 pub use slices::fetch_slices;
 
 use std::sync::Arc;

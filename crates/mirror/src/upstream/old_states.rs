@@ -17,6 +17,7 @@ use tidemark_proto::mvccpb::KeyValue;
 use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::replaced::ReplacedVersions;
 use super::source::Source;
 use super::unsuitable::check_live;
 use super::{is_compacted, revision_in};
@@ -164,6 +165,7 @@ async fn fetch(
     drop(latest);
     let (mut records, mut postings) = (Vec::new(), IndexPart::default());
     let (mut own_bytes, mut failures) = (0, 0);
+    let mut replaced = ReplacedVersions::new(&source.upstream, source.start);
     loop {
         let page = first_page(&present, &rest);
         let (versions, has_more) = match read(&mut source, &page, revision, busy).await {
@@ -183,7 +185,8 @@ async fn fetch(
             let record = match held.filter(|held| held.mod_revision.0 == version.mod_revision) {
                 Some(unchanged) => unchanged.clone(),
                 None => {
-                    let record = admit(&catalog, version.into());
+                    let mut record = admit(&catalog, version.into());
+                    replaced.complete(&mut record, None).await;
                     own_bytes += record.bytes();
                     record
                 }

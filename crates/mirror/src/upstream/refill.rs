@@ -21,6 +21,7 @@ use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
 use tidemark_proto::tidemark::v1::{ScanRequest, SplitRequest};
 use tokio::time::{Instant, sleep};
 
+use super::replaced::ReplacedVersions;
 use super::revision_in;
 use super::source::Source;
 use super::unsuitable::check_live;
@@ -215,6 +216,7 @@ async fn read(source: &mut Source, part: &mut Part) -> anyhow::Result<()> {
     }
     let catalog = &source.upstream.catalog.clone();
     let (start, (key, range_end)) = (source.start, part.rest.to_etcd());
+    let mut replaced = ReplacedVersions::new(&source.upstream, start);
     let request = ScanRequest {
         key,
         range_end,
@@ -225,7 +227,8 @@ async fn read(source: &mut Source, part: &mut Part) -> anyhow::Result<()> {
         let first = source.patience.wait(blocks.message()).await?;
         let mut next = Some(first.context("a scan sent nothing")?);
         while let Some(block) = next {
-            let records = source.read_block(&block)?;
+            let mut records = source.read_block(&block)?;
+            replaced.complete_all(&mut records).await;
             part.extend(catalog, start, Revision(block.revision), records)?;
             next = source.patience.wait(blocks.message()).await?;
         }
@@ -235,8 +238,9 @@ async fn read(source: &mut Source, part: &mut Part) -> anyhow::Result<()> {
         let page = page(source, &part.rest, ETCD_PAGE_KEYS, false).await?;
         let revision = revision_in(page.header.as_ref(), start.identity)?;
         page.kvs.iter().try_for_each(check_live)?;
-        let records = page.kvs.iter().map(|kv| admit(catalog, kv.into()));
-        part.extend(catalog, start, revision, records.collect())?;
+        let mut records = Vec::from_iter(page.kvs.iter().map(|kv| admit(catalog, kv.into())));
+        replaced.complete_all(&mut records).await;
+        part.extend(catalog, start, revision, records)?;
         if !page.more {
             return Ok(());
         }

@@ -82,10 +82,10 @@ impl Source {
     /// Unpacks and decodes a block's records.
     pub fn read_block(&mut self, block: &Block) -> anyhow::Result<Vec<Arc<Record>>> {
         revision_in(block.header.as_ref(), self.start.identity)?;
-        let payload = block::unpack(block)?;
         let catalog = &self.upstream.catalog;
         let admit = |entry: block::Entry<'_>, value| admit_as(catalog, entry, value);
-        let records = self.packed.read(&payload, admit)?;
+        let records =
+            (self.packed).read_compressed(&block.payload, block.raw_length as usize, admit)?;
         self.failures.reset();
         Ok(records)
     }

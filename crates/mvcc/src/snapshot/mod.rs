@@ -1,9 +1,9 @@
 //! A [`State`](crate::State) as a run of chunks.
 //!
 //! The first chunk is a format version and a [`Header`]. The rest are blocks in the layout of
-//! `tidemark_kv::block`, each a little-endian `u32` length and one zstd frame. They hold, in
-//! this order, the leases, the records that were live at the floor, and every event since. Whoever
-//! stores the chunks checksums them.
+//! `tidemark_kv::block`, each a little-endian `u32` length and one zstd frame, which the notes of
+//! `tidemark_kv::replaced` may follow. They hold, in this order, the leases, the records that were
+//! live at the floor, and every event since. Whoever stores the chunks checksums them.
 
 mod check;
 mod read;

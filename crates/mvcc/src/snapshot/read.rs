@@ -6,7 +6,8 @@ use std::sync::{Arc, mpsc};
 
 use bytes::{Buf, Bytes};
 use prost::Message;
-use tidemark_history::{History, HistoryId, Record, Revision};
+use tidemark_history::{History, HistoryId, Record, Revision, Value};
+use tidemark_kv::replaced::NoteReader;
 use tidemark_kv::{Packer, block};
 
 use super::{FORMAT_VERSION, Header, check, damaged, rebuild};
@@ -130,9 +131,17 @@ fn unpack(frame: &[u8], length: usize) -> Unpacked {
     let unreadable = |error| damaged(format_args!("is unreadable: {error}"));
     let mut raw = Vec::new();
     block::decompress(frame, length, &mut raw).map_err(unreadable)?;
-    block::entries(&raw)
-        .map(|entry| Ok(Arc::new(entry.map_err(unreadable)?.to_record(()))))
-        .collect()
+    let mut notes = NoteReader::new(frame).map_err(unreadable)?;
+    let record = |entry: block::Entry<'_>| {
+        let value = notes.attach(Value::from(&*entry.value.read()));
+        Arc::new(entry.to_record_with(value, ()))
+    };
+    let entries: Result<Vec<_>, _> = block::entries(&raw).collect();
+    Ok(entries
+        .map_err(unreadable)?
+        .into_iter()
+        .map(record)
+        .collect())
 }
 
 fn lease(entry: &Record) -> Lease {

@@ -8,6 +8,7 @@ use bytes::{Buf, Bytes};
 use prost::Message;
 use tidemark_history::{Record, Revision, Tree};
 use tidemark_kv::block::{self, Entry};
+use tidemark_kv::replaced::NoteWriter;
 
 use super::{FORMAT_VERSION, Header};
 use crate::{Lease, State};
@@ -78,34 +79,34 @@ impl Blocks {
     fn next_block(&mut self) -> Option<Bytes> {
         let raw = &mut self.raw;
         raw.clear();
-        let has_room = |raw: &Vec<u8>| raw.len() < block::TARGET_BYTES;
+        let mut notes = NoteWriter::default();
+        let mut has_room = true;
+        let mut add = |entry: Entry<'_>| {
+            entry.encode(raw);
+            notes.push(&entry);
+            raw.len() + notes.bytes() < block::TARGET_BYTES
+        };
         let mut leases = self.leases.slice(self.leases_written..usize::MAX);
-        while has_room(raw)
-            && let Some(lease) = leases.next()
-        {
-            lease_entry(lease).encode(raw);
+        while has_room && let Some(lease) = leases.next() {
+            has_room = add(lease_entry(lease));
             self.leases_written += 1;
         }
         let mut records = self.records.slice(self.records_written..usize::MAX);
-        while has_room(raw)
-            && let Some(record) = records.next()
-        {
-            Entry::from(&**record).encode(raw);
+        while has_room && let Some(record) = records.next() {
+            has_room = add(Entry::from(&**record));
             self.records_written += 1;
         }
         if self.records_written == self.records.len() {
             (self.records, self.records_written) = Default::default();
         }
-        while has_room(raw)
-            && let Some(record) = self.events.pop_front()
-        {
-            Entry::from(&*record).encode(raw);
+        while has_room && let Some(record) = self.events.pop_front() {
+            has_room = add(Entry::from(&*record));
         }
         let length = raw.len() as u32;
         (length > 0).then(|| {
-            [&length.to_le_bytes()[..], &block::compress(raw)]
-                .concat()
-                .into()
+            let mut chunk = [&length.to_le_bytes()[..], &block::compress(raw)].concat();
+            notes.append_to(&mut chunk);
+            chunk.into()
         })
     }
 }

@@ -1,7 +1,12 @@
 //! Stored values that are odd, broken or in another encoding.
 
+use std::ops::ControlFlow::{Break, Continue};
+
+use futures::FutureExt;
+
 use super::*;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Node, start_as_if_on_etcd, start_cache_behind};
+use crate::store::new_history::{back_up, restore};
 
 #[tokio::test]
 async fn json_as_people_write_it_is_selected_and_sent_as_one_line() {
@@ -54,6 +59,7 @@ async fn a_malformed_value_fails_only_the_answers_that_would_hold_it_until_it_he
             &pod_path("b"),
             &format!("{PODS}?labelSelector=!app"),
             &format!("{PODS}?limit=2"),
+            &format!("{PODS}?{on_n2}"),
             &watch_path(0, ""),
         ] {
             assert!(
@@ -64,7 +70,6 @@ async fn a_malformed_value_fails_only_the_answers_that_would_hold_it_until_it_he
         let others = http.get(&format!("{PODS}?{on_n1}")).await;
         assert_eq!(versions(&others.json()).len(), 2);
         assert!(others.headers["warning"].to_str().unwrap().contains(key));
-        assert!(http.names(&format!("{PODS}?{on_n2}")).await.is_empty());
         assert_eq!(http.names(&format!("{PODS}?limit=1")).await, ["a"]);
         let mut resumed = http.watch(&watch_path(good, on_n2)).await;
         assert!(expect_error(&mut resumed, 500).await.contains(key));
@@ -75,6 +80,133 @@ async fn a_malformed_value_fails_only_the_answers_that_would_hold_it_until_it_he
     let healed = http.get(PODS).await;
     assert_eq!(versions(&healed.json()).len(), 2);
     assert!(!healed.headers.contains_key("warning"));
+}
+
+/// Pod `bad` was on n1 and labelled `app=a`, and is then damaged twice. `new` has never been good.
+/// Returns the revision of a later write.
+async fn damage_a_pod(store: &Etcd) -> i64 {
+    put_labelled(store, "bad", "n0", "z").await;
+    put_labelled(store, "bad", "n1", "a").await;
+    store.put_pod("waiting", "").await;
+    for value in [r#"{"spec": {"nodeName": "n2",}}"#, ""] {
+        store.put(&pod_key("bad"), value).await;
+        store.put(&pod_key("new"), value).await;
+    }
+    put_labelled(store, "other", "n2", "b").await
+}
+
+async fn assert_only_its_readers_fail(cache: &Node) {
+    let (http, key) = (cache.http(), &pod_key("bad"));
+    for query in ["fieldSelector=spec.nodeName=n1", "labelSelector=app=a"] {
+        for path in [format!("{PODS}?{query}"), watch_path(0, query)] {
+            assert!(expect_status(&http.get(&path).await, 500).contains(key));
+        }
+    }
+    for (query, names) in [
+        ("fieldSelector=spec.nodeName=", &["waiting"][..]),
+        ("fieldSelector=spec.nodeName=n0", &[]),
+        ("fieldSelector=spec.nodeName=n2", &["other"]),
+        ("labelSelector=app=b", &["other"]),
+    ] {
+        assert_eq!(http.names(&format!("{PODS}?{query}")).await, names);
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_value_stays_with_its_readers_through_compaction_and_restore() {
+    let mut cluster = Cluster::start(1, 1).await;
+    let store = cluster.stores[0].etcd();
+    store.compact(damage_a_pod(&store).await).await;
+    assert_only_its_readers_fail(&cluster.caches[0]).await;
+
+    restore(&cluster, &back_up(&cluster).await).await;
+    cluster.caches[0].restart().await;
+    let cache = cluster.caches[0].etcd_url.clone();
+    cluster.add_cache(&cache, &[]).start();
+    cluster.add_edge(1, &[]).start();
+    cluster.ready().await;
+    for cache in &cluster.caches {
+        assert_only_its_readers_fail(cache).await;
+    }
+    // The note passes from one damaged version to the next.
+    cluster.stores[0].etcd().put(&pod_key("bad"), "{").await;
+    for cache in &cluster.caches {
+        assert_only_its_readers_fail(cache).await;
+    }
+}
+
+/// Its feed brings the damaged version as the one that an event replaced, and without the note.
+#[tokio::test]
+async fn a_starting_cache_asks_the_store_whom_a_damaged_value_concerned() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    let damaged = damage_a_pod(&store).await;
+    store.compact(damaged).await;
+    start_cache_behind(&mut cluster, &[], |request| match request.uri().path() {
+        "/tidemark.v1.Refill/Scan" => Break(std::future::pending().boxed()),
+        _ => Continue(request),
+    })
+    .await;
+    let cache = &cluster.caches[0];
+    cache.listening().await;
+    let on_n2 = watch_path(damaged, "fieldSelector=spec.nodeName=n2");
+    let mut bystander = cache.http().watch(&on_n2).await;
+    store.delete(&pod_key("bad")).await;
+    let later = store.put_pod("later", "n2").await;
+    expect_change(&mut bystander, "ADDED", "later", later).await;
+}
+
+#[tokio::test]
+async fn in_front_of_etcd_a_damaged_value_could_be_anybodys_only_once_it_is_compacted() {
+    let cluster = start_as_if_on_etcd(&[]).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let damaged = damage_a_pod(&store).await;
+    assert_only_its_readers_fail(cache).await;
+    cache.restart().await;
+    assert_only_its_readers_fail(cache).await;
+    store.compact(damaged).await;
+    store.put(&pod_key("bad"), "{").await;
+    assert_only_its_readers_fail(cache).await;
+
+    store.delete(&pod_key("new")).await;
+    cache.restart().await;
+    let http = cache.http();
+    for query in ["fieldSelector=spec.nodeName=n2", "labelSelector=app=b"] {
+        let reply = http.get(&format!("{PODS}?{query}")).await;
+        assert!(expect_status(&reply, 500).contains(&pod_key("bad")));
+    }
+    assert!(http.names("/api/v1/namespaces/other/pods").await.is_empty());
+    store.put_pod("bad", "n1").await;
+    assert_eq!(http.names(PODS).await, ["bad", "other", "waiting"]);
+}
+
+#[tokio::test]
+async fn deleting_a_copy_of_an_object_tells_nobody_that_the_original_went() {
+    let mut cluster = Cluster::start(1, 1).await;
+    cluster.add_edge(1, &[]).start();
+    cluster.ready().await;
+    let store = cluster.stores[0].etcd();
+    let (original, on_n1) = (
+        pod("db", "n1").to_string(),
+        "fieldSelector=spec.nodeName=n1",
+    );
+    store.put(&pod_key("db"), &original).await;
+    for cache in &cluster.caches {
+        for copy in ["/registry/pods/staging/db", &pod_key("db-2")] {
+            let (http, copied) = (cache.http(), store.put(copy, &original).await);
+            let list = http.get(&format!("{PODS}?{on_n1}")).await;
+            assert!(expect_status(&list, 500).contains(copy));
+            assert!(
+                http.names(&format!("{PODS}?fieldSelector=spec.nodeName=n2"))
+                    .await
+                    .is_empty()
+            );
+            store.delete(copy).await;
+            let mut watch = http.watch(&watch_path(copied, on_n1)).await;
+            assert!(expect_error(&mut watch, 500).await.contains(copy));
+            assert_eq!(http.names(&format!("{PODS}?{on_n1}")).await, ["db"]);
+        }
+    }
 }
 
 /// A client resumes from its last event, so a part of the revision would hide the rest from it.
