@@ -53,6 +53,8 @@ pub enum Emphasis {
     StartingCaches,
     /// There are edges too, and their streams often break. Readers also ask for names and shards.
     Edges,
+    /// Writers damage pods, or give them another's name, while caches restart and edges serve.
+    BadValues,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -110,7 +112,7 @@ impl Scenario {
         let share = pick(random, &[0.2, 0.5, 1.0]);
         faults.retain(|_| random.random_bool(share));
         faults.push(pick(random, &Fault::ALL));
-        if emphasis == Emphasis::StartingCaches {
+        if matches!(emphasis, Emphasis::StartingCaches | Emphasis::BadValues) {
             faults.extend(vec![Fault::RestartAllCaches; faults.len()]);
         }
         let faults_begin = millis(random, &[0, 2000, 2000, 2000]);
@@ -156,7 +158,7 @@ impl Scenario {
             fault_gap: millis(random, &[500, 1500, 4000]),
             fault_time: faults_begin..faults_begin + millis(random, &[5000, 10_000, 20_000]),
         };
-        if emphasis == Emphasis::Edges {
+        if matches!(emphasis, Emphasis::Edges | Emphasis::BadValues) {
             scenario.add_edges(random);
         }
         scenario
@@ -177,7 +179,10 @@ impl Scenario {
     /// Whether servers refuse to be copied from at this time.
     pub fn refuses_scans(&self, now: Duration) -> bool {
         let is_due = self.fault_time.contains(&now) && !now.as_secs().is_multiple_of(5);
-        self.emphasis == Emphasis::StartingCaches && is_due
+        matches!(
+            self.emphasis,
+            Emphasis::StartingCaches | Emphasis::BadValues
+        ) && is_due
     }
 
     pub fn servers(&self) -> Range<Host> {

@@ -18,6 +18,7 @@ use crate::world::{self, Summary};
 const DEFAULT_SEEDS: Range<u64> = 0..300;
 const STARTING_SEEDS: Range<u64> = 1000..1200;
 const EDGE_SEEDS: Range<u64> = 2000..2200;
+const BAD_VALUE_SEEDS: Range<u64> = 4000..4100;
 const REPLAYED_SEEDS: Range<u64> = 0..48;
 
 #[test]
@@ -34,6 +35,12 @@ fn the_promises_hold_while_caches_start() {
 #[test]
 fn the_promises_hold_on_edges() {
     check_seeds("the_promises_hold_on_edges", Emphasis::Edges, EDGE_SEEDS);
+}
+
+#[test]
+fn the_promises_hold_beside_bad_values() {
+    let test = "the_promises_hold_beside_bad_values";
+    check_seeds(test, Emphasis::BadValues, BAD_VALUE_SEEDS);
 }
 
 fn check_seeds(test: &str, emphasis: Emphasis, default_seeds: Range<u64>) {

@@ -18,6 +18,7 @@ pub fn judge(record: &Record, recovery: &Recovery, ledger: &Ledger) -> anyhow::R
             } => judge_resume(&model, query, *after, *source, messages)
                 .and_then(|()| judge_changes(&model, query, *after, messages)),
             Answer::Refused(after, source) => judge_refusal(&model, query, *after, *source),
+            Answer::Unreadable(since, key) => judge_failure(&model, query, *since, key),
         };
         if let Err(error) = verdict {
             bail!("{error:#} ({who}, for {query:?})");
@@ -115,6 +116,15 @@ fn judge_refusal(
     ensure!(
         source != Source::Bookmark && events_at(model, query, after) > 1,
         "needless relist: \"too old\" for revision {after}, from {source:?}, though all history is kept"
+    );
+    Ok(())
+}
+
+/// A bad value may fail only its own readers.
+fn judge_failure(model: &Model, query: &Query, since: Revision, key: &str) -> anyhow::Result<()> {
+    ensure!(
+        model.has_bad_value(query, key, since),
+        "needless failure: since {since}, {key} has had no bad value that concerns this reader"
     );
     Ok(())
 }

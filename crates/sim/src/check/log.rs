@@ -38,6 +38,8 @@ pub(super) enum Answer {
     },
     /// A watch from this revision was "too old", although all history is kept.
     Refused(Revision, Source),
+    /// A read of this revision or a later one failed because of the value at this key.
+    Unreadable(Revision, String),
 }
 
 /// How a watcher came by the revision that it resumes from.
@@ -289,6 +291,15 @@ impl Client {
     pub fn refused(&self, query: &Query, after: Revision, source: Source) {
         self.note(|record| {
             let answer = Answer::Refused(after, source);
+            record
+                .answers
+                .push((record.describe(self), query.clone(), answer));
+        });
+    }
+
+    pub fn failed(&self, query: &Query, since: Revision, key: &str) {
+        self.note(|record| {
+            let answer = Answer::Unreadable(since, key.to_owned());
             record
                 .answers
                 .push((record.describe(self), query.clone(), answer));

@@ -14,6 +14,6 @@ pub use freshness::Recovery;
 pub use judge::judge;
 pub use log::{Client, Demand, Log, Message, Page, Source};
 pub use model::{
-    Change, ChangeKind, Item, Ledger, Object, Operation, Protocol, Query, Revision, Write,
+    Change, ChangeKind, Flaw, Item, Ledger, Object, Operation, Protocol, Query, Revision, Write,
 };
 pub use tally::{Count, Tally};

@@ -13,7 +13,20 @@ pub struct Object {
     pub node: u8,
     pub app: u8,
     pub is_leased: bool,
+    pub flaw: Option<Flaw>,
 }
+
+/// Why a value must never be sent over HTTP.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Flaw {
+    /// It cannot be parsed, and so keeps the node and the app of the version before it.
+    Damaged,
+    /// It names another object than its key.
+    Misnamed,
+}
+
+/// The node and the app of a key that has only ever been damaged.
+const NONE: u8 = u8::MAX;
 
 #[derive(Clone, Debug)]
 pub enum Operation {
@@ -172,13 +185,17 @@ impl Model {
         for operation in &write.operations {
             match operation {
                 Operation::Put(key, object) => {
-                    let (created, count) = self
-                        .version(key, head)
-                        .map_or((head, 1), |old| (old.created, old.count + 1));
+                    let (old, mut object) = (self.version(key, head), *object);
+                    let (created, count) =
+                        old.map_or((head, 1), |old| (old.created, old.count + 1));
+                    if object.flaw == Some(Flaw::Damaged) {
+                        (object.node, object.app) =
+                            old.map_or((NONE, NONE), |old| (old.object.node, old.object.app));
+                    }
                     self.change(
                         key,
                         Some(Version {
-                            object: *object,
+                            object,
                             created,
                             modified: head,
                             count,
@@ -241,6 +258,23 @@ impl Model {
             .map(|(key, _)| key);
         let item = |key: &String| query.item(key, self.version(key, revision)?);
         keys.filter_map(item).collect()
+    }
+
+    /// Whether at some time from `since` on, `key` had a bad value that `query` selects, or that
+    /// replaced a version which it selects.
+    pub fn has_bad_value(&self, query: &Query, key: &str, since: Revision) -> bool {
+        let is_bad = |version: Option<Version>| version.is_some_and(|it| it.object.flaw.is_some());
+        let selects =
+            |version: Option<Version>| version.and_then(|it| query.item(key, it)).is_some();
+        let events = self.by_key.get(key).into_iter().flatten();
+        let mut later =
+            (events.map(|&at| &self.events[at])).filter(|event| event.revision >= since);
+        let at_first = self.version(key, since);
+        (is_bad(at_first) && selects(at_first))
+            || later.any(|it| {
+                (is_bad(it.after) && (selects(it.after) || selects(it.before)))
+                    || (is_bad(it.before) && selects(it.before))
+            })
     }
 
     /// What a watch of `query` from `after` must deliver, in order.
@@ -326,6 +360,7 @@ impl Object {
             node,
             app,
             is_leased,
+            flaw: None,
         }
     }
 }

@@ -45,12 +45,18 @@ impl Actor {
                 ),
                 _ => (String::new(), Demand::AtLeast(start.floor)),
             };
+            let mut query = Query::prefix(Protocol::Http, PODS);
             let outcome = if version.is_empty() && self.random.random_bool(0.4) {
                 patiently(self.get(demand)).await
             } else {
                 let selection = self.selection();
+                query = selection.query.clone();
                 self.list(&selection, &version, demand).await.map(drop)
             };
+            if let Err(Setback::Unreadable(key)) = &outcome {
+                let (Demand::AtLeast(since) | Demand::Exactly(since)) = demand;
+                self.log.failed(&query, since, key);
+            }
             self.log.server = cache;
             match outcome {
                 Ok(()) if version.is_empty() => self.log.succeed(start),
@@ -229,6 +235,7 @@ impl Actor {
                 self.log.count(Count::Refusals);
                 Setback::Retry
             }
+            Some(500) if let Some(key) = named_key(status) => Setback::Unreadable(key.to_owned()),
             _ => Setback::Unexpected(status.to_string()),
         }
     }
@@ -238,7 +245,12 @@ impl Actor {
         let mut position = None;
         loop {
             self.choose_server(self.scenario.caches.clone());
+            let floor = self.log.start().floor;
             if let Err(setback) = self.follow_http(&selection, &mut position).await {
+                if let Setback::Unreadable(key) = &setback {
+                    let since = position.take().map_or(floor, |it| it.revision);
+                    self.log.failed(&selection.query, since, key);
+                }
                 match position.take_if(|_| matches!(setback, Setback::TooOld)) {
                     // Whether this relist is needless depends on what that revision holds.
                     Some(Position { revision, source }) if self.scenario.forgetting.is_none() => {
@@ -413,6 +425,12 @@ impl Actor {
             previous: None,
         })))
     }
+}
+
+/// The key that an error blames.
+fn named_key(status: &Value) -> Option<&str> {
+    let mut words = status["message"].as_str()?.split(' ');
+    words.find(|word| word.starts_with(PODS))
 }
 
 /// Zero if it has none, which no check accepts.

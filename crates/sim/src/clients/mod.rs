@@ -62,6 +62,8 @@ enum Setback {
     Retry,
     /// Start over from a fresh state.
     TooOld,
+    /// The value at this key cannot be served. Start over from a fresh state.
+    Unreadable(String),
     /// No client should ever be told this.
     Unexpected(String),
 }
@@ -162,7 +164,7 @@ impl Actor {
     /// Notes a setback, and waits as long as a prompt client does.
     async fn suffer(&mut self, setback: &Setback) {
         match setback {
-            Setback::Retry => {}
+            Setback::Retry | Setback::Unreadable(_) => {}
             Setback::TooOld if self.scenario.forgetting.is_some() => self.log.count(Count::TooOld),
             Setback::TooOld => self
                 .log

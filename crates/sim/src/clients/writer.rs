@@ -15,16 +15,18 @@ use tokio::time::sleep;
 
 use super::lease::LEASE;
 use super::{APPS, Actor, CONFIG_MAPS, NODES, OUTSIDE, PODS, Setback, Stage, patiently};
-use crate::check::{Count, Ledger, Object, Operation, Protocol, Query, Revision, Write};
+use crate::check::{Count, Flaw, Ledger, Object, Operation, Protocol, Query, Revision, Write};
 use crate::ledger::{ADVANCES, LEDGER, put};
 use crate::network::url;
 use crate::process::now;
-use crate::scenario::Emphasis;
+use crate::scenario::{Emphasis, pick};
 use crate::servers::ETCD_PORT;
 
 /// For the last part of each such period nothing that is cached changes.
 const QUIET_PERIOD_MS: u128 = 3700;
 const QUIET_MS: u128 = 700;
+/// The only pods that get bad values, so that one transaction can heal them all.
+const FRAIL_PODS: [&str; 3] = ["ns0/o0", "ns0/o1", "ns1/o0"];
 
 /// A transaction, as the checker and as the store are told it.
 #[derive(Default)]
@@ -100,6 +102,10 @@ impl Actor {
 
     fn draft(&mut self, last_written: &BTreeMap<String, Revision>) -> Draft {
         let mut draft = Draft::default();
+        if self.scenario.emphasis == Emphasis::BadValues && self.random.random_bool(0.25) {
+            self.spoil_or_heal(&mut draft);
+            return draft;
+        }
         let is_quiet = now().as_millis() % QUIET_PERIOD_MS >= QUIET_PERIOD_MS - QUIET_MS;
         let (prefix, keys) = match self.random.random_range(0..100) {
             _ if is_quiet => (OUTSIDE, 1),
@@ -126,7 +132,7 @@ impl Actor {
             if self.random.random_bool(0.2) {
                 draft.delete(Query::key(Protocol::Etcd, &key));
             } else {
-                self.add_put(&mut draft, key, is_leased);
+                self.add_put(&mut draft, key, is_leased, None);
             }
         }
         if self.random.random_bool(0.15) {
@@ -136,7 +142,22 @@ impl Actor {
         draft
     }
 
-    fn add_put(&mut self, draft: &mut Draft, key: String, is_leased: bool) {
+    fn spoil_or_heal(&mut self, draft: &mut Draft) {
+        if self.log.faults_have_ended() || self.random.random_bool(0.2) {
+            for pod in FRAIL_PODS {
+                self.add_put(draft, format!("{PODS}{pod}"), false, None);
+            }
+        } else {
+            let key = format!("{PODS}{}", pick(&mut self.random, &FRAIL_PODS));
+            let flaw = pick(
+                &mut self.random,
+                &[Flaw::Damaged, Flaw::Damaged, Flaw::Misnamed],
+            );
+            self.add_put(draft, key, false, Some(flaw));
+        }
+    }
+
+    fn add_put(&mut self, draft: &mut Draft, key: String, is_leased: bool, flaw: Option<Flaw>) {
         let (node, app) = (
             self.random.random_range(0..NODES),
             self.random.random_range(0..APPS),
@@ -155,11 +176,20 @@ impl Actor {
             // So a shard holds what a label selects, and objects move between shards.
             object["metadata"]["uid"] = format!("a{app}").into();
         }
+        if flaw == Some(Flaw::Misnamed) {
+            object["metadata"]["name"] = "o2".into();
+        }
         object.sort_all_objects();
-        let value = object.to_string().into_bytes();
+        let mut value = object.to_string().into_bytes();
+        if flaw == Some(Flaw::Damaged) {
+            value.insert(value.len() - 1, b',');
+        }
         draft.write.operations.push(Operation::Put(
             key.clone(),
-            Object::new(&value, node, app, is_leased),
+            Object {
+                flaw,
+                ..Object::new(&value, node, app, is_leased)
+            },
         ));
         draft
             .requests
