@@ -59,7 +59,7 @@ impl From<Entry<'_>> for Digest {
         Self {
             revision: Revision(entry.mod_revision),
             hash: xxh3_64_with_seed(&entry.value.read(), seed),
-            bytes: entry.encoded_len(),
+            bytes: entry.key.len() + entry.value.len(),
         }
     }
 }
