@@ -45,6 +45,10 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "A member in the upstream of {{ $labels.instance }} serves a history that the cache does not follow"}
+      - alert: TidemarkUnreadableValues
+        expr: tidemark_cache_malformed_values + tidemark_cache_foreign_values > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} holds values that it cannot serve, and fails their readers"}
       - alert: TidemarkSlowBarrier
         expr: histogram_quantile(0.99, rate(tidemark_cache_barrier_wait_seconds_bucket[5m])) > 0.25
         for: 10m
