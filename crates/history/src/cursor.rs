@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 
 use crate::subscriptions::{Hub, Subscription};
 use crate::tree::Excerpt;
-use crate::{Event, HistoryId, Indexes, Revision, TooOld, Topic, View};
+use crate::{Event, HistoryId, Indexes, KeyRange, Revision, TooOld, Topic, View};
 
 /// A handle on what a [`crate::History`] publishes.
 #[derive(Clone)]
@@ -48,7 +48,29 @@ impl<I: Indexes> Reader<I> {
         after: Revision,
         can_follow: impl FnOnce(&View<I>) -> bool,
     ) -> Cursor<I> {
-        let (serial, subscription) = self.hub.subscribe(group, topic, after, can_follow);
+        self.subscribe(group, topic, None, after, can_follow)
+    }
+
+    /// Follows a range of keys, whatever its bounds, and is woken for no event outside it.
+    pub fn watch_keys(
+        &self,
+        keys: &KeyRange,
+        after: Revision,
+        can_follow: impl FnOnce(&View<I>) -> bool,
+    ) -> Cursor<I> {
+        let narrower = (!Topic::fits(keys)).then(|| keys.clone());
+        self.subscribe(None, Topic::of_range(keys), narrower, after, can_follow)
+    }
+
+    fn subscribe(
+        &self,
+        group: Option<u64>,
+        topic: Topic,
+        keys: Option<KeyRange>,
+        after: Revision,
+        can_follow: impl FnOnce(&View<I>) -> bool,
+    ) -> Cursor<I> {
+        let (serial, subscription) = self.hub.subscribe(group, topic, keys, after, can_follow);
         Cursor {
             hub: self.hub.clone(),
             topic,
@@ -174,7 +196,8 @@ impl<I: Indexes> Cursor<I> {
 
 impl<I: Indexes> Drop for Cursor<I> {
     fn drop(&mut self) {
-        self.hub.unsubscribe(self.topic, self.serial);
+        self.hub
+            .unsubscribe(self.topic, self.serial, &self.subscription);
     }
 }
 

@@ -1,5 +1,7 @@
 //! The index from topics to cursors, and the publication of views to them.
 
+mod ranges;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -9,7 +11,8 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::{Indexes, Revision, Topic, View};
+use self::ranges::Ranges;
+use crate::{Indexes, KeyRange, Revision, Topic, View};
 
 /// All that the writer keeps for one cursor, however far behind it is.
 #[derive(Default)]
@@ -36,12 +39,50 @@ pub(crate) struct Subscription {
     pub mailbox: Mutex<Mailbox>,
     /// How many cursors shared the topic at its latest event.
     pub audience: AtomicUsize,
+    /// Set if its topic is wider than its keys. It is then told only of the events in these.
+    keys: Option<KeyRange>,
 }
 
 #[derive(Default)]
 struct Registry {
     by_topic: BTreeMap<(Topic, u64), Arc<Subscription>>,
+    /// Those that have `keys`. They are also in `by_topic`, under [`NO_TOPIC`].
+    by_keys: Ranges<Arc<Subscription>>,
     next_serial: u64,
+}
+
+/// No event is on it.
+const NO_TOPIC: Topic = Topic(1);
+
+impl Registry {
+    /// Marks the cursors in `by_keys` for the events of `view` after `after`.
+    fn mark_ranges<I: Indexes>(
+        &self,
+        view: &View<I>,
+        after: Revision,
+        marked: &mut Vec<Arc<Subscription>>,
+    ) {
+        if self.by_keys.is_empty() {
+            return;
+        }
+        let mut mark = |subscription: &Arc<Subscription>, first, last| {
+            let mut mailbox = subscription.mailbox.lock();
+            if mailbox.unread.is_none_or(|(_, last)| last <= after) {
+                marked.push(subscription.clone());
+            }
+            mailbox.widen(first, last);
+        };
+        if view.floor > after {
+            // These events were trimmed at once, and could have been anybody's.
+            let all = self.by_topic.range((NO_TOPIC, 0)..=(NO_TOPIC, u64::MAX));
+            all.for_each(|(_, it)| mark(it, after + 1, view.floor));
+        }
+        for event in view.events(after, view.revision()) {
+            (self.by_keys).holding(&event.record.key, |it| {
+                mark(it, event.revision, event.revision)
+            });
+        }
+    }
 }
 
 /// What the writer and its readers share.
@@ -66,10 +107,15 @@ impl<I: Indexes> Hub<I> {
         &self,
         group: Option<u64>,
         topic: Topic,
+        keys: Option<KeyRange>,
         after: Revision,
         belongs: impl FnOnce(&View<I>) -> bool,
     ) -> (u64, Arc<Subscription>) {
-        let subscription = Arc::<Subscription>::default();
+        let topic = if keys.is_some() { NO_TOPIC } else { topic };
+        let subscription = Arc::new(Subscription {
+            keys,
+            ..Subscription::default()
+        });
         let mut registry = self.registry.lock();
         let view = self.view.load();
         *subscription.mailbox.lock() = Mailbox {
@@ -83,11 +129,19 @@ impl<I: Indexes> Hub<I> {
         registry
             .by_topic
             .insert((topic, serial), subscription.clone());
+        if let Some(keys) = subscription.keys.clone() {
+            registry.by_keys.insert(keys, serial, subscription.clone());
+        }
         (serial, subscription)
     }
 
-    pub fn unsubscribe(&self, topic: Topic, serial: u64) {
-        self.registry.lock().by_topic.remove(&(topic, serial));
+    pub fn unsubscribe(&self, topic: Topic, serial: u64, subscription: &Subscription) {
+        let mut registry = self.registry.lock();
+        let topic = subscription.keys.as_ref().map_or(topic, |keys| {
+            registry.by_keys.remove(keys, serial);
+            NO_TOPIC
+        });
+        registry.by_topic.remove(&(topic, serial));
     }
 
     pub fn subscribers(&self) -> usize {
@@ -97,7 +151,10 @@ impl<I: Indexes> Hub<I> {
     /// Publishes a view that adds events on these topics.
     pub fn publish(&self, view: View<I>, touched: &mut [(Topic, Revision)]) {
         touched.sort_unstable();
-        self.publish_after_marking(view, |registry, marked| {
+        self.publish_after_marking(view, |registry, view, marked| {
+            if let Some(first) = touched.iter().map(|&(_, revision)| revision).min() {
+                registry.mark_ranges(view, first - 1, marked);
+            }
             for run in touched.chunk_by(|a, b| a.0 == b.0) {
                 let ((topic, first), (_, last)) = (run[0], run[run.len() - 1]);
                 let start = marked.len();
@@ -122,7 +179,7 @@ impl<I: Indexes> Hub<I> {
     pub fn publish_replacement(&self, view: View<I>, is_continued: bool) {
         let old = self.view.load_full();
         let head = view.revision();
-        self.publish_after_marking(view, |registry, marked| {
+        self.publish_after_marking(view, |registry, _, marked| {
             for subscription in registry.by_topic.values() {
                 let mut mailbox = subscription.mailbox.lock();
                 mailbox.orphaned |= !is_continued;
@@ -136,7 +193,7 @@ impl<I: Indexes> Hub<I> {
 
     /// Publishes a view with no new events, in which the cursors of some groups cannot go on.
     pub fn publish_orphaning(&self, view: View<I>, is_ended: impl Fn(u64) -> bool) {
-        self.publish_after_marking(view, |registry, marked| {
+        self.publish_after_marking(view, |registry, _, marked| {
             for subscription in registry.by_topic.values() {
                 let mut mailbox = subscription.mailbox.lock();
                 if mailbox.group.is_some_and(&is_ended) {
@@ -150,11 +207,11 @@ impl<I: Indexes> Hub<I> {
     fn publish_after_marking(
         &self,
         view: View<I>,
-        mark: impl FnOnce(&Registry, &mut Vec<Arc<Subscription>>),
+        mark: impl FnOnce(&Registry, &View<I>, &mut Vec<Arc<Subscription>>),
     ) {
         let mut marked = Vec::new();
         let registry = self.registry.lock();
-        mark(&registry, &mut marked);
+        mark(&registry, &view, &mut marked);
         // Freeing what only the old view held can take long, so it waits until all are woken.
         let _old = self.view.swap(Arc::new(view));
         drop(registry);

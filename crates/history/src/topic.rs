@@ -27,6 +27,16 @@ impl Topic {
         Self::of_name(name.unwrap_or_default())
     }
 
+    /// Whether no other key is on [`Topic::of_range`]. A key that ends in a slash shares its topic
+    /// with the directory of that name.
+    pub(crate) fn fits(range: &KeyRange) -> bool {
+        let directory = directories(&range.start).last().unwrap_or_default();
+        match range.single_key() {
+            Some(key) => key != directory,
+            None => *range == KeyRange::prefix(directory),
+        }
+    }
+
     /// The topic of exactly this key or directory.
     pub fn of_name(name: &[u8]) -> Self {
         Self(xxh3_64(name))

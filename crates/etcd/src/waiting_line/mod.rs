@@ -9,7 +9,7 @@ mod waiter;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_history::{Cursor, Flow, Indexes, KeyRange, Record, Revision, Topic, View};
+use tidemark_history::{Cursor, Flow, Indexes, KeyRange, Record, Revision, View};
 use tidemark_kv::{Error, TxnOutcome, validate};
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::compare::{CompareTarget, TargetUnion};
@@ -115,11 +115,8 @@ impl<I: Indexes> Changes<I> {
         view: &View<I>,
         keys: KeyRange,
     ) -> Self {
-        let cursor =
-            front
-                .backend
-                .history()
-                .watch(view.identity, Topic::of_range(&keys), view.revision());
+        let is_same = |latest: &View<I>| latest.identity == view.identity;
+        let cursor = (front.backend.history()).watch_keys(&keys, view.revision(), is_same);
         Self { cursor, keys }
     }
 

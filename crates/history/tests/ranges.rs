@@ -1,0 +1,75 @@
+//! An event wakes exactly the cursors whose keys it concerns.
+
+use std::sync::Arc;
+use std::task::{Context, Waker};
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use tidemark_history::{Flow, History, HistoryId, KeyRange, Record, Revision, Snapshot};
+
+fn key() -> impl Strategy<Value = Vec<u8>> {
+    vec(prop::sample::select(&b"/0ab"[..]), 1..4)
+}
+
+fn range() -> impl Strategy<Value = KeyRange> {
+    prop_oneof![
+        key().prop_map(|key| KeyRange::key(&key)),
+        key().prop_map(|key| KeyRange::prefix(&key)),
+        key().prop_map(|key| KeyRange::from_etcd(&key, &[0])),
+        (key(), key()).prop_map(|(start, end)| KeyRange::from_etcd(&start, &end)),
+    ]
+}
+
+fn put(history: &mut History, key: &[u8]) {
+    let revision = history.draft().revision() + 1;
+    history.change(Arc::new(Record {
+        version: 1,
+        ..Record::tombstone(key.into(), revision)
+    }));
+}
+
+fn empty_history() -> History {
+    History::new(HistoryId(1), Snapshot::from_sorted(Revision(1), []), ())
+}
+
+proptest! {
+    #[test]
+    fn only_the_ranges_that_hold_a_key_are_woken(
+        ranges in vec((range(), any::<bool>()), 0..60), rounds in vec(vec(key(), 1..4), 1..6),
+    ) {
+        let mut history = empty_history();
+        let reader = history.reader();
+        let watch = |(keys, stays): (KeyRange, bool)| {
+            (reader.watch_keys(&keys, Revision(1), |_| true), keys, stays)
+        };
+        let mut cursors = Vec::from_iter(ranges.into_iter().map(watch));
+        for written in rounds {
+            written.iter().for_each(|key| put(&mut history, key));
+            history.publish();
+            for (cursor, keys, _) in &mut cursors {
+                let wanted = written.iter().filter(|key| keys.contains(key)).count();
+                let is_woken = cursor.poll_ready(&mut Context::from_waker(Waker::noop())).is_ready();
+                prop_assert_eq!(is_woken, wanted > 0);
+                let mut read = 0;
+                cursor.read(|event| {
+                    read += usize::from(keys.contains(&event.record.key));
+                    Flow::More
+                }).unwrap();
+                prop_assert_eq!(read, wanted);
+            }
+            cursors.retain(|(.., stays)| *stays);
+            prop_assert_eq!(reader.cursors(), cursors.len());
+        }
+    }
+}
+
+#[test]
+fn an_event_that_is_trimmed_before_its_publication_is_not_skipped_silently() {
+    let mut history = empty_history();
+    let keys = KeyRange::prefix(b"a-");
+    let mut cursor = history.reader().watch_keys(&keys, Revision(1), |_| true);
+    put(&mut history, b"a-1");
+    history.trim(Revision(2));
+    history.publish();
+    assert!(cursor.read(|_| Flow::More).is_err());
+}
