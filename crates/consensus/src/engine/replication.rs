@@ -321,9 +321,9 @@ impl<R: Send + 'static> Engine<R> {
         let last = self.raft.store().first_recent_index() - 1;
         for first in self.raft.store().missed.take() {
             if self.writes.reading.insert(first) {
-                let segments = self.segments.clone();
+                let (segments, disk) = (self.segments.clone(), self.disk.clone());
                 self.in_background("read-log", async move {
-                    let entries = segments.read(first, last, READ_BACK_BYTES);
+                    let entries = segments.read(&*disk, first, last, READ_BACK_BYTES);
                     let explain = |error| {
                         std::io::Error::other(format!("{error}; a restart repairs the log"))
                     };

@@ -82,7 +82,7 @@ impl Scan {
 
     /// Returns where the intact records end.
     fn read_segment(&mut self, file: &Arc<RecordFile>, size: u64) -> io::Result<u64> {
-        self.segments.push(file.clone());
+        self.segments.push(&file.name);
         let mut offset = FILE_HEADER_BYTES;
         while let Some(record) = file.try_read(offset, size)? {
             if !record.payload.is_empty() {
@@ -213,7 +213,7 @@ impl LogWriter {
         let name = SEGMENTS.name(self.next_segment);
         let file = Arc::new(RecordFile::create(&*self.disk, name, self.random.random())?);
         file.publish(&*self.disk).await?;
-        self.segments.push(file.clone());
+        self.segments.push(&file.name);
         self.next_segment += 1;
         (self.synced_size, self.zeroed_size) = (FILE_HEADER_BYTES, 0);
         Ok((file, FILE_HEADER_BYTES))

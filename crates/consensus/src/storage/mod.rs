@@ -134,7 +134,7 @@ pub async fn load<R: Send + 'static>(
         // The machine has changed by now, so damage can no longer be repaired in this process.
         let mut entries = log
             .segments
-            .read(next, log.summary.last_index, REPLAY_BYTES)
+            .read(disk, next, log.summary.last_index, REPLAY_BYTES)
             .map_err(io::Error::other)?;
         next = entries.last().expect("the scan found this entry").index + 1;
         let committed = entries.partition_point(|entry| entry.index <= log.commit);

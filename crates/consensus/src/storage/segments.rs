@@ -1,4 +1,6 @@
 //! Where each entry lies in the log's files.
+//!
+//! A log can have thousands of them, so each is open only while it is being written or read.
 
 use std::collections::VecDeque;
 use std::io;
@@ -7,12 +9,14 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::record::{FILE_HEADER_BYTES, RecordFile, Series, decode};
+use crate::Disk;
 use crate::wire::{Batch, Entry};
 
 pub const SEGMENTS: Series = Series("log");
 
 struct Segment {
-    file: Arc<RecordFile>,
+    /// Its readers hold it too.
+    name: Arc<str>,
     size: u64,
     /// No live entry in it has a greater index.
     last_index: u64,
@@ -37,9 +41,9 @@ pub struct Retention {
 }
 
 impl Segments {
-    pub fn push(&self, file: Arc<RecordFile>) {
+    pub fn push(&self, name: &str) {
         self.0.lock().push_back(Segment {
-            file,
+            name: name.into(),
             size: FILE_HEADER_BYTES,
             last_index: 0,
             records: Vec::new(),
@@ -93,7 +97,7 @@ impl Segments {
             let oldest = &segments[0];
             let awaited =
                 oldest.last_index > retention.follower_index && bytes <= retention.max_bytes;
-            let is_being_read = Arc::strong_count(&oldest.file) > 1;
+            let is_being_read = Arc::strong_count(&oldest.name) > 1;
             if oldest.last_index > retention.snapshot_index
                 || bytes <= retention.min_bytes
                 || awaited
@@ -103,7 +107,7 @@ impl Segments {
             }
             bytes -= oldest.size;
             last_index = last_index.max(oldest.last_index);
-            names.push(oldest.file.name.clone());
+            names.push(oldest.name.to_string());
             segments.pop_front();
         }
         (names, last_index)
@@ -111,13 +115,25 @@ impl Segments {
 
     /// Reads entries from `first` to at most `last`, stopping after about `max_bytes`. Returns
     /// none if `first` has been trimmed.
-    pub fn read(&self, first: u64, last: u64, max_bytes: u64) -> io::Result<Vec<Entry>> {
+    pub fn read(
+        &self,
+        disk: &dyn Disk,
+        first: u64,
+        last: u64,
+        max_bytes: u64,
+    ) -> io::Result<Vec<Entry>> {
         let (mut entries, mut bytes, mut next) = (Vec::new(), 0, first);
+        let mut open = None;
         while next <= last && bytes < max_bytes {
-            let Some((file, offset, size, live_through)) = self.locate(next) else {
+            let Some((name, offset, size, live_through)) = self.locate(next) else {
                 break;
             };
+            let file = match open.take().filter(|(open, _)| *open == name) {
+                Some((_, file)) => file,
+                None => RecordFile::open(disk, &name)?,
+            };
             let batch: Batch = decode(file.read(offset, size)?.payload)?;
+            open = Some((name, file));
             let wanted = next..=live_through.min(last);
             next = wanted.end() + 1;
             for entry in batch
@@ -133,7 +149,7 @@ impl Segments {
     }
 
     /// The file, record offset and file size for `index`, and the record's last live index.
-    fn locate(&self, index: u64) -> Option<(Arc<RecordFile>, u64, u64, u64)> {
+    fn locate(&self, index: u64) -> Option<(Arc<str>, u64, u64, u64)> {
         self.0
             .lock()
             .iter()
@@ -148,7 +164,7 @@ impl Segments {
                     .records
                     .get(after)
                     .map_or(segment.last_index, |(first, _)| first - 1);
-                Some((segment.file.clone(), offset, segment.size, live_through))
+                Some((segment.name.clone(), offset, segment.size, live_through))
             })
     }
 }

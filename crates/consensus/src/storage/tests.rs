@@ -93,6 +93,7 @@ impl Modelled {
 fn read_all(disk: &dyn Disk) -> io::Result<Vec<Entry>> {
     let scan = block_on(Scan::of(disk))?;
     let entries = scan.segments.read(
+        disk,
         scan.summary.base.index + 1,
         scan.summary.last_index,
         u64::MAX,
@@ -176,7 +177,7 @@ proptest! {
         let log = Modelled::with(MemoryDisk::default(), &appends);
         let wanted: Vec<_> = log.entries.iter().skip(first.index(log.entries.len())).take(count).cloned().collect();
         let segments = block_on(Scan::of(&*log.disk)).unwrap().segments;
-        prop_assert_eq!(segments.read(wanted[0].index, wanted.last().unwrap().index, u64::MAX).unwrap(), wanted);
+        prop_assert_eq!(segments.read(&*log.disk, wanted[0].index, wanted.last().unwrap().index, u64::MAX).unwrap(), wanted);
     }
 
     #[test]

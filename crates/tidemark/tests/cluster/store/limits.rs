@@ -121,3 +121,28 @@ async fn a_cut_off_leader_vouches_for_nothing() {
     old.ready().await;
     assert_eq!(etcd.get("/a").await.unwrap(), "2");
 }
+
+/// Only a fixed number of descriptors is kept back from clients, so files must not take more.
+#[tokio::test]
+async fn a_long_log_keeps_only_its_newest_segment_open() {
+    let cluster = stores(1, &SMALL_LOG).await;
+    let store = &cluster.stores[0];
+    let count_logs = |directory: &std::path::Path| {
+        let entries = fs::read_dir(directory).unwrap().flatten();
+        let paths = entries.map(|entry| fs::read_link(entry.path()).unwrap_or(entry.path()));
+        let is_log = |path: &std::path::PathBuf| {
+            path.starts_with(&store.data_dir) && path.to_string_lossy().contains("/log-")
+        };
+        paths.filter(is_log).count()
+    };
+    let (etcd, value, mut key) = (store.etcd(), noise(400_000), 0);
+    while count_logs(&store.data_dir) < 20 {
+        key += 1;
+        etcd.put(&format!("/{key}"), &value).await;
+    }
+    let open = || count_logs(format!("/proc/{}/fd", store.pid()).as_ref());
+    // One more may be in the middle of its removal.
+    assert!(open() <= 2, "{} are open", open());
+    store.restart().await;
+    assert!(open() <= 2, "{} are open after a restart", open());
+}
