@@ -4,6 +4,7 @@
 //! stalled. Framing by hand lets one 2 GB message leave in small pieces, straight from a snapshot.
 
 mod framing;
+mod gzip;
 mod reader;
 mod writer;
 

@@ -8,10 +8,11 @@ use bytes::{Buf, Bytes};
 use http_body_util::BodyExt;
 use prost::Message;
 use tidemark_kv::Error;
-use tidemark_net::Peer;
+use tidemark_net::{Peer, threads};
 use tonic::Status;
 
 use super::framing::{PREFIX_BYTES, claimed};
+use super::gzip;
 use crate::budget::{Budget, Claim};
 
 /// How long a call may take to send its only message.
@@ -29,6 +30,9 @@ pub struct RequestReader {
     partial: Vec<u8>,
     /// Known once the prefix is complete.
     length: Option<usize>,
+    is_compressed: bool,
+    /// A whole message that is yet to be inflated.
+    compressed: Option<Bytes>,
     budget: Arc<Budget>,
     peer: Peer,
     claim: Option<Claim>,
@@ -42,6 +46,8 @@ impl RequestReader {
             unread: Bytes::new(),
             partial: Vec::new(),
             length: None,
+            is_compressed: false,
+            compressed: None,
             budget,
             peer,
             claim: None,
@@ -67,10 +73,38 @@ impl RequestReader {
     }
 
     async fn next_encoded(&mut self, max_bytes: usize) -> Result<Option<Bytes>, Status> {
+        if self.compressed.is_none() {
+            match self.next_as_sent(max_bytes).await? {
+                Some(message) if self.is_compressed => self.compressed = Some(message),
+                plain => return Ok(plain),
+            }
+        }
+        let plain = Box::pin(self.inflate(max_bytes)).await;
+        self.compressed = None;
+        plain.map(Some)
+    }
+
+    async fn inflate(&mut self, max_bytes: usize) -> Result<Bytes, Status> {
+        let message = self.compressed.clone().expect("the caller put it there");
+        let length = within(gzip::stated_length(&message)?, max_bytes)?;
+        if length.max(message.len()) <= UNMETERED_BYTES {
+            return gzip::inflate(&message, length);
+        }
+        let claim = self.budget.take(&self.peer, length).await?;
+        threads::run_pooled(async move { Ok(claimed(gzip::inflate(&message, length)?, claim)) })
+            .await
+    }
+
+    async fn next_as_sent(&mut self, max_bytes: usize) -> Result<Option<Bytes>, Status> {
         let length = match self.length {
             Some(length) => length,
             None => match self.take(PREFIX_BYTES).await? {
-                Some(prefix) => *self.length.insert(announced_length(prefix, max_bytes)?),
+                Some(mut prefix) => {
+                    self.is_compressed = prefix.get_u8() != 0;
+                    *self
+                        .length
+                        .insert(within(prefix.get_u32() as usize, max_bytes)?)
+                }
                 None => return Ok(None),
             },
         };
@@ -115,13 +149,7 @@ pub fn decode<M: Message + Default>(encoded: Bytes) -> Result<M, Status> {
     M::decode(encoded).map_err(|error| Status::invalid_argument(format!("tidemark: {error}")))
 }
 
-fn announced_length(mut prefix: Bytes, max_bytes: usize) -> Result<usize, Status> {
-    if prefix.get_u8() != 0 {
-        return Err(Status::unimplemented(
-            "tidemark: compressed requests are not supported",
-        ));
-    }
-    let length = prefix.get_u32() as usize;
+fn within(length: usize, max_bytes: usize) -> Result<usize, Status> {
     if length > max_bytes {
         Err(Error::RequestTooLarge.into())
     } else {
@@ -158,6 +186,31 @@ mod tests {
         std::iter::from_fn(|| block_on(reader.next(1000)).transpose())
             .map(|message| message.map_err(|status| status.code()))
             .collect()
+    }
+
+    fn gzipped(plain: &[u8]) -> Vec<u8> {
+        let mut message = Vec::new();
+        let mut encoder = flate2::read::GzEncoder::new(plain, flate2::Compression::fast());
+        std::io::copy(&mut encoder, &mut message).unwrap();
+        [&[1], &(message.len() as u32).to_be_bytes()[..], &message].concat()
+    }
+
+    #[test]
+    fn a_gzipped_message_is_inflated_up_to_the_limit_and_no_further() {
+        let value = Bytes::from(vec![7; 997]);
+        let mut stream = gzipped(&value.encode_to_vec());
+        crate::grpc::framing::put_message(&mut stream, &value).unwrap();
+        assert_eq!(read(&stream, 7).unwrap(), [value.clone(), value]);
+
+        let mut bomb = gzipped(&[0; 50_000]);
+        assert_eq!(read(&bomb, 7), Err(tonic::Code::InvalidArgument));
+        let end = bomb.len();
+        bomb[end - 4..].copy_from_slice(&10_u32.to_le_bytes());
+        assert_eq!(read(&bomb, 7), Err(tonic::Code::InvalidArgument));
+        assert_eq!(
+            read(&[1, 0, 0, 0, 1, 0], 7),
+            Err(tonic::Code::Unimplemented)
+        );
     }
 
     proptest! {
