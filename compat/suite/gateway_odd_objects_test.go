@@ -4,12 +4,16 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	rbacv1 "k8s.io/api/rbac/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/client-go/kubernetes"
 
 	"tidemark/compat/internal/harness"
 )
@@ -86,4 +90,52 @@ func TestGatewayServesTheDefaultThatAWriteInAnotherVersionMissed(t *testing.T) {
 		_, gadget := fetch(t, z.client, "GET", server+gadgets("v2", "default")+"/old", "")
 		assert.Contains(t, gadget, `"size":7`, server)
 	}
+}
+
+// kube-apiserver's watch cache stops at such a value, but it still lists the other namespaces from etcd.
+func TestGatewayListsTheOtherNamespacesBesideASecretThatCannotBeDecrypted(t *testing.T) {
+	z, cache := startShown(t)
+	secrets := inDefault + "secrets"
+	z.write("POST", secrets, `{"metadata":{"name":"good"}}`)
+	z.expectFromMemory(secrets)
+	etcd, bad := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...), "/registry/secrets/other/bad"
+	_, err := etcd.Put(t.Context(), bad, "k8s:enc:aescbc:v1:lost:0123456789abcdef0123456789abcdef")
+	require.NoError(t, err)
+	for range 2 {
+		for _, path := range []string{secrets + "?limit=500", secrets + "/good"} {
+			theirs, _ := z.answerOf(z.URL() + path)
+			ours, _ := z.answerOf(z.cache + path)
+			assert.Equal(t, theirs, ours, path)
+		}
+		cache.Crash()
+		cache.Launch().Await()
+	}
+	_, err = etcd.Delete(t.Context(), bad)
+	require.NoError(t, err)
+	awaitFromMemory(t, z.client, cache, []string{"v1/namespaces/default/secrets"})
+}
+
+func TestGatewayServesRolesFromMemoryBesideOneWhoseNameIsNotUTF8(t *testing.T) {
+	z, cache := startShown(t)
+	roles := "/apis/rbac.authorization.k8s.io/v1/namespaces/kube-system/roles"
+	z.expectFromMemory(roles)
+	resume := z.cache + "/apis/rbac.authorization.k8s.io/v1/roles?watch=1&resourceVersion=" + z.revision()
+	config := z.AdminConfig(z.URL())
+	config.ContentType = acceptProtobuf
+	odd := &rbacv1.Role{ObjectMeta: metav1.ObjectMeta{Name: "caf\xe9"}}
+	_, err := kubernetes.NewForConfigOrDie(config).RbacV1().Roles("default").Create(t.Context(), odd, metav1.CreateOptions{})
+	require.NoError(t, err)
+	// The name comes in the cache's own watch, and after the restart in its list.
+	for range 2 {
+		z.expectFromMemory(roles)
+		config.Host = z.cache
+		listed, err := kubernetes.NewForConfigOrDie(config).RbacV1().Roles("default").List(t.Context(), metav1.ListOptions{})
+		require.NoError(t, err)
+		assert.Equal(t, odd.Name, listed.Items[0].Name)
+		cache.Crash()
+		cache.Launch().Await()
+	}
+	_, err = io.ReadFull(openStream(t, z.client, resume, "Accept", acceptProtobuf), make([]byte, 4))
+	require.NoError(t, err)
+	z.expectFromMemory(roles)
 }

@@ -268,7 +268,7 @@ func TestGatewayServesTheOtherKindsWhileOneWaitsForItsWebhook(t *testing.T) {
 }
 
 func TestGatewayServesAKindAgainOnceItsDamagedValueIsGone(t *testing.T) {
-	z, _ := startShown(t)
+	z, cache := startShown(t)
 	maps, etcd := inDefault+"configmaps", harness.EtcdClient(t, z.Store, z.Store.Endpoints()...)
 	z.write("POST", maps, `{"metadata":{"name":"sound"}}`)
 	z.expectFromMemory(maps)
@@ -280,7 +280,7 @@ func TestGatewayServesAKindAgainOnceItsDamagedValueIsGone(t *testing.T) {
 
 	_, err = etcd.Delete(t.Context(), "/registry/configmaps/default/damaged")
 	require.NoError(t, err)
-	z.awaitOK(z.cache + maps)
+	awaitFromMemory(t, z.client, cache, []string{"v1/namespaces/default/configmaps"})
 	z.expectFromMemory(maps)
 }
 

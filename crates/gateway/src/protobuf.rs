@@ -23,9 +23,14 @@ pub fn fields(mut message: &[u8], number: u32) -> impl Iterator<Item = &[u8]> {
 }
 
 /// The first string at a path of field numbers. It is empty if there is none.
-pub fn text(message: &[u8], path: &[u32]) -> String {
+pub fn bytes<'a>(message: &'a [u8], path: &[u32]) -> &'a [u8] {
     let inner = |message, &number| fields(message, number).next();
-    String::from_utf8_lossy(path.iter().try_fold(message, inner).unwrap_or_default()).into_owned()
+    path.iter().try_fold(message, inner).unwrap_or_default()
+}
+
+/// The same, with whatever is not UTF-8 replaced. Two different names can therefore give one text.
+pub fn text(message: &[u8], path: &[u32]) -> String {
+    String::from_utf8_lossy(bytes(message, path)).into_owned()
 }
 
 /// Whether any string at a path of field numbers, each of which may repeat, equals `wanted`.

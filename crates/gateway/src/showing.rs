@@ -11,8 +11,8 @@ use tokio::sync::{mpsc, oneshot};
 pub struct Version {
     /// Empty outside namespaces.
     pub namespace: String,
-    /// Its name.
-    pub name: String,
+    /// Its name. Some kinds take one that is not UTF-8.
+    pub name: Vec<u8>,
     /// Its `resourceVersion`.
     pub revision: i64,
     /// JSON, or protobuf without an envelope.
@@ -87,8 +87,12 @@ pub enum Replayed {
 #[async_trait::async_trait]
 pub trait Archive: Send + Sync {
     /// The version that an object had at `revision`.
-    async fn fetch(&self, namespace: &str, name: &str, revision: i64)
-    -> Result<Version, Unfetched>;
+    async fn fetch(
+        &self,
+        namespace: &str,
+        name: &[u8],
+        revision: i64,
+    ) -> Result<Version, Unfetched>;
 
     /// What changed after `revision`. It ends after a few seconds, or at any failure.
     fn replay(&self, revision: i64) -> BoxStream<'static, Replayed>;

@@ -7,7 +7,9 @@ use axum::body::Body;
 use http::Response;
 use http::header::ACCEPT;
 use http::request::Parts;
-use tidemark_gateway::{Ending, Kind, KindName, Memory, OwnToken, Position, State, Supply};
+use tidemark_gateway::{
+    Ending, Kind, KindName, Memory, OwnToken, Position, State, Supply, is_long_running,
+};
 use tidemark_history::{KeyRange, Revision, Topic};
 use tidemark_kube::{Catalog, CatalogError, Collection, Continue, Definition, Request, Status};
 use tidemark_mirror::selection::Selection;
@@ -81,6 +83,11 @@ fn lacks_first_choice(collection: &Collection, request: &Parts) -> bool {
         && is_built_in()
 }
 
+fn is_list_of_one_namespace(request: &Parts) -> bool {
+    let mut segments = request.uri.path().rsplit('/');
+    segments.nth(2) == Some("namespaces") && !is_long_running(request)
+}
+
 pub struct GatewayMemory {
     cache: Arc<Cache>,
     /// What all of Kubernetes' keys start with. Ends in `/`.
@@ -129,7 +136,13 @@ impl Memory for GatewayMemory {
             Some(shown) if lacks_first_choice(&shown.catalog().collections()[0], request) => {
                 Err(Status::not_shown())
             }
-            Some(shown) => http.serve_authorized(peer, user, shown, request).await,
+            // One unreadable object stops the kind, but kube-apiserver can still list every other
+            // namespace. Wider reads would fail there too, so they go on waiting.
+            Some(shown) => tokio::select! {
+                biased;
+                outcome = http.serve_authorized(peer, user, shown.clone(), request) => outcome,
+                () = shown.failing(), if is_list_of_one_namespace(request) => Err(Status::not_shown()),
+            },
             None => Err(Status::not_shown()),
         };
         // Unlike a watch, a list that is too old for the window may not be for the store.

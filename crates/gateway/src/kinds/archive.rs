@@ -8,7 +8,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};
 use http::{Response, StatusCode};
 use hyper::body::Incoming;
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use tokio::time::timeout;
 
 use super::wire::{Event, Page, Wire};
@@ -63,15 +63,19 @@ impl Archive for KindArchive {
     async fn fetch(
         &self,
         namespace: &str,
-        name: &str,
+        name: &[u8],
         revision: i64,
     ) -> Result<Version, Unfetched> {
-        let encode = |text: &str| utf8_percent_encode(text, NON_ALPHANUMERIC).to_string();
-        let name = name
-            .replace('\\', r"\\")
-            .replace(',', r"\,")
-            .replace('=', r"\=");
-        let namespace = self.kind.namespaced.then(|| encode(namespace));
+        let encode = |text: &[u8]| percent_encode(text, NON_ALPHANUMERIC).to_string();
+        let escape = |byte: &u8| {
+            br"\,="
+                .contains(byte)
+                .then_some(b'\\')
+                .into_iter()
+                .chain([*byte])
+        };
+        let name = Vec::from_iter(name.iter().flat_map(escape));
+        let namespace = self.kind.namespaced.then(|| encode(namespace.as_bytes()));
         let list = self.kind.list_path(namespace.as_deref());
         let newest = format!("{list}?fieldSelector=metadata.name%3D{}", encode(&name));
         let exact = format!("{newest}&resourceVersionMatch=Exact&resourceVersion={revision}");

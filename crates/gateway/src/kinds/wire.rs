@@ -10,7 +10,7 @@ use prost::encoding::decode_varint;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use crate::protobuf::{fields, text, unwrap_envelope};
+use crate::protobuf::{bytes, fields, text, unwrap_envelope};
 use crate::showing::Version;
 
 pub const PROTOBUF: &str = "application/vnd.kubernetes.protobuf";
@@ -186,7 +186,7 @@ fn version(metadata: Metadata, object: Bytes) -> anyhow::Result<Version> {
     let revision = metadata.resource_version.parse();
     Ok(Version {
         namespace: metadata.namespace,
-        name: metadata.name,
+        name: metadata.name.into_bytes(),
         revision: revision.context("an object has no revision")?,
         object,
     })
@@ -194,12 +194,14 @@ fn version(metadata: Metadata, object: Bytes) -> anyhow::Result<Version> {
 
 fn protobuf_version(object: Bytes) -> anyhow::Result<Version> {
     let metadata = Metadata {
-        name: text(&object, &[1, 1]),
         namespace: text(&object, &[1, 3]),
         resource_version: text(&object, &[1, 6]),
         ..Metadata::default()
     };
-    version(metadata, object)
+    Ok(Version {
+        name: bytes(&object, &[1, 1]).to_vec(),
+        ..version(metadata, object)?
+    })
 }
 
 fn json_version(object: Bytes) -> anyhow::Result<Version> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use crate::attributes::Attributes;
 use crate::caller::User;
-use crate::protobuf::{contains, fields, text, unwrap_envelope};
+use crate::protobuf::{bytes, contains, fields, text, unwrap_envelope};
 use crate::{Position, State};
 
 pub const GROUP: &str = "rbac.authorization.k8s.io";
@@ -92,7 +92,9 @@ impl Bindings {
             .strip_prefix("rolebindings/")
             .and_then(|rest| rest.split_once('/'));
         let (namespace, _) = namespaced.unwrap_or_default();
-        let name = text(binding, ROLE_NAME);
+        let Some(name) = exact_text(binding, ROLE_NAME) else {
+            return;
+        };
         let role = match &*text(binding, ROLE_KIND) {
             "ClusterRole" => format!("clusterroles/{name}"),
             "Role" => format!("roles/{namespace}/{name}"),
@@ -130,11 +132,15 @@ impl Bindings {
     }
 }
 
+/// A name that is not UTF-8 grants nothing here, and is left to a review. With its odd bytes
+/// replaced, it could name another role or user.
+fn exact_text(message: &[u8], path: &[u32]) -> Option<String> {
+    String::from_utf8(bytes(message, path).to_vec()).ok()
+}
+
 fn subject(subject: &[u8], binding_namespace: &str) -> Option<Subject> {
-    let (name, namespace) = (
-        text(subject, SUBJECT_NAME),
-        text(subject, SUBJECT_NAMESPACE),
-    );
+    let name = exact_text(subject, SUBJECT_NAME)?;
+    let namespace = exact_text(subject, SUBJECT_NAMESPACE)?;
     match &*text(subject, SUBJECT_KIND) {
         "User" => Some(Subject::User(name)),
         "Group" => Some(Subject::Group(name)),
@@ -268,6 +274,32 @@ mod tests {
             (ROBOT, "/api/v1/secrets?fieldSelector=metadata.name=tls"),
         ] {
             assert!(!allows(&mut bindings, &log, name, uri), "{name} {uri}");
+        }
+    }
+
+    #[test]
+    fn a_name_that_is_not_utf_8_is_not_taken_for_the_one_that_looks_like_it() {
+        const LOOKALIKE: &str = "caf\u{fffd}";
+        let (odd, lookalike) = (&b"caf\xe9"[..], LOOKALIKE.as_bytes());
+        for (user, role, expected) in [
+            (lookalike, lookalike, true),
+            (odd, lookalike, false),
+            (lookalike, odd, false),
+        ] {
+            let subject = [nest(SUBJECT_KIND, "User"), nest(SUBJECT_NAME, user)].concat();
+            let reference = [
+                nest(&ROLE_KIND[1..], "ClusterRole"),
+                nest(&ROLE_NAME[1..], role),
+            ];
+            let binding = [
+                nest(&[SUBJECTS], subject),
+                nest(&ROLE_KIND[..1], reference.concat()),
+            ];
+            let mut log = granted();
+            log.writes[0].0 = "clusterroles/caf\u{fffd}";
+            log.writes[1].1 = Some(envelope(&binding));
+            let is_allowed = allows(&mut Bindings::default(), &log, LOOKALIKE, TLS);
+            assert_eq!(is_allowed, expected, "{user:?} {role:?}");
         }
     }
 

@@ -32,7 +32,8 @@ impl Admitter {
     }
 
     pub fn key(&self, version: &Version) -> Key {
-        let key = self.collection().key(&version.namespace, &version.name);
+        let mut key = self.collection().key(&version.namespace, "");
+        key.extend(&version.name);
         key.into()
     }
 

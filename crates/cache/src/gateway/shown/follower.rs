@@ -268,6 +268,9 @@ impl Follower {
             self.matcher.publish();
             std::mem::replace(known, reach) != reach
         });
+        let is_failing = self.refused_since.is_some() || self.matcher.is_stuck_on_a_refusal();
+        (self.shown.is_failing)
+            .send_if_modified(|known| std::mem::replace(known, is_failing) != is_failing);
         (self.shown.standing).send_if_modified(|known| {
             *known != Standing::Ended && std::mem::replace(known, standing) != standing
         });
@@ -292,9 +295,8 @@ impl Follower {
                     (self.archive.clone(), self.admitter.collection().clone());
                 self.fetches.push(Box::pin(async move {
                     let object = collection.name_of(&want.key);
-                    let [namespace, name] =
-                        [object.namespace, object.name].map(String::from_utf8_lossy);
-                    let fetched = archive.fetch(&namespace, &name, want.at.0).await;
+                    let namespace = String::from_utf8_lossy(object.namespace);
+                    let fetched = archive.fetch(&namespace, object.name, want.at.0).await;
                     (want, fetched)
                 }));
             }

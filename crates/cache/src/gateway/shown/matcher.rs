@@ -170,6 +170,11 @@ impl Matcher {
         self.is_supplied && self.listed.is_none()
     }
 
+    /// Whether kube-apiserver has refused to show the change that the history needs next.
+    pub fn is_stuck_on_a_refusal(&self) -> bool {
+        self.was_refused && !self.pending.is_empty()
+    }
+
     /// Takes the kind's next events in the store, and the store's state after them.
     pub fn name(&mut self, events: Vec<Event>, stored: Snapshot) {
         self.pending.extend(events);

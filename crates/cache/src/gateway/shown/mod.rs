@@ -63,6 +63,8 @@ pub struct Shown {
     catalog: Arc<Catalog>,
     history: Reader<Index>,
     standing: watch::Sender<Standing>,
+    /// Whether kube-apiserver answers, but will not show the kind or its next change.
+    is_failing: watch::Sender<bool>,
     reach: watch::Sender<Reach>,
     /// The lowest revision that a reader waits for the window to reach back to.
     wanted_past: Mutex<Option<Revision>>,
@@ -83,6 +85,7 @@ impl Shown {
             catalog,
             history: history.reader(),
             standing: watch::Sender::new(Standing::Loading),
+            is_failing: watch::Sender::new(false),
             reach: watch::Sender::new(Reach {
                 floor: Revision(i64::MAX),
                 quiet_from: Revision(i64::MAX),
@@ -95,6 +98,11 @@ impl Shown {
             nudge: Notify::new(),
         };
         (Arc::new(shown), history)
+    }
+
+    /// Returns once kube-apiserver is failing to show the kind, as one unreadable object makes it.
+    pub async fn failing(&self) {
+        _ = self.is_failing.subscribe().wait_for(|it| *it).await;
     }
 
     /// Releases all who wait, now that nothing writes the history any more.
@@ -115,6 +123,7 @@ impl Shown {
         let needs_state = wanted != Wanted::Changes;
         let is_reached = |view: &View| view.indexes.era == era && view.revision() >= revision;
         let verdict = |standing: Standing| match standing {
+            Standing::Ended if wanted == Wanted::Object => Some(Err(Unshown::PassOn)),
             Standing::Ended => Some(Err(Unshown::NotYet)),
             Standing::Refused if needs_state => Some(Err(Unshown::PassOn)),
             Standing::Loading if needs_state => None,
