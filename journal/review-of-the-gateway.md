@@ -18,8 +18,8 @@ once more, by a reader who wrote none of it, beside Kubernetes 1.37.3. Each susp
 | 16,000 headers of 50 bytes, or a stray `%` in the path | 429 where kube-apiserver says 200 or 400. The first also closed the connection that up to 89 other requests shared | Such a request gets an HTTP/1.1 connection of its own |
 | A cluster-wide custom kind called `namespaces` | A get gave 200, and kube-apiserver's 404 | Passed on |
 | A version in a resume's past that kube-apiserver cannot show (unit test) | 429 until the window aged | 410 after 10 s |
-| A kind's history was abandoned while a resume reached back (by reading only) | Its empty window could pass for a quiet one, and leave the watch open on it | The resume gets 429 |
-| A quiet resume skipped one revision's check (by reading only) | A second kube-apiserver with a longer memory could have hidden an event | That revision counts as an event |
+| A kind's history was abandoned while a resume reached back (unit test) | Its empty window could pass for a quiet one, and leave the watch open on it | The resume gets 429 |
+| A quiet resume skipped one revision's check (unit test) | A second kube-apiserver with a longer memory could have hidden an event | That revision counts as an event |
 
 The first needed no rare object. The tests missed it because they named revisions only in watches and exact lists, and client-go now streams its lists.
 Clients before 1.35 do not.

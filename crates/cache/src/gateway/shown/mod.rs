@@ -10,6 +10,8 @@ mod matcher;
 mod past;
 mod quiet;
 #[cfg(test)]
+mod resume_tests;
+#[cfg(test)]
 mod tests;
 
 use std::sync::Arc;

@@ -1,0 +1,118 @@
+//! Resumes from before a kind's window, while what is known of that time changes.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use clap::Parser;
+use futures::stream::BoxStream;
+use futures::{StreamExt, poll};
+use tidemark_gateway::{Archive, Replayed, Unfetched, Version};
+use tidemark_history::{History, HistoryId, Reader, Revision};
+use tidemark_kube::{Catalog, Definition};
+use tidemark_mirror::{Era, Index, View};
+use tidemark_net::{Caller, Peer, Security};
+
+use super::Shown;
+use super::admit::Admitter;
+use super::matcher::Matcher;
+use super::past::{self, Past};
+use super::quiet::Quiet;
+use crate::http::{ShownKind, Unshown, Wanted};
+use crate::{Cache, Settings};
+
+/// A kind whose views need no store to vouch for them.
+struct WithoutStore(Arc<Shown>);
+
+#[async_trait::async_trait]
+impl ShownKind for WithoutStore {
+    fn catalog(&self) -> &Catalog {
+        self.0.catalog()
+    }
+
+    fn history(&self) -> &Reader<Index> {
+        self.0.history()
+    }
+
+    async fn fresh_view(&self, wanted: Wanted) -> Result<Arc<View>, Unshown> {
+        self.any_view(wanted).await
+    }
+
+    async fn any_view(&self, _: Wanted) -> Result<Arc<View>, Unshown> {
+        Ok(self.history().view())
+    }
+
+    async fn reach_back(&self, revision: Revision) -> Arc<View> {
+        self.0.reach_back(revision).await
+    }
+
+    fn was_quiet_from(&self, revision: Revision) -> bool {
+        self.0.was_quiet_from(revision)
+    }
+}
+
+/// The empty window of an abandoned history would pass for a quiet one, and the watch would stay
+/// open on a history that nothing writes.
+#[tokio::test]
+async fn a_resume_is_told_to_retry_if_its_history_is_abandoned_while_it_reaches_back() {
+    for (is_abandoned, expected) in [(false, 200), (true, 429)] {
+        let pods = || Catalog::of("/registry", Definition::built_in("", "pods").cloned()).unwrap();
+        let settings = Settings::parse_from(["cache", "--upstream", "http://127.0.0.1:1"]);
+        let (cache, _) = Cache::new(settings, pods(), Security::default().dialer(), 0).unwrap();
+        let (shown, history) = Shown::new(cache.mirror.clone(), pods());
+        let catalog = shown.catalog.clone();
+        let mut index = Index::assemble(catalog.clone(), Vec::new());
+        index.era = Era::FIRST;
+        let mirror = History::without_state(HistoryId(1), Revision(10), index);
+        let mut matcher = Matcher::new(history, Admitter { catalog }, mirror.draft(), Revision(10));
+        (shown.reach).send_modify(|it| (it.floor, it.quiet_from) = (Revision(10), Revision(3)));
+
+        let request = http::Request::get("/api/v1/pods?watch=1&resourceVersion=5");
+        let (request, ()) = request.body(()).unwrap().into_parts();
+        let peer = Peer::detached(Caller::new("ann", []));
+        let kind = Arc::new(WithoutStore(shown.clone()));
+        let mut resume = pin!(cache.http().serve_authorized(&peer, "ann", kind, &request));
+        assert!(poll!(&mut resume).is_pending());
+        assert_eq!(*shown.wanted_past.lock(), Some(Revision(4)));
+        if is_abandoned {
+            shown.end();
+            matcher.abandon();
+        } else {
+            shown.reach.send_modify(|it| it.lowest = Revision(10));
+        }
+        let outcome = resume.await.map(|response| response.status().as_u16());
+        assert_eq!(outcome.unwrap_or_else(|refusal| refusal.code), expected);
+    }
+}
+
+/// A kube-apiserver that started at revision 5, and has had no event up to 10.
+struct StartedAtFive;
+
+#[async_trait::async_trait]
+impl Archive for StartedAtFive {
+    async fn fetch(&self, _: &str, _: &[u8], _: i64) -> Result<Version, Unfetched> {
+        unreachable!("a quiet past needs no version")
+    }
+
+    fn replay(&self, revision: i64) -> BoxStream<'static, Replayed> {
+        let answer = match revision < 5 {
+            true => Replayed::TooOld,
+            false => Replayed::Through(10),
+        };
+        futures::stream::iter([answer]).boxed()
+    }
+}
+
+/// What one watcher's look back finds out is used for every other watcher of the kind.
+#[tokio::test]
+async fn the_revision_that_a_second_replay_skips_may_hold_an_event() {
+    let found = past::at_apiserver(Arc::new(StartedAtFive), Revision(4), Revision(10)).await;
+    let Past::Remembered { floor, revisions } = found else {
+        panic!("the second replay is not believed");
+    };
+    assert_eq!((floor, &revisions[..]), (Revision(4), &[Revision(5)][..]));
+    // Nobody has seen revision 5, so no later look back may make the quiet time reach past it.
+    let mut quiet = Quiet::after(Revision(10));
+    quiet.note_older(floor, revisions.into_iter());
+    quiet.note_older(Revision(1), std::iter::empty());
+    assert_eq!(quiet.from, Revision(5));
+}
