@@ -175,6 +175,7 @@ fn proven<V>(view: Result<V, Unproven>) -> Result<(), Status> {
     match view {
         Ok(_) => Ok(()),
         Err(Unproven::Filling | Unproven::Stale | Unproven::TooWide) => Err(Error::Timeout.into()),
+        Err(why @ Unproven::WrongPrefix) => Err(Status::unavailable(format!("tidemark: {why}"))),
         Err(Unproven::Crowded | Unproven::Full) => Err(Error::TooManyRequests.into()),
     }
 }

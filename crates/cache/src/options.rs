@@ -44,10 +44,7 @@ pub struct Options {
 impl Options {
     /// What the keys of all collections start with.
     pub(crate) fn root(&self) -> &str {
-        let prefix = Some(self.settings.mirror.prefix.as_str());
-        prefix
-            .filter(|prefix| !prefix.is_empty())
-            .unwrap_or("/registry/")
+        self.settings.mirror.root()
     }
 
     /// The credentials for the store, if they are not those that the cache serves with.

@@ -53,7 +53,10 @@ pub async fn run(options: Options, told_to_stop: CancellationToken) -> anyhow::R
         upstream: dialer,
         caches: security.dialer(),
     };
-    let (cache, upkeep) = Cache::new(options.settings.clone(), catalog, dialers, rand::random())?;
+    let mut settings = options.settings.clone();
+    // A gateway checks for each kind that kube-apiserver's objects lie under the prefix.
+    settings.mirror.allow_empty_prefix |= options.gateway.kubeconfig.is_some();
+    let (cache, upkeep) = Cache::new(settings, catalog, dialers, rand::random())?;
     let gateway = gateway::start(&options, &security, &cache)?;
 
     let mut registry = Registry::default();
@@ -169,6 +172,7 @@ async fn check_ready(
         true => tokio::time::timeout(READINESS_TIMEOUT, cache.mirror.fresh_view(Need::Changes))
             .await
             .unwrap_or(Err(Unproven::Stale)),
+        false if cache.mirror.has_wrong_prefix() => Err(Unproven::WrongPrefix),
         false => Err(Unproven::Filling),
     };
     proof.map_err(|why| why.to_string())?;

@@ -34,6 +34,11 @@ pub enum Unproven {
     /// An edge cannot hold what the read needs. Only a full cache can answer it.
     #[error("this cache is an edge, and the read is too wide for it")]
     TooWide,
+    /// The cache looks for its objects in the wrong place.
+    #[error(
+        "no objects lie under the cache's --prefix, but the store has some elsewhere; correct it, or give --allow-empty-prefix"
+    )]
+    WrongPrefix,
 }
 
 /// What a probe found.

@@ -15,6 +15,7 @@ use tonic::transport::Channel;
 
 use crate::barrier::Holding;
 use crate::index::{Index, View};
+use crate::proof::Prefix;
 use crate::reach::Reach;
 use crate::slices::Slices;
 use crate::timing::duration_of;
@@ -47,6 +48,9 @@ impl Mirror {
         let history = History::without_state(HistoryId(0), Revision(0), index);
         let home = random.random_range(0..settings.upstream.len());
         let upstream = Arc::new(Upstream::new(settings, history.reader(), dialer, home)?);
+        if upstream.settings.allow_empty_prefix {
+            upstream.proof.prefix.send_replace(Prefix::Right);
+        }
         let mirror = Arc::new(Self {
             slices: Arc::new(Slices::new(history.reader(), upstream.settings.edge)),
             old_states: Arc::new(OldStates::new(upstream.clone())),
@@ -135,6 +139,11 @@ impl Mirror {
     /// Whether it is filled, and has proven itself fresh within this long.
     pub fn is_current_within(&self, limit: Duration) -> bool {
         self.is_filled() && duration_of(self.upstream.proof.staleness()) <= limit
+    }
+
+    /// Whether it serves nothing because the objects lie elsewhere than under its prefix.
+    pub fn has_wrong_prefix(&self) -> bool {
+        *self.upstream.proof.prefix.borrow() == Prefix::Wrong
     }
 
     /// Whether its window follows the store's present history, with or without a state.

@@ -16,6 +16,18 @@ const WOKEN_BY_ONE_TASK: usize = 16;
 
 type Release = oneshot::Sender<Result<(), Unproven>>;
 
+/// Whether the objects lie where the mirror looks for them, as of the latest check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Prefix {
+    Unchecked,
+    /// It holds no key, and no objects lie elsewhere.
+    Empty,
+    /// It holds none of the objects, and there are some elsewhere.
+    Wrong,
+    /// It has held keys, or need not be checked. That is final.
+    Right,
+}
+
 /// Its inputs are reads, the probes' answers, what the ingest holds, and ticks.
 pub struct Proof {
     barrier: Mutex<Barrier<Release>>,
@@ -25,6 +37,7 @@ pub struct Proof {
     names_history: AtomicBool,
     /// The opposite of [`Proof::is_cut_off`] as of the last tick, for streams that wait on it.
     in_touch: watch::Sender<bool>,
+    pub prefix: watch::Sender<Prefix>,
 }
 
 impl Proof {
@@ -35,6 +48,7 @@ impl Proof {
             probed: watch::Sender::default(),
             names_history: false.into(),
             in_touch: watch::Sender::new(true),
+            prefix: watch::Sender::new(Prefix::Unchecked),
         }
     }
 

@@ -15,6 +15,9 @@ pub struct Settings {
     /// The keys to cache. Collections lie under it, or under /registry/ if it is empty
     #[arg(long, default_value = "/registry/")]
     pub prefix: String,
+    /// Serve even while no key lies under --prefix and objects lie elsewhere, as for a new tenant
+    #[arg(long)]
+    pub allow_empty_prefix: bool,
     /// How long changes are kept for watchers that resume or fall behind
     #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub window_age: Duration,
@@ -33,6 +36,14 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// What the keys of all collections start with.
+    pub fn root(&self) -> &str {
+        match self.prefix.as_str() {
+            "" => "/registry/",
+            prefix => prefix,
+        }
+    }
+
     /// The window's limit beside this much live data. More data takes longer to list, and the
     /// window has to hold whatever changes meanwhile.
     pub fn window_limit(&self, live_bytes: usize) -> usize {

@@ -68,6 +68,10 @@ pub const REFILL_DELAY: Duration = Duration::from_secs(1);
 pub const OLD_STATE_REST_FACTOR: u32 = 4;
 /// How long such a state is kept for further pages.
 pub const OLD_STATE_LIFETIME: Duration = Duration::from_secs(60);
+/// After a check of its prefix that settles nothing, it does so for this many times as long.
+pub const PREFIX_REST_FACTOR: u32 = 4;
+/// And for this much longer if the prefix was wrong.
+pub const MISPLACED_PAUSE: Duration = Duration::from_millis(500);
 
 // Slices.
 

@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::barrier::{Unproven, Wants};
 use crate::index::{View, foreign_topic, group_of};
+use crate::proof::Prefix;
 use crate::selection::watch_topic;
 use crate::slices::{Lease, Refusal, Want, slice_of};
 use crate::timing::{NOT_YET_PAUSE, REFILL_TIMEOUT, STALENESS_CHECK, duration_of};
@@ -148,11 +149,19 @@ impl Mirror {
 
     async fn own_view(&self, wants: Wants, age: Age) -> Result<Arc<View>, Unproven> {
         let holding = (age == Age::Any).then(|| self.upstream.proof.holding());
-        if !holding.is_some_and(|holding| holding.meets(wants)) {
+        let proof = async {
+            if holding.is_some_and(|holding| holding.meets(wants)) {
+                return Ok(());
+            }
             let arrived = Instant::now();
             let outcome = self.upstream.proof.pass(wants).await;
             (self.metrics().barrier_wait).observe(arrived.elapsed().as_secs_f64());
-            outcome?;
+            outcome
+        };
+        let is_settled = *self.upstream.proof.prefix.borrow() == Prefix::Right;
+        match is_settled {
+            true => proof.await?,
+            false => Box::pin(self.unless_prefix_is_wrong(proof)).await?,
         }
         let view = self.history().view();
         assert!(
@@ -160,6 +169,29 @@ impl Mirror {
             "a read was released before the refill"
         );
         Ok(view)
+    }
+
+    /// Waits for `proof` and for the first check of the prefix, and fails as soon as one finds it wrong.
+    async fn unless_prefix_is_wrong(
+        &self,
+        proof: impl Future<Output = Result<(), Unproven>>,
+    ) -> Result<(), Unproven> {
+        let is = async |wanted: fn(&Prefix) -> bool| {
+            _ = self
+                .upstream
+                .proof
+                .prefix
+                .subscribe()
+                .wait_for(wanted)
+                .await;
+            Ok(())
+        };
+        let checked = self.while_in_touch(is(|it| matches!(it, Prefix::Empty | Prefix::Right)));
+        tokio::select! {
+            biased;
+            _ = is(|it| *it == Prefix::Wrong) => Err(Unproven::WrongPrefix),
+            outcome = proof.and_then(|()| checked) => outcome,
+        }
     }
 
     /// Boxed, since every read's future would otherwise carry its size for good.

@@ -21,6 +21,7 @@ pub async fn probe<B: Backend>(mut call: Call<B>) -> Reply {
     let answer = match call.front.upstream_for(&keys) {
         _ if request.is_greeting => ProbeResponse {
             is_cache: call.front.is_cache(),
+            has_same_prefix: call.front.is_cache() && call.front.backend.keys() == keys,
             ..ProbeResponse::default()
         },
         Some(upstream) => {
@@ -38,6 +39,7 @@ pub async fn probe<B: Backend>(mut call: Call<B>) -> Reply {
                 era: call.front.backend.era(),
                 predecessors: call.front.backend.predecessors(),
                 is_cache: call.front.is_cache(),
+                has_same_prefix: false,
             }
         }
     };

@@ -29,3 +29,4 @@ mod store;
 mod strays;
 mod supervisor;
 mod up;
+mod wrong_prefix;

@@ -74,6 +74,8 @@ pub struct Member {
     /// Its latest answer was a vote for a history that the mirror does not follow.
     pub(super) is_stray: AtomicBool,
     pub(super) is_cache: AtomicBool,
+    /// It is a cache that follows exactly the same keys.
+    pub has_same_prefix: AtomicBool,
     /// What it has sent that no etcd would. It is never asked again.
     disqualified: OnceLock<Unsuitable>,
     /// So that a member that stays down is logged once.
@@ -97,6 +99,7 @@ impl Member {
             has_diverged: false.into(),
             is_stray: false.into(),
             is_cache: false.into(),
+            has_same_prefix: false.into(),
             disqualified: OnceLock::new(),
             is_failing: false.into(),
         })
@@ -184,7 +187,11 @@ impl Member {
         let lacks_probe = (greeted.as_ref()).is_err_and(|it| it.code() == Code::Unimplemented);
         match greeted {
             // A cache has checked its own upstream. It would pass Status on, perhaps back to here.
-            Ok(answer) => self.is_cache.store(answer.get_ref().is_cache, Relaxed),
+            Ok(answer) => {
+                let answer = answer.get_ref();
+                self.is_cache.store(answer.is_cache, Relaxed);
+                self.has_same_prefix.store(answer.has_same_prefix, Relaxed);
+            }
             Err(refusal) if std::error::Error::source(&refusal).is_some() => Err(refusal)?,
             Err(_) => self.check_version(&channel).await?,
         }

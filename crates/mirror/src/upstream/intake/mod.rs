@@ -1,5 +1,7 @@
 //! What the ingest applies: the feed, and the progress that probes prove without it.
 
+mod prefix;
+
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -7,6 +9,7 @@ use futures::{Stream, StreamExt, TryFutureExt};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::prefix::PrefixCheck;
 use super::feed::{Batch, Compacted, feed};
 use crate::barrier::Probed;
 use crate::slices::Slices;
@@ -23,7 +26,7 @@ pub fn intake(
 ) -> impl Stream<Item = Result<Batch, Compacted>> + Send + use<> {
     let (sender, mut batches) = mpsc::channel(BATCHES_AHEAD);
     let (mut probes, upstream) = (upstream.proof.probed(), upstream.clone());
-    let slices = slices.clone();
+    let (slices, mut prefix) = (slices.clone(), PrefixCheck::new(&upstream, start));
     // A task of its own, so that one batch is decoded while the one before is applied.
     let decoder = AbortOnDropHandle::new(tokio::spawn(async move {
         let mut feed = pin!(feed(&upstream, &slices, start));
@@ -36,6 +39,7 @@ pub fn intake(
     }));
     async_stream::stream! {
         let _decoder = decoder;
+        prefix.pass().await;
         let mut through = start.revision;
         loop {
             let is_within_reach = |probed: &Probed| {
@@ -56,6 +60,7 @@ pub fn intake(
                 }
                 Ok(batch) if batch.through <= through => {}
                 Ok(batch) => {
+                    prefix.pass().await;
                     through = batch.through;
                     yield Ok(batch);
                 }

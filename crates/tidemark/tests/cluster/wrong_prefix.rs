@@ -1,0 +1,89 @@
+//! A cache that looks for its objects in the wrong place never says that there are none.
+
+use crate::harness::*;
+
+const ON_N1: &str = "/api/v1/pods?fieldSelector=spec.nodeName=n1";
+
+/// A store, a full cache and an edge. Only the store has been started.
+async fn store_with_caches(arguments: &[&str]) -> Cluster {
+    let mut cluster = Cluster::builder().cache_args(arguments).build();
+    cluster.add_edge(0, arguments);
+    cluster.stores[0].start();
+    cluster.stores[0].ready().await;
+    cluster
+}
+
+async fn expect_refusals(cache: &Node) {
+    cache.listening().await;
+    let refusal = cache.http().get(ON_N1).await;
+    assert_eq!(refusal.status, 429, "{}", refusal.text());
+    assert!(refusal.text().contains("--prefix"), "{}", refusal.text());
+    let readiness = cache.http().get("/readyz").await;
+    assert!(readiness.status != 200 && readiness.text().contains("--prefix"));
+    assert!(cache.log().contains("/registry/pods/default/a"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mistyped_prefix_is_refused_by_name_until_its_first_key() {
+    for prefix in ["registry/", "/registy", "/reg", "/"] {
+        let cluster = store_with_caches(&["--prefix", prefix]).await;
+        let store = cluster.stores[0].etcd();
+        let others = (0..1200).map(|nth| (format!("/locks/{nth}"), String::new()));
+        for some in Vec::from_iter(others).chunks(100) {
+            store.put_all(some.to_vec()).await;
+        }
+        store.put_pod("a", "n1").await;
+        for cache in &cluster.caches {
+            cache.start();
+            expect_refusals(cache).await;
+        }
+        let key = format!("{}/pods/default/b", prefix.trim_end_matches('/'));
+        store.put(&key, pod("b", "n1").to_string()).await;
+        cluster.ready().await;
+        for cache in &cluster.caches {
+            assert_eq!(cache.http().names(ON_N1).await, ["b"]);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_store_is_served_and_no_bookmark_passes_the_first_object_elsewhere() {
+    let cluster = store_with_caches(&["--prefix=/registy", "--window-age=1s"]).await;
+    cluster.caches.iter().for_each(Node::start);
+    cluster.ready().await;
+    let store = cluster.stores[0].etcd();
+    let start = store.put("/locks/a", "").await;
+    let path = format!("{ON_N1}&watch=true&allowWatchBookmarks=true&timeoutSeconds=2");
+    let mut watches = Vec::new();
+    for cache in &cluster.caches {
+        assert!(cache.http().names(ON_N1).await.is_empty());
+        let resume = format!("{path}&resourceVersion={start}");
+        watches.push(cache.http().watch(&resume).await);
+    }
+    store.put_pod("a", "n1").await;
+    for (cache, mut watch) in cluster.caches.iter().zip(watches) {
+        assert_eq!(cache.http().get(ON_N1).await.status, 429);
+        while let Some(event) = watch.try_next().await.unwrap() {
+            assert_eq!(revision_of(&event["object"]), start, "{event}");
+        }
+        expect_refusals(cache).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_tenant_is_served_if_it_has_any_key_or_is_allowed_to_be_empty() {
+    for allowed in [true, false] {
+        let arguments = ["--prefix=/tenant/", "--allow-empty-prefix"];
+        let cluster = store_with_caches(&arguments[..1 + usize::from(allowed)]).await;
+        let store = cluster.stores[0].etcd();
+        store.put_pod("a", "n1").await;
+        if !allowed {
+            store.put("/tenant/undeclared/a", "{}").await;
+        }
+        cluster.caches.iter().for_each(Node::start);
+        cluster.ready().await;
+        for cache in &cluster.caches {
+            assert!(cache.http().names(ON_N1).await.is_empty());
+        }
+    }
+}
