@@ -7,11 +7,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	authenticationv1 "k8s.io/api/authentication/v1"
 	corev1 "k8s.io/api/core/v1"
 	nodev1 "k8s.io/api/node/v1"
+	rbacv1 "k8s.io/api/rbac/v1"
 	storagev1 "k8s.io/api/storage/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
@@ -20,6 +21,7 @@ import (
 	"tidemark/compat/internal/fleet"
 	"tidemark/compat/internal/harness"
 	"tidemark/compat/internal/kubelet"
+	"tidemark/compat/internal/pki"
 )
 
 // nodes runs kubelets against a control plane with real authorization, through caches and then directly.
@@ -34,6 +36,8 @@ func nodes(args []string, figures *table) {
 	choice(flags, &restarted, "restart", "what is restarted on the route through Tidemark", "caches", "all")
 	var store string
 	choice(flags, &store, "store", "where the control plane keeps its objects", string(harness.OnEtcd), string(harness.OnTidemark))
+	var proxyShows string
+	choice(flags, &proxyShows, "kube-proxy", "what kube-proxy authenticates with", "certificate", "token")
 	routes := subset(flags, "routes", "tidemark,direct", "tidemark", "direct")
 	scenarios := subset(flags, "scenarios", "resume-prompt", restartScenarios...)
 	cacheFlags := flags.String("cache-flags", "", "further flags for the caches, separated by spaces")
@@ -70,12 +74,20 @@ func nodes(args []string, figures *table) {
 				s.listenEverywhere()
 			}
 			shares, proxy := make([][]Member, load.workers), plane.Authority.Client("system:kube-proxy")
+			var tokens []string
+			if proxyShows == "token" {
+				tokens = proxyTokens(t, plane, load.Nodes)
+			}
 			for node := range load.Nodes {
 				member := Member{Class: nodeClass, Node: node, Identity: kubelet.Certificate(plane.Authority, fleet.NodeName(node)), Proxy: proxy}
+				if tokens != nil {
+					member.Proxy, member.ProxyToken = pki.Pair{}, tokens[node]
+				}
 				shares[node%load.workers] = append(shares[node%load.workers], member)
 			}
 			s.hire(*listen, shares, held)
 			s.whileSteady = func() { s.recordUsage(plane) }
+			s.beforeRestart = func(scenario string) func() { return s.measureRestart(plane, scenario) }
 			for _, scenario := range *scenarios {
 				s.restart(scenario)
 			}
@@ -150,6 +162,36 @@ func populate(t harness.T, plane *harness.ControlPlane, population fleet.Populat
 	return held
 }
 
+// proxyTokens gives kube-proxy a service account as kubeadm does, and issues a token that is bound to each node.
+func proxyTokens(t harness.T, plane *harness.ControlPlane, nodes int) []string {
+	ctx, api := t.Context(), kubernetes.NewForConfigOrDie(plane.AdminConfig(plane.URL()))
+	accounts, name := api.CoreV1().ServiceAccounts("kube-system"), metav1.ObjectMeta{Name: "kube-proxy"}
+	_, err := accounts.Create(ctx, &corev1.ServiceAccount{ObjectMeta: name}, metav1.CreateOptions{})
+	require.NoError(t, err)
+	_, err = api.RbacV1().ClusterRoleBindings().Create(ctx, &rbacv1.ClusterRoleBinding{
+		ObjectMeta: name,
+		RoleRef:    rbacv1.RoleRef{Kind: "ClusterRole", Name: "system:node-proxier"},
+		Subjects:   []rbacv1.Subject{{Kind: "ServiceAccount", Namespace: "kube-system", Name: name.Name}},
+	}, metav1.CreateOptions{})
+	require.NoError(t, err)
+	tokens := make([]string, nodes)
+	var inFlight errgroup.Group
+	inFlight.SetLimit(64)
+	for node := range tokens {
+		inFlight.Go(func() error {
+			bound := &authenticationv1.BoundObjectReference{APIVersion: "v1", Kind: "Node", Name: fleet.NodeName(node)}
+			request := &authenticationv1.TokenRequest{Spec: authenticationv1.TokenRequestSpec{BoundObjectRef: bound}}
+			issued, err := accounts.CreateToken(ctx, name.Name, request, metav1.CreateOptions{})
+			if err == nil {
+				tokens[node] = issued.Status.Token
+			}
+			return err
+		})
+	}
+	require.NoError(t, inFlight.Wait())
+	return tokens
+}
+
 // timePassingOn renews two nodes' leases in turn, one through a cache and one directly, with no other load.
 func (s *storm) timePassingOn(plane *harness.ControlPlane) {
 	var leases [2]kubelet.Lease
@@ -176,20 +218,10 @@ func (s *storm) timePassingOn(plane *harness.ControlPlane) {
 // recordUsage measures the servers over one whole round of the nodes' heartbeats.
 func (s *storm) recordUsage(plane *harness.ControlPlane) {
 	const period = 10 * time.Second
-	usage := func(servers []*harness.Server) (cpuSeconds, gigabytes float64) {
-		for _, server := range servers {
-			process, err := procfs.NewProc(server.PID)
-			require.NoError(s, err)
-			stat, err := process.Stat()
-			require.NoError(s, err)
-			cpuSeconds, gigabytes = cpuSeconds+stat.CPUTime(), gigabytes+float64(stat.ResidentMemory())/1e9
-		}
-		return cpuSeconds, gigabytes
-	}
 	measure := func(name string, servers []*harness.Server) (finish func()) {
-		before, _ := usage(servers)
+		before, _ := s.usage(servers)
 		return func() {
-			after, gigabytes := usage(servers)
+			after, gigabytes := s.usage(servers)
 			s.record("steady: three "+name+", cores and GB", "%.2f %.2f", (after-before)/period.Seconds(), gigabytes)
 		}
 	}

@@ -38,6 +38,8 @@ type storm struct {
 	record               recorder
 	// whileSteady, if set, runs between the fleet's first sync and the restart.
 	whileSteady func()
+	// beforeRestart, if set, returns what to run once the fleet is fresh again.
+	beforeRestart func(scenario string) (whenFresh func())
 }
 
 // restart restarts all servers under a fleet that is in sync, and records how soon the fleet is fresh again.
@@ -64,6 +66,11 @@ func (s *storm) restart(scenario string) {
 	time.Sleep(settling)
 	if s.whileSteady != nil {
 		s.whileSteady()
+	}
+
+	whenFresh := func() {}
+	if s.beforeRestart != nil {
+		whenFresh = s.beforeRestart(scenario)
 	}
 
 	// The write latency that is reported is that from the restart on.
@@ -97,6 +104,7 @@ func (s *storm) restart(scenario string) {
 	}
 	seconds := s.crew.await(question)
 	writeP99 := stopWrites()
+	whenFresh()
 
 	for _, class := range slices.Sorted(maps.Keys(seconds)) {
 		times := seconds[class]

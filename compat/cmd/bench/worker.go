@@ -32,8 +32,9 @@ const controllerClass, agentClass, nodeClass = "controllers", "agents", "nodes"
 type Member struct {
 	Class string
 	Node  int
-	// Proxy is the identity of a node's kube-proxy.
+	// A node's kube-proxy shows either Proxy or ProxyToken.
 	Identity, Proxy pki.Pair
+	ProxyToken      string
 }
 
 // Share is the part of the fleet that one worker plays.
@@ -188,10 +189,12 @@ func (w *Worker) subscriptions(ctx context.Context, member Member) []kubelet.Sub
 	go (&kubelet.Lease{Client: api, Node: name}).Keep(ctx)
 	// Pod N runs on node N.
 	configMaps, secrets := w.share.Mounts(member.Node)
+	proxy := connect(member.Proxy)
+	proxy.BearerToken = member.ProxyToken
 	return slices.Concat(
 		kubelet.Standing(api, name),
 		kubelet.Mounted(api, w.share.Namespace(member.Node), configMaps, secrets),
-		kubelet.Proxying(kubelet.NewClient(connect(member.Proxy)), name),
+		kubelet.Proxying(kubelet.NewClient(proxy), name),
 	)
 }
 

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+
+	"tidemark/compat/internal/harness"
+)
+
+// aftermath is long enough for the work that a restart puts off, such as the caches' lists.
+const aftermath = 15 * time.Second
+
+// usage is the processor time that the servers have had since they started, and their resident memory.
+func (s *storm) usage(servers []*harness.Server) (cpuSeconds, gigabytes float64) {
+	for _, server := range servers {
+		process, err := procfs.NewProc(server.PID)
+		require.NoError(s, err)
+		stat, err := process.Stat()
+		require.NoError(s, err)
+		cpuSeconds, gigabytes = cpuSeconds+stat.CPUTime(), gigabytes+float64(stat.ResidentMemory())/1e9
+	}
+	return cpuSeconds, gigabytes
+}
+
+var requestCount = regexp.MustCompile(`(?m)^apiserver_request_total\{.*,resource="(\w+)",scope="(\w*)".*,verb="(\w+)".*\} (\S+)$`)
+
+// requests counts what the kube-apiservers have answered, by verb and resource.
+func (s *storm) requests(plane *harness.ControlPlane) map[string]float64 {
+	client, err := plane.Admin.HTTPClient()
+	require.NoError(s, err)
+	counts := map[string]float64{}
+	for _, server := range plane.APIServers {
+		response, err := client.Get(server.HTTP + "/metrics")
+		require.NoError(s, err)
+		page, err := io.ReadAll(response.Body)
+		require.NoError(s, err)
+		for _, match := range requestCount.FindAllStringSubmatch(string(page), -1) {
+			count, err := strconv.ParseFloat(match[4], 64)
+			require.NoError(s, err)
+			name := match[3] + " " + match[1]
+			if match[3] == "LIST" && match[2] == "resource" {
+				name += " by name"
+			}
+			counts[name] += count
+		}
+	}
+	return counts
+}
+
+// measureRestart notes the servers' counters before a restart. Once the fleet is fresh, the function that it returns
+// records what the restart has cost. The counters of a process that was replaced begin at zero.
+func (s *storm) measureRestart(plane *harness.ControlPlane, scenario string) (finish func()) {
+	var cpuBefore float64
+	var requestsBefore map[string]float64
+	if !s.isKubeAPIServer && s.behind == nil {
+		requestsBefore = s.requests(plane)
+		cpuBefore, _ = s.usage(plane.APIServers)
+	}
+	recordCPU := func(when string) {
+		apiServers, _ := s.usage(plane.APIServers)
+		s.record(scenario+": kube-apiservers' CPU "+when+", s", "%.1f", apiServers-cpuBefore)
+		if !s.isKubeAPIServer {
+			caches, _ := s.usage(s.servers)
+			s.record(scenario+": caches' CPU "+when+", s", "%.1f", caches)
+		}
+	}
+	return func() {
+		recordCPU("until fresh")
+		time.Sleep(aftermath)
+		recordCPU(fmt.Sprint("until ", aftermath, " later"))
+		counts := s.requests(plane)
+		for name, before := range requestsBefore {
+			counts[name] -= before
+		}
+		names := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Compare(counts[b], counts[a]) })
+		var commonest []string
+		for _, name := range names[:min(6, len(names))] {
+			commonest = append(commonest, fmt.Sprintf("%.0f %s", counts[name], name))
+		}
+		s.record(scenario+": commonest requests at kube-apiserver", "%s", strings.Join(commonest, ", "))
+	}
+}
