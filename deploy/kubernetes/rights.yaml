@@ -8,6 +8,7 @@ rules:
   - apiGroups: ["*"]
     resources: ["*"]
     verbs: [get, list, watch]
+  # Only caches before 0.4.0 use these two. They stay so that this file can be applied before an upgrade.
   - apiGroups: [authentication.k8s.io]
     resources: [tokenreviews]
     verbs: [create]
@@ -29,15 +30,28 @@ roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: tidemark
 subjects:
   - {apiGroup: rbac.authorization.k8s.io, kind: User, name: tidemark}
 ---
-# Reviews and health checks stand in the way of other callers' requests, so they get the seats of
-# the control plane's own components.
+# Every reader waits for the cache's own lists, so no other caller may take their seats. Half of
+# them are lent out while they are idle.
+apiVersion: flowcontrol.apiserver.k8s.io/v1
+kind: PriorityLevelConfiguration
+metadata:
+  name: tidemark
+spec:
+  type: Limited
+  limited:
+    nominalConcurrencyShares: 40
+    lendablePercent: 50
+    limitResponse:
+      type: Queue
+      queuing: {queues: 1, handSize: 1, queueLengthLimit: 1000}
+---
 apiVersion: flowcontrol.apiserver.k8s.io/v1
 kind: FlowSchema
 metadata:
   name: tidemark
 spec:
   matchingPrecedence: 800
-  priorityLevelConfiguration: {name: workload-high}
+  priorityLevelConfiguration: {name: tidemark}
   rules:
     - subjects:
         - {kind: User, user: {name: tidemark}}
@@ -66,3 +80,5 @@ spec:
         - {kind: User, user: {name: "tidemark:front-proxy-check"}}
       resourceRules:
         - {apiGroups: [authentication.k8s.io], resources: [selfsubjectreviews], verbs: [create], clusterScope: true}
+      nonResourceRules:
+        - {nonResourceURLs: [/tidemark/front-proxy-check], verbs: [get]}

@@ -5,9 +5,12 @@ use std::fmt::Write;
 use std::sync::Arc;
 
 use aws_lc_rs::digest::{SHA256, digest};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use http::HeaderMap;
 use http::header::AUTHORIZATION;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use tidemark_net::{Chain, Subject};
 
 use crate::refusal::Refusal;
@@ -61,6 +64,19 @@ impl Credential {
             (Ok(None), None) => Ok(Self::Anonymous),
             (Err(refusal), None) => Err(refusal),
         }
+    }
+
+    /// The namespace of the service account that a token says it is for. Nothing is verified.
+    pub fn claimed_namespace(&self) -> Option<String> {
+        let Self::Bearer(token) = self else {
+            return None;
+        };
+        let claims = URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?).ok()?;
+        let claims: Value = serde_json::from_slice(&claims).ok()?;
+        let account = claims["sub"]
+            .as_str()?
+            .strip_prefix("system:serviceaccount:")?;
+        Some(account.split_once(':')?.0.to_owned())
     }
 }
 

@@ -1,6 +1,7 @@
 //! Passes a request on to kube-apiserver as its caller, and streams the answer back.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use http::header::{ACCEPT_ENCODING, CONNECTION, UPGRADE, VIA};
@@ -10,13 +11,18 @@ use http::{HeaderMap, HeaderValue, Request, Response, StatusCode, Version};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper_util::rt::TokioIo;
+use scopeguard::ScopeGuard;
 use tidemark_net::{Peer, Upgrade};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
 
 use crate::apiservers::{ApiServers, AsCaller, Connection, OUR_MARK, USUAL_PREFIX, remove_headers};
 use crate::attributes::has_broken_escape;
 use crate::caller::Credential;
 use crate::passed_watch::PassedWatch;
 use crate::refusal::Refusal;
+use crate::turns::{Limits, Taker, Turns};
 
 const FORWARDED_FOR: &str = "x-forwarded-for";
 /// These describe one connection, and not the message.
@@ -38,6 +44,11 @@ const MAX_SHARED_HEAD_BYTES: usize = 256 << 10;
 /// What HTTP/2 adds to the size of each header. HTTP/1.1 adds only 4.
 const HEADER_OVERHEAD: usize = 32;
 
+/// One caller can cancel 640 requests a second, which wear out four connections.
+const CANCELLATIONS_PER_PAUSE: usize = 64;
+const CANCELLATION_PAUSE: Duration = Duration::from_millis(100);
+const MAX_PACING: Duration = Duration::from_secs(5);
+
 /// A response, and the shared connection on which it occupies a stream until its body ends.
 pub type Forwarded = (Response<Body>, Option<Arc<Connection>>);
 
@@ -49,6 +60,39 @@ pub struct Errand<'a> {
     /// Whether kube-apiserver has accepted the caller's token a moment ago.
     pub is_known: bool,
     pub watch: Option<PassedWatch>,
+}
+
+/// Slows down a caller who keeps cancelling its requests. Each of those costs a part of a
+/// connection, and dialling new ones would hold up the other callers.
+pub struct Cancellations(Turns);
+
+impl Default for Cancellations {
+    fn default() -> Self {
+        Self(Turns::new(Limits {
+            caller: CANCELLATIONS_PER_PAUSE,
+            same_groups: Semaphore::MAX_PERMITS,
+            all: Semaphore::MAX_PERMITS,
+        }))
+    }
+}
+
+impl Cancellations {
+    /// Runs `sending` once the caller's earlier cancellations are paid for.
+    pub async fn pace<T>(&self, taker: Taker, sending: impl Future<Output = T>) -> T {
+        drop(self.0.take(taker, MAX_PACING).await);
+        let on_cancellation = scopeguard::guard(self.0.clone(), |turns| {
+            // There is none while the process ends.
+            if let Ok(runtime) = Handle::try_current() {
+                runtime.spawn(async move {
+                    let _turn = turns.take(taker, MAX_PACING).await;
+                    sleep(CANCELLATION_PAUSE).await;
+                });
+            }
+        });
+        let sent = sending.await;
+        ScopeGuard::into_inner(on_cancellation);
+        sent
+    }
 }
 
 impl Errand<'_> {

@@ -9,6 +9,7 @@ mod attributes;
 mod audit;
 mod body;
 mod caller;
+mod fallback;
 mod form;
 mod forward;
 mod gateway;
@@ -23,6 +24,7 @@ mod refusal;
 mod replay;
 mod rights;
 mod showing;
+mod turns;
 mod visit;
 
 pub use apiservers::{Reach, ServerReport};

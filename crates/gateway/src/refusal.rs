@@ -18,6 +18,10 @@ pub enum Refusal {
     ContinueExpired,
     /// Nothing was done. On a 429, Kubernetes' clients ask again without listing again.
     RetryLater(String),
+    /// kube-apiserver gave no review in time. A read is then left to it, as the caller.
+    NoReview(String),
+    /// The kind was withdrawn from memory or redefined while the read waited.
+    KindChanged,
     /// No kube-apiserver can be used, for this reason. Another cache may do better.
     Unreachable(String),
     /// kube-apiserver may have acted on the request, so it must not be repeated blindly.
@@ -34,7 +38,11 @@ impl fmt::Display for Refusal {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Unreachable(why) => write!(formatter, "cannot reach kube-apiserver: {why}"),
+            Self::NoReview(why) => {
+                write!(formatter, "kube-apiserver cannot review the request: {why}")
+            }
             Self::RetryLater(why) | Self::OutcomeUnknown(why) => formatter.write_str(why),
+            Self::KindChanged => formatter.write_str("the kind has just changed"),
             Self::Unauthorized => formatter.write_str("Unauthorized"),
             Self::Forbidden => formatter.write_str(
                 "this path needs a client certificate, or a token that may get /metrics",
@@ -53,15 +61,18 @@ impl From<Refusal> for Response<Body> {
     fn from(refusal: Refusal) -> Self {
         let retry_seconds: Option<u16> = match &refusal {
             // At random, so that a fleet does not come back in step.
-            Refusal::RetryLater(_) => Some(rand::random_range(1..=3)),
+            Refusal::RetryLater(_) | Refusal::NoReview(_) | Refusal::KindChanged => {
+                Some(rand::random_range(1..=3))
+            }
             // A leader has only ten seconds in which to find a cache that can renew its lease.
             Refusal::Unreachable(_) => Some(1),
             _ => None,
         };
         let (code, reason) = match &refusal {
-            Refusal::Unreachable(_) | Refusal::RetryLater(_) => {
-                (StatusCode::TOO_MANY_REQUESTS, "TooManyRequests")
-            }
+            Refusal::Unreachable(_)
+            | Refusal::RetryLater(_)
+            | Refusal::NoReview(_)
+            | Refusal::KindChanged => (StatusCode::TOO_MANY_REQUESTS, "TooManyRequests"),
             Refusal::Unauthorized => (StatusCode::UNAUTHORIZED, "Unauthorized"),
             Refusal::Forbidden => (StatusCode::FORBIDDEN, "Forbidden"),
             Refusal::ContinueExpired => (StatusCode::GONE, "Expired"),

@@ -1,6 +1,7 @@
 //! Sends a request under a caller's own identity, and tries again where that is safe.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::body::Body;
 use http::header::{AUTHORIZATION, HOST};
@@ -65,7 +66,9 @@ impl AsCaller<'_> {
     pub async fn send(&self, servers: &ApiServers, body: Body) -> Result<Sent, Refusal> {
         servers.ensure_some_left().await?;
         let body = Replayable::new(body);
-        let order = Vec::from_iter(servers.in_turn());
+        let mut order = Vec::from_iter(servers.in_turn());
+        // The one that owes the fewest answers comes first, so a frozen one soon gets no more.
+        order.sort_by_cached_key(|it| (!it.is_ready.load(Relaxed), it.unanswered.load(Relaxed)));
         let (mut failure, mut failures, mut turned_away) = (String::new(), 0, 0);
         while failures < order.len() + EXTRA_ATTEMPTS
             && turned_away < MAX_TURNED_AWAY
@@ -101,6 +104,8 @@ impl AsCaller<'_> {
     }
 
     async fn attempt(&self, server: &Server, body: Body) -> Result<Sent, Failed> {
+        server.unanswered.fetch_add(1, Relaxed);
+        scopeguard::defer! { server.unanswered.fetch_sub(1, Relaxed); }
         let preparing = async {
             let shared = match self.shared_lane() {
                 Some(lane) => Some(server.connection(lane).await?),

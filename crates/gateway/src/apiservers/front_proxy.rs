@@ -8,7 +8,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use hyper::client::conn::http2::SendRequest;
 use serde_json::{Value, json};
 
-use super::server::{JSON, Query, Server, exchange};
+use super::server::{Answer, JSON, Query, Server, exchange};
 use crate::caller::User;
 
 /// Where kube-apiserver publishes its `--client-ca-file` and `--requestheader-*` flags. It comes from
@@ -17,6 +17,8 @@ pub(super) const SETTINGS: &str = "/api/v1/namespaces/kube-system/configmaps/ext
 /// Every header that kubeadm and the documentation use starts with this.
 pub const USUAL_PREFIX: &str = "x-remote-";
 const NOBODY: &str = "tidemark:front-proxy-check";
+/// A path that no role grants to that user.
+const FORBIDDEN_PATH: &str = "/tidemark/front-proxy-check";
 
 /// The names that one kube-apiserver reads, in lower case. The first of each list is written, and
 /// all are removed from what the caller sent.
@@ -41,21 +43,30 @@ impl IdentityHeaders {
                 settings.context("cannot read kube-apiserver's front proxy settings")?;
             let names = Self::from_settings(&settings["data"])?;
 
-            let review =
-                json!({"apiVersion": "authentication.k8s.io/v1", "kind": "SelfSubjectReview"});
-            let path = "/apis/authentication.k8s.io/v1/selfsubjectreviews";
-            let mut request = server.request(&Query::write(Method::POST, path, &review))?;
             let nobody = User {
                 name: NOBODY.into(),
                 ..User::default()
             };
-            names.write(&nobody, request.headers_mut())?;
-            let answer = exchange(sender, request).await?;
-            // A refusal names the user too.
-            let is_named = matches!(answer.status, StatusCode::CREATED | StatusCode::FORBIDDEN)
-                && String::from_utf8_lossy(&answer.body).contains(NOBODY);
+            let ask = async |query: Query<'_>| {
+                let mut request = server.request(&query)?;
+                names.write(&nobody, request.headers_mut())?;
+                exchange(sender, request).await
+            };
+            let names_nobody = |answer: &Answer| {
+                matches!(answer.status, StatusCode::CREATED | StatusCode::FORBIDDEN)
+                    && String::from_utf8_lossy(&answer.body).contains(NOBODY)
+            };
+            // A refusal names the user. The review is only for servers that refuse nothing, because
+            // an admission webhook that is down can fail it.
+            let mut answer = ask(Query::get(FORBIDDEN_PATH, JSON)).await?;
+            if !names_nobody(&answer) {
+                let review =
+                    json!({"apiVersion": "authentication.k8s.io/v1", "kind": "SelfSubjectReview"});
+                let path = "/apis/authentication.k8s.io/v1/selfsubjectreviews";
+                answer = ask(Query::write(Method::POST, path, &review)).await?;
+            }
             ensure!(
-                is_named,
+                names_nobody(&answer),
                 "{} does not take --proxy-client-cert for a front proxy's ({}): it must come from \
                  --requestheader-client-ca-file, with a name in --requestheader-allowed-names",
                 server.url,

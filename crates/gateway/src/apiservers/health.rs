@@ -7,11 +7,13 @@ use anyhow::{Context, ensure};
 use http::StatusCode;
 use http::header::STRICT_TRANSPORT_SECURITY;
 use serde_json::Value;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{JSON, Lane, Query, Server, ServerReport};
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+/// As long as it takes for a lost ping to end an HTTP/2 connection.
+const MAX_SILENCE: Duration = Duration::from_secs(15);
 
 /// How much use a kube-apiserver is to our clients, from the worst to the best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,6 +63,12 @@ pub(super) async fn check(server: &Server) -> (ServerReport, Reach) {
         Ok(_) => Reach::Up,
         Err(_) => reach_of_unready(server).await,
     };
+    let mut last_heard = server.last_heard.lock();
+    if reach != Reach::Gone {
+        *last_heard = Instant::now();
+    } else if last_heard.elapsed() > MAX_SILENCE {
+        server.close_unshared_connections();
+    }
     let (url, version) = (server.url.clone(), version.unwrap_or_default());
     (
         ServerReport {

@@ -19,11 +19,13 @@ use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
+use scopeguard::ScopeGuard;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tidemark_net::{Io, Security};
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
+use tokio_util::sync::CancellationToken;
 
 use super::Reach;
 use super::credentials::{Credentials, Lane};
@@ -56,6 +58,8 @@ pub struct Server {
     /// Whether it passed its latest check, and has not failed a connection since.
     pub is_ready: AtomicBool,
     pub(super) reach: Mutex<Reach>,
+    /// When a check last found that it answers.
+    pub(super) last_heard: Mutex<Instant>,
     /// The `Strict-Transport-Security` header that its flags give every answer, if any.
     pub(super) transport_security: ArcSwapOption<HeaderValue>,
     security: Security,
@@ -64,6 +68,10 @@ pub struct Server {
     pools: [Pool; 3],
     /// HTTP/1.1 connections with no certificate, each with the time since which it is unused.
     idle: Arc<Mutex<Vec<IdleConnection>>>,
+    /// Cancelling it closes every HTTP/1.1 connection that has not been upgraded.
+    unshared_end: Mutex<CancellationToken>,
+    /// How many requests of callers wait for the beginning of its answer.
+    pub(super) unanswered: AtomicUsize,
 }
 
 type IdleConnection = (http1::SendRequest<Body>, Instant);
@@ -83,10 +91,22 @@ pub struct Connection {
     pub identity_headers: Option<IdentityHeaders>,
     /// On our own lane, the process at the other end.
     pub process: Option<Process>,
+    /// How many requests were given up on it before their answer began.
+    abandoned: AtomicUsize,
     /// How many streams it may carry. The server can ask for fewer than we would use.
     max_streams: Arc<AtomicUsize>,
     lane: Lane,
     pub(super) credentials: Arc<Credentials>,
+}
+
+impl Connection {
+    /// `credentials` are the newest, and kube-apiserver checks their expiry at every request.
+    fn takes_requests(&self, credentials: &Arc<Credentials>) -> bool {
+        // Go queues a request while its handlers are busy, even one that has been cancelled. With
+        // four times its limit of streams in that queue, it closes the connection on everybody.
+        let is_at_risk = self.abandoned.load(Relaxed) > 2 * self.max_streams.load(Relaxed);
+        !self.sender.is_closed() && !is_at_risk && Arc::ptr_eq(&self.credentials, credentials)
+    }
 }
 
 /// One of the cache's own requests.
@@ -171,11 +191,14 @@ impl Server {
             authority: authority.parse()?,
             is_ready: AtomicBool::new(false),
             reach: Mutex::new(Reach::Up),
+            last_heard: Mutex::new(Instant::now()),
             transport_security: ArcSwapOption::empty(),
             security,
             credentials,
             pools: Default::default(),
             idle: Arc::default(),
+            unshared_end: Mutex::default(),
+            unanswered: AtomicUsize::new(0),
         })
     }
 
@@ -229,7 +252,12 @@ impl Server {
         connection: &Arc<Connection>,
         request: Request<Body>,
     ) -> Result<Response<Incoming>, Failed> {
+        let abandonment =
+            scopeguard::guard((), |()| _ = connection.abandoned.fetch_add(1, Relaxed));
         let sent = connection.sender.clone().try_send_request(request).await;
+        if sent.is_ok() {
+            ScopeGuard::into_inner(abandonment);
+        }
         sent.map_err(Failed::from).inspect_err(|failed| {
             if failed.progress != Progress::BrokenBody {
                 let mut pooled = self.pools[connection.lane as usize].connections.lock();
@@ -298,10 +326,7 @@ impl Server {
     ) -> Option<Arc<Connection>> {
         let credentials = self.credentials.load();
         let mut connections = pool.connections.lock();
-        // kube-apiserver checks a certificate's expiry at every request, not only in the handshake.
-        connections.retain(|connection| {
-            !connection.sender.is_closed() && Arc::ptr_eq(&connection.credentials, &credentials)
-        });
+        connections.retain(|connection| connection.takes_requests(&credentials));
         let has_room =
             |one: &&Arc<Connection>| Arc::strong_count(one) <= one.max_streams.load(Relaxed);
         connections
@@ -321,6 +346,8 @@ impl Server {
             // Room for every stream's window, so that callers who do not read stop nobody else.
             .initial_connection_window_size(STREAM_WINDOW_BYTES * 128)
             .max_header_list_size(1 << 20)
+            // Events that cross the cancellation of their watch would count as the server's errors.
+            .max_local_error_reset_streams(None)
             .keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(PING_TIMEOUT)
             .keep_alive_while_idle(true)
@@ -353,6 +380,7 @@ impl Server {
             sender,
             process,
             max_streams,
+            abandoned: AtomicUsize::new(0),
             identity_headers,
             lane,
             credentials,
@@ -388,8 +416,14 @@ impl Server {
             .max_headers(MAX_ANSWER_HEADERS)
             .max_buf_size(1 << 20);
         let (sender, driver) = settings.handshake(TokioIo::new(stream)).await?;
-        tokio::spawn(driver.with_upgrades());
+        let end = self.unshared_end.lock().child_token();
+        tokio::spawn(end.run_until_cancelled_owned(driver.with_upgrades()));
         Ok(sender)
+    }
+
+    /// HTTP/1.1 has no pings, so nothing else would end a request to a frozen server.
+    pub(super) fn close_unshared_connections(&self) {
+        std::mem::take(&mut *self.unshared_end.lock()).cancel();
     }
 
     fn idle_connection(&self) -> Option<http1::SendRequest<Body>> {

@@ -25,6 +25,7 @@ use tokio_util::io::ReaderStream;
 
 use self::events::{CLOSE, Events, Framing};
 use crate::attributes::{is_true, is_watch, option, wants_table};
+use crate::turns::Turn;
 
 /// kube-apiserver sends a state without a pause, so one that it ends after such a pause was whole.
 const PAUSE_AFTER_STATE: Duration = Duration::from_millis(500);
@@ -40,7 +41,7 @@ const MAX_EVENT_BYTES: usize = 64 << 20;
 /// What a request to watch says about the stream that will answer it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PassedWatch {
-    begins_with_state: bool,
+    pub begins_with_state: bool,
     /// Only a bookmark marks the end of a state, so we ask for those that the client does not want.
     pub adds_bookmarks: bool,
 }
@@ -68,16 +69,20 @@ impl PassedWatch {
     }
 
     /// Relays `response` until it ends, or until `should_move` has completed and the client can resume.
+    /// `turn` is held while kube-apiserver sends the initial state.
     pub fn relay(
         self,
         response: Response<Body>,
+        turn: Option<Turn>,
         should_move: impl Future<Output = ()> + Send + 'static,
     ) -> Response<Body> {
         let Some(framing) = framing_of(&response) else {
             return response;
         };
         let events = Events::new(self, framing);
-        response.map(|body| Body::from_stream(follow(events, body.into_data_stream(), should_move)))
+        response.map(|body| {
+            Body::from_stream(follow(events, body.into_data_stream(), turn, should_move))
+        })
     }
 
     /// The same on a WebSocket, where a goodbye is the clean end.
@@ -96,7 +101,12 @@ impl PassedWatch {
         };
         let sending = async {
             let events = Events::new(self, Framing::WebSocket);
-            let mut frames = pin!(follow(events, ReaderStream::new(from_server), should_move));
+            let mut frames = pin!(follow(
+                events,
+                ReaderStream::new(from_server),
+                None,
+                should_move
+            ));
             while let Some(frames) = frames.next().await {
                 to_client.write_all(&frames?).await?;
                 to_client.flush().await?;
@@ -117,6 +127,7 @@ impl PassedWatch {
 fn follow<E>(
     mut events: Events,
     chunks: impl Stream<Item = Result<Bytes, E>>,
+    mut turn: Option<Turn>,
     should_move: impl Future<Output = ()>,
 ) -> impl Stream<Item = io::Result<Bytes>> {
     let began = Instant::now();
@@ -128,10 +139,16 @@ fn follow<E>(
         let (mut chunks, mut has_paused) = (pin!(chunks), false);
         let was_ended_by_server = loop {
             let asked = Instant::now();
+            turn.take_if(|_| !events.is_in_state);
             let chunk = tokio::select! {
                 biased;
                 () = &mut should_move, if !events.is_in_state => return,
                 chunk = chunks.next() => chunk,
+                // The bookmark after a plain watch's state can be a minute away.
+                () = sleep(PAUSE_AFTER_STATE), if turn.is_some() => {
+                    (turn, has_paused) = (None, has_paused || events.has_sent);
+                    continue;
+                }
             };
             has_paused |= events.has_sent && asked.elapsed() >= PAUSE_AFTER_STATE;
             match chunk {

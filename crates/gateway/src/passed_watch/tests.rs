@@ -67,7 +67,7 @@ async fn wherever_a_stream_is_cut_it_ends_cleanly_only_after_the_state() {
             chunks.extend(is_broken.then(|| Err(io::ErrorKind::BrokenPipe.into())));
             let watch = watch("/api/v1/pods?watch=1").unwrap();
             let (got, is_clean) =
-                read(watch.relay(response(content_type, chunks), pending())).await;
+                read(watch.relay(response(content_type, chunks), None, pending())).await;
             let arrived = (1..=4).filter(|count| events[..*count].concat().len() <= cut);
             let added = arrived.filter(|count| *count != 3).count();
             assert_eq!(got, events[0].repeat(added), "cut at {cut}");
@@ -82,7 +82,7 @@ async fn a_watch_that_should_move_first_finishes_its_state() {
     let events = ["ADDED", "ADDED", "BOOKMARK", "ADDED"].map(|name| event(JSON, name));
     let watch = watch("/api/v1/pods?watch=1&allowWatchBookmarks=1").unwrap();
     let chunks = events.iter().cloned().map(Ok).collect();
-    let relayed = watch.relay(response(JSON, chunks), ready(()));
+    let relayed = watch.relay(response(JSON, chunks), None, ready(()));
     tokio::time::sleep(2 * MIN_LIFETIME).await;
     assert_eq!(read(relayed).await, (events[..3].concat(), true));
 }

@@ -6,30 +6,41 @@
 //! No answer is kept, since kube-apiserver may begin to refuse at any moment. That goes for tokens
 //! too: it remembers a good one for ten seconds itself, and does not say how many of them are left.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
-use futures::TryFutureExt;
 use http::{Method, StatusCode};
 use prometheus_client::metrics::counter::Counter;
 use serde_json::{Value, json};
-use tokio::sync::Semaphore;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use super::rounds::Rounds;
-use crate::apiservers::{ApiServers, Query};
+use crate::apiservers::{Answer, ApiServers, JSON, Query};
 use crate::attributes::Attributes;
 use crate::caller::{Credential, User};
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
+use crate::turns::{Limits, Taker, Turn, Turns};
 
-/// Of each sort. Together they stay below kube-apiserver's default of 200 writes at once.
-const MAX_IN_FLIGHT: usize = 64;
-/// The longest that a read waits for its review, its turn included.
-const PATIENCE: Duration = Duration::from_secs(10);
+/// Of each sort. A fleet of nodes stays well below kube-apiserver's default of 200 writes at once.
+const IN_FLIGHT: Limits = Limits {
+    caller: 16,
+    same_groups: 64,
+    all: 512,
+};
+/// A review is late once it, or all those ahead of it, have had no answer for this long.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// The longest that a read waits in a queue of reviews that does move, and that a late review
+/// keeps its turn.
+const MAX_WAIT: Duration = Duration::from_secs(10);
 
 pub struct Reviews {
     tokens: Reviewer<Option<Arc<User>>>,
+    token_checks: Reviewer<bool>,
     access: Reviewer<bool>,
 }
 
@@ -37,22 +48,34 @@ impl Reviews {
     pub fn new(servers: &Arc<ApiServers>, metrics: &Metrics) -> Self {
         let tokens = "/apis/authentication.k8s.io/v1/selfsubjectreviews";
         let access = "/apis/authorization.k8s.io/v1/selfsubjectaccessreviews";
+        let (of_tokens, of_access) = (metrics.reviews("token"), metrics.reviews("access"));
+        let tokens = Reviewer::new(servers, tokens, of_tokens.clone(), read_holder);
         Self {
-            tokens: Reviewer::new(servers, tokens, metrics.reviews("token")),
-            access: Reviewer::new(servers, access, metrics.reviews("access")),
+            token_checks: Reviewer::new(servers, "/version", of_tokens, |answer| {
+                Ok(answer.status.is_success())
+            }),
+            access: Reviewer {
+                is_failing: tokens.is_failing.clone(),
+                ..Reviewer::new(servers, access, of_access, read_decision)
+            },
+            tokens,
         }
+    }
+
+    /// Whether the latest review of a token or of a read has failed, or was late.
+    pub fn are_failing(&self) -> bool {
+        self.access.is_failing.load(Relaxed)
     }
 
     /// The holder of a token, unless kube-apiserver rejects it.
     pub async fn holder(&self, token: &Credential) -> Result<Option<Arc<User>>, Refusal> {
         let review = json!({"apiVersion": "authentication.k8s.io/v1", "kind": "SelfSubjectReview"});
-        let read = |mut status: Value| {
-            let user: User =
-                serde_json::from_value(status["userInfo"].take()).context("it names no user")?;
-            // A server that takes no tokens at all ignores this one.
-            Ok((!user.is_anonymous()).then(|| user.into()))
-        };
-        self.tokens.review(token, false, review, read).await
+        self.tokens.review(token, false, Some(review)).await
+    }
+
+    /// Whether kube-apiserver accepts a token. Unlike a review, this needs no admission webhook.
+    pub async fn is_accepted(&self, token: &Credential) -> bool {
+        self.token_checks.review(token, false, None).await == Ok(true)
     }
 
     pub async fn may_read(&self, caller: &Credential, read: &Attributes) -> Result<bool, Refusal> {
@@ -68,52 +91,69 @@ impl Reviews {
                 attributes[name] = json!({ "rawSelector": selector });
             }
         }
-        self.may(caller, "resourceAttributes", attributes).await
+        self.may(caller, json!({"resourceAttributes": attributes}))
+            .await
     }
 
     pub async fn may_list_everything(&self, caller: &Credential) -> Result<bool, Refusal> {
         let attributes = json!({"verb": "list", "group": "*", "resource": "*"});
-        self.may(caller, "resourceAttributes", attributes).await
+        self.may(caller, json!({"resourceAttributes": attributes}))
+            .await
     }
 
     pub async fn may_get_path(&self, caller: &Credential, path: &str) -> Result<bool, Refusal> {
         let attributes = json!({"verb": "get", "path": path});
-        self.may(caller, "nonResourceAttributes", attributes).await
+        self.may(caller, json!({"nonResourceAttributes": attributes}))
+            .await
     }
 
-    async fn may(
-        &self,
-        caller: &Credential,
-        sort: &str,
-        attributes: Value,
-    ) -> Result<bool, Refusal> {
+    async fn may(&self, caller: &Credential, spec: Value) -> Result<bool, Refusal> {
         let review = json!({
-            "apiVersion": "authorization.k8s.io/v1", "kind": "SelfSubjectAccessReview",
-            "spec": {sort: attributes},
+            "apiVersion": "authorization.k8s.io/v1", "kind": "SelfSubjectAccessReview", "spec": spec,
         });
-        let read = |status: Value| Ok(status["allowed"] == true);
-        self.access.review(caller, true, review, read).await
+        self.access.review(caller, true, Some(review)).await
     }
 }
 
-/// One sort of review, whose answer is a `T`. The default `T` is a no.
+fn read_decision(answer: &Answer) -> anyhow::Result<bool> {
+    Ok(answer.json::<Value>()?["status"]["allowed"] == true)
+}
+
+fn read_holder(answer: &Answer) -> anyhow::Result<Option<Arc<User>>> {
+    let user = answer.json::<Value>()?["status"]["userInfo"].take();
+    let user: User = serde_json::from_value(user).context("it names no user")?;
+    // A server that takes no tokens at all ignores this one.
+    Ok((!user.is_anonymous()).then(|| user.into()))
+}
+
+/// One sort of review, whose answer is a `T`. A caller who gets 401 has the default `T`, a no.
 struct Reviewer<T> {
     servers: Arc<ApiServers>,
     path: &'static str,
+    read: fn(&Answer) -> anyhow::Result<T>,
     /// By the caller and the whole review, so that no attribute can be left out of the key.
-    rounds: Rounds<(Credential, String), Result<T, String>>,
-    turns: Semaphore,
+    rounds: Rounds<(Credential, Option<String>), Result<T, String>>,
+    turns: Turns,
     sent: Counter,
+    /// Whether the latest review has failed, or was late.
+    is_failing: Arc<AtomicBool>,
 }
 
-impl<T: Clone + Default> Reviewer<T> {
-    fn new(servers: &Arc<ApiServers>, path: &'static str, sent: Counter) -> Self {
+impl<T: Clone + Default + Send + 'static> Reviewer<T> {
+    fn new(
+        servers: &Arc<ApiServers>,
+        path: &'static str,
+        sent: Counter,
+        read: fn(&Answer) -> anyhow::Result<T>,
+    ) -> Self {
         Self {
             servers: servers.clone(),
             path,
+            read,
             rounds: Rounds::default(),
-            turns: Semaphore::new(MAX_IN_FLIGHT),
+            turns: Turns::new(IN_FLIGHT),
             sent,
+            is_failing: Arc::default(),
         }
     }
 
@@ -122,26 +162,58 @@ impl<T: Clone + Default> Reviewer<T> {
         &self,
         caller: &Credential,
         is_known: bool,
-        review: Value,
-        read_status: impl FnOnce(Value) -> anyhow::Result<T>,
+        review: Option<Value>,
     ) -> Result<T, Refusal> {
-        let asking = async {
-            self.sent.inc();
-            let query = Query::write(Method::POST, self.path, &review);
-            let answer = Box::pin(self.servers.ask_as(caller, is_known, query)).await?;
-            match answer.status {
-                StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Ok(T::default()),
-                _ => read_status(answer.json::<Value>()?["status"].take()),
-            }
+        let question = (caller.clone(), review.as_ref().map(Value::to_string));
+        let turn = self.turns.take(Taker::of(caller), PATIENCE);
+        let ask = async |turn| {
+            let answer = self.ask(caller.clone(), is_known, review, turn).await;
+            answer.map_err(|why| format!("{why:#}"))
         };
-        let asking = asking.map_err(|why| format!("{why:#}"));
-        let question = (caller.clone(), review.to_string());
-        let sharing = self.rounds.share(question, &self.turns, asking);
-        let answer = tokio::time::timeout(PATIENCE, sharing).await;
-        answer
-            .unwrap_or_else(|_| Err("it takes too long".into()))
-            .map_err(|why| {
-                Refusal::RetryLater(format!("kube-apiserver cannot review the request: {why}"))
-            })
+        match timeout(MAX_WAIT, self.rounds.share(question, turn, ask)).await {
+            Ok(answer) => answer.map_err(Refusal::NoReview),
+            // kube-apiserver does answer, and to pass the read on would only add to its load.
+            Err(_) => Err(Refusal::RetryLater(
+                "too many reads wait for their reviews".into(),
+            )),
+        }
+    }
+
+    async fn ask(
+        &self,
+        caller: Credential,
+        is_known: bool,
+        review: Option<Value>,
+        turn: Option<Turn>,
+    ) -> anyhow::Result<T> {
+        let turn = turn.context("the reviews ahead of it are late")?;
+        let (servers, path, read) = (self.servers.clone(), self.path, self.read);
+        let (is_failing, (tell, told)) = (self.is_failing.clone(), oneshot::channel());
+        self.sent.inc();
+        // It goes on if its caller leaves, so that the turns bound what kube-apiserver works on.
+        tokio::spawn(async move {
+            let query = match &review {
+                Some(review) => Query::write(Method::POST, path, review),
+                None => Query::get(path, JSON),
+            };
+            let mut asking = pin!(servers.ask_as(&caller, is_known, query));
+            let in_time = timeout(PATIENCE, &mut asking).await;
+            let is_late = in_time.is_err();
+            let answer =
+                in_time
+                    .context("it is late")
+                    .flatten()
+                    .and_then(|answer| match answer.status {
+                        StatusCode::UNAUTHORIZED => Ok(T::default()),
+                        _ => read(&answer),
+                    });
+            is_failing.store(answer.is_err(), Relaxed);
+            _ = tell.send(answer);
+            match is_late {
+                true => _ = timeout(MAX_WAIT, asking).await,
+                false => turn.note_progress(),
+            }
+        });
+        told.await?
     }
 }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 /// For each question, one round of asking is under way at a time, and all who come during it share
 /// the next. Nothing is kept about a question that nobody waits for.
@@ -45,8 +44,13 @@ impl<K, T> Default for Rounds<K, T> {
 
 impl<K: Clone + Hash + Eq, T: Clone> Rounds<K, T> {
     /// The answer of a round that begins after this call. If no other caller's does, `ask` makes
-    /// one, once it has one of the `turns`.
-    pub async fn share(&self, question: K, turns: &Semaphore, ask: impl Future<Output = T>) -> T {
+    /// one with the outcome of `turn`. All who come during the wait for that still share the round.
+    pub async fn share<U, F: Future<Output = T>>(
+        &self,
+        question: K,
+        turn: impl Future<Output = U>,
+        ask: impl FnOnce(U) -> F,
+    ) -> T {
         let new_line = || {
             Arc::new(Line {
                 rounds_begun: AtomicU64::new(0),
@@ -67,9 +71,9 @@ impl<K: Clone + Hash + Eq, T: Clone> Rounds<K, T> {
         if let Some((_, answer)) = latest.as_ref().filter(|(round, _)| *round > too_early) {
             return answer.clone();
         }
-        let _turn = turns.acquire().await;
+        let turn = turn.await;
         let round = line.rounds_begun.fetch_add(1, SeqCst) + 1;
-        latest.insert((round, ask.await)).1.clone()
+        latest.insert((round, ask(turn).await)).1.clone()
     }
 }
 
@@ -84,15 +88,18 @@ mod tests {
 
     #[tokio::test]
     async fn those_who_come_during_a_round_share_the_next() {
-        let (rounds, turns) = (Rounds::default(), Semaphore::new(9));
+        let rounds = Rounds::default();
         let (answer, answered) = oneshot::channel();
-        let mut first = Box::pin(rounds.share("q", &turns, answered.map(Result::unwrap)));
-        let mut second = Box::pin(rounds.share("q", &turns, ready("second")));
-        let mut third = Box::pin(rounds.share("q", &turns, ready("third")));
+        let mut first = Box::pin(rounds.share("q", ready(()), |()| answered.map(Result::unwrap)));
+        let mut second = Box::pin(rounds.share("q", ready(()), |()| ready("second")));
+        let mut third = Box::pin(rounds.share("q", ready(()), |()| ready("third")));
         assert!(poll!(&mut first).is_pending());
         assert!(poll!(&mut second).is_pending());
         assert!(poll!(&mut third).is_pending());
-        assert_eq!(rounds.share("other", &turns, ready("own")).await, "own");
+        assert_eq!(
+            rounds.share("other", ready(()), |()| ready("own")).await,
+            "own"
+        );
 
         answer.send("first").unwrap();
         let answers = [first.await, second.await, third.await];
@@ -102,9 +109,9 @@ mod tests {
 
     #[tokio::test]
     async fn one_who_gives_up_strands_nobody_and_leaves_nothing() {
-        let (rounds, turns) = (Rounds::default(), Semaphore::new(1));
-        let mut first = Box::pin(rounds.share("q", &turns, pending()));
-        let mut second = Box::pin(rounds.share("q", &turns, ready("second")));
+        let rounds = Rounds::default();
+        let mut first = Box::pin(rounds.share("q", ready(()), |()| pending()));
+        let mut second = Box::pin(rounds.share("q", ready(()), |()| ready("second")));
         assert!(poll!(&mut first).is_pending());
         assert!(poll!(&mut second).is_pending());
         drop(first);

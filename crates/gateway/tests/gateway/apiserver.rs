@@ -1,5 +1,6 @@
 //! A kube-apiserver with one built-in kind, which notes every request that it gets.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -29,6 +30,10 @@ pub struct Script {
     pub revision_offset: i64,
     pub denies: bool,
     pub reviews_fail: bool,
+    /// These requests are never answered.
+    pub stalls: Option<fn(&Seen) -> bool>,
+    /// The URL of a server that answers nothing.
+    pub frozen: String,
     pub ignores_identity_headers: bool,
     pub api_services: Vec<Value>,
     /// The status of the cache's own watches, unless that is 200.
@@ -51,6 +56,10 @@ pub struct Script {
 #[derive(Clone)]
 pub struct Seen {
     pub uri: String,
+    /// The URL of the server that got it.
+    pub server: String,
+    /// The client's end of its connection.
+    pub connection: SocketAddr,
     /// The name in the connection's certificate.
     pub certificate: Option<String>,
     pub version: Version,
@@ -68,7 +77,7 @@ impl ApiServer {
         let url = format!("https://{}", listener.local_addr());
         let own_url = url.clone();
         let routes = axum::Router::new().fallback(async move |request: Request| {
-            let mut response = answer(&script, request).await;
+            let mut response = answer(&script, &own_url, request).await;
             response
                 .headers_mut()
                 .insert("served-by", own_url.parse().unwrap());
@@ -87,7 +96,7 @@ impl ApiServer {
     }
 }
 
-async fn answer(script: &Mutex<Script>, request: Request) -> Response<Body> {
+async fn answer(script: &Mutex<Script>, url: &str, request: Request) -> Response<Body> {
     let (request, body) = request.into_parts();
     let peer: &Peer = request.extensions.get().unwrap();
     let has_certificate = peer.certificate.is_some();
@@ -95,15 +104,23 @@ async fn answer(script: &Mutex<Script>, request: Request) -> Response<Body> {
     if is_own && request.uri.path() == PODS && request.uri.query() != Some("limit=1") {
         return supply(&mut script.lock(), &request);
     }
-    script.lock().seen.push(Seen {
+    let seen = Seen {
+        server: url.to_owned(),
+        connection: peer.address,
         uri: request.uri.path_and_query().unwrap().to_string(),
         certificate: has_certificate.then(|| peer.caller.name().to_owned()),
         version: request.version,
         headers: request.headers.clone(),
-    });
+    };
+    let stalls = script.lock().stalls.is_some_and(|stalls| stalls(&seen));
+    script.lock().seen.push(seen);
+    if stalls || script.lock().frozen == url {
+        return std::future::pending().await;
+    }
     match request.uri.path() {
         "/echo" => return Response::new(body),
         "/metrics/slis" => return Response::new("process_start_time_seconds 1\n".into()),
+        PODS if request.uri.to_string().contains("?watch=1") => return silent_watch(),
         "/exec" => return switch_to_echo(),
         _ => {}
     }
@@ -134,6 +151,12 @@ fn supply(script: &mut Script, request: &Parts) -> Response<Body> {
     let silence = futures::stream::pending::<Result<Vec<u8>, std::convert::Infallible>>();
     let silence = silence.take_until(script.watches.clone().cancelled_owned());
     let response = Response::builder().status(script.watch_refusal.unwrap_or(200));
+    response.body(Body::from_stream(silence)).unwrap()
+}
+
+fn silent_watch() -> Response<Body> {
+    let silence = futures::stream::pending::<Result<Vec<u8>, std::convert::Infallible>>();
+    let response = Response::builder().header("content-type", "application/json");
     response.body(Body::from_stream(silence)).unwrap()
 }
 
@@ -170,6 +193,12 @@ fn document(script: &mut Script, request: &Parts) -> (u16, Value) {
             });
             (200, json!({"data": data}))
         }
+        "front-proxy-check" if !script.ignores_identity_headers => {
+            (403, json!({"message": caller(request)}))
+        }
+        "selfsubjectreviews" | "selfsubjectaccessreviews" if script.reviews_fail => {
+            (500, json!({}))
+        }
         "selfsubjectreviews" if script.ignores_identity_headers => {
             (201, json!({"username": "front-proxy"}))
         }
@@ -177,7 +206,6 @@ fn document(script: &mut Script, request: &Parts) -> (u16, Value) {
             Some(name) => (201, json!({"status": {"userInfo": {"username": name}}})),
             None => (401, json!({})),
         },
-        "selfsubjectaccessreviews" if script.reviews_fail => (500, json!({})),
         "selfsubjectaccessreviews" => (201, json!({"status": {"allowed": !script.denies}})),
         "pods"
             if script

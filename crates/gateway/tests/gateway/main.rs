@@ -2,6 +2,7 @@
 //! tests it with real ones.
 
 mod apiserver;
+mod fallback;
 mod kinds;
 mod memory;
 mod passing;

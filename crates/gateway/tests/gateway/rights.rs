@@ -75,21 +75,6 @@ async fn equal_reads_share_a_review_whose_yes_is_not_kept() {
 }
 
 #[tokio::test]
-async fn a_read_that_cannot_be_reviewed_is_refused() {
-    let world = World::new(1);
-    world.script.lock().reviews_fail = true;
-    let response = get(
-        &*world.ready_gateway().await,
-        &world.certified("ann"),
-        PODS,
-        &[],
-    )
-    .await;
-    assert_eq!(source(&response), "429");
-    assert!(response.headers().contains_key("retry-after"));
-}
-
-#[tokio::test]
 async fn what_memory_answers_is_audited_at_each_stage() {
     let mut world = World::new(1);
     let path = world.directory.path().join("audit.log");

@@ -148,3 +148,8 @@ pub async fn eventually(what: &str, holds: impl Fn() -> bool) {
     let outcome = tokio::time::timeout(Duration::from_secs(30), waiting).await;
     outcome.unwrap_or_else(|_| panic!("it never came true that {what}"));
 }
+
+pub async fn within_a_minute<T>(work: impl Future<Output = T>) -> T {
+    let outcome = tokio::time::timeout(Duration::from_secs(60), work).await;
+    outcome.expect("it hangs")
+}

@@ -1,4 +1,6 @@
-//! Chooses the way of each request: from memory, on to kube-apiserver, or refused.
+//! The gateway's parts, its condition, and the entry of each request.
+
+mod dispatch;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -7,26 +9,24 @@ use std::time::{Duration, SystemTime};
 
 use axum::body::Body;
 use axum::response::IntoResponse;
-use http::header::{VIA, WARNING, X_CONTENT_TYPE_OPTIONS};
+use http::header::X_CONTENT_TYPE_OPTIONS;
 use http::request::Parts;
-use http::{Request, Response, StatusCode};
+use http::{Request, Response};
 use prometheus_client::registry::Registry;
 use tidemark_net::{Peer, Security};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use crate::apiservers::{ApiServers, ClientAuthorities, OUR_MARK, Reach, ServerReport};
-use crate::attributes::{Attributes, Verb, continue_token, option};
+use crate::apiservers::{ApiServers, ClientAuthorities, Reach, ServerReport};
+use crate::attributes::{Attributes, Verb, option};
 use crate::audit::AuditLog;
-use crate::body::Followed;
 use crate::caller::Credential;
+use crate::fallback::Fallback;
 use crate::form;
-use crate::forward::Errand;
-use crate::kinds::{KindReport, Route, Routes, Way};
+use crate::forward::Cancellations;
+use crate::kinds::{KindReport, Routes};
 use crate::memory::SharedMemory;
 use crate::metrics::{Exporter, Metrics};
-use crate::pages::with_their_token;
-use crate::passed_watch::PassedWatch;
 use crate::refusal::Refusal;
 use crate::rights::Rights;
 use crate::visit::Visit;
@@ -43,7 +43,9 @@ pub struct Gateway {
     servers: Arc<ApiServers>,
     authorities: Arc<ClientAuthorities>,
     routes: Arc<Routes>,
-    rights: Rights,
+    rights: Arc<Rights>,
+    fallback: Fallback,
+    cancellations: Cancellations,
     audit: AuditLog,
     is_store_down: AtomicBool,
     /// Dropping it stops the checks of kube-apiserver and of the kinds.
@@ -63,22 +65,6 @@ pub struct Report {
 /// the first point from which its client can resume. Only the writer of the stream knows those.
 #[derive(Clone)]
 pub struct Withdrawn(pub CancellationToken);
-
-enum Outcome {
-    Answered(Response<Body>),
-    PassOn {
-        /// A label for the metrics.
-        why: &'static str,
-        /// Cancelled when the same request would be answered from memory.
-        until: Option<CancellationToken>,
-    },
-}
-
-impl Outcome {
-    fn pass_on(why: &'static str) -> Self {
-        Self::PassOn { why, until: None }
-    }
-}
 
 impl Gateway {
     /// Reads the credentials, and starts following kube-apiserver and its kinds. `port_authorities`
@@ -121,7 +107,9 @@ impl Gateway {
             servers,
             authorities,
             routes,
-            rights,
+            rights: rights.into(),
+            fallback: Fallback::default(),
+            cancellations: Cancellations::default(),
             audit,
             is_store_down: AtomicBool::new(false),
             _upkeep: upkeep,
@@ -254,172 +242,4 @@ impl Gateway {
         };
         checking.await.err().map(Response::from)
     }
-
-    async fn try_respond(
-        &self,
-        visit: &mut Visit<'_>,
-        body: Body,
-    ) -> Result<Response<Body>, Refusal> {
-        let (peer, request, verb) = (visit.peer, visit.request, visit.verb());
-        if request
-            .headers
-            .get_all(VIA)
-            .iter()
-            .any(|via| via == OUR_MARK)
-        {
-            return Err(Refusal::Loop);
-        }
-        if verb == Verb::Watch {
-            // It would hear nothing of the changes that are made through other kube-apiservers.
-            self.servers.ensure_some_left().await?;
-        }
-        let certificate = self.authorities.judge(peer).await?;
-        let caller = Credential::of(&certificate, &request.headers)?;
-        if let Credential::Certified(user) = &caller {
-            visit.user = Some(user.clone());
-        }
-        let outcome = match visit.read {
-            Some(_) if let Some(why) = form::obstacle(request, verb) => Outcome::pass_on(why),
-            Some(_) if self.is_store_down.load(Relaxed) => without_store(visit)?,
-            Some(read) => match self.try_memory(visit, &caller, read).await? {
-                // etcd was lost while the read waited.
-                Outcome::Answered(refusal)
-                    if refusal.status() == StatusCode::TOO_MANY_REQUESTS
-                        && self.is_store_down.load(Relaxed) =>
-                {
-                    without_store(visit)?
-                }
-                outcome => outcome,
-            },
-            None => Outcome::pass_on("not a plain read"),
-        };
-        let (why, until) = match outcome {
-            Outcome::Answered(response) => {
-                self.metrics
-                    .count_request(request, &response, Way::Memory.as_str(), verb.as_str());
-                return Ok(self.complete(visit, response));
-            }
-            Outcome::PassOn { why, until } => (why, until),
-        };
-        // A review lets a token share connections. That is worth it for a fleet's watches, and
-        // whenever the request would otherwise wait behind strangers.
-        let watch = PassedWatch::of(request);
-        let is_known = (watch.is_some() || self.servers.is_crowded())
-            && (visit.user.is_some()
-                || matches!(self.rights.authenticate(&caller).await, Ok(Some(_))));
-        // Whoever may not read is to hear that, and not that the token has expired.
-        let continued = match why {
-            "not authenticated" | "not allowed" => self.continued(visit).unwrap_or_default(),
-            _ => self.continued(visit)?,
-        };
-        let errand = Errand {
-            peer,
-            caller: &caller,
-            request: continued.as_ref().unwrap_or(request),
-            is_known,
-            watch,
-        };
-        let (mut response, stream) = Box::pin(errand.forward(&self.servers, body)).await?;
-        self.metrics
-            .count_request(request, &response, Way::PassedOn.as_str(), why);
-        if let Some(watch) = watch {
-            let connection = peer.connection.clone();
-            response = watch.relay(response, async move {
-                let moved = until.map(|until| until.child_token()).unwrap_or_default();
-                moved.run_until_cancelled(connection.closing()).await;
-            });
-        }
-        Ok(response.map(|body| {
-            Body::new(Followed {
-                body,
-                bytes: (verb != Verb::Get).then(|| self.metrics.read_bytes(Way::PassedOn.as_str())),
-                _held: stream,
-            })
-        }))
-    }
-
-    async fn try_memory(
-        &self,
-        visit: &mut Visit<'_>,
-        caller: &Credential,
-        read: &Attributes,
-    ) -> Result<Outcome, Refusal> {
-        let (peer, request) = (visit.peer, visit.request);
-        // A kind that is known to go to kube-apiserver needs no review.
-        if let Some(Route::PassOn { until }) = self.routes.find_now(read) {
-            return Ok(Outcome::PassOn { why: "kind", until });
-        }
-        visit.user = self.rights.authenticate(caller).await?;
-        let Some(user) = &visit.user else {
-            return Ok(Outcome::pass_on("not authenticated"));
-        };
-        let (until, warnings) = match self.routes.find(read).await? {
-            Route::Memory { until, warnings } => (until, warnings),
-            Route::PassOn { until } => return Ok(Outcome::PassOn { why: "kind", until }),
-        };
-        let watch = (read.verb == Verb::Watch).then(|| {
-            let mut watch = request.clone();
-            // A child, so that the watchers of a kind do not contend for one lock at each event.
-            watch.extensions.insert(Withdrawn(until.child_token()));
-            watch
-        });
-        let asked = watch.as_ref().unwrap_or(request);
-        let kind = read.kind();
-        let answering = self.memory.read(peer, &user.name, &kind, asked);
-        let Some(mut response) = self.rights.guard(caller, user, read, answering).await? else {
-            return Ok(Outcome::pass_on("not allowed"));
-        };
-        visit.is_allowed = true;
-        // While the read waited, the kind may have been withdrawn, or the cache may have caught up
-        // with a new definition of it.
-        match self.routes.find_now(read) {
-            Some(Route::Memory { .. }) if !until.is_cancelled() => {}
-            Some(Route::PassOn { until }) => return Ok(Outcome::PassOn { why: "kind", until }),
-            _ => return Err(Refusal::RetryLater("the kind has just changed".into())),
-        }
-        if !is_final(response.status()) {
-            return Ok(Outcome::pass_on("not supported"));
-        }
-        for warning in warnings {
-            response.headers_mut().append(WARNING, warning);
-        }
-        let audited = self.audit.begin(visit, &mut response);
-        Ok(Outcome::Answered(response.map(|body| {
-            Body::new(Followed {
-                body,
-                bytes: (read.verb != Verb::Get)
-                    .then(|| self.metrics.read_bytes(Way::Memory.as_str())),
-                _held: audited,
-            })
-        })))
-    }
-
-    /// The request to pass on in place of one that has a cache's continue token. If there is none,
-    /// the token has expired, since only that makes clients start over.
-    fn continued(&self, visit: &Visit<'_>) -> Result<Option<Parts>, Refusal> {
-        let token = continue_token(visit.request).and_then(|token| self.memory.own_token(&token));
-        let (Some(read), Some(token)) = (visit.read, token) else {
-            return Ok(None);
-        };
-        let prefix = self.routes.prefix_of(read);
-        let request =
-            prefix.and_then(|prefix| with_their_token(visit.request, read, &prefix, &token));
-        request.map(Some).ok_or(Refusal::ContinueExpired)
-    }
-}
-
-/// While etcd is down, kube-apiserver knows best what it can still serve. Lists that need etcd are
-/// kept from it, since they would all be waiting there when etcd comes back.
-fn without_store(visit: &Visit<'_>) -> Result<Outcome, Refusal> {
-    let given = |name| option(visit.request, name).is_some_and(|value| !value.is_empty());
-    match visit.verb() == Verb::Get || (given("resourceVersion") && !given("continue")) {
-        true => Ok(Outcome::pass_on("etcd is down")),
-        false => Err(Refusal::RetryLater("etcd does not answer".into())),
-    }
-}
-
-/// Any other status means that the cache does not understand an option, a format or a stored
-/// value, which kube-apiserver may.
-fn is_final(status: StatusCode) -> bool {
-    matches!(status.as_u16(), 200 | 404 | 410 | 429 | 504)
 }

@@ -1,0 +1,115 @@
+//! Leaves to kube-apiserver the reads that the cache cannot answer in time, a few at once.
+
+use std::time::Duration;
+
+use http::request::Parts;
+use tokio::time::{sleep, timeout};
+
+use crate::Memory;
+use crate::attributes::{Attributes, Verb, is_true, option};
+use crate::passed_watch::PassedWatch;
+use crate::refusal::Refusal;
+use crate::turns::{Limits, Taker, Turn, Turns};
+
+/// How long an urgent read waits for the cache alone. A kubelet allows 1 s for a secret.
+pub const URGENT_PATIENCE: Duration = Duration::from_millis(500);
+/// For reads that cost kube-apiserver about as much as a review.
+const NARROW: Limits = Limits {
+    caller: 16,
+    same_groups: 32,
+    all: 256,
+};
+/// For the others. A storm of those is what the cache is there to keep from kube-apiserver.
+const WIDE: Limits = Limits {
+    caller: 4,
+    same_groups: 8,
+    all: 32,
+};
+/// The longest wait for a turn, at each of those limits.
+const TURN_PATIENCE: Duration = Duration::from_secs(3);
+const REVISION_PATIENCE: Duration = Duration::from_secs(1);
+/// A watch looks this often whether memory could serve it. At random, so that a fleet is not in step.
+const RETURN_INTERVAL_MS: std::ops::Range<u64> = 2000..10_000;
+
+pub struct Fallback {
+    narrow: Turns,
+    wide: Turns,
+}
+
+impl Default for Fallback {
+    fn default() -> Self {
+        Self {
+            narrow: Turns::new(NARROW),
+            wide: Turns::new(WIDE),
+        }
+    }
+}
+
+impl Fallback {
+    /// The right to pass one read on. Hold it until kube-apiserver has sent the objects.
+    pub async fn turn(&self, taker: Taker, request: &Parts, read: &Attributes) -> Option<Turn> {
+        let is_for_one_node = read.required("spec.nodeName").any(|node| !node.is_empty());
+        let is_narrow = !read.name.is_empty() || is_for_one_node || !wants_state(request);
+        let turns = if is_narrow { &self.narrow } else { &self.wide };
+        turns.take(taker, TURN_PATIENCE).await
+    }
+}
+
+/// Whether it asks for one object as it is now, as a leader does for its lease. Nobody waits like
+/// that for a watch that resumes.
+pub fn is_urgent(request: &Parts, read: &Attributes) -> bool {
+    !read.name.is_empty() && wants_state(request)
+}
+
+fn wants_state(request: &Parts) -> bool {
+    PassedWatch::of(request).is_none_or(|watch| watch.begins_with_state)
+}
+
+/// Completes when a watch should go back to memory. Ending it any sooner would only make
+/// kube-apiserver start it again.
+pub async fn wait_for_return(is_cause_gone: impl Fn() -> bool) {
+    loop {
+        sleep(Duration::from_millis(rand::random_range(
+            RETURN_INTERVAL_MS,
+        )))
+        .await;
+        if is_cause_gone() {
+            return;
+        }
+    }
+}
+
+/// The request to pass on in place of a streamed list that names a revision. From memory its state
+/// would be as new as the store, and kube-apiserver does that only if no revision is named.
+pub async fn as_consistent_read(
+    memory: &dyn Memory,
+    request: &Parts,
+    verb: Verb,
+) -> Result<Option<Parts>, Refusal> {
+    let is_streamed_list =
+        verb == Verb::Watch && option(request, "sendInitialEvents").is_some_and(|it| is_true(&it));
+    let named = option(request, "resourceVersion").and_then(|it| it.parse::<i64>().ok());
+    let Some(named) = named.filter(|named| is_streamed_list && *named >= 0) else {
+        return Ok(None);
+    };
+    if named > memory.state().map_or(0, |state| state.position().revision) {
+        let Ok(Ok(current)) = timeout(REVISION_PATIENCE, memory.store_revision()).await else {
+            return Err(Refusal::RetryLater(
+                "the store's revision is not known".into(),
+            ));
+        };
+        if named > current {
+            return Ok(None);
+        }
+    }
+    let options = form_urlencoded::parse(request.uri.query().unwrap_or_default().as_bytes());
+    let query = form_urlencoded::Serializer::new(String::new())
+        .extend_pairs(options.filter(|(name, _)| name != "resourceVersion"))
+        .finish();
+    let uri = format!("{}?{query}", request.uri.path()).parse().ok();
+    Ok(uri.map(|uri| {
+        let mut request = request.clone();
+        request.uri = uri;
+        request
+    }))
+}

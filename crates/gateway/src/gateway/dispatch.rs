@@ -1,0 +1,308 @@
+//! Chooses the way of each request: from memory, on to kube-apiserver, or refused.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use axum::body::Body;
+use http::header::{VIA, WARNING};
+use http::request::Parts;
+use http::{Response, StatusCode};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use super::{Gateway, Withdrawn};
+use crate::apiservers::OUR_MARK;
+use crate::attributes::{Attributes, Verb, continue_token, option};
+use crate::body::Followed;
+use crate::caller::Credential;
+use crate::fallback::{URGENT_PATIENCE, as_consistent_read, is_urgent, wait_for_return};
+use crate::form;
+use crate::forward::Errand;
+use crate::kinds::{Route, Way};
+use crate::pages::with_their_token;
+use crate::passed_watch::PassedWatch;
+use crate::refusal::Refusal;
+use crate::turns::{Taker, Turn};
+use crate::visit::Visit;
+
+enum Outcome {
+    Answered(Response<Body>),
+    PassOn(Passing),
+}
+
+#[derive(Default)]
+struct Passing {
+    /// A label for the metrics.
+    why: &'static str,
+    /// Cancelled when the same request would be answered from memory.
+    until: Option<CancellationToken>,
+    /// A read has one if memory could have answered it, but not in time.
+    turn: Option<Turn>,
+}
+
+impl Outcome {
+    fn pass_on(why: &'static str) -> Self {
+        Self::PassOn(Passing {
+            why,
+            ..Passing::default()
+        })
+    }
+
+    fn pass_on_kind(until: Option<CancellationToken>) -> Self {
+        Self::PassOn(Passing {
+            why: "kind",
+            until,
+            turn: None,
+        })
+    }
+
+    fn fall_back(why: &'static str, turn: Turn) -> Self {
+        Self::PassOn(Passing {
+            why,
+            until: None,
+            turn: Some(turn),
+        })
+    }
+}
+
+impl Gateway {
+    pub(super) async fn try_respond(
+        &self,
+        visit: &mut Visit<'_>,
+        body: Body,
+    ) -> Result<Response<Body>, Refusal> {
+        let (peer, request, verb) = (visit.peer, visit.request, visit.verb());
+        if request
+            .headers
+            .get_all(VIA)
+            .iter()
+            .any(|via| via == OUR_MARK)
+        {
+            return Err(Refusal::Loop);
+        }
+        if verb == Verb::Watch {
+            // It would hear nothing of the changes that are made through other kube-apiservers.
+            self.servers.ensure_some_left().await?;
+        }
+        let certificate = self.authorities.judge(peer).await?;
+        let caller = Credential::of(&certificate, &request.headers)?;
+        if let Credential::Certified(user) = &caller {
+            visit.user = Some(user.clone());
+        }
+        let outcome = match visit.read {
+            Some(_) if let Some(why) = form::obstacle(request, verb) => Outcome::pass_on(why),
+            Some(_) if self.is_store_down.load(Relaxed) => without_store(visit)?,
+            Some(read) => match self.try_in_time(visit, &caller, read).await? {
+                // etcd was lost while the read waited.
+                Outcome::Answered(refusal)
+                    if refusal.status() == StatusCode::TOO_MANY_REQUESTS
+                        && self.is_store_down.load(Relaxed) =>
+                {
+                    without_store(visit)?
+                }
+                outcome => outcome,
+            },
+            None => Outcome::pass_on("not a plain read"),
+        };
+        match outcome {
+            Outcome::Answered(response) => {
+                self.metrics
+                    .count_request(request, &response, Way::Memory.as_str(), verb.as_str());
+                Ok(self.complete(visit, response))
+            }
+            Outcome::PassOn(passing) => Box::pin(self.pass_on(visit, &caller, passing, body)).await,
+        }
+    }
+
+    async fn pass_on(
+        &self,
+        visit: &Visit<'_>,
+        caller: &Credential,
+        Passing {
+            why,
+            until,
+            mut turn,
+        }: Passing,
+        body: Body,
+    ) -> Result<Response<Body>, Refusal> {
+        let (peer, request, verb) = (visit.peer, visit.request, visit.verb());
+        // A check lets a token share connections. That is worth it for a fleet's watches, and
+        // whenever the request would otherwise wait behind strangers.
+        let watch = PassedWatch::of(request);
+        let is_known = (watch.is_some() || self.servers.is_crowded())
+            && matches!(caller, Credential::Bearer(_))
+            && (visit.user.is_some() || self.rights.reviews.is_accepted(caller).await);
+        // Whoever may not read is to hear that, and not that the token has expired.
+        let mut rewritten = match why {
+            "not authenticated" | "not allowed" => self.continued(visit).unwrap_or_default(),
+            _ => self.continued(visit)?,
+        };
+        let stands_in_for_memory = turn.is_some() || matches!(why, "not allowed" | "not supported");
+        if rewritten.is_none() && stands_in_for_memory {
+            rewritten = as_consistent_read(&*self.memory, request, verb).await?;
+        }
+        let errand = Errand {
+            peer,
+            caller,
+            request: rewritten.as_ref().unwrap_or(request),
+            is_known,
+            watch,
+        };
+        let taker = Taker::of(caller);
+        let forwarding = errand.forward(&self.servers, body);
+        let (mut response, stream) = self.cancellations.pace(taker, forwarding).await?;
+        self.metrics
+            .count_request(request, &response, Way::PassedOn.as_str(), why);
+        if let Some(watch) = watch {
+            let (connection, is_fallback) = (peer.connection.clone(), turn.is_some());
+            let (memory, rights) = (self.memory.clone(), Arc::clone(&self.rights));
+            let is_memory_better = async move {
+                match until {
+                    Some(until) => until.child_token().cancelled_owned().await,
+                    None if is_fallback => {
+                        wait_for_return(|| {
+                            !rights.reviews.are_failing() && memory.state().is_some()
+                        })
+                        .await
+                    }
+                    None => pending().await,
+                }
+            };
+            response = watch.relay(response, turn.take(), async move {
+                tokio::select! {
+                    () = is_memory_better => {}
+                    () = connection.closing() => {}
+                }
+            });
+        }
+        Ok(response.map(|body| {
+            Body::new(Followed {
+                body,
+                bytes: (verb != Verb::Get).then(|| self.metrics.read_bytes(Way::PassedOn.as_str())),
+                _held: (stream, turn),
+            })
+        }))
+    }
+
+    /// Tries memory, and leaves the read to kube-apiserver if it gets no review, or if it is urgent
+    /// and memory is late. It stays with memory for as long as it has no turn for that.
+    async fn try_in_time(
+        &self,
+        visit: &mut Visit<'_>,
+        caller: &Credential,
+        read: &Attributes,
+    ) -> Result<Outcome, Refusal> {
+        let request = visit.request;
+        let is_urgent = is_urgent(request, read);
+        let take_turn = || Box::pin(self.fallback.turn(Taker::of(caller), request, read));
+        let overdue = async {
+            sleep(URGENT_PATIENCE).await;
+            take_turn().await
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.try_memory(visit, caller, read) => outcome,
+            Some(turn) = overdue, if is_urgent => return Ok(Outcome::fall_back("late", turn)),
+        };
+        let why = match &outcome {
+            Err(Refusal::NoReview(_)) => "no review",
+            Err(Refusal::RetryLater(_) | Refusal::KindChanged) if is_urgent => "late",
+            // One bad object can end a kind's history again and again, and spares other namespaces.
+            Err(Refusal::KindChanged) if !read.namespace.is_empty() => "late",
+            _ => return outcome,
+        };
+        match take_turn().await {
+            Some(turn) => Ok(Outcome::fall_back(why, turn)),
+            None => outcome,
+        }
+    }
+
+    async fn try_memory(
+        &self,
+        visit: &mut Visit<'_>,
+        caller: &Credential,
+        read: &Attributes,
+    ) -> Result<Outcome, Refusal> {
+        let (peer, request) = (visit.peer, visit.request);
+        // A kind that is known to go to kube-apiserver needs no review.
+        if let Some(Route::PassOn { until }) = self.routes.find_now(read) {
+            return Ok(Outcome::pass_on_kind(until));
+        }
+        visit.user = self.rights.authenticate(caller).await?;
+        let Some(user) = &visit.user else {
+            return Ok(Outcome::pass_on("not authenticated"));
+        };
+        let (until, warnings) = match self.routes.find(read).await? {
+            Route::Memory { until, warnings } => (until, warnings),
+            Route::PassOn { until } => return Ok(Outcome::pass_on_kind(until)),
+        };
+        let watch = (read.verb == Verb::Watch).then(|| {
+            let mut watch = request.clone();
+            // A child, so that the watchers of a kind do not contend for one lock at each event.
+            watch.extensions.insert(Withdrawn(until.child_token()));
+            watch
+        });
+        let asked = watch.as_ref().unwrap_or(request);
+        let kind = read.kind();
+        let answering = self.memory.read(peer, &user.name, &kind, asked);
+        let Some(mut response) = self.rights.guard(caller, user, read, answering).await? else {
+            return Ok(Outcome::pass_on("not allowed"));
+        };
+        visit.is_allowed = true;
+        // While the read waited, the kind may have been withdrawn, or the cache may have caught up
+        // with a new definition of it.
+        match self.routes.find_now(read) {
+            Some(Route::Memory { .. }) if !until.is_cancelled() => {}
+            Some(Route::PassOn { until }) => return Ok(Outcome::pass_on_kind(until)),
+            _ => return Err(Refusal::KindChanged),
+        }
+        if response.status() == StatusCode::TOO_MANY_REQUESTS && is_urgent(request, read) {
+            return Err(Refusal::RetryLater("the cache is busy or behind".into()));
+        }
+        if !is_final(response.status()) {
+            return Ok(Outcome::pass_on("not supported"));
+        }
+        for warning in warnings {
+            response.headers_mut().append(WARNING, warning);
+        }
+        let audited = self.audit.begin(visit, &mut response);
+        Ok(Outcome::Answered(response.map(|body| {
+            Body::new(Followed {
+                body,
+                bytes: (read.verb != Verb::Get)
+                    .then(|| self.metrics.read_bytes(Way::Memory.as_str())),
+                _held: audited,
+            })
+        })))
+    }
+
+    /// The request to pass on in place of one that has a cache's continue token. If there is none,
+    /// the token has expired, since only that makes clients start over.
+    fn continued(&self, visit: &Visit<'_>) -> Result<Option<Parts>, Refusal> {
+        let token = continue_token(visit.request).and_then(|token| self.memory.own_token(&token));
+        let (Some(read), Some(token)) = (visit.read, token) else {
+            return Ok(None);
+        };
+        let prefix = self.routes.prefix_of(read);
+        let request =
+            prefix.and_then(|prefix| with_their_token(visit.request, read, &prefix, &token));
+        request.map(Some).ok_or(Refusal::ContinueExpired)
+    }
+}
+
+/// While etcd is down, kube-apiserver knows best what it can still serve. Lists that need etcd are
+/// kept from it, since they would all be waiting there when etcd comes back.
+fn without_store(visit: &Visit<'_>) -> Result<Outcome, Refusal> {
+    let given = |name| option(visit.request, name).is_some_and(|value| !value.is_empty());
+    match visit.verb() == Verb::Get || (given("resourceVersion") && !given("continue")) {
+        true => Ok(Outcome::pass_on("etcd is down")),
+        false => Err(Refusal::RetryLater("etcd does not answer".into())),
+    }
+}
+
+/// Any other status means that the cache does not understand an option, a format or a stored
+/// value, which kube-apiserver may.
+fn is_final(status: StatusCode) -> bool {
+    matches!(status.as_u16(), 200 | 404 | 410 | 429 | 504)
+}

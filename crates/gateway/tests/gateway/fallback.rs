@@ -1,0 +1,202 @@
+//! What the cache cannot do in time it leaves to kube-apiserver, and one caller's trouble stays its own.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use http_body_util::BodyExt;
+use tidemark_gateway::Gateway;
+use tidemark_net::Peer;
+use tokio::task::JoinSet;
+
+use crate::apiserver::{PODS, REVIEWS, Seen};
+use crate::world::{World, eventually, get, source, uncertified, within_a_minute};
+
+const ONE_POD: &str = "/api/v1/namespaces/a/pods/p1";
+const TOKEN: [(&str, &str); 1] = [("authorization", "Bearer good")];
+
+fn is_from(seen: &Seen, user: &str) -> bool {
+    seen.headers
+        .get("x-remote-user")
+        .is_some_and(|it| it == user)
+}
+
+/// Starts a read of each of these. They end with the result.
+fn start_reads(
+    gateway: &Arc<Gateway>,
+    peer: &Peer,
+    uris: impl Iterator<Item = String>,
+) -> JoinSet<String> {
+    let read = |uri: String| {
+        let (gateway, peer) = (gateway.clone(), peer.clone());
+        async move { source(&get(&gateway, &peer, &uri, &[]).await) }
+    };
+    uris.map(read).collect()
+}
+
+/// So it is while an admission webhook for every resource is down.
+#[tokio::test]
+async fn a_cache_starts_and_passes_reads_on_while_every_review_fails() {
+    let world = World::new(1);
+    world.script.lock().reviews_fail = true;
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    for uri in [ONE_POD, PODS, "/api/v1/pods?watch=1&resourceVersion=7"] {
+        let by_certificate = get(&gateway, &ann, uri, &[]).await;
+        let by_token = get(&gateway, &uncertified(), uri, &TOKEN).await;
+        assert_eq!(
+            [source(&by_certificate), source(&by_token)],
+            [&*world.servers[0].url; 2]
+        );
+        let [first, second] = &world.seen(uri)[..] else {
+            panic!("they were not passed on once each")
+        };
+        assert!(is_from(first, "ann") && second.certificate.is_none());
+    }
+}
+
+#[tokio::test]
+async fn a_watch_returns_to_memory_once_reviews_work_again() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    world.script.lock().reviews_fail = true;
+    let watch = get(
+        &gateway,
+        &ann,
+        "/api/v1/pods?watch=1&resourceVersion=7",
+        &[],
+    )
+    .await;
+    assert_eq!(source(&watch), world.servers[0].url);
+    world.script.lock().reviews_fail = false;
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    let end = within_a_minute(watch.into_body().collect()).await;
+    end.expect("it ends cleanly");
+}
+
+#[tokio::test]
+async fn a_streamed_list_is_passed_on_as_a_consistent_read_unless_it_names_a_future_revision() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    world.script.lock().reviews_fail = true;
+    let list = "/api/v1/pods?watch=1&sendInitialEvents=true&allowWatchBookmarks=true";
+    let naming = |revision| format!("{list}&resourceVersion={revision}");
+    for revision in [0, 100, 101] {
+        get(&gateway, &ann, &naming(revision), &[]).await;
+    }
+    assert_eq!(
+        [list, &naming(101)].map(|uri| world.seen(uri).len()),
+        [2, 1]
+    );
+}
+
+#[tokio::test]
+async fn only_a_few_of_a_storms_lists_reach_kube_apiserver() {
+    let world = World::new(1);
+    let gateway = world.ready_gateway().await;
+    get(&gateway, &world.certified("ann"), PODS, &[]).await;
+    world.script.lock().reviews_fail = true;
+    world.script.lock().stalls = Some(|seen| seen.uri == PODS);
+    let mut nodes = JoinSet::new();
+    for node in Vec::from_iter((0..40).map(|number| world.certified(&format!("node-{number}")))) {
+        let gateway = gateway.clone();
+        nodes.spawn(async move { source(&get(&gateway, &node, PODS, &[]).await) });
+    }
+    for _ in 0..32 {
+        assert_eq!(
+            within_a_minute(nodes.join_next()).await.unwrap().unwrap(),
+            "429"
+        );
+    }
+    eventually("the others have arrived", || world.seen(PODS).len() == 8).await;
+}
+
+/// So it is while the caller's priority level is full.
+#[tokio::test]
+async fn a_caller_whose_reviews_stall_is_passed_on_and_holds_up_nobody_else() {
+    let world = World::new(1);
+    let gateway = world.ready_gateway().await;
+    world.script.lock().stalls = Some(|seen| seen.uri == REVIEWS && is_from(seen, "busy"));
+    let names = (0..200).map(|number| format!("/api/v1/namespaces/a/pods/p{number}"));
+    let stalled = start_reads(&gateway, &world.certified("busy"), names);
+    eventually("its reviews stall", || world.seen(REVIEWS).len() >= 16).await;
+    assert_eq!(
+        source(&get(&gateway, &world.certified("ann"), PODS, &[]).await),
+        "memory"
+    );
+    assert_eq!(stalled.join_all().await, vec![&*world.servers[0].url; 200]);
+}
+
+#[tokio::test]
+async fn a_get_does_not_wait_for_the_cache_to_fill() {
+    let world = World::new(1);
+    world.memory.0.lock().is_filling = true;
+    let response = get(&world.start(), &world.certified("ann"), ONE_POD, &[]).await;
+    assert_eq!(source(&response), world.servers[0].url);
+}
+
+#[tokio::test]
+async fn requests_avoid_a_server_that_has_not_answered_an_earlier_one() {
+    let world = World::new(2);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    eventually("both are ready", || {
+        gateway
+            .report()
+            .apiservers
+            .iter()
+            .all(|it| it.problem.is_none())
+    })
+    .await;
+    world.script.lock().stalls = Some(|seen| seen.uri == "/stalled");
+    let _stalled = start_reads(&gateway, &ann, ["/stalled".into()].into_iter());
+    eventually("it has arrived", || world.seen("/stalled").len() == 1).await;
+    for _ in 0..10 {
+        assert_ne!(
+            source(&get(&gateway, &ann, "/other", &[]).await),
+            world.seen("/stalled")[0].server
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_read_with_a_token_leaves_a_frozen_server() {
+    let world = World::new(2);
+    let (gateway, robot) = (world.ready_gateway().await, uncertified());
+    eventually("both are ready", || {
+        gateway
+            .report()
+            .apiservers
+            .iter()
+            .all(|it| it.problem.is_none())
+    })
+    .await;
+    world.script.lock().frozen = world.servers[0].url.clone();
+    let reads = join_all((0..4).map(|_| get(&gateway, &robot, "/other", &TOKEN)));
+    for response in within_a_minute(reads).await {
+        assert_eq!(source(&response), world.servers[1].url);
+    }
+    assert!(
+        world.seen("/other").len() > 4,
+        "none went to the frozen one"
+    );
+}
+
+/// Go closes a connection on which 400 requests wait for a handler, and counts cancelled ones too.
+#[tokio::test]
+async fn no_connection_carries_enough_cancelled_requests_to_be_closed_for_them() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    world.script.lock().stalls = Some(|seen| seen.uri == "/stalled");
+    for round in 1..=10 {
+        let mut reads = start_reads(&gateway, &ann, (0..50).map(|_| "/stalled".into()));
+        eventually("they have arrived", || {
+            world.seen("/stalled").len() == 50 * round
+        })
+        .await;
+        reads.shutdown().await;
+    }
+    let mut carried = HashMap::<_, usize>::new();
+    for seen in world.seen("/stalled") {
+        *carried.entry(seen.connection).or_default() += 1;
+    }
+    assert!(carried.values().all(|count| *count < 400), "{carried:?}");
+}
