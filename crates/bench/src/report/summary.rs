@@ -49,6 +49,10 @@ pub fn writes(books: &Books, span: &Range<Micros>) -> Figures {
         (acknowledged.len() - 2) as f64 / clock::seconds(span.end - span.start),
     );
     figures.set(
+        "offered_per_s",
+        latency.count() as f64 / clock::seconds(span.end - span.start),
+    );
+    figures.set(
         "committed_percent",
         100.0 * (1.0 - latency.endless as f64 / latency.count() as f64),
     );

@@ -182,7 +182,11 @@ async fn writers_in_other_processes_share_the_load_and_account_for_a_lost_leader
     let results = run(&["failover", TWO_CONTROLLERS, "--writers=3"]).await;
     results
         .promises_kept()
-        .expect("sync.writes.per_s", |rate| (70.0..130.0).contains(&rate))
+        // By when they were due, which does not depend on how fast the machine is.
+        .expect("sync.writes.offered_per_s", |rate| {
+            (70.0..130.0).contains(&rate)
+        })
+        .expect("sync.writes.committed_percent", |share| share >= 70.0)
         .expect("sync.controllers.received_mb", |mb| mb > 1.9 * DATA_MB)
         .expect("sync.writer-3.peak_mb", |mb| mb > 0.0);
     assert!(

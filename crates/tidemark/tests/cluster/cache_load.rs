@@ -172,6 +172,8 @@ async fn stalled_watchers_share_a_huge_revision_and_can_finish_it_after_it_left_
     for watch in &mut stalled {
         watch.next_change().await;
     }
+    // The newest revision never leaves. The cache writes a later one too, unless that takes a second.
+    store.put("/elsewhere", "").await;
     until("the revision to leave the window", async || {
         cache.metric("tidemark_cache_window_events").await == 0.0
     })
@@ -190,7 +192,7 @@ async fn stalled_watchers_share_a_huge_revision_and_can_finish_it_after_it_left_
         }
         let bookmark = watch.next().await;
         assert_eq!(bookmark["type"], "BOOKMARK");
-        assert_eq!(revision_of(&bookmark["object"]), deleted + 1);
+        assert!((deleted + 1..=deleted + 2).contains(&revision_of(&bookmark["object"])));
     }
 }
 
@@ -204,18 +206,29 @@ async fn a_slow_reader_that_keeps_up_is_kept() {
     let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
     load(&store, 600, 30_000).await;
     let mut slow = cache.http().stream(PODS).await;
-    let mut written = Vec::new();
-    for read in 0..600 {
-        assert_eq!(slow.next().await["type"], "ADDED");
-        tokio::time::sleep(Duration::from_millis(10)).await;
-        if read % 2 == 0 {
-            written.push(store.put_pod("changing", "n1").await);
+    // The reader never waits for a write, since a slow disk would then make it a stalled one.
+    let read = async {
+        for _ in 0..600 {
+            assert_eq!(slow.next().await["type"], "ADDED");
+            tokio::time::sleep(Duration::from_millis(10)).await;
         }
-    }
-    assert_eq!(slow.initial_state().await.0.len(), 0);
-    for revision in written {
-        assert_eq!(revision_of(&slow.next_change().await["object"]), revision);
-    }
+        assert_eq!(slow.initial_state().await.0.len(), 0);
+        let mut seen = Vec::new();
+        for _ in 0..300 {
+            seen.push(revision_of(&slow.next_change().await["object"]));
+        }
+        seen
+    };
+    let write = async {
+        let mut written = Vec::new();
+        for _ in 0..300 {
+            written.push(store.put_pod("changing", "n1").await);
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        written
+    };
+    let (seen, written) = tokio::join!(read, write);
+    assert_eq!(seen, written);
 }
 
 #[tokio::test]

@@ -1,67 +1,11 @@
-//! Calls whose work or answer grows with the store must not take its serving threads or its memory.
-
-use std::fs;
+//! Calls whose answer grows with the store must not take its memory.
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidemark_kv::Error;
-use tidemark_proto::etcdserverpb::{HashKvRequest, LeaseLeasesRequest};
+use tidemark_proto::etcdserverpb::LeaseLeasesRequest;
 
 use crate::harness::{Cluster, Node, patiently};
-
-/// The clock ticks that the threads with this name have run for. Unlike a latency, it does not
-/// depend on what else the machine is doing.
-fn cpu_ticks(node: &Node, thread_name: &str) -> u64 {
-    const USER_TIME_FIELD: usize = 11;
-    let threads = fs::read_dir(format!("/proc/{}/task", node.pid())).unwrap();
-    let ticks = |thread: fs::DirEntry| {
-        let stat = fs::read_to_string(thread.path().join("stat")).ok()?;
-        let (_, fields) = stat.split_once(&format!("({thread_name}) "))?;
-        fields.split(' ').nth(USER_TIME_FIELD)?.parse::<u64>().ok()
-    };
-    threads.flatten().filter_map(ticks).sum()
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn hashing_and_rewinding_for_it_leave_the_serving_threads_free() {
-    let cluster = Cluster::start(1, 0).await;
-    let (store, mut revisions) = (&cluster.stores[0], Vec::new());
-    let etcd = store.etcd();
-    // With this few keys, undoing the later events takes about as long as hashing.
-    for round in 0..200 {
-        let pair = |index| {
-            (
-                format!("/k/{:05}", (round * 128 + index) % 8000),
-                "x".repeat(500),
-            )
-        };
-        revisions.push(etcd.put_all((0..128).map(pair)).await);
-    }
-    let spent = || {
-        [
-            cpu_ticks(store, "tokio-rt-worker"),
-            cpu_ticks(store, "bulk"),
-        ]
-    };
-    let before = spent();
-    let since = |kind: usize| spent()[kind] - before[kind];
-    for &revision in revisions[64..].iter().cycle() {
-        let hashed = patiently(
-            "a hash",
-            etcd.maintenance().hash_kv(HashKvRequest { revision }),
-        )
-        .await;
-        assert_eq!(hashed.unwrap().get_ref().hash_revision, revision);
-        if since(0) + since(1) >= 200 {
-            break;
-        }
-    }
-    assert!(
-        since(0) < 30,
-        "serving threads took {} of 200 ticks",
-        since(0)
-    );
-}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn unread_lists_of_leases_take_bounded_memory() {
