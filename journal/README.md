@@ -17,6 +17,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [bad-values](bad-values.md) | Whom a damaged value concerns, and how the store notes that |
 | [packed-values](packed-values.md) | Holding values in a third of their size, so that a restart touches less memory |
 | [large-reads](large-reads.md) | Sending gigabytes over gRPC in little memory |
+| [connection-limit](connection-limit.md) | Hearing members and probes at a full server, and choosing a key exchange |
 | [accepting-a-storm](accepting-a-storm.md) | Accepting a whole fleet's connections at once |
 | [tls-cost](tls-cost.md) | What TLS costs a storm |
 | [clients-without-certificates](clients-without-certificates.md) | Health checks, and certificates that the TLS library refuses |
@@ -37,6 +38,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [new-defaults](new-defaults.md) | When informers must list again after kube-apiserver restarts |
 | [passing-on](passing-on.md) | kube-apiserver's rights, and passing requests on to it |
 | [asking-as-the-caller](asking-as-the-caller.md) | Reviews in the caller's name, and leaving late reads to kube-apiserver |
+| [safe-defaults](safe-defaults.md) | Six defaults that lost or leaked something |
 | [who-gets-in](who-gets-in.md) | Verifying certificates as Go does, and keeping no review |
 | [standing-in](standing-in.md) | Ending watches, failing and stopping as kube-apiserver does |
 | [feed](feed.md) | Keeping up with many writes, and leaving a silent member |
