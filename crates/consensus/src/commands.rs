@@ -21,6 +21,7 @@ thread_local! {
 }
 
 pub fn pack(commands: Vec<Bytes>) -> Bytes {
+    let count = commands.len() as u32;
     let plain = Commands {
         commands,
         ..Commands::default()
@@ -38,6 +39,7 @@ pub fn pack(commands: Vec<Bytes>) -> Bytes {
     let packed = Commands {
         compressed: compressed.into(),
         plain_length: plain.len() as u32,
+        count,
         ..Commands::default()
     };
     packed.encode_to_vec().into()
@@ -49,6 +51,7 @@ pub fn unpack(data: Bytes) -> Vec<Bytes> {
         commands,
         compressed,
         plain_length,
+        ..
     } = decode(data);
     if compressed.is_empty() {
         return commands;
@@ -60,6 +63,12 @@ pub fn unpack(data: Bytes) -> Vec<Bytes> {
 
 pub fn unpacked_bytes(data: Bytes) -> usize {
     data.len().max(decode(data).plain_length as usize)
+}
+
+/// At least one.
+pub fn count(data: Bytes) -> usize {
+    let packed = decode(data);
+    packed.commands.len().max(packed.count as usize).max(1)
 }
 
 fn decode(data: Bytes) -> Commands {

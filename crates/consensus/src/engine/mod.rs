@@ -14,6 +14,7 @@ mod peers;
 mod proposals;
 mod reads;
 mod replication;
+mod rounds;
 mod snapshots;
 mod sole_voter;
 

@@ -14,16 +14,18 @@ use bytes::Bytes;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
+use super::rounds::Rounds;
 use super::{Engine, Readiness};
 use crate::applier::Replier;
 use crate::config::ELECTION_TICKS;
 use crate::wire::{Entry, frame};
-use crate::{Error, Patience};
+use crate::{Error, Patience, commands};
 
 /// An entry grows to this size, or to that of a single command.
 const ENTRY_BYTES: usize = 256 << 10;
 /// With this many entries under way, the next waits for one of them to be committed.
-const ENTRIES_UNDER_WAY: usize = 4;
+static ENTRIES_UNDER_WAY: std::sync::LazyLock<usize> =
+    std::sync::LazyLock::new(|| std::env::var("UW").map_or(4, |it| it.parse().unwrap()));
 /// But it waits no longer than this after the last, since the others may be slow or lost.
 const GATHERING: Duration = Duration::from_millis(2);
 /// About ten minutes with the default election timeout. There has to be a limit, because an entry
@@ -53,8 +55,16 @@ pub struct Proposals<R> {
     next_sequence: u64,
     /// Set while commands gather. The engine must take a turn then.
     pub wake_at: Option<Instant>,
-    /// On the leader: entries to append, each with the tick at which its proposer gives up.
-    offered: VecDeque<(Entry, u64)>,
+    /// On the leader: entries to append, which wait for the next round.
+    offered: VecDeque<Offered>,
+    rounds: Rounds,
+}
+
+struct Offered {
+    entry: Entry,
+    commands: usize,
+    /// The tick at which its proposer gives up.
+    deadline: u64,
 }
 
 impl<R> Default for Proposals<R> {
@@ -65,6 +75,7 @@ impl<R> Default for Proposals<R> {
             next_sequence: 0,
             wake_at: None,
             offered: VecDeque::new(),
+            rounds: Rounds::default(),
         }
     }
 }
@@ -88,7 +99,7 @@ impl<R> Proposals<R> {
     /// When the commands that are gathering have to be sent, unless that time has come.
     fn gathering_until(&self) -> Option<Instant> {
         let (_, last) = self.sent.last_key_value()?;
-        let is_gathering = !self.unsent.is_empty() && self.sent.len() >= ENTRIES_UNDER_WAY;
+        let is_gathering = !self.unsent.is_empty() && self.sent.len() >= *ENTRIES_UNDER_WAY;
         Some(last.at + GATHERING).filter(|until| is_gathering && *until > Instant::now())
     }
 
@@ -147,11 +158,38 @@ impl<R: Send + 'static> Engine<R> {
         }
     }
 
+    fn append_offered(&mut self) {
+        let (term, now) = (self.raft.term, Instant::now());
+        let Proposals {
+            offered,
+            rounds,
+            wake_at,
+            ..
+        } = &mut self.proposals;
+        offered.retain(|offered| offered.entry.term == term);
+        let commands = offered.iter().map(|offered| offered.commands).sum();
+        if commands == 0 {
+            return;
+        }
+        if let Some(until) = rounds.wait_until(commands, self.shared.config.round_interval, now) {
+            *wake_at = Some(wake_at.map_or(until, |other| other.min(until)));
+            return;
+        }
+        let mut entries = Vec::from_iter(offered.drain(..).map(|offered| offered.entry.into()));
+        assert!(
+            self.raft.append_entry(&mut entries),
+            "the library has no limit set"
+        );
+        rounds.begin(commands, self.raft.raft_log.last_index(), now);
+    }
+
     pub(super) fn handle_forwarded(&mut self, entry: Entry) {
         if self.is_leader() && entry.term == self.raft.term {
-            self.proposals
-                .offered
-                .push_back((entry, self.request_deadline()));
+            self.proposals.offered.push_back(Offered {
+                commands: commands::count(entry.data.clone()),
+                deadline: self.request_deadline(),
+                entry,
+            });
         }
     }
 
@@ -195,17 +233,12 @@ impl<R: Send + 'static> Engine<R> {
                 self.send(leader, frame::Body::Forward(entry));
             }
         }
-        if leader_has_room && !self.proposals.offered.is_empty() {
-            let offered = self
-                .proposals
-                .offered
-                .drain(..)
-                .filter(|(entry, _)| entry.term == term);
-            let mut entries: Vec<_> = offered.map(|(entry, _)| entry.into()).collect();
-            assert!(
-                self.raft.append_entry(&mut entries),
-                "the library has no limit set"
-            );
+        match self.is_leader() {
+            true => (self.proposals.rounds).note_committed(self.raft.raft_log.committed),
+            false => self.proposals.rounds = Rounds::default(),
+        }
+        if leader_has_room {
+            self.append_offered();
         }
     }
 
@@ -256,6 +289,6 @@ impl<R: Send + 'static> Engine<R> {
         for (_, due) in sent.extract_if(.., |_, sent| sent.proposals.iter().any(is_given_up)) {
             fail(due.proposals, Error::Unknown);
         }
-        offered.retain(|(_, deadline)| *deadline > now);
+        offered.retain(|offered| offered.deadline > now);
     }
 }
