@@ -240,7 +240,12 @@ fn a_missing_segment_is_damage() {
 #[test]
 fn a_later_format_is_refused_and_not_taken_for_damage() {
     let disk = write_snapshot(&[]);
-    let mut header = [&b"TIDEMARK"[..], &3_u32.to_le_bytes(), &[0; 8]].concat();
+    let mut header = [
+        &b"TIDEMARK"[..],
+        &(super::record::VERSION + 1).to_le_bytes(),
+        &[0; 8],
+    ]
+    .concat();
     header.extend(crc32fast::hash(&header).to_le_bytes());
     disk.open(&SNAPSHOTS.name(1))
         .unwrap()
