@@ -192,6 +192,12 @@ impl<N> Event<N> {
         [&self.record].into_iter().chain(&self.previous)
     }
 
+    /// Whether the new version stands in for the one that it replaced. A history may record that
+    /// if it lacks the older one, and knows that every watcher selects both or neither.
+    pub fn has_stand_in(&self) -> bool {
+        (self.previous.as_ref()).is_some_and(|previous| Arc::ptr_eq(previous, &self.record))
+    }
+
     /// False only if the event is certainly not on this topic.
     #[inline]
     pub fn may_concern(&self, topic: Topic) -> bool {

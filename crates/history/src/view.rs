@@ -154,7 +154,8 @@ impl<I: Indexes> View<I> {
         dropped.last().map_or(self.floor, |event| event.revision)
     }
 
-    /// The state at any revision from the floor to the head.
+    /// The state at any revision from the floor to the head, but none from before an event that
+    /// [has a stand-in](Event::has_stand_in).
     pub fn snapshot_at(&self, revision: Revision) -> Result<Snapshot<I::Note>, Unreachable> {
         if revision > self.revision() {
             return Err(Unreachable::Future);
@@ -172,6 +173,10 @@ impl<I: Indexes> View<I> {
         let mut state = self.nearest_state_from(revision);
         if state.revision > revision {
             for event in self.events(revision, state.revision).rev() {
+                if event.has_stand_in() {
+                    let floor = event.revision;
+                    return Err(TooOld { floor }.into());
+                }
                 state.set(&event.record.key, event.previous.clone());
             }
             state.revision = revision;

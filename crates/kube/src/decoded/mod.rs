@@ -254,6 +254,11 @@ impl Decoded {
         matches!(self, Self::Malformed(it) if it.selected_as == SelectedAs::Anything)
     }
 
+    /// Whether both are valid objects that no selector tells apart, if their keys are the same.
+    pub fn is_selected_like(&self, other: &Self) -> bool {
+        matches!((self, other), (Self::Object(one), Self::Object(other)) if one.summary == other.summary)
+    }
+
     /// Whether it has values for the collection's fields, if only empty ones.
     pub(crate) fn has_fields(&self) -> bool {
         self.summary().is_some()

@@ -9,10 +9,21 @@ use tidemark_history::{Key, Revision, Value, ValueRef};
 use tidemark_kube::{
     Catalog, Collection, Decoded, Encoding, Format, Renderer, Shape, Stored, decode,
 };
-use tidemark_mirror::{Index, IndexPart, Record, Snapshot};
+use tidemark_mirror::{Event, Index, IndexPart, Record, Snapshot};
 
 /// How many objects of a list one core takes at a time.
 const RUN: usize = 1024;
+
+/// The kinds whose labels and selectable fields kube-apiserver derives from nothing but those same
+/// stored values. A job, for one, can take its labels from its template.
+const SELECTED_AS_STORED: [(&str, &str); 6] = [
+    ("", "configmaps"),
+    ("", "nodes"),
+    ("", "pods"),
+    ("", "secrets"),
+    ("coordination.k8s.io", "leases"),
+    ("discovery.k8s.io", "endpointslices"),
+];
 
 #[derive(Clone)]
 pub struct Admitter {
@@ -35,6 +46,16 @@ impl Admitter {
         let mut key = self.collection().key(&version.namespace, "");
         key.extend(&version.name);
         key.into()
+    }
+
+    /// Whether every watcher selects both versions of the store's event or neither, however
+    /// kube-apiserver shows them. None of them is then sent the older one.
+    pub fn keeps_selection(&self, event: &Event) -> bool {
+        let collection = self.collection();
+        let notes = (event.current().and_then(|it| it.note.as_ref()))
+            .zip(event.previous.as_ref().and_then(|it| it.note.as_ref()));
+        SELECTED_AS_STORED.contains(&(&collection.group, &collection.plural))
+            && notes.is_some_and(|(new, old)| new.is_selected_like(old))
     }
 
     /// The record of the version that is stored as `stored`, and was shown as `object`.

@@ -3,7 +3,8 @@
 //! has been shown. Nothing here touches a socket or a clock.
 //!
 //! Until the list comes, the history has a window and no state. It then needs the version that each
-//! event replaced as well, and so do events from before its start, for watchers that resume.
+//! event replaced as well, and so do events from before its start, for watchers that resume. Most
+//! writes change no label or selectable field, and there the new version stands in for the old one.
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::Arc;
@@ -424,16 +425,19 @@ impl Matcher {
     fn lacks_previous(&self, event: &Event) -> bool {
         let is_in_deletion = || event.current().is_none() && self.has(&event.record);
         (event.previous.as_ref()).is_some_and(|it| !self.has(it) && !is_in_deletion())
+            && !self.admitter.keeps_selection(event)
     }
 
     /// The new version or tombstone of an event that has been shown, and the version before it.
     fn admit(&mut self, event: &Event, needs_previous: bool) -> (Arc<Record>, Option<Arc<Record>>) {
         let previous = event.previous.as_ref().filter(|_| needs_previous);
         if event.current().is_some() {
-            return (
-                self.version(&event.record),
-                previous.map(|it| self.version(it)),
-            );
+            let record = self.version(&event.record);
+            let previous = previous.map(|it| match self.has(it) {
+                true => self.version(it),
+                false => record.clone(),
+            });
+            return (record, previous);
         }
         if let (Some(last), Some(previous)) =
             (self.shown.get(&id_of(&event.record)).cloned(), previous)

@@ -55,6 +55,20 @@ impl Cluster {
         })
     }
 
+    /// Writes a value that the mirror can decode.
+    fn put_labelled(&mut self, name: &str, label: &str) -> Revision {
+        let value = format!(r#"{{"metadata":{{"name":"{name}","labels":{{"app":"{label}"}}}}}}"#);
+        self.write(Record {
+            note: Some(tidemark_kube::decode(
+                self.admitter.collection(),
+                value.as_bytes(),
+            )),
+            value: Value::from(value.as_bytes()),
+            version: 1,
+            ..Record::tombstone(key(name), self.head() + 1)
+        })
+    }
+
     fn delete(&mut self, name: &str) -> Revision {
         self.write(Record::tombstone(key(name), self.head() + 1))
     }
@@ -169,20 +183,26 @@ impl Cluster {
             view.events(view.floor, view.revision()),
             self.events(view.floor, view.revision()),
         );
-        let ours = ours.map(|event| Vec::from_iter(event.versions().map(held)));
-        let theirs = theirs
-            .iter()
-            .map(|event| Vec::from_iter(event.versions().map(right)));
-        assert_eq!(Vec::from_iter(ours), Vec::from_iter(theirs));
-        if view.has_state {
-            let state = self.store.draft().snapshot_at(view.revision()).unwrap();
-            assert!(
-                view.head
-                    .records()
-                    .iter()
-                    .map(held)
-                    .eq(state.records().iter().map(right))
-            );
+        assert_eq!(ours.len(), theirs.len());
+        let mut oldest_state = view.floor;
+        for (ours, theirs) in ours.zip(&theirs) {
+            let mut expected = Vec::from_iter(theirs.versions().map(right));
+            if ours.has_stand_in() {
+                // Equal stored values have equal labels, and only those of `put_labelled` are known.
+                let [new, old] = [&theirs.record, theirs.previous.as_ref().unwrap()];
+                assert!(new.note.is_some() && new.value.to_bytes() == old.value.to_bytes());
+                (expected[1], oldest_state) = (expected[0].clone(), ours.revision);
+            }
+            assert_eq!(Vec::from_iter(ours.versions().map(held)), expected);
+        }
+        for revision in (view.floor.0..=view.revision().0).map(Revision) {
+            if view.has_state {
+                let state = self.store.draft().snapshot_at(revision).unwrap();
+                let state = Vec::from_iter(state.records().iter().map(right));
+                let ours = view.snapshot_at(revision).ok();
+                let ours = ours.map(|it| Vec::from_iter(it.records().iter().map(held)));
+                assert_eq!(ours, (revision >= oldest_state).then_some(state));
+            }
         }
         let quiet = matcher.quiet().from;
         assert!(quiet > view.floor || self.events(quiet, view.floor).is_empty());
@@ -256,6 +276,23 @@ fn a_resume_waits_for_no_list_and_costs_one_fetch_for_each_key() {
         (matcher.draft().revision(), matcher.draft().has_state),
         (cluster.head(), false)
     );
+    cluster.check(&matcher);
+}
+
+#[test]
+fn a_replaced_version_is_fetched_only_if_a_selector_could_tell_it_from_the_new_one() {
+    let mut cluster = Cluster::new();
+    let [.., before] = ["same", "moved"].map(|name| cluster.put_labelled(name, "old"));
+    let mut matcher = cluster.follow();
+    matcher.want_window();
+    for (name, label) in [("same", "old"), ("moved", "new")] {
+        let revision = cluster.put_labelled(name, label);
+        matcher.take_event(cluster.event(revision).unwrap());
+    }
+    assert_eq!(cluster.fetch_all(&mut matcher), ["moved@12"]);
+    cluster.give(&mut matcher, cluster.list(cluster.head()));
+    assert_eq!(cluster.step(&mut matcher), Ok(14));
+    assert!(matcher.draft().snapshot_at(before).is_err());
     cluster.check(&matcher);
 }
 
@@ -439,12 +476,13 @@ fn whatever_comes_in_whatever_order_the_history_is_exact_and_catches_up() {
         let (mut random, mut cluster) = (SmallRng::seed_from_u64(seed), Cluster::new());
         let write = |cluster: &mut Cluster, random: &mut SmallRng| {
             let name = *["x", "y", "z"].choose(random).unwrap();
-            match random.random_range(0..4) {
+            match random.random_range(0..6) {
                 0 => cluster.store.advance(cluster.head() + 1),
                 1 if cluster.store.draft().head.get(&key(name)).is_some() => {
                     _ = cluster.delete(name)
                 }
-                _ => _ = cluster.put(name),
+                2 => _ = cluster.put(name),
+                _ => _ = cluster.put_labelled(name, ["a", "a", "b"].choose(random).unwrap()),
             }
         };
         (0..10).for_each(|_| write(&mut cluster, &mut random));
