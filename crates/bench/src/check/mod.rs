@@ -46,11 +46,23 @@ pub struct Occurrences {
     pub examples: Vec<String>,
 }
 
+/// The watches that were told "too old", by where their readers stood.
+#[derive(Debug, Default, PartialEq, Eq, Serialize)]
+pub struct TooOld {
+    /// The stream was cut among the events of one revision, so no other answer would be right.
+    pub inside_a_revision: u64,
+    /// The reader had all of a revision of several events, which no server could know.
+    pub after_several_events: u64,
+    /// The server no longer had the events that followed.
+    pub at_a_resume_point: u64,
+}
+
 #[derive(Debug, Default, Serialize)]
 pub struct Verdict {
     pub answers_checked: u64,
     pub events_checked: u64,
     pub bookmarks_checked: u64,
+    pub too_old: TooOld,
     pub violations: BTreeMap<Violation, Occurrences>,
 }
 
@@ -67,6 +79,9 @@ impl Verdict {
         self.answers_checked += other.answers_checked;
         self.events_checked += other.events_checked;
         self.bookmarks_checked += other.bookmarks_checked;
+        self.too_old.inside_a_revision += other.too_old.inside_a_revision;
+        self.too_old.after_several_events += other.too_old.after_several_events;
+        self.too_old.at_a_resume_point += other.too_old.at_a_resume_point;
         for (violation, theirs) in other.violations {
             let ours = self.violations.entry(violation).or_default();
             ours.count += theirs.count;
@@ -150,7 +165,10 @@ impl Checker {
                     .report(Violation::Malformed, || format!("{reader:?}: {what}"));
                 self.streams.remove(&reader);
             }
-            Observation::Interrupted(Interruption::TooOld | Interruption::Failed(_))
+            Observation::Interrupted(Interruption::TooOld) => {
+                (self.streams.remove(&reader)?).count_too_old(&mut self.verdict.too_old);
+            }
+            Observation::Interrupted(Interruption::Failed(_))
             | Observation::Read { answer: None, .. }
             | Observation::Stopped => _ = self.streams.remove(&reader),
             _ => {}

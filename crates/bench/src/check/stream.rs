@@ -1,7 +1,7 @@
 //! One watch, followed along its selector's timeline.
 
 use super::model::Timeline;
-use super::{Origin, Verdict, Violation};
+use super::{Origin, TooOld, Verdict, Violation};
 use crate::objects::Revision;
 use crate::observation::{Event, ReaderId};
 
@@ -10,6 +10,8 @@ pub struct Stream {
     timeline: Timeline,
     /// Nothing at or below this may arrive any more.
     sealed: Revision,
+    /// The revision that the reader would resume from.
+    position: Revision,
     /// The first step that is neither delivered nor reported missing.
     next: usize,
     /// Steps beyond `next` that were delivered: the events of one revision may come in any order.
@@ -25,6 +27,7 @@ impl Stream {
             reader,
             timeline,
             sealed: after,
+            position: after,
             next,
             early: Vec::new(),
             missed: Vec::new(),
@@ -37,6 +40,17 @@ impl Stream {
 
     pub fn lacks_any_through(&self, revision: Revision) -> bool {
         self.next < self.timeline.after(revision)
+    }
+
+    /// Counts a "too old" that has ended this stream, by where the reader stood.
+    pub fn count_too_old(&self, counts: &mut TooOld) {
+        let [before, through] =
+            [self.position - 1, self.position].map(|it| self.timeline.after(it));
+        match (self.lacks_any_through(self.position), through - before) {
+            (true, _) => counts.inside_a_revision += 1,
+            (false, 2..) => counts.after_several_events += 1,
+            (false, _) => counts.at_a_resume_point += 1,
+        }
     }
 
     /// The origin of the first event that is still due.
@@ -65,6 +79,7 @@ impl Stream {
             return None;
         }
         self.require_through(revision - 1, verdict);
+        self.position = revision;
         self.early.push(position);
         while let Some(found) = self.early.iter().position(|&early| early == self.next) {
             self.early.swap_remove(found);
@@ -93,6 +108,7 @@ impl Stream {
             });
         }
         self.require_through(revision, verdict);
+        self.position = revision;
     }
 
     /// Reports a gap unless every event up to `revision` has been delivered.

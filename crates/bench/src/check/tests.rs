@@ -266,6 +266,31 @@ fn resuming_past_half_a_revision_is_a_gap_unless_the_server_says_too_old() {
 }
 
 #[test]
+fn too_old_is_counted_by_where_the_reader_stood() {
+    for (observed, expected) in [(2, [0, 0, 1]), (3, [1, 0, 0]), (4, [0, 1, 0])] {
+        let mut checker = checker(&ledger());
+        let too_old = Observation::Interrupted(Interruption::TooOld);
+        for observation in honest().into_iter().take(observed).chain([too_old]) {
+            let (reader, at) = (READER, 0);
+            checker.observe(&Record {
+                reader,
+                at,
+                observation,
+            });
+        }
+        let it = checker.finish([]).too_old;
+        assert_eq!(
+            [
+                it.inside_a_revision,
+                it.after_several_events,
+                it.at_a_resume_point
+            ],
+            expected
+        );
+    }
+}
+
+#[test]
 fn a_lost_write_is_caught_in_the_store_and_by_a_reused_revision() {
     for (held, violations) in [(&[(2, 6, 61)][..], 0), (&[(1, 6, 60), (2, 6, 61)], 1)] {
         let mut checker = checker(&ledger());

@@ -177,12 +177,20 @@ impl Display for Outcome {
             answers_checked,
             events_checked,
             bookmarks_checked,
+            too_old,
             violations,
         } = &self.verdict;
         writeln!(
             f,
             "\nchecked {answers_checked} answers, {events_checked} events and {bookmarks_checked} bookmarks"
         )?;
+        if *too_old != Default::default() {
+            writeln!(
+                f,
+                "told too old: {} watches cut inside a revision, {} right after a revision of several events, {} at a resume point",
+                too_old.inside_a_revision, too_old.after_several_events, too_old.at_a_resume_point
+            )?;
+        }
         self.server_errors
             .iter()
             .try_for_each(|error| writeln!(f, "a server said: {error}"))?;

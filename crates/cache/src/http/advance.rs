@@ -2,6 +2,7 @@
 //! object changed. Any watch can resume from such a revision.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -26,6 +27,7 @@ pub struct Advancer {
     /// The highest revision that a reader has asked to get past since the last write began.
     wanted: Mutex<Option<Revision>>,
     asked: Notify,
+    is_failing: AtomicBool,
 }
 
 impl Advancer {
@@ -35,6 +37,11 @@ impl Advancer {
         let mut wanted = self.wanted.lock();
         *wanted = wanted.max(Some(revision));
         self.asked.notify_one();
+    }
+
+    /// Whether the latest attempt failed.
+    pub fn is_failing(&self) -> bool {
+        self.is_failing.load(Relaxed)
     }
 }
 
@@ -51,7 +58,9 @@ impl HttpApi {
                 continue;
             };
             let attempt = timeout(ADVANCE_TIMEOUT, get_past(&self.mirror, revision)).await;
-            if let Err(error) = attempt.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            let outcome = attempt.unwrap_or_else(|elapsed| Err(elapsed.into()));
+            self.advancer.is_failing.store(outcome.is_err(), Relaxed);
+            if let Err(error) = outcome {
                 failures += 1;
                 if failures.is_power_of_two() {
                     tracing::warn!(%error, failures, key = ?KEY, "cannot write the key that ends a revision of several events; watches from that revision must list again");

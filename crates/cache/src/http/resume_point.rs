@@ -3,7 +3,8 @@
 //! A client resumes from the revision of the last event that it got. If that revision holds several
 //! events for it, the connection may have broken among them, and no cache can tell whether it did.
 //! So a watch from such a *split* revision is "too old", and so is one from a revision whose events
-//! the cache does not know. Lists and bookmarks in turn avoid naming such a revision.
+//! the cache does not know. Lists and bookmarks in turn avoid naming such a revision, and watches
+//! avoid resting at one.
 
 use std::sync::Arc;
 
@@ -25,6 +26,42 @@ pub fn refusal(revision: Revision) -> Status {
     Status::expired(format!(
         "too old resource version: {revision} changed several of the watched objects at once, and the client may have only some of them"
     ))
+}
+
+/// Keeps one watcher from reading a split revision before a resume point has followed it. The two
+/// are then sent together, so that a client whose cache dies meanwhile can still resume.
+#[derive(Default)]
+pub struct HoldBack {
+    /// The watcher may read up to here.
+    released: Revision,
+    /// No revision after that one is a resume point, up to this one.
+    judged: Revision,
+}
+
+impl HoldBack {
+    /// How far a watcher at `position` may read. It fails with the newest revision if there are
+    /// only split ones to read.
+    pub fn limit(&mut self, call: &Call, position: Revision) -> Result<Revision, Revision> {
+        let view = call.history().view();
+        let head = view.revision();
+        // Without the cache's own write, a resume point may never come.
+        if call.api.advancer.is_failing() {
+            return Ok(head);
+        }
+        self.released = self.released.max(position).max(view.floor);
+        let newest_first = (self.judged.max(self.released).0 + 1..=head.0).rev();
+        let point = (newest_first.map(Revision)).find(|&it| call.is_resume_point(&view, it));
+        (self.released, self.judged) = (point.unwrap_or(self.released), head);
+        match self.released == position && position < head {
+            true => Err(head),
+            false => Ok(self.released),
+        }
+    }
+
+    /// Lets the watcher read up to `revision`, whatever that holds.
+    pub fn release(&mut self, revision: Revision) {
+        self.released = self.released.max(revision);
+    }
 }
 
 impl Call {

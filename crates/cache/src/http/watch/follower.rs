@@ -8,7 +8,7 @@ use tidemark_mirror::selection::SCAN_STEP;
 use super::change::Change;
 use super::lifecycle::{Position, Progress};
 use super::output::{Mark, Output};
-use crate::http::resume_point;
+use crate::http::resume_point::{self, HoldBack};
 
 /// How a watch comes to the revision that it starts after.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,6 +36,7 @@ pub struct Follower {
     /// The events up to this revision are counted, and not sent.
     start: Revision,
     tally: Tally,
+    hold_back: HoldBack,
 }
 
 /// The revision that the client would resume from, and how many events it holds for the client.
@@ -68,6 +69,7 @@ impl Follower {
             cursor,
             output,
             start: after,
+            hold_back: HoldBack::default(),
             tally: Tally {
                 revision: after,
                 events: if start == Start::Split { 2 } else { 0 },
@@ -83,6 +85,21 @@ impl Follower {
     /// How many watchers shared this one's topic at its latest event.
     pub fn audience(&self) -> usize {
         self.cursor.audience()
+    }
+
+    /// The newest resume point, to read up to. It waits for one if only split revisions are left.
+    pub async fn resume_point(&mut self) -> Revision {
+        let (call, position) = (&self.output.call, self.cursor.position());
+        match self.hold_back.limit(call, position) {
+            Ok(limit) => limit,
+            Err(_) if self.cursor.has_deferred() => position,
+            Err(split) => {
+                // Boxed, or every idle watch would hold the memory for it.
+                let found = Box::pin(call.resume_point_from(split)).await;
+                self.hold_back.release(found.unwrap_or(split));
+                found.unwrap_or(split)
+            }
+        }
     }
 
     /// Renders about a chunk of the changes up to `through`.

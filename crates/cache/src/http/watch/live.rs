@@ -73,7 +73,12 @@ pub fn stream(
                 follower.output.set_crowd(is_crowd);
                 *transfer.traffic.lock() = if is_crowd { Traffic::Crowd } else { Traffic::Own };
             }
-            input = match step.action {
+            let action = match step.action {
+                Action::ReadToResumePoint => Action::Read { through: follower.resume_point().await },
+                action => action,
+            };
+            input = match action {
+                Action::ReadToResumePoint => unreachable!("it has become a read"),
                 Action::Read { through } => match follower.read(through) {
                     // It gets all that there is first, since no watch of a deleted kind can resume.
                     Ok(progress) if is_withdrawn && progress.is_idle() => Input::Withdrawn,

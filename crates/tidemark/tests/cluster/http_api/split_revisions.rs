@@ -133,3 +133,24 @@ async fn a_stopping_cache_leaves_its_watchers_at_a_revision_that_another_resumes
     let next = store.put_pod("c", "n1").await;
     expect_change(&mut watch, "ADDED", "c", next).await;
 }
+
+#[tokio::test]
+async fn a_cache_that_is_killed_right_after_such_a_revision_has_sent_a_resume_point_with_it() {
+    let cluster = Cluster::start(1, 2).await;
+    let store = cluster.stores[0].etcd();
+    let mut watch = cluster.caches[0].http().stream(PODS).await;
+    watch.initial_state().await;
+    let (split, first) = tokio::join!(put_together(&store, &[("a", "n1"), ("b", "n1")]), async {
+        let first = watch.next_change().await;
+        cluster.caches[0].kill();
+        first
+    });
+    let mut last = revision_of(&first["object"]);
+    while let Ok(Some(event)) = watch.try_next().await {
+        last = revision_of(&event["object"]);
+    }
+    assert!(last > split);
+    let mut watch = cluster.caches[1].http().watch(&watch_path(last, "")).await;
+    let next = store.put_pod("c", "n1").await;
+    expect_change(&mut watch, "ADDED", "c", next).await;
+}

@@ -95,6 +95,8 @@ pub struct Step {
 pub enum Action {
     /// Render about one chunk of the events up to this revision.
     Read { through: Revision },
+    /// The same, up to the newest resume point. If only split revisions are left to read, wait for one.
+    ReadToResumePoint,
     /// Wait for events or for the connection to close, at most `until` then.
     Wait { until: Instant },
     /// Wait for a resume point after this split revision.
@@ -203,6 +205,10 @@ impl Lifecycle {
     fn read(&self) -> Step {
         let through = match self.state {
             State::Finishing(_, point) => point,
+            // Only a bookmark can take the client past a split revision.
+            State::Following { .. } if self.plan.takes_bookmarks => {
+                return Action::ReadToResumePoint.into();
+            }
             State::Following { .. } | State::Leaving(_) => NO_LIMIT,
         };
         Action::Read { through }.into()

@@ -33,7 +33,8 @@ impl Story {
     /// `input` must lead to a read, which then gets to `position`.
     fn read(&mut self, millis: u64, input: Input, position: Position) -> Step {
         let step = self.step(millis, input);
-        assert!(matches!(step.action, Action::Read { .. }), "{step:?}");
+        let reads = matches!(step.action, Action::Read { .. } | Action::ReadToResumePoint);
+        assert!(reads, "{step:?}");
         self.step(millis, progress(position))
     }
 
