@@ -67,6 +67,9 @@ func TestGatewayAppliesTheRulesItselfExactlyWhileKubeAPIServersFlagsProveThem(t 
 	}
 	expectRefused := func(deciding string) {
 		caches[1].AwaitOutput("runs with " + deciding)
+		caches[1].Await()
+		assert.Contains(t, harness.MustRun(t, "", harness.TidemarkProgram(), "status", "--cache-urls", caches[1].HTTP,
+			"--ca", z.Admin.CA, "--cert", z.Admin.Cert, "--key", z.Admin.Key), "--authorization-mode is refused")
 		for _, cache := range caches {
 			assert.False(t, isLocal(cache), "%v with %s", cache.Argv, deciding)
 		}

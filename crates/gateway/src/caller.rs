@@ -42,6 +42,7 @@ pub enum Certificate<'a> {
 /// The credential that kube-apiserver would go by.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub enum Credential {
+    /// Named by a certificate, or by a front proxy that has one.
     Certified(Arc<User>),
     /// A bearer token, not yet reviewed.
     Bearer(String),
@@ -94,7 +95,7 @@ impl User {
     fn from_certificate(der: &[u8]) -> Result<Self, Refusal> {
         let Subject {
             common_name: name,
-            organizations: mut groups,
+            organizations: groups,
             mut uids,
         } = Subject::of(der).or(Err(Refusal::Unauthorized))?;
         // A header loses the white space around its value, which would make "admin " into "admin".
@@ -103,20 +104,26 @@ impl User {
         if name.is_empty() || !all_fit {
             return Err(Refusal::Unauthorized);
         }
-        let is_classed =
-            |group: &String| group == AUTHENTICATED || group == "system:unauthenticated";
-        if name != ANONYMOUS && !groups.iter().any(is_classed) {
-            groups.push(AUTHENTICATED.into());
-        }
         let mut credential_id = String::from("X509SHA256=");
         for byte in digest(&SHA256, der).as_ref() {
             write!(credential_id, "{byte:02x}").expect("a string takes any write");
         }
-        Ok(Self {
+        let user = Self {
             name,
             uid: uids.pop().unwrap_or_default(),
             groups,
             extra: [(CREDENTIAL_ID.into(), vec![credential_id])].into(),
-        })
+        };
+        Ok(user.authenticated())
+    }
+
+    /// Adds the group that kube-apiserver gives to everyone whom it has authenticated.
+    pub fn authenticated(mut self) -> Self {
+        let is_classed =
+            |group: &String| group == AUTHENTICATED || group == "system:unauthenticated";
+        if self.name != ANONYMOUS && !self.groups.iter().any(is_classed) {
+            self.groups.push(AUTHENTICATED.into());
+        }
+        self
     }
 }

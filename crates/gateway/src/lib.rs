@@ -32,6 +32,6 @@ pub use attributes::is_long_running;
 pub use body::holding;
 pub use gateway::{Gateway, Report, Withdrawn};
 pub use kinds::{KindReport, Way};
-pub use memory::{Kind, KindName, Memory, OwnToken, Position, State};
+pub use memory::{Kind, KindFailing, KindName, Memory, OwnToken, Position, State};
 pub use options::{Authorizer, Options};
 pub use showing::{Archive, Ending, List, Loss, Replayed, Showing, Supply, Unfetched, Version};

@@ -134,6 +134,11 @@ pub trait Memory: Send + Sync + 'static {
     fn own_token(&self, token: &str) -> Option<OwnToken>;
 }
 
+/// In the extensions of a refusal by [`Memory::read`]: kube-apiserver fails to show the whole kind,
+/// but may well answer this read.
+#[derive(Clone)]
+pub struct KindFailing;
+
 /// Where the next page of a list starts.
 pub struct OwnToken {
     /// That of the first page.

@@ -37,6 +37,15 @@ pub struct Options {
     )]
     // Off by default, because it would skip a webhook that denies. See journal/local-rules.md.
     pub authorization_mode: Vec<Authorizer>,
+    /// The front proxies that may stand before the cache, besides one with the name in
+    /// --proxy-client-cert. kube-apiserver's flag of this name must list them too
+    #[arg(
+        long,
+        value_name = "NAME,..",
+        value_delimiter = ',',
+        requires = "kubeconfig"
+    )]
+    pub requestheader_allowed_names: Vec<String>,
     /// Where to append an audit event for each request that the cache answers itself; - is
     /// standard output [default: only reads of secrets, to standard output]
     #[arg(long, value_name = "FILE", requires = "kubeconfig")]

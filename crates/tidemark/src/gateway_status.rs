@@ -39,7 +39,11 @@ pub fn problems(caches: &[(String, Report)]) -> Vec<String> {
         let kinds = by_reason(kinds).into_iter();
         let kinds =
             kinds.map(|(why, kinds)| format!("{url} passes on {}: {why}", kinds.join(", ")));
-        Vec::from_iter(servers.chain(kinds))
+        let flag = report
+            .refused_flag
+            .iter()
+            .map(|why| format!("{url}: {why}"));
+        Vec::from_iter(servers.chain(flag).chain(kinds))
     };
     caches.iter().flat_map(of_cache).collect()
 }
@@ -59,7 +63,9 @@ fn by_reason<'a>(kinds: impl Iterator<Item = &'a KindReport>) -> BTreeMap<String
 pub fn print_all(caches: &[(String, Report)]) -> std::io::Result<()> {
     for alike in caches.chunk_by(|(_, one), (_, other)| one == other) {
         let urls = Vec::from_iter(alike.iter().map(|(url, _)| url.as_str())).join(", ");
-        let Report { apiservers, kinds } = &alike[0].1;
+        let Report {
+            apiservers, kinds, ..
+        } = &alike[0].1;
         let (from_memory, others): (Vec<_>, Vec<_>) =
             kinds.iter().partition(|kind| kind.way == Way::Memory);
         let in_use = from_memory

@@ -8,7 +8,7 @@ use http::Response;
 use http::header::ACCEPT;
 use http::request::Parts;
 use tidemark_gateway::{
-    Ending, Kind, KindName, Memory, OwnToken, Position, State, Supply, is_long_running,
+    Ending, Kind, KindFailing, KindName, Memory, OwnToken, Position, State, Supply, is_long_running,
 };
 use tidemark_history::{KeyRange, Revision, Topic};
 use tidemark_kube::{Catalog, CatalogError, Collection, Continue, Definition, Request, Status};
@@ -141,7 +141,11 @@ impl Memory for GatewayMemory {
             Some(shown) => tokio::select! {
                 biased;
                 outcome = http.serve_authorized(peer, user, shown.clone(), request) => outcome,
-                () = shown.failing(), if is_list_of_one_namespace(request) => Err(Status::not_shown()),
+                () = shown.failing(), if is_list_of_one_namespace(request) => {
+                    let mut refusal = http.deliver(peer, request, Err(Status::not_shown()));
+                    refusal.extensions_mut().insert(KindFailing);
+                    return refusal;
+                }
             },
             None => Err(Status::not_shown()),
         };

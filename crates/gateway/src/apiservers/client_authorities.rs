@@ -11,15 +11,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use http::HeaderMap;
 use rustls::pki_types::UnixTime;
 use serde_json::Value;
-use tidemark_net::{Authorities, Peer, PemFile};
+use tidemark_net::{Authorities, Chain, Peer, PemFile};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use super::front_proxy::SETTINGS;
+use super::front_proxy::{SETTINGS, USUAL_PREFIX};
+use super::outer_proxies::OuterProxies;
 use super::{ApiServers, JSON, Query, ServerReport};
-use crate::caller::Certificate;
+use crate::caller::{Certificate, Credential};
 use crate::refusal::Refusal;
 
 const READ_INTERVAL: Duration = Duration::from_secs(10);
@@ -33,9 +35,17 @@ pub struct ClientAuthorities {
     file: PathBuf,
     in_file: ArcSwap<Reading>,
     /// kube-apiserver's, or why they have never been read.
-    published: watch::Sender<Result<Authorities, String>>,
+    published: watch::Sender<Result<Published, String>>,
+    /// See [`OuterProxies`].
+    proxy_names: Vec<String>,
     /// Notified when the two disagree, since kube-apiserver may have published more by now.
     doubted: Notify,
+}
+
+/// Whom kube-apiserver says that it believes.
+struct Published {
+    clients: Authorities,
+    proxies: OuterProxies,
 }
 
 /// The last usable contents of the file.
@@ -53,7 +63,7 @@ fn stamp(file: &Path) -> Option<Stamp> {
 }
 
 impl ClientAuthorities {
-    pub fn new(file: PathBuf) -> anyhow::Result<Self> {
+    pub fn new(file: PathBuf, proxy_names: Vec<String>) -> anyhow::Result<Self> {
         let reading = Reading {
             stamp: stamp(&file),
             authorities: PemFile::read(&file)?.authorities()?.into(),
@@ -62,6 +72,7 @@ impl ClientAuthorities {
             file,
             in_file: ArcSwap::from_pointee(reading),
             published: watch::Sender::new(Err("it has not answered yet".into())),
+            proxy_names,
             doubted: Notify::new(),
         })
     }
@@ -81,28 +92,45 @@ impl ClientAuthorities {
         }
     }
 
-    /// What kube-apiserver would make of the peer's certificate.
-    pub async fn judge<'a>(&self, peer: &'a Peer) -> Result<Certificate<'a>, Refusal> {
-        let chain = match self.judge_by_file(peer) {
-            Certificate::Trusted(chain) => chain,
-            other => return Ok(other),
+    /// The credential that kube-apiserver would go by. As there, a front proxy's word comes first.
+    pub async fn credential(
+        &self,
+        peer: &Peer,
+        headers: &HeaderMap,
+    ) -> Result<Credential, Refusal> {
+        let by_file = self.judge_by_file(peer);
+        let may_be_a_proxy = || {
+            headers
+                .keys()
+                .any(|name| name.as_str().starts_with(USUAL_PREFIX))
+        };
+        let needs_published = match by_file {
+            Certificate::Absent => false,
+            Certificate::Trusted(_) => true,
+            Certificate::Untrusted => self.published.borrow().is_ok() || may_be_a_proxy(),
+        };
+        let Some(chain) = peer.certificate.as_ref().filter(|_| needs_published) else {
+            return Credential::of(&by_file, headers);
         };
         if self.published.borrow().is_err() {
             let mut published = self.published.subscribe();
             _ = Box::pin(timeout(PATIENCE, published.wait_for(Result::is_ok))).await;
         }
-        match &*self.published.borrow() {
-            Err(why) => Err(Refusal::RetryLater(format!(
+        let published = self.published.borrow();
+        let Published { clients, proxies } = published.as_ref().map_err(|why| {
+            Refusal::RetryLater(format!(
                 "cannot read kube-apiserver's client authorities: {why}"
-            ))),
-            Ok(theirs) if theirs.vouch_for(chain, UnixTime::now()).is_ok() => {
-                Ok(Certificate::Trusted(chain))
-            }
-            Ok(_) => {
-                self.doubted.notify_one();
-                Ok(Certificate::Untrusted)
-            }
+            ))
+        })?;
+        if let Some(user) = proxies.caller(chain, headers) {
+            return Ok(Credential::Certified(user.into()));
         }
+        let is_in_file = matches!(by_file, Certificate::Trusted(_));
+        if is_in_file && clients.vouch_for(chain, UnixTime::now()).is_err() {
+            self.doubted.notify_one();
+            return Credential::of(&Certificate::Untrusted, headers);
+        }
+        Credential::of(&by_file, headers)
     }
 
     /// As in kube-apiserver, a file that is missing or unusable changes nothing.
@@ -127,7 +155,7 @@ impl ClientAuthorities {
             _ = servers.reports.subscribe().wait_for(is_any_up).await;
             // Two writes within one tick of the file system's clock can leave the same stamp.
             self.read_file();
-            let read = read_published(servers).await;
+            let read = self.read_published(servers).await;
             self.published.send_if_modified(|published| {
                 let is_news = read.is_ok();
                 if is_news || published.is_err() {
@@ -141,11 +169,16 @@ impl ClientAuthorities {
             }
         }
     }
-}
 
-async fn read_published(servers: &ApiServers) -> anyhow::Result<Authorities> {
-    let settings: Value = servers.ask(Query::get(SETTINGS, JSON)).await?.json()?;
-    let pem = settings["data"]["client-ca-file"].as_str();
-    let file = PemFile::new("client-ca-file".into(), pem.unwrap_or_default().into());
-    Ok(Authorities::new(&file.certificates().unwrap_or_default()))
+    async fn read_published(&self, servers: &ApiServers) -> anyhow::Result<Published> {
+        let settings: Value = servers.ask(Query::get(SETTINGS, JSON)).await?.json()?;
+        let pem = settings["data"]["client-ca-file"].as_str();
+        let file = PemFile::new("client-ca-file".into(), pem.unwrap_or_default().into());
+        let own = PemFile::read(&servers.files.proxy_cert).and_then(|it| it.certificates());
+        let own = Chain::new(&own.unwrap_or_default());
+        Ok(Published {
+            clients: Authorities::new(&file.certificates().unwrap_or_default()),
+            proxies: OuterProxies::new(&settings["data"], own.as_deref(), &self.proxy_names),
+        })
+    }
 }

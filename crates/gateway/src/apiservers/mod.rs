@@ -7,6 +7,7 @@ mod failure;
 mod front_proxy;
 mod health;
 mod kubeconfig;
+mod outer_proxies;
 mod pinned;
 mod process;
 mod server;

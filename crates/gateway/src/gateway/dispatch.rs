@@ -20,6 +20,7 @@ use crate::fallback::{URGENT_PATIENCE, as_consistent_read, is_urgent, wait_for_r
 use crate::form;
 use crate::forward::Errand;
 use crate::kinds::{Route, Way};
+use crate::memory::KindFailing;
 use crate::pages::with_their_token;
 use crate::passed_watch::PassedWatch;
 use crate::refusal::Refusal;
@@ -85,8 +86,7 @@ impl Gateway {
             // It would hear nothing of the changes that are made through other kube-apiservers.
             self.servers.ensure_some_left().await?;
         }
-        let certificate = self.authorities.judge(peer).await?;
-        let caller = Credential::of(&certificate, &request.headers)?;
+        let caller = self.authorities.credential(peer, &request.headers).await?;
         if let Credential::Certified(user) = &caller {
             visit.user = Some(user.clone());
         }
@@ -256,6 +256,9 @@ impl Gateway {
             Some(Route::Memory { .. }) if !until.is_cancelled() => {}
             Some(Route::PassOn { until }) => return Ok(Outcome::pass_on_kind(until)),
             _ => return Err(Refusal::KindChanged),
+        }
+        if response.extensions().get::<KindFailing>().is_some() {
+            return Err(Refusal::KindChanged);
         }
         if response.status() == StatusCode::TOO_MANY_REQUESTS && is_urgent(request, read) {
             return Err(Refusal::RetryLater("the cache is busy or behind".into()));

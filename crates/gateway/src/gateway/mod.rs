@@ -59,6 +59,9 @@ pub struct Report {
     pub apiservers: Vec<ServerReport>,
     /// Each kind that can be listed.
     pub kinds: Vec<KindReport>,
+    /// Why a flag is refused, if kube-apiserver's own flags contradict one.
+    #[serde(default)]
+    pub refused_flag: Option<String>,
 }
 
 /// In the extensions of a watch that memory answers. Once it is cancelled the watch must end, at
@@ -91,7 +94,9 @@ impl Gateway {
             &metrics,
         );
         let mut upkeep = JoinSet::new();
-        let authorities = Arc::new(ClientAuthorities::new(port_authorities.to_owned())?);
+        let proxy_names = options.requestheader_allowed_names.clone();
+        let authorities = ClientAuthorities::new(port_authorities.to_owned(), proxy_names)?;
+        let authorities = Arc::new(authorities);
         let (checked, followed) = (servers.clone(), authorities.clone());
         upkeep.spawn(async move {
             tokio::join!(checked.keep_checking(), followed.keep_reading(&checked));
@@ -126,6 +131,7 @@ impl Gateway {
         Report {
             apiservers: self.servers.reports.borrow().clone(),
             kinds: self.routes.report(),
+            refused_flag: self.rights.authorizers.refusal(),
         }
     }
 
@@ -133,8 +139,11 @@ impl Gateway {
     /// They can name any object.
     pub async fn report_for(&self, peer: &Peer, request: &Parts) -> Report {
         let may_list_everything = async {
-            let certificate = self.authorities.judge(peer).await.ok()?;
-            let caller = Credential::of(&certificate, &request.headers).ok()?;
+            let caller = self
+                .authorities
+                .credential(peer, &request.headers)
+                .await
+                .ok()?;
             self.rights.authenticate(&caller).await.ok()??;
             self.rights.reviews.may_list_everything(&caller).await.ok()
         };

@@ -124,6 +124,13 @@ impl Authorizers {
         (rules.or_else(|| former.reduce(LocalRules::and))).unwrap_or_default()
     }
 
+    /// Why `--authorization-mode` is refused, if it is.
+    pub fn refusal(&self) -> Option<String> {
+        let findings = self.findings.read();
+        let mut each = findings.iter();
+        each.find_map(|(url, finding)| self.refusal_by(url, finding.flags.as_ref()?))
+    }
+
     fn refusal_by(&self, url: &str, flags: &Flags) -> Option<String> {
         (self.declared.and(flags.proven) != self.declared).then(|| {
             let deciding = &flags.deciding;

@@ -1,0 +1,96 @@
+//! Front proxies that stand before the cache, such as a balancer that ends TLS and names its caller
+//! in headers.
+//!
+//! kube-apiserver publishes which ones it believes, but never takes an authority or a name off that
+//! list. So an authority counts only if it also signs the cache's own proxy certificate, which
+//! kube-apiserver is known to accept. A name counts only if it is the cache's own, or the operator
+//! has given it too.
+
+use std::collections::BTreeMap;
+
+use http::{HeaderMap, HeaderValue};
+use percent_encoding::percent_decode_str;
+use rustls::pki_types::UnixTime;
+use serde_json::Value;
+use tidemark_net::{Authorities, Chain, PemFile, Subject};
+
+use crate::caller::User;
+
+pub struct OuterProxies {
+    authorities: Authorities,
+    /// None if kube-apiserver takes any name.
+    names: Option<Vec<String>>,
+    user_headers: Vec<String>,
+    uid_headers: Vec<String>,
+    group_headers: Vec<String>,
+    extra_prefixes: Vec<String>,
+}
+
+impl OuterProxies {
+    /// `published` is the data of kube-apiserver's config map, and `own` the cache's proxy certificate.
+    pub fn new(published: &Value, own: Option<&Chain>, declared_names: &[String]) -> Self {
+        let text = |key: &str| published[format!("requestheader-{key}")].as_str();
+        let list = |key| -> Vec<String> {
+            serde_json::from_str(text(key).unwrap_or_default()).unwrap_or_default()
+        };
+        let headers = |key| Vec::from_iter(list(key).iter().map(|name| name.to_lowercase()));
+        let pem = text("client-ca-file").unwrap_or_default();
+        let file = PemFile::new("requestheader-client-ca-file".into(), pem.into());
+        let mut roots = file.certificates().unwrap_or_default();
+        roots.retain(|root| {
+            let alone = Authorities::new(std::slice::from_ref(root));
+            own.is_some_and(|own| alone.vouch_for(own, UnixTime::now()).is_ok())
+        });
+        let (mut names, own_name) = (list("allowed-names"), own.and_then(name_of));
+        let is_restricted = !names.is_empty();
+        names.retain(|name| own_name.as_ref() == Some(name) || declared_names.contains(name));
+        Self {
+            authorities: Authorities::new(&roots),
+            names: is_restricted.then_some(names),
+            user_headers: headers("username-headers"),
+            uid_headers: headers("uid-headers"),
+            group_headers: headers("group-headers"),
+            extra_prefixes: headers("extra-headers-prefix"),
+        }
+    }
+
+    /// The user that `headers` name, if `chain` is a front proxy's.
+    pub fn caller(&self, chain: &Chain, headers: &HeaderMap) -> Option<User> {
+        let name = text_of(first_value(headers, &self.user_headers)?)?;
+        self.authorities.vouch_for(chain, UnixTime::now()).ok()?;
+        if let Some(names) = &self.names {
+            names.contains(&name_of(chain)?).then_some(())?;
+        }
+        let groups = self.group_headers.iter().flat_map(|it| headers.get_all(it));
+        let groups = groups.filter(|value| !value.is_empty()).map(text_of);
+        let mut extra = BTreeMap::<_, Vec<_>>::new();
+        for prefix in &self.extra_prefixes {
+            for (header, value) in headers {
+                if let Some(key) = header.as_str().strip_prefix(prefix) {
+                    let key = percent_decode_str(key).decode_utf8().ok()?.into_owned();
+                    extra.entry(key).or_default().push(text_of(value)?);
+                }
+            }
+        }
+        let user = User {
+            name,
+            uid: first_value(headers, &self.uid_headers).map_or(Some(String::new()), text_of)?,
+            groups: groups.collect::<Option<_>>()?,
+            extra,
+        };
+        Some(user.authenticated())
+    }
+}
+
+fn name_of(chain: &Chain) -> Option<String> {
+    Some(Subject::of(chain.leaf()).ok()?.common_name)
+}
+
+fn first_value<'a>(headers: &'a HeaderMap, names: &[String]) -> Option<&'a HeaderValue> {
+    let mut values = names.iter().filter_map(|name| headers.get(name));
+    values.find(|value| !value.is_empty())
+}
+
+fn text_of(value: &HeaderValue) -> Option<String> {
+    String::from_utf8(value.as_bytes().to_vec()).ok()
+}
