@@ -57,7 +57,7 @@ fn a_watch_is_recognised_however_it_is_asked_for() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn wherever_a_stream_is_cut_it_ends_cleanly_only_after_the_state() {
     for content_type in [JSON, PROTOBUF] {
         let events = ["ADDED", "ADDED", "BOOKMARK", "ADDED"].map(|name| event(content_type, name));
@@ -77,7 +77,7 @@ async fn wherever_a_stream_is_cut_it_ends_cleanly_only_after_the_state() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_watch_that_should_move_first_finishes_its_state() {
     let events = ["ADDED", "ADDED", "BOOKMARK", "ADDED"].map(|name| event(JSON, name));
     let watch = watch("/api/v1/pods?watch=1&allowWatchBookmarks=1").unwrap();

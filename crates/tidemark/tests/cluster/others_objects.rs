@@ -68,11 +68,12 @@ async fn told_to_n1(others_change: bool) -> Vec<(String, (u16, Option<String>, V
     store.put("/registry/large", [0; 200_000]).await;
     let trimmed = store.put("/registry/large", "").await;
     store.compact(trimmed).await;
+    // The newest revision never leaves the window.
+    store.put("/registry/x", "").await;
     until("the window to move on", async || {
         full.metric("tidemark_cache_window_floor").await == trimmed as f64
     })
     .await;
-    store.put("/registry/x", "").await;
     change_theirs().await;
     let head = store.put("/registry/x", "").await;
     full.reached(head).await;
