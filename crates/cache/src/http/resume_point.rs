@@ -44,15 +44,16 @@ impl HoldBack {
     pub fn limit(&mut self, call: &Call, position: Revision) -> Result<Revision, Revision> {
         let view = call.history().view();
         let head = view.revision();
-        // Without the cache's own write, a resume point may never come.
-        if call.api.advancer.is_failing() {
-            return Ok(head);
+        // A slice's past may reach beyond the window's head, and its reader does not wait there.
+        // And without the cache's own write, a resume point may never come.
+        if position >= head || call.api.advancer.is_failing() {
+            return Ok(Revision(i64::MAX));
         }
         self.released = self.released.max(position).max(view.floor);
         let newest_first = (self.judged.max(self.released).0 + 1..=head.0).rev();
         let point = (newest_first.map(Revision)).find(|&it| call.is_resume_point(&view, it));
         (self.released, self.judged) = (point.unwrap_or(self.released), head);
-        match self.released == position && position < head {
+        match self.released == position {
             true => Err(head),
             false => Ok(self.released),
         }
