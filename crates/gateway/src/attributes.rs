@@ -8,6 +8,7 @@ use http::request::Parts;
 use http::{HeaderName, Method};
 
 use crate::memory::{KindName, resource_name};
+use crate::passed_watch::PassedWatch;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Verb {
@@ -42,6 +43,8 @@ pub struct Attributes {
     pub label_selector: String,
     /// The revision that a list asks for, unless a later one will do.
     pub past_revision: Option<i64>,
+    /// Whether it is a list, or a watch that begins with the objects.
+    pub lists_objects: bool,
 }
 
 impl Attributes {
@@ -53,6 +56,10 @@ impl Attributes {
         }
         let mut attributes = Self::from_path(request.uri.path())?;
         attributes.read_query(request.uri.query().unwrap_or_default())?;
+        attributes.lists_objects = PassedWatch::of(request)
+            .map_or(attributes.verb == Verb::List, |watch| {
+                watch.begins_with_state
+            });
         Some(attributes)
     }
 

@@ -17,6 +17,9 @@ use crate::Kind;
 use crate::apiservers::{JSON, Query, Server};
 use crate::memory::current_state;
 
+/// A list of this many pods costs kube-apiserver a third of a second.
+const LARGE_KIND_OBJECTS: u64 = 10_000;
+
 /// Why a kind cannot be followed at one server.
 pub enum Failure {
     /// It must be passed on for now.
@@ -57,6 +60,8 @@ pub struct Conduct {
     pub refused_fields: Vec<String>,
     /// The `Warning` headers of its answers, which say that the kind is deprecated.
     pub warnings: Vec<HeaderValue>,
+    /// Whether listing the kind would take much from watchers that are resuming.
+    pub is_large: bool,
 }
 
 /// Returns a revision that both `server` and the store have reached, and the server's conduct.
@@ -80,19 +85,20 @@ pub async fn locate(
         Failure::unless_ok(response.status(), "list", server)?;
         let warnings = Vec::from_iter(response.headers().get_all(WARNING).iter().cloned());
         let page = Wire::new(response).page().await?;
-        let revision = page.revision;
+        let (revision, is_large) = (page.revision, page.remaining >= LARGE_KIND_OBJECTS);
         page.items().await?;
         // A consistent list bears its etcd's current revision. This also holds for an empty kind.
         match (before..=store_revision().await?).contains(&revision) {
-            true => Ok((revision, warnings)),
+            true => Ok((revision, warnings, is_large)),
             false => Err(Failure::Found(Reason::Elsewhere)),
         }
     };
-    let ((revision, warnings), refused_fields) =
+    let ((revision, warnings, is_large), refused_fields) =
         tokio::try_join!(listing, refused_fields(kind, server))?;
     let conduct = Conduct {
         refused_fields,
         warnings,
+        is_large,
     };
     Ok((revision, conduct))
 }

@@ -88,6 +88,8 @@ struct Entry {
     located_at: i64,
     /// That of the kube-apiserver that shows the kind.
     conduct: Conduct,
+    /// Cancelled once the kind's first list may begin.
+    list_delay: CancellationToken,
     served: CancellationToken,
     passed_on: CancellationToken,
 }
@@ -190,6 +192,15 @@ impl Routes {
         if needs_webhook || !read.fits_scope(entry.namespaced) {
             return NEVER_OURS;
         }
+        if read.lists_objects {
+            entry.list_delay.cancel();
+        } else if read.verb == Verb::Get
+            && entry.conduct.is_large
+            && !entry.list_delay.is_cancelled()
+        {
+            // Kubelets get their pods all the time, and each get costs kube-apiserver little.
+            return NEVER_OURS;
+        }
         match &entry.reason {
             Reason::Shown => {}
             Reason::Unused | Reason::Checking => return None,
@@ -252,6 +263,7 @@ impl Routes {
                 reason: reason.clone(),
                 located_at: 0,
                 conduct: Conduct::default(),
+                list_delay: CancellationToken::new(),
                 served: CancellationToken::new(),
                 passed_on: CancellationToken::new(),
             }))
@@ -307,6 +319,17 @@ impl Routes {
     pub(super) async fn wait_for_use(&self, kind: &Kind) {
         if let Some(mut entry) = self.entry(&kind.name()).map(|entry| entry.subscribe()) {
             _ = entry.wait_for(|entry| entry.reason != Reason::Unused).await;
+        }
+    }
+
+    /// Holds back the first list of a large kind until a reader needs it, but at most for `delay`.
+    pub(super) async fn wait_for_list(&self, kind: &Kind, delay: Duration) {
+        if let Some(entry) = self.entry(&kind.name()) {
+            let list_delay = entry.borrow().list_delay.clone();
+            if entry.borrow().conduct.is_large {
+                _ = timeout(delay, list_delay.cancelled()).await;
+            }
+            list_delay.cancel();
         }
     }
 

@@ -4,6 +4,7 @@
 //! gates. So the watch stays with one process, and whenever it has to move the kind is listed again.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +34,9 @@ const HOLD_WHILE_REFUSED: Duration = Duration::from_secs(3);
 const LOCATE_TIMEOUT: Duration = Duration::from_secs(10);
 /// kube-apiserver itself gives up on a page after a minute.
 const LIST_TIMEOUT: Duration = Duration::from_secs(120);
+/// A fleet that resumes needs no list, and has come back by then. It is drawn at random, so that
+/// caches which start together do not list together.
+const LIST_DELAY_SECONDS: Range<f64> = 10.0..30.0;
 const UNREADY_SECONDS: u32 = 3;
 const WATCH_SECONDS: u64 = 365 * 24 * 3600;
 /// Room for the changes that are made while a starting cache copies the store.
@@ -199,6 +203,14 @@ impl Run<'_> {
         let listing = async {
             // A server opens no watch until its own cache is filled, which a list would also need.
             opened.notified().await;
+            // Without the list, each write to a custom object would cost a fetch.
+            let seconds = if self.supplier.is_custom {
+                0.0
+            } else {
+                rand::random_range(LIST_DELAY_SECONDS)
+            };
+            let delay = Duration::from_secs_f64(seconds);
+            shared.routes.wait_for_list(kind, delay).await;
             self.list(&source).await?;
             std::future::pending::<Result<Infallible, Failure>>().await
         };

@@ -6,6 +6,7 @@ use http::Response;
 use http::header::CONTENT_TYPE;
 use http_body::Body;
 use http_body_util::BodyExt;
+use prost::Message;
 use prost::encoding::decode_varint;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -43,6 +44,8 @@ pub struct Page<B> {
     pub revision: i64,
     /// The continue token. Empty on the last page.
     pub token: String,
+    /// How many objects follow this page. Zero if kube-apiserver does not say.
+    pub remaining: u64,
     items: Vec<Version>,
     /// The body, and how many bytes of objects it still holds.
     rest: Option<(Wire<B>, usize)>,
@@ -63,6 +66,13 @@ impl<B: Body<Data = Bytes, Error: Into<anyhow::Error>> + Unpin> Page<B> {
     }
 }
 
+/// The one number among a list's metadata in protobuf.
+#[derive(Message)]
+struct PageCount {
+    #[prost(uint64, tag = "4")]
+    remaining: u64,
+}
+
 #[derive(Default, Deserialize)]
 #[serde(default)]
 struct Head {
@@ -76,6 +86,7 @@ struct Metadata {
     namespace: String,
     resource_version: String,
     r#continue: String,
+    remaining_item_count: u64,
 }
 
 impl<B: Body<Data = Bytes, Error: Into<anyhow::Error>> + Unpin> Wire<B> {
@@ -99,6 +110,7 @@ impl<B: Body<Data = Bytes, Error: Into<anyhow::Error>> + Unpin> Wire<B> {
             return Ok(Page {
                 revision: metadata.resource_version.parse()?,
                 token: metadata.r#continue,
+                remaining: metadata.remaining_item_count,
                 items,
                 rest: None,
             });
@@ -112,6 +124,7 @@ impl<B: Body<Data = Bytes, Error: Into<anyhow::Error>> + Unpin> Wire<B> {
         Ok(Page {
             revision: text(&metadata, &[2]).parse()?,
             token: text(&metadata, &[3]),
+            remaining: PageCount::decode(metadata)?.remaining,
             items: Vec::new(),
             rest: Some((self, left)),
         })

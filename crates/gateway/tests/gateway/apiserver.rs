@@ -26,6 +26,8 @@ pub struct Script {
     /// The PEM of its client authorities.
     pub authorities: String,
     pub pods: Vec<Value>,
+    /// How many pods each page says that there are after it.
+    pub more_pods: u64,
     /// Added to the revision of lists, as if they came from another etcd.
     pub revision_offset: i64,
     pub denies: bool,
@@ -214,10 +216,11 @@ fn document(script: &mut Script, request: &Parts) -> (u16, Value) {
         {
             (400, json!({}))
         }
-        "pods" => (
-            200,
-            page(&script.pods, REVISION + script.revision_offset, request),
-        ),
+        "pods" => {
+            let mut page = page(&script.pods, REVISION + script.revision_offset, request);
+            page["metadata"]["remainingItemCount"] = script.more_pods.into();
+            (200, page)
+        }
         name => match script
             .pods
             .iter()

@@ -36,6 +36,31 @@ async fn a_read_is_held_while_the_cache_fills_and_never_passed_on() {
 }
 
 #[tokio::test]
+async fn neither_a_resume_nor_a_get_has_a_large_kind_listed() {
+    let world = World::new(1);
+    world.script.lock().more_pods = 150_000;
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    let resume = get(
+        &gateway,
+        &ann,
+        "/api/v1/pods?watch=1&resourceVersion=7",
+        &[],
+    )
+    .await;
+    assert_eq!(source(&resume), "memory");
+    let one = "/api/v1/namespaces/a/pods/p1";
+    assert_eq!(
+        source(&get(&gateway, &ann, one, &[]).await),
+        world.servers[0].url
+    );
+    assert_eq!(world.script.lock().own_lists, 0);
+
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    assert_eq!(source(&get(&gateway, &ann, one, &[]).await), "memory");
+    eventually("it is listed", || world.script.lock().own_lists == 1).await;
+}
+
+#[tokio::test]
 async fn a_kind_is_listed_once_at_its_first_read() {
     let world = World::new(1);
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
