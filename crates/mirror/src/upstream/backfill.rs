@@ -20,7 +20,7 @@ use tonic::Streaming;
 use super::replaced::ReplacedVersions;
 use super::retry::Patience;
 use super::source::Source;
-use super::watch::{Update, Watch};
+use super::watch::{Update, Watch, WatchOptions};
 use super::{absent_key, is_compacted};
 use crate::barrier::Probed;
 use crate::change::{Change, Changes, paired};
@@ -31,6 +31,9 @@ use crate::upstream::Upstream;
 /// etcd sends a watch that is catching up this many revisions at a time, ten times a second.
 const SEGMENT_REVISIONS: i64 = 1000;
 const SEGMENTS_AT_ONCE: usize = 12;
+/// For any watch from the past, etcd reads all later revisions under the lock that writes need,
+/// which takes about 4 ms for each thousand. So a resume from further back than this is too old.
+const MAX_ETCD_PAST_REVISIONS: i64 = 20_000;
 /// etcd loads a segment whole for every attempt, so one that keeps failing is given up as too old.
 const MAX_PLAIN_ATTEMPTS: u32 = 3;
 
@@ -120,7 +123,7 @@ impl Backfill {
                 self.checking = None;
                 match checked.expect("a check does not panic") {
                     Ok(checked) => self.checked = checked,
-                    Err(oldest) => self.oldest = self.oldest.max(oldest),
+                    Err(oldest) => self.oldest = self.oldest.max(oldest.min(self.checked)),
                 }
                 Found::Oldest(self.oldest)
             }
@@ -135,12 +138,17 @@ impl Backfill {
 }
 
 /// Fails with the lowest revision that can be resumed from, if upstream says that `wanted` is below
-/// it. Everything since would otherwise be fetched only to find that out.
+/// it, or if etcd is to be spared. Everything since would otherwise be fetched only to find that out.
 async fn check(
     upstream: Arc<Upstream>,
     start: Probed,
     wanted: Revision,
 ) -> Result<Revision, Revision> {
+    let is_etcd = upstream.is_etcd(upstream.members.preferred());
+    let oldest = upstream.proof.latest().revision - MAX_ETCD_PAST_REVISIONS;
+    if is_etcd && wanted < oldest {
+        return Err(oldest);
+    }
     let (identity, mut patience) = (start.identity, Patience(BULK_SILENCE));
     let key = KeyRange::key(&absent_key(upstream.keys()));
     let asking = async {
@@ -162,7 +170,13 @@ async fn check(
             let read = patience.wait(client.range(request)).await;
             ensure!(read.is_err_and(|it| is_compacted(&it)), "it may have them");
         }
-        let opening = Watch::open(channel, &key, identity, wanted, false);
+        let options = WatchOptions {
+            keys: key,
+            identity,
+            with_previous: false,
+            is_etcd,
+        };
+        let opening = Watch::open(channel, options, wanted);
         let mut watch = patience.wait(opening).await?;
         patience.wait(watch.next_or_progress()).await
     };
@@ -194,6 +208,15 @@ enum Room {
 }
 
 impl Room {
+    /// Whether a revision that holds this much can join the window, once older events have made way.
+    fn admits(self, bytes: usize) -> anyhow::Result<bool> {
+        match self {
+            Self::Rest(room) => Ok(bytes <= room),
+            Self::Share(room) if bytes <= room => Ok(true),
+            Self::Share(_) => Err(OutgrewShare.into()),
+        }
+    }
+
     fn enforce(self, changes: &mut Changes) -> anyhow::Result<()> {
         match self {
             Self::Rest(bytes) => changes.shrink_to(bytes),
@@ -300,12 +323,27 @@ impl Segment {
         room: Room,
     ) -> anyhow::Result<()> {
         let (upstream, mut after) = (source.upstream.clone(), self.after);
-        let (channel, identity) = (source.channel().await?, source.start.identity);
+        let channel = source.channel().await?;
+        let options = WatchOptions {
+            keys: upstream.keys().clone(),
+            identity: source.start.identity,
+            with_previous: true,
+            is_etcd: upstream.is_etcd(source.member()),
+        };
         while after < self.through {
-            let opening = Watch::open(channel.clone(), upstream.keys(), identity, after, true);
+            let opening = Watch::open(channel.clone(), options.clone(), after);
             let mut watch = source.patience.wait(opening).await?;
             self.plain_attempts += u32::from(after == self.after);
             while after < self.through {
+                if let Some(unfinished) = watch.unfinished() {
+                    if unfinished.revision > self.through {
+                        return Ok(());
+                    } else if !room.admits(unfinished.replaced_bytes)? {
+                        (after, changes.incomplete) =
+                            (unfinished.revision, Some(unfinished.revision));
+                        break;
+                    }
+                }
                 let mut patience = Patience(ETCD_PAST_SILENCE);
                 match patience.wait(watch.next_or_progress()).await? {
                     Update::Compacted(oldest) => {
@@ -313,6 +351,7 @@ impl Segment {
                         changes.incomplete = Some(after);
                         break;
                     }
+                    Update::Fragment => {}
                     Update::Events { events, through } => {
                         let wanted = events
                             .iter()

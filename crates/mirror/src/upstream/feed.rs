@@ -14,12 +14,24 @@ use super::members::Member;
 use super::replaced::ReplacedVersions;
 use super::retry::{Failures, Patience};
 use super::slices::{Decline, SliceStream};
-use super::watch::{Update, Watch};
+use super::watch::{Update, Watch, WatchOptions};
 use crate::barrier::Probed;
 use crate::change::{Change, Changes};
 use crate::slices::{Route, Slices};
-use crate::timing::{BULK_SILENCE, FEED_SILENCE, RETRY_PAUSE, TRICKLE_FACTOR};
+use crate::timing::{
+    BULK_SILENCE, ETCD_PAST_SILENCE, FEED_SILENCE, HUGE_REVISION_PATIENCE, RETRY_PAUSE,
+    TRICKLE_FACTOR,
+};
 use crate::upstream::Upstream;
+
+/// A revision that replaces more than this, such as a mass delete, is not taken with its previous
+/// versions. Sending those would take far longer than starting again after it.
+const MAX_REPLACED_BYTES: usize = 64 << 20;
+/// Since reads wait for it, neither is one that replaces more than this and is slow to arrive.
+const MAX_SLOWLY_REPLACED_BYTES: usize = 4 << 20;
+/// For each thousand revisions of a catch-up, etcd reads all later ones again, under the lock that
+/// writes need. From further back than this, a refill spares it more.
+const MAX_ETCD_CATCH_UP_REVISIONS: i64 = 50_000;
 
 /// All changes since the batch before, up to a revision. They name the versions that they replaced
 /// for as long as the mirror has no state to look those up in.
@@ -111,11 +123,13 @@ impl Link {
             Self::Watch(watch) => watch,
             Self::Slices(stream) => return Ok(stream.next().await?.map(Ok)),
         };
-        let Update::Events { events, through } = watch.next().await? else {
-            return Ok(Some(Err(Compacted)));
+        let (events, through) = match watch.next().await? {
+            Update::Events { events, through } => (events, through),
+            Update::Fragment => return Ok(None),
+            Update::Compacted(_) => return Ok(Some(Err(Compacted))),
         };
         let mut changes = Changes::new(upstream.catalog.clone());
-        if watch.with_previous {
+        if watch.options.with_previous {
             events.iter().for_each(|event| changes.push_event(event));
         } else {
             changes.extend_alone(&events);
@@ -134,8 +148,7 @@ impl Feed<'_> {
     async fn next(&mut self) -> anyhow::Result<Result<Batch, Compacted>> {
         // A mirror that has had a state never goes without one again.
         let with_previous = !self.upstream.history.view().has_state;
-        let is_outdated =
-            |link: &Link| matches!(link, Link::Watch(it) if it.with_previous != with_previous);
+        let is_outdated = |link: &Link| matches!(link, Link::Watch(it) if it.options.with_previous != with_previous);
         let mut link = match self.link.take().filter(|link| !is_outdated(link)) {
             Some(link) => link,
             None => match self.open(with_previous).await? {
@@ -167,15 +180,17 @@ impl Feed<'_> {
             };
             self.channel = Some(channel.clone());
             if !upstream.settings.edge {
-                let watch = Watch::open(
-                    channel,
-                    upstream.keys(),
-                    start.identity,
-                    after,
+                let options = WatchOptions {
+                    keys: upstream.keys().clone(),
+                    identity: start.identity,
                     with_previous,
-                );
-                let mut watch = patience.wait(watch).await?;
-                watch.is_awaited = true;
+                    is_etcd: upstream.is_etcd(self.member),
+                };
+                let probed = upstream.proof.latest().revision;
+                if options.is_etcd && probed - MAX_ETCD_CATCH_UP_REVISIONS > after {
+                    return Ok(Err(Compacted));
+                }
+                let watch = patience.wait(Watch::open(channel, options, after)).await?;
                 return Ok(Ok(Link::Watch(watch.into())));
             }
             let source = (self.member.position, channel);
@@ -196,7 +211,21 @@ impl Feed<'_> {
         let members = &self.upstream.members;
         self.lag.listen(Instant::now());
         let mut activity = link.activity();
+        // Every wait ends with the revision that was unfinished at its start.
+        let mut unfinished_since = None;
         loop {
+            if let Link::Watch(watch) = link
+                && let Some(unfinished) = watch.unfinished()
+            {
+                let since = *unfinished_since.get_or_insert_with(Instant::now);
+                let limit = match since.elapsed() > HUGE_REVISION_PATIENCE {
+                    true => MAX_SLOWLY_REPLACED_BYTES,
+                    false => MAX_REPLACED_BYTES,
+                };
+                if unfinished.replaced_bytes > limit {
+                    return Ok(Err(Compacted));
+                }
+            }
             // A member that is sending slices, or the fragments of a huge revision, is not silent.
             if std::mem::replace(&mut activity, link.activity()) != activity {
                 self.lag.listen(Instant::now());
@@ -213,6 +242,13 @@ impl Feed<'_> {
                 Step::AskForProgress => {
                     link.request_progress(probed.unwrap_or_default());
                     continue;
+                }
+                // Every member would be as slow, and would spend a core on it.
+                Step::Leave(_)
+                    if self.lag.patience.0 > 2 * ETCD_PAST_SILENCE
+                        && matches!(link, Link::Watch(it) if it.is_etcd_fragmenting()) =>
+                {
+                    return Ok(Err(Compacted));
                 }
                 Step::Leave(owed) => {
                     tracing::info!(revision = owed.0, "the upstream member lags; moving on");

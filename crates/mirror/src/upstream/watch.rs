@@ -2,6 +2,8 @@
 
 use anyhow::{Context, bail, ensure};
 use futures::channel::mpsc;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryFutureExt};
 use tidemark_history::{HistoryId, KeyRange, Revision};
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
@@ -10,38 +12,54 @@ use tidemark_proto::etcdserverpb::{
 };
 use tidemark_proto::mvccpb::event::EventType;
 use tidemark_proto::mvccpb::{Event, KeyValue};
-use tokio::time::Instant;
-use tonic::Streaming;
 use tonic::codec::CompressionEncoding;
+use tonic::metadata::MetadataValue;
 use tonic::transport::Channel;
+use tonic::{Code, Streaming};
 
 use super::revision_in;
 use super::unsuitable::check_live;
 use crate::change::RawEvent;
-use crate::timing::{HUGE_REVISION_PATIENCE, PROGRESS_RETRY};
+use crate::timing::PROGRESS_RETRY;
 
-/// A revision that replaces more than this, such as a mass delete, is not taken with its previous
-/// versions. Sending those would take far longer than starting again after it.
-const MAX_REPLACED_BYTES: usize = 64 << 20;
-/// While reads wait for it, neither is one that replaces more than this and is slow to arrive.
-const MAX_SLOWLY_REPLACED_BYTES: usize = 4 << 20;
+/// The largest response that is taken from etcd in one piece: the deletion of two million keys.
+const MAX_WHOLE_BYTES: usize = 256 << 20;
+/// Previous versions make events larger, and etcd fragments large events cheaply.
+const MAX_WHOLE_BYTES_WITH_PREVIOUS: usize = 64 << 20;
 
-pub struct Watch {
+/// What to watch, and on what kind of server.
+#[derive(Clone)]
+pub struct WatchOptions {
+    pub keys: KeyRange,
+    pub identity: HistoryId,
     /// Whether events bring the versions that they replaced.
     pub with_previous: bool,
-    /// Whether reads wait for its events.
-    pub is_awaited: bool,
+    /// etcd measures a whole fragment again for each event that it adds, which takes minutes for
+    /// 50,000 deletions. So it is asked for fragments only after a response has proved too large.
+    pub is_etcd: bool,
+}
+
+pub struct Watch {
+    pub options: WatchOptions,
+    channel: Channel,
     requests: mpsc::Sender<WatchRequest>,
-    responses: Streaming<WatchResponse>,
-    identity: HistoryId,
+    responses: BoxStream<'static, tonic::Result<WatchResponse>>,
+    allows_fragments: bool,
+    /// Whether the latest response was a fragment that has a sequel.
+    is_between_fragments: bool,
     /// Every event up to this revision has been returned.
     through: Revision,
     /// The events of a later revision that the next fragment may add to.
     unfinished: Vec<RawEvent>,
     /// The length of the values that the events of the latest revision replaced.
     replaced_bytes: usize,
-    /// When the first of those events arrived.
-    revision_began: Instant,
+}
+
+/// A revision of which only the first events have arrived.
+pub struct Unfinished {
+    pub revision: Revision,
+    /// The length of the values that those replaced.
+    pub replaced_bytes: usize,
 }
 
 pub enum Update {
@@ -50,52 +68,79 @@ pub enum Update {
         events: Vec<RawEvent>,
         through: Revision,
     },
+    /// More events of a revision that is still unfinished.
+    Fragment,
     /// The events from before this revision cannot be had.
     Compacted(Revision),
 }
 
-impl Watch {
-    /// Watches `keys` for the changes after `after`.
-    pub async fn open(
+impl WatchOptions {
+    /// The sender of a new stream's requests, and the call that opens it.
+    fn call(
+        &self,
         channel: Channel,
-        keys: &KeyRange,
-        identity: HistoryId,
         after: Revision,
-        with_previous: bool,
-    ) -> anyhow::Result<Self> {
-        let (key, range_end) = keys.to_etcd();
+        allows_fragments: bool,
+    ) -> (
+        mpsc::Sender<WatchRequest>,
+        impl Future<Output = tonic::Result<Streaming<WatchResponse>>> + use<>,
+    ) {
+        let (key, range_end) = self.keys.to_etcd();
         let create = WatchCreateRequest {
             key,
             range_end,
             start_revision: (after + 1).0,
-            prev_kv: with_previous,
-            // etcd puts up to a thousand revisions in one response, and fails if that passes 2 GiB.
-            fragment: true,
+            prev_kv: self.with_previous,
+            fragment: allows_fragments,
             ..WatchCreateRequest::default()
         };
         let (mut requests, outgoing) = mpsc::channel(2);
-        requests.try_send(WatchRequest {
-            request_union: Some(RequestUnion::CreateRequest(create)),
-        })?;
+        let request_union = Some(RequestUnion::CreateRequest(create));
+        (requests.try_send(WatchRequest { request_union })).expect("the queue is empty");
         let mut request = tonic::Request::new(outgoing);
-        request
-            .metadata_mut()
-            .insert("hasleader", "true".try_into()?);
+        let is_set = MetadataValue::from_static("true");
+        request.metadata_mut().insert("hasleader", is_set);
+        let max_bytes = match (allows_fragments, self.with_previous) {
+            (true, _) => usize::MAX,
+            (false, true) => MAX_WHOLE_BYTES_WITH_PREVIOUS,
+            (false, false) => MAX_WHOLE_BYTES,
+        };
         let mut client = WatchClient::new(channel)
-            .max_decoding_message_size(usize::MAX)
+            .max_decoding_message_size(max_bytes)
             .accept_compressed(CompressionEncoding::Zstd);
-        let responses = client.watch(request).await?.into_inner();
+        let opening = async move { Ok(client.watch(request).await?.into_inner()) };
+        (requests, opening)
+    }
+}
+
+impl Watch {
+    /// Watches for the changes after `after`.
+    pub async fn open(
+        channel: Channel,
+        options: WatchOptions,
+        after: Revision,
+    ) -> anyhow::Result<Self> {
+        let allows_fragments = !options.is_etcd;
+        let (requests, opening) = options.call(channel.clone(), after, allows_fragments);
         Ok(Self {
-            with_previous,
-            is_awaited: false,
+            responses: opening.await?.boxed(),
+            options,
+            channel,
             requests,
-            responses,
-            identity,
+            allows_fragments,
+            is_between_fragments: false,
             through: after,
             unfinished: Vec::new(),
             replaced_bytes: 0,
-            revision_began: Instant::now(),
         })
+    }
+
+    /// Goes on in a new stream. No revision may be unfinished.
+    fn reopen(&mut self, allows_fragments: bool) {
+        let (requests, opening) =
+            (self.options).call(self.channel.clone(), self.through, allows_fragments);
+        (self.requests, self.responses) = (requests, opening.try_flatten_stream().boxed());
+        self.allows_fragments = allows_fragments;
     }
 
     /// Asks how far the watch is complete. etcd may drop the request, so the caller repeats it.
@@ -112,6 +157,18 @@ impl Watch {
         self.unfinished.len()
     }
 
+    pub fn unfinished(&self) -> Option<Unfinished> {
+        self.unfinished.last().map(|event| Unfinished {
+            revision: Revision(event.version.mod_revision),
+            replaced_bytes: self.replaced_bytes,
+        })
+    }
+
+    /// Whether etcd has been asked for fragments, which it may be very slow to make.
+    pub fn is_etcd_fragmenting(&self) -> bool {
+        self.options.is_etcd && self.allows_fragments
+    }
+
     /// Like [`Watch::next`], but keeps asking for progress. On a quiet range, only that shows that
     /// no more events are coming.
     pub async fn next_or_progress(&mut self) -> anyhow::Result<Update> {
@@ -126,11 +183,15 @@ impl Watch {
     /// The next response that adds anything. Cancelling it loses nothing.
     pub async fn next(&mut self) -> anyhow::Result<Update> {
         loop {
-            if let Some(huge) = self.unfinished.last().filter(|_| self.replaces_too_much()) {
-                return Ok(Update::Compacted(Revision(huge.version.mod_revision) + 1));
-            }
-            let response = self.responses.message().await?.context("the watch ended")?;
-            let header_revision = revision_in(response.header.as_ref(), self.identity)?;
+            let response = match self.responses.next().await.context("the watch ended")? {
+                // etcd puts up to a thousand revisions in one response. Above 2 GiB it fails itself.
+                Err(failure) if !self.allows_fragments && is_too_large(&failure) => {
+                    self.reopen(true);
+                    continue;
+                }
+                response => response?,
+            };
+            let header_revision = revision_in(response.header.as_ref(), self.options.identity)?;
             if response.compact_revision > 0 {
                 return Ok(Update::Compacted(Revision(response.compact_revision)));
             }
@@ -144,23 +205,25 @@ impl Watch {
                 None if !response.created && self.unfinished.is_empty() => header_revision,
                 None => continue,
             };
-            if through > self.through {
-                self.through = through;
-                let whole =
-                    (self.unfinished).partition_point(|it| it.version.mod_revision <= through.0);
-                let later = self.unfinished.split_off(whole);
-                let events = std::mem::replace(&mut self.unfinished, later);
-                return Ok(Update::Events { events, through });
+            let was_fragmented =
+                std::mem::replace(&mut self.is_between_fragments, response.fragment);
+            if through <= self.through {
+                match response.fragment {
+                    true => return Ok(Update::Fragment),
+                    false => continue,
+                }
             }
+            self.through = through;
+            let whole =
+                (self.unfinished).partition_point(|it| it.version.mod_revision <= through.0);
+            let later = self.unfinished.split_off(whole);
+            let events = std::mem::replace(&mut self.unfinished, later);
+            let has_caught_up = !was_fragmented || through >= header_revision;
+            if self.is_etcd_fragmenting() && !response.fragment && has_caught_up {
+                self.reopen(false);
+            }
+            return Ok(Update::Events { events, through });
         }
-    }
-
-    fn replaces_too_much(&self) -> bool {
-        self.replaced_bytes
-            > match self.is_awaited && self.revision_began.elapsed() > HUGE_REVISION_PATIENCE {
-                true => MAX_SLOWLY_REPLACED_BYTES,
-                false => MAX_REPLACED_BYTES,
-            }
     }
 
     /// Adds a response's events to those that are held, and returns the revision of its last.
@@ -193,7 +256,7 @@ impl Watch {
                 "revision {revision} arrived when {lowest} or later was due"
             );
             if held != Some(revision) {
-                (self.replaced_bytes, self.revision_began) = (0, Instant::now());
+                self.replaced_bytes = 0;
             }
             self.replaced_bytes += prev_kv.as_ref().map_or(0, |old| old.value.len());
             last = Some(revision);
@@ -203,5 +266,15 @@ impl Watch {
             });
         }
         Ok(last)
+    }
+}
+
+/// Whether a message was over the limit of this side, or of the server.
+fn is_too_large(failure: &tonic::Status) -> bool {
+    let message = failure.message();
+    match failure.code() {
+        Code::OutOfRange => message.contains("too large"),
+        Code::ResourceExhausted => message.contains("too large") || message.contains("larger than"),
+        _ => false,
     }
 }

@@ -8,7 +8,7 @@
 
 use std::collections::VecDeque;
 
-use tidemark_history::{HistoryId, KeyRange, Revision, ValueRef};
+use tidemark_history::{KeyRange, Revision, ValueRef};
 use tidemark_kv::block::Entry;
 use tidemark_proto::etcdserverpb::RangeRequest;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
@@ -17,12 +17,14 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Era;
 use crate::index::Snapshot;
-use crate::upstream::watch::{Update, Watch};
+use crate::upstream::watch::{Update, Watch, WatchOptions};
 use crate::upstream::{Batch, is_compacted};
 
 /// These bound what a replay costs. The latest event is kept whatever its size.
 const MAX_EVENTS: usize = 64;
 const MAX_BYTES: usize = 256 << 10;
+/// etcd holds up its writes while it reads all revisions after the first that is replayed.
+const MAX_ETCD_REPLAY_REVISIONS: i64 = 20_000;
 /// etcd may load the values of a page although only its keys are asked for.
 const PAGE_KEYS: usize = 2048;
 
@@ -49,7 +51,7 @@ struct Digest {
 pub enum Verdict {
     Same,
     Differs,
-    /// The server has compacted all that could be compared.
+    /// The server has compacted all that could be compared, or etcd would have to go too far back.
     Unknown,
 }
 
@@ -88,15 +90,19 @@ impl Witness {
         self.through = batch.through;
     }
 
-    /// Has the server replay these events. It must have reached the mirror's revision.
+    /// Has the server replay these events. It has `reached` the mirror's revision, or a later one.
     pub async fn compare(
         mut self,
         channel: &Channel,
-        keys: &KeyRange,
-        identity: HistoryId,
+        options: WatchOptions,
+        reached: Revision,
     ) -> anyhow::Result<Verdict> {
+        if options.is_etcd {
+            let oldest = reached - MAX_ETCD_REPLAY_REVISIONS;
+            self.events.retain(|event| event.revision >= oldest);
+        }
         'reopen: while let Some(first) = self.events.front().map(|event| event.revision) {
-            let mut watch = Watch::open(channel.clone(), keys, identity, first - 1, false).await?;
+            let mut watch = Watch::open(channel.clone(), options.clone(), first - 1).await?;
             let mut replayed = Vec::new();
             loop {
                 match watch.next_or_progress().await? {
@@ -105,6 +111,7 @@ impl Witness {
                             .retain(|event| event.revision >= oldest.max(first + 1));
                         continue 'reopen;
                     }
+                    Update::Fragment => {}
                     Update::Events { events, through } => {
                         let digests = events
                             .iter()

@@ -23,6 +23,7 @@ use crate::barrier::Probe;
 use crate::timing::{BULK_SILENCE, REPLAY_TIMEOUT};
 use crate::upstream::Upstream;
 use crate::upstream::retry::Patience;
+use crate::upstream::watch::WatchOptions;
 
 /// The connections that a trusted probe has outlasted.
 #[derive(Clone, Copy, Default)]
@@ -175,7 +176,13 @@ impl Members {
         if witness.era != probe.era {
             return Ok(Verdict::Unknown);
         }
-        let replay = witness.compare(&connection.channel, &self.keys, probe.identity);
+        let options = WatchOptions {
+            keys: self.keys.clone(),
+            identity: probe.identity,
+            with_previous: false,
+            is_etcd: !answer.names_history && !answer.is_cache,
+        };
+        let replay = witness.compare(&connection.channel, options, answer.revision);
         // Our store is believed unless it is shown to differ.
         if answer.names_history {
             let verdict = timeout(REPLAY_TIMEOUT, replay).await;
@@ -212,6 +219,11 @@ impl Members {
 }
 
 impl Upstream {
+    /// Whether `member` is etcd itself, and no server of Tidemark's.
+    pub(in crate::upstream) fn is_etcd(&self, member: &Member) -> bool {
+        !self.proof.names_history() && !member.is_cache.load(Relaxed)
+    }
+
     /// A new connection to `member` that leads to the history of `era`. If the history has been
     /// replaced it never completes, and the caller's refill is ended instead.
     pub(in crate::upstream) async fn connect(
@@ -221,7 +233,7 @@ impl Upstream {
         patience: &mut Patience,
     ) -> anyhow::Result<Channel> {
         let connection = patience.wait(member.connect()).await?;
-        if !self.proof.names_history() && !member.is_cache.load(Relaxed) {
+        if self.is_etcd(member) {
             patience.wait(member.read_roster(&connection)).await?;
             let has_split_off = self.members.has_split_off(&connection).await;
             ensure!(!has_split_off, "it has left this cache's cluster");
