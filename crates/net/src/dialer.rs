@@ -1,9 +1,12 @@
 //! Outgoing connections.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
 use tokio::net::{TcpSocket, TcpStream};
@@ -30,8 +33,36 @@ const CONNECTION_WINDOW_BYTES: u32 = 128 << 20;
 #[derive(Clone)]
 pub struct Dialer(Arc<Dial>);
 
-/// The flag says whether the channel may connect again.
-type Dial = dyn Fn(&str, bool) -> anyhow::Result<Channel> + Send + Sync;
+type Dial = dyn Fn(&str, ConnectRule) -> anyhow::Result<Channel> + Send + Sync;
+type Check = dyn Fn() -> BoxFuture<'static, anyhow::Result<()>> + Send + Sync;
+
+/// Which connections a channel may make.
+#[derive(Clone)]
+pub enum ConnectRule {
+    /// A new one whenever the last has broken.
+    Any,
+    /// Only one. The flag says whether it has been tried.
+    Once(Arc<AtomicBool>),
+    /// Any that passes this check, which runs after it is made and before it carries a call.
+    Checked(Arc<Check>),
+}
+
+impl ConnectRule {
+    /// Makes a connection, if the rule allows it.
+    pub async fn apply<T, E: Into<BoxError>>(
+        &self,
+        connect: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, BoxError> {
+        if matches!(self, Self::Once(was_tried) if was_tried.swap(true, Relaxed)) {
+            return Err("the connection was closed".into());
+        }
+        let connection = connect.await.map_err(Into::into)?;
+        if let Self::Checked(check) = self {
+            check().await?;
+        }
+        Ok(connection)
+    }
+}
 
 impl Default for Dialer {
     fn default() -> Self {
@@ -40,27 +71,41 @@ impl Default for Dialer {
 }
 
 impl Dialer {
-    /// A dialer whose channels come from `dial`, such as those of a simulated network.
+    /// A dialer whose channels come from `dial`, and connect whenever they like.
     pub fn from_fn(dial: impl Fn(&str) -> Channel + Send + Sync + 'static) -> Self {
-        Self(Arc::new(move |url, _| Ok(dial(url))))
+        Self::obeying(move |url, _| dial(url))
+    }
+
+    /// A dialer whose channels come from `dial`, such as those of a simulated network. They must
+    /// connect through the rule.
+    pub fn obeying(dial: impl Fn(&str, ConnectRule) -> Channel + Send + Sync + 'static) -> Self {
+        Self(Arc::new(move |url, rule| Ok(dial(url, rule))))
     }
 
     pub(crate) fn over_tcp(security: Security) -> Self {
-        Self(Arc::new(move |url, reconnects| {
-            channel(&security, url, reconnects)
-        }))
+        Self(Arc::new(move |url, rule| channel(&security, url, rule)))
     }
 
     /// A channel with a connection of its own, made on first use and again whenever it breaks.
     /// Fails only if the URL is malformed or does not fit this process's credentials.
     pub fn channel(&self, url: &str) -> anyhow::Result<Channel> {
-        (self.0)(url, true)
+        (self.0)(url, ConnectRule::Any)
     }
 
-    /// The same, but over TCP it fails for good once its connection breaks. So all its answers come
+    /// The same, but it fails for good once its connection breaks. So all its answers come
     /// from one run of one server.
     pub fn single_connection(&self, url: &str) -> anyhow::Result<Channel> {
-        (self.0)(url, false)
+        (self.0)(url, ConnectRule::Once(Arc::default()))
+    }
+
+    /// Like [`Dialer::channel`], but each connection must first pass `check`. A call that waits for
+    /// one that does not fails as if the server were down.
+    pub fn checked_channel<F: Future<Output = anyhow::Result<()>> + Send + 'static>(
+        &self,
+        url: &str,
+        check: impl Fn() -> F + Send + Sync + 'static,
+    ) -> anyhow::Result<Channel> {
+        (self.0)(url, ConnectRule::Checked(Arc::new(move || check().boxed())))
     }
 }
 
@@ -80,24 +125,20 @@ pub fn endpoint(url: &str) -> anyhow::Result<Endpoint> {
     )
 }
 
-fn channel(security: &Security, url: &str, reconnects: bool) -> anyhow::Result<Channel> {
+fn channel(security: &Security, url: &str, rule: ConnectRule) -> anyhow::Result<Channel> {
     let target = security.target(url)?;
     let endpoint = endpoint(&target.to_string())?;
     let security = security.clone();
-    let mut may_connect = true;
     Ok(
         endpoint.connect_with_connector_lazy(tower::service_fn(move |_| {
-            let (security, target) = (security.clone(), target.clone());
-            let is_allowed = std::mem::replace(&mut may_connect, reconnects);
-            async move {
-                if !is_allowed {
-                    return Err(BoxError::from("the connection was closed"));
-                }
+            let (security, target, rule) = (security.clone(), target.clone(), rule.clone());
+            let connect = async move {
                 let greeting =
                     Greeted::wait(security.connect_to(&target, &[HTTP2], &Limits::OWN).await?);
                 let io = tokio::time::timeout(PING_INTERVAL + PING_TIMEOUT, greeting).await??;
                 Ok::<_, BoxError>(TokioIo::new(io))
-            }
+            };
+            async move { rule.apply(connect).await }
         })),
     )
 }

@@ -43,7 +43,7 @@ pub use caller::{Caller, Role};
 pub use capacity::raise_open_file_limit;
 pub use coarse::CoarseClock;
 pub use connection::{Connection, Peer};
-pub use dialer::{Dialer, endpoint};
+pub use dialer::{ConnectRule, Dialer, endpoint};
 pub use inherited::inherit_sockets;
 pub use limits::Limits;
 pub use pem_file::PemFile;

@@ -40,10 +40,13 @@ pub enum Fault {
     /// A bare majority acknowledges writes while the others are away. Then it dies, and all of it
     /// but the leader returns with disks from before those writes, to meet those who were away.
     Amnesia,
+    /// For a while, a member's address leads to an empty cluster of one. Clients reach it only
+    /// through caches, since nothing protects those who dial it themselves.
+    StrayMember,
 }
 
 impl Fault {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Restart,
         Self::Blackout,
         Self::RestartAllCaches,
@@ -60,6 +63,7 @@ impl Fault {
         Self::FailingDisk,
         Self::BadDisk,
         Self::Amnesia,
+        Self::StrayMember,
     ];
 }
 
@@ -112,6 +116,19 @@ impl Faults {
             backed_up.backups.push(backed_up.disk.copy());
             let fault = pick(&mut self.random, &self.scenario.faults);
             self.strike(fault, machines);
+        }
+        // An empty member that hears from its cluster joins it again, which is `BadDisk`'s case.
+        let stores = self.scenario.stores.clone();
+        for stray in stores
+            .clone()
+            .filter(|&it| machines[it].is_becoming_stray())
+        {
+            self.network.impair(Impairment {
+                from: stores.clone().filter(|&other| other != stray).collect(),
+                to: vec![stray],
+                kind: Harm::Resetting,
+                until: now() + self.scenario.tick,
+            });
         }
     }
 
@@ -208,6 +225,20 @@ impl Faults {
                 self.end(machines, member, ending, until);
             }
             Fault::Amnesia => self.amnesia(machines, leader.unwrap_or(member), lasts),
+            // With one member, the stray would be all that a cache could go by.
+            Fault::StrayMember if scenario.stores.len() == 1 => {}
+            Fault::StrayMember => {
+                let ending = pick(random, &[Ending::Kill, Ending::PowerLoss]);
+                let back = now() + spread(random, 10..640);
+                self.end(machines, member, ending, back);
+                machines[member].stray(until);
+                self.impair(Impairment {
+                    from: vec![scenario.client_host()],
+                    to: vec![member],
+                    kind: Harm::Resetting,
+                    until,
+                });
+            }
         }
     }
 

@@ -32,6 +32,8 @@ pub struct Machine {
     has_been_ready: bool,
     /// Whether its command line names no other member.
     is_alone: bool,
+    /// Until then it runs as a cluster of its own, on an empty disk.
+    stray_until: Option<Duration>,
     is_disk_failing: bool,
     slow_disk_until: Option<Duration>,
 }
@@ -76,6 +78,7 @@ impl Machine {
             backups: Vec::new(),
             is_suspect: false,
             has_been_ready: false,
+            stray_until: None,
             is_disk_failing: false,
             slow_disk_until: None,
         }
@@ -89,6 +92,9 @@ impl Machine {
             .is_some()
         {
             self.disk.set_sync_delay(self.scenario.sync_delay);
+        }
+        if self.stray_until.take_if(|until| *until <= now()).is_some() {
+            self.running = None;
         }
         if self.running.is_none() && self.restart_at <= now() {
             self.start();
@@ -104,7 +110,7 @@ impl Machine {
         if running.freeze.is_none() {
             running.process.step(self.scenario.tick);
         }
-        if running.signs.has_been_ready.load(Relaxed) {
+        if running.signs.has_been_ready.load(Relaxed) && self.stray_until.is_none() {
             (self.is_suspect, self.has_been_ready) = (false, true);
         }
         let Ok(exit) = running.exit.try_recv() else {
@@ -148,9 +154,12 @@ impl Machine {
             .scenario
             .stores
             .contains(&self.host)
-            .then(|| self.disk.clone());
-        let members = if self.is_alone {
-            0..1
+            .then(|| match self.stray_until {
+                Some(_) => MemoryDisk::default(),
+                None => self.disk.clone(),
+            });
+        let members = if self.is_alone || self.stray_until.is_some() {
+            self.host..self.host + 1
         } else {
             self.scenario.stores.clone()
         };
@@ -193,6 +202,12 @@ impl Machine {
         (self.disk, self.is_suspect) = (disk, true);
     }
 
+    /// Makes a machine whose process has ended forget its cluster and its disk for a while.
+    pub fn stray(&mut self, until: Duration) {
+        assert!(!self.is_running());
+        self.stray_until = Some(until);
+    }
+
     pub fn freeze(&mut self, until: Duration, keeps_time: bool) {
         if let Some(running) = &mut self.running {
             running.freeze.get_or_insert(Freeze {
@@ -226,6 +241,7 @@ impl Machine {
     pub fn heal(&mut self) {
         self.restart_at = now();
         self.slow_disk_until = Some(now());
+        self.stray_until = self.stray_until.map(|_| now());
         self.disk.set_fault(None);
         if let Some(freeze) = self
             .running
@@ -234,6 +250,12 @@ impl Machine {
         {
             freeze.until = now();
         }
+    }
+
+    /// Whether it is to be a stray, but has no history of its own yet.
+    pub fn is_becoming_stray(&self) -> bool {
+        let is_ready = |running: &Running| running.signs.has_been_ready.load(Relaxed);
+        self.stray_until.is_some() && !self.running.as_ref().is_some_and(is_ready)
     }
 
     pub fn is_running(&self) -> bool {

@@ -13,6 +13,7 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use tidemark_net::ConnectRule;
 use tokio::sync::mpsc;
 use tonic::transport::Channel;
 use xxhash_rust::xxh3::Xxh3;
@@ -124,6 +125,16 @@ impl Network {
 
     /// A gRPC channel with the product's keepalives, and its windows unless one is given.
     pub fn channel(&self, from: Host, url: &str, window: Option<Window>) -> Channel {
+        self.channel_by(ConnectRule::Any, from, url, window)
+    }
+
+    fn channel_by(
+        &self,
+        rule: ConnectRule,
+        from: Host,
+        url: &str,
+        window: Option<Window>,
+    ) -> Channel {
         let mut endpoint = tidemark_net::endpoint(url).expect("the URL is well formed");
         if let Some(window) = &window {
             endpoint = endpoint.initial_stream_window_size(window.bytes);
@@ -131,11 +142,10 @@ impl Network {
         let (network, url) = (self.clone(), url.to_owned());
         endpoint.connect_with_connector_lazy(tower::service_fn(move |_| {
             let (network, url, window) = (network.clone(), url.clone(), window.clone());
+            let rule = rule.clone();
             async move {
-                network
-                    .connect(from, &url, 1 << 20, window)
-                    .await
-                    .map(TokioIo::new)
+                let connect = network.connect(from, &url, 1 << 20, window);
+                rule.apply(connect).await.map(TokioIo::new)
             }
         }))
     }
@@ -143,8 +153,8 @@ impl Network {
     /// What a server on `host` makes its connections with.
     pub fn dialer(&self, host: Host) -> tidemark_net::Dialer {
         let (network, window) = (self.clone(), self.0.lock().weather.stream_window);
-        tidemark_net::Dialer::from_fn(move |url| {
-            network.channel(host, url, window.map(Window::new))
+        tidemark_net::Dialer::obeying(move |url, rule| {
+            network.channel_by(rule, host, url, window.map(Window::new))
         })
     }
 

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use parking_lot::Mutex;
 use tidemark_history::{HistoryId, KeyRange, Revision};
 use tidemark_net::Dialer;
@@ -60,6 +60,8 @@ pub struct Connection {
     lacks_probe: AtomicBool,
 }
 
+type Control = Mutex<Option<Arc<Connection>>>;
+
 pub struct Member {
     pub url: String,
     pub position: usize,
@@ -67,7 +69,7 @@ pub struct Member {
     /// Shared by all members: the serial number of the latest connection.
     connections: Arc<AtomicU64>,
     /// For probes alone, so that none queues behind a stream or a client's calls.
-    pub(super) control: Mutex<Option<Arc<Connection>>>,
+    pub(super) control: Arc<Control>,
     passing_on: Mutex<Channel>,
     /// It has answered with a history other than the mirror's, and not with the mirror's since.
     pub(super) has_diverged: AtomicBool,
@@ -89,13 +91,14 @@ impl Member {
         dialer: &Dialer,
         connections: &Arc<AtomicU64>,
     ) -> anyhow::Result<Self> {
+        let control = Arc::default();
         Ok(Self {
             url: url.to_owned(),
             position,
             dialer: dialer.clone(),
             connections: connections.clone(),
-            control: Mutex::default(),
-            passing_on: Mutex::new(dialer.channel(url)?),
+            passing_on: Mutex::new(channel_for_clients(dialer, url, &control)?),
+            control,
             has_diverged: false.into(),
             is_stray: false.into(),
             is_cache: false.into(),
@@ -136,7 +139,8 @@ impl Member {
 
     /// A new channel for clients' calls.
     pub fn dial(&self) -> Channel {
-        (self.dialer.channel(&self.url)).expect("the URL was accepted at the start")
+        channel_for_clients(&self.dialer, &self.url, &self.control)
+            .expect("the URL was accepted before")
     }
 
     /// A new connection, to a server whose version is safe.
@@ -192,7 +196,7 @@ impl Member {
                 self.is_cache.store(answer.is_cache, Relaxed);
                 self.has_same_prefix.store(answer.has_same_prefix, Relaxed);
             }
-            Err(refusal) if std::error::Error::source(&refusal).is_some() => Err(refusal)?,
+            Err(refusal) if is_broken(&refusal) => Err(refusal)?,
             Err(_) => self.check_version(&channel).await?,
         }
         let connection = Arc::new(self.number(channel));
@@ -221,8 +225,7 @@ impl Member {
             self.check_qualified()?;
             let control = self.control(keys).await?;
             let answer = control.probe(keys, applied).await.inspect_err(|failure| {
-                // A refusal from the server has no source. Anything else has broken the connection.
-                if std::error::Error::source(failure).is_some() {
+                if is_broken(failure) {
                     self.control
                         .lock()
                         .take_if(|held| Arc::ptr_eq(held, &control));
@@ -258,7 +261,37 @@ impl Member {
     }
 }
 
+/// A channel that reaches only the process which the probes have come to trust. Whatever else
+/// answers at its address may be a stray, which would acknowledge a client's write and lose it.
+fn channel_for_clients(
+    dialer: &Dialer,
+    url: &str,
+    control: &Arc<Control>,
+) -> anyhow::Result<Channel> {
+    let control = control.clone();
+    dialer.checked_channel(url, move || {
+        let trusted = (control.lock().clone()).filter(|it| it.trusted_at.lock().is_some());
+        async move {
+            let trusted = trusted.context("it has not shown that it has this cache's history")?;
+            timeout(PROBE_TIMEOUT, trusted.check_alive()).await?
+        }
+    })
+}
+
 impl Connection {
+    /// Any answer will do, also a refusal.
+    async fn check_alive(&self) -> anyhow::Result<()> {
+        let greeting = ProbeRequest {
+            is_greeting: true,
+            ..ProbeRequest::default()
+        };
+        let mut client = BarrierClient::new(self.channel.clone());
+        match client.probe(greeting).await {
+            Err(failure) if is_broken(&failure) => bail!("it may have been restarted"),
+            _ => Ok(()),
+        }
+    }
+
     /// `None` if the server refuses.
     pub async fn list_members(&self) -> tonic::Result<Option<MemberListResponse>> {
         let mut cluster = ClusterClient::new(self.channel.clone());
@@ -306,4 +339,9 @@ impl Connection {
             ..ProbeResponse::default()
         })
     }
+}
+
+/// A refusal from the server has no source. Anything else has broken the connection.
+fn is_broken(failure: &tonic::Status) -> bool {
+    std::error::Error::source(failure).is_some()
 }
