@@ -113,10 +113,11 @@ impl<B: Backend> Call<B> {
     }
 
     /// The address that a member has for its peer may lead to another cluster, such as the one that
-    /// a restore replaces. A write that was acknowledged there would be lost.
+    /// a restore replaces. A write that was acknowledged there would be lost. So a member that
+    /// does not know its history yet has to keep its writes until it does.
     fn is_for_another_history(&self) -> bool {
         let named = self.route.history;
-        matches!(&self.front.authority, Authority::Local(store) if named != 0 && named != store.history_id())
+        matches!(&self.front.authority, Authority::Local(store) if self.route.from_member && named != store.history_id())
     }
 
     /// Has the store decide `request`: through `locally` on a member, or else upstream.
