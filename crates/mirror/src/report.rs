@@ -43,6 +43,15 @@ pub struct Report {
     /// The members of upstream that serve a history which the cache does not follow.
     #[serde(default)]
     pub strays: Vec<String>,
+    /// The URLs of the cluster's members, which the cache turns to when configured ones fail.
+    #[serde(default)]
+    pub members: Vec<String>,
+    /// The addresses in `--upstream` whose members have left the cluster.
+    #[serde(default)]
+    pub departed: Vec<String>,
+    /// Whether those are so many that the cache would find no majority at its next start.
+    #[serde(default)]
+    pub cannot_restart: bool,
 }
 
 impl Report {
@@ -64,10 +73,11 @@ impl Report {
         let (malformed_values, foreign_values) = (count(malformed_topic), count(foreign_topic));
         let (slices, slice_bytes) = mirror.slices.with(|table| (table.len(), table.bytes()));
         let Upstream { members, proof, .. } = &*mirror.upstream;
+        let departed = members.departed();
         Self {
             filled: mirror.is_filled(),
-            upstream: members.preferred().url.clone(),
-            home: members.home().url.clone(),
+            upstream: members.preferred().address(),
+            home: members.home().address(),
             revision: view.revision().0,
             lag_revisions: (probed.0 - view.revision().0).max(0),
             staleness_seconds: duration_of(proof.staleness()).as_secs_f64(),
@@ -83,7 +93,10 @@ impl Report {
             edge: mirror.is_edge(),
             slices,
             slice_bytes,
-            strays: members.strays().map(|it| it.url.clone()).collect(),
+            strays: members.strays().map(|it| it.address()).collect(),
+            cannot_restart: 2 * departed.len() >= members.count(),
+            departed,
+            members: members.learned(),
         }
     }
 }

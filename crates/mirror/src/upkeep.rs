@@ -11,7 +11,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 use crate::index::Index;
 use crate::slices::Slices;
 use crate::ticks::{TICK, Ticks};
-use crate::timing::{HEARTBEAT, HOMECOMING_INTERVAL};
+use crate::timing::{HEARTBEAT, HOMECOMING_INTERVAL, ROSTER_INTERVAL};
 use crate::upstream::Upstream;
 use crate::{Era, Mirror};
 
@@ -23,6 +23,7 @@ pub async fn run(mirror: Arc<Mirror>, history: History<Index>, random: SmallRng)
     tasks.spawn(send_probes(upstream.clone()));
     tasks.spawn(keep_time(upstream.clone(), mirror.slices.clone()));
     tasks.spawn(tend_connections(upstream.clone(), random));
+    tasks.spawn(learn_members(upstream.clone()));
     let packing = threads::run_pooled(tidemark_kv::keep_packed(upstream.history.clone()));
     tasks.spawn(async { match packing.await {} });
     tasks.spawn(crate::ingest::run(mirror, history));
@@ -57,6 +58,15 @@ async fn tend_connections(upstream: Arc<Upstream>, mut random: SmallRng) -> anyh
         let pause = tokio::time::sleep(random.random_range(HOMECOMING_INTERVAL));
         tokio::join!(upstream.members.connect_all(), pause);
         upstream.members.survey(upstream.proof.trial_probe()).await;
+    }
+}
+
+async fn learn_members(upstream: Arc<Upstream>) -> anyhow::Error {
+    loop {
+        tokio::time::sleep(ROSTER_INTERVAL).await;
+        if !upstream.proof.is_stale() {
+            upstream.members.learn().await;
+        }
     }
 }
 

@@ -68,12 +68,15 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
 
 /// What is wrong comes first, so that nobody has to find it in the tables.
 fn print_problems<'a>(
-    nodes: impl Iterator<Item = &'a Row>,
+    nodes: impl Iterator<Item = &'a Row> + Clone,
     others: Vec<String>,
 ) -> std::io::Result<()> {
+    let warnings = nodes.clone().flat_map(|row| {
+        (row.warnings.iter()).map(|warning| format!("{}: {warning}", row.cells[0]))
+    });
     let unready = nodes.filter(|row| row.health.state != State::Ready);
     let unready = unready.map(|row| format!("{}: {}", row.cells[0], row.health.state));
-    let problems = Vec::from_iter(unready.chain(others));
+    let problems = Vec::from_iter(unready.chain(warnings).chain(others));
     for problem in &problems {
         writeln!(stdout(), "PROBLEM  {}", problem.trim_end())?;
     }
@@ -100,7 +103,7 @@ fn print_tables(stores: &[Row], caches: &[Row]) -> std::io::Result<()> {
         )?;
     }
     let mut names_by_version = BTreeMap::<_, Vec<_>>::new();
-    for Row { cells, health } in stores.iter().chain(caches) {
+    for Row { cells, health, .. } in stores.iter().chain(caches) {
         if let Some(version) = &health.version {
             names_by_version
                 .entry(version)
@@ -147,6 +150,8 @@ struct Health {
 /// One node. Its state is printed after the cells, of which the first names it.
 struct Row {
     cells: [String; 6],
+    /// What needs attention although the node may be ready.
+    warnings: Vec<String>,
     health: Health,
 }
 
@@ -258,7 +263,11 @@ fn store_row(url: String, answer: anyhow::Result<Answer>, members: &[Member]) ->
         revision.to_string(),
         data.to_string(),
     ];
-    Row { cells, health }
+    Row {
+        cells,
+        health,
+        warnings: Vec::new(),
+    }
 }
 
 async fn cache_row(security: &Security, url: &str) -> Row {
@@ -270,6 +279,7 @@ async fn cache_row(security: &Security, url: &str) -> Row {
     match tokio::join!(report, health(security, url)) {
         (Err(error), _) => unreachable_row([url.to_owned()], &error),
         (Ok(report), health) => Row {
+            warnings: upstream_warnings(&report),
             health,
             cells: [
                 url.to_owned(),
@@ -288,6 +298,17 @@ async fn cache_row(security: &Security, url: &str) -> Row {
             ],
         },
     }
+}
+
+fn upstream_warnings(report: &Report) -> Vec<String> {
+    let stray = |url| format!("{url} in its --upstream serves another history than it follows");
+    let departed = report.cannot_restart.then(|| {
+        format!(
+            "it could not start again, because its --upstream names former members: {}",
+            report.departed.join(", ")
+        )
+    });
+    report.strays.iter().map(stray).chain(departed).collect()
 }
 
 /// Values that cannot be read are mentioned only if there are any.
@@ -338,6 +359,7 @@ fn version_in(metrics: &str) -> Option<&str> {
 fn unreachable_row(known: impl IntoIterator<Item = String>, error: &anyhow::Error) -> Row {
     let mut known = known.into_iter();
     Row {
+        warnings: Vec::new(),
         cells: std::array::from_fn(|_| known.next().unwrap_or_else(|| "-".to_owned())),
         health: Health {
             state: State::Unreachable(error.root_cause().to_string()),

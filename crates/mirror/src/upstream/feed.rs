@@ -273,7 +273,7 @@ impl Feed<'_> {
     }
 
     async fn move_on(&mut self, failure: &anyhow::Error) {
-        (self.failures).note("follow the store", &self.member.url, failure);
+        (self.failures).note("follow the store", &self.member.address(), failure);
         self.member.note_failure(failure);
         self.upstream.metrics.feed_moves.inc();
         self.channel = None;

@@ -25,6 +25,11 @@ pub enum Unsuitable {
     )]
     GrpcProxy { url: String },
     #[error(
+        "{url} tells its version only to etcd's role root, and does not serve /version on this port, so \
+         freshness cannot be proven; give this cache's user that role, or drop etcd's --listen-client-http-urls"
+    )]
+    HiddenVersion { url: String },
+    #[error(
         "{url} speaks etcd's protocol but does not keep its rules, as is the case with kine: {breach}; \
          give --upstream etcd or Tidemark's store"
     )]

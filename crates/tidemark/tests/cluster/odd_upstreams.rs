@@ -249,3 +249,37 @@ async fn a_fill_that_begins_in_tidemarks_own_way_can_end_in_etcds() {
     cluster.ready().await;
     assert_eq!(cluster.caches[0].http().names(PODS).await, ["a"]);
 }
+
+/// As etcd 3.6.9 answers a user who is not root. `page` replaces the answer to `/version`.
+async fn start_without_status(page: Option<&'static str>) -> Cluster {
+    let mut cluster = Cluster::start(1, 0).await;
+    start_cache_behind(&mut cluster, &[], move |request| {
+        match (request.uri().path(), page) {
+            (path, _) if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
+            (path, _) if path.ends_with("/Status") => refuse(Status::permission_denied("")),
+            ("/version", Some(page)) => {
+                let page = tonic::body::Body::new(page.to_owned());
+                Break(ready(http::Response::new(page)).boxed())
+            }
+            _ => Continue(request),
+        }
+    })
+    .await;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_that_may_not_ask_for_the_status_still_checks_the_version() {
+    let cluster = start_without_status(None).await;
+    cluster.stores[0].etcd().put_pod("a", "n1").await;
+    cluster.ready().await;
+    assert_eq!(cluster.caches[0].http().names(PODS).await, ["a"]);
+
+    let old = r#"{"etcdserver":"3.6.0","etcdcluster":"3.6.0"}"#;
+    for (page, reason) in [(old, "3.6.9"), ("", "role root")] {
+        let cluster = start_without_status(Some(page)).await;
+        let cache = &cluster.caches[0];
+        assert!(!cache.exited().await.success());
+        assert!(cache.log().contains(reason), "{}", cache.log());
+    }
+}

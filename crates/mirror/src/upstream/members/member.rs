@@ -3,28 +3,27 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use tidemark_history::{HistoryId, KeyRange, Revision};
 use tidemark_net::Dialer;
 use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
-use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
-use tidemark_proto::etcdserverpb::{
-    MemberListRequest, MemberListResponse, RangeRequest, StatusRequest,
-};
+use tidemark_proto::etcdserverpb::{MemberListRequest, MemberListResponse, RangeRequest};
 use tidemark_proto::tidemark::v1::barrier_client::BarrierClient;
 use tidemark_proto::tidemark::v1::{ProbeRequest, ProbeResponse};
 use tokio::time::timeout;
 use tonic::Code;
 use tonic::transport::Channel;
 
+use super::learning::Place;
 use super::roster::Roster;
+use super::version::check_version;
 use crate::Era;
 use crate::timing::{PROBE_TIMEOUT, REPLAY_TIMEOUT};
 use crate::upstream::absent_key;
 use crate::upstream::retry::Patience;
-use crate::upstream::unsuitable::{Unsuitable, check_identity, check_members, check_version};
+use crate::upstream::unsuitable::{Unsuitable, check_identity, check_members};
 
 /// What a member said to a probe.
 #[derive(Clone, Copy, Debug)]
@@ -37,6 +36,7 @@ pub struct Answer {
     pub names_history: bool,
     /// Whether the member is a cache, and no member of the store.
     pub is_cache: bool,
+    pub member_id: u64,
     /// Such a cache's own era.
     pub member_era: Era,
     /// Whether the history is known, or has to be assumed, to be another under the same identity.
@@ -46,6 +46,7 @@ pub struct Answer {
 /// One connection. It fails rather than reconnect, since it might then reach another history.
 pub struct Connection {
     pub channel: Channel,
+    pub url: String,
     /// Counts the mirror's connections, in the order in which they were made.
     pub serial: u64,
     /// The mirror's era and the member's, when a probe on it was last trusted.
@@ -63,7 +64,9 @@ pub struct Connection {
 type Control = Mutex<Option<Arc<Connection>>>;
 
 pub struct Member {
+    /// The configured address. Connections go to [`Member::address`].
     pub url: String,
+    pub(super) place: Mutex<Place>,
     pub position: usize,
     dialer: Dialer,
     /// Shared by all members: the serial number of the latest connection.
@@ -94,6 +97,7 @@ impl Member {
         let control = Arc::default();
         Ok(Self {
             url: url.to_owned(),
+            place: Mutex::default(),
             position,
             dialer: dialer.clone(),
             connections: connections.clone(),
@@ -108,6 +112,22 @@ impl Member {
         })
     }
 
+    /// The configured address, or that of the member which stands in for it.
+    pub fn address(&self) -> String {
+        let stand_in = self.place.lock().stand_in.clone();
+        stand_in.map_or_else(|| self.url.clone(), |(_, url)| url)
+    }
+
+    /// Whether `url` is well formed, and as secure as this process's credentials demand.
+    pub(super) fn can_dial(&self, url: &str) -> bool {
+        self.dialer.channel(url).is_ok()
+    }
+
+    pub(super) fn disconnect(&self) {
+        *self.control.lock() = None;
+        *self.passing_on.lock() = self.dial();
+    }
+
     /// Whether its latest answer came from another history than the mirror's.
     pub fn is_stray(&self) -> bool {
         self.is_stray.load(Relaxed) || self.has_diverged.load(Relaxed)
@@ -116,7 +136,7 @@ impl Member {
     /// Stops all use of the member, if `failure` shows that it is no true etcd.
     pub fn note_failure(&self, failure: &anyhow::Error) {
         if let Some(breach) = failure.downcast_ref() {
-            let (url, breach) = (self.url.clone(), *breach);
+            let (url, breach) = (self.address(), *breach);
             _ = self.disqualified.set(Unsuitable::Imitation { url, breach });
         }
     }
@@ -139,32 +159,28 @@ impl Member {
 
     /// A new channel for clients' calls.
     pub fn dial(&self) -> Channel {
-        channel_for_clients(&self.dialer, &self.url, &self.control)
+        channel_for_clients(&self.dialer, &self.address(), &self.control)
             .expect("the URL was accepted before")
     }
 
     /// A new connection, to a server whose version is safe.
     pub(super) async fn connect(&self) -> anyhow::Result<Connection> {
-        let channel = self.open()?;
-        self.check_version(&channel).await?;
-        Ok(self.number(channel))
+        let (channel, url) = self.open()?;
+        check_version(&url, &channel).await?;
+        Ok(self.number(channel, url))
     }
 
-    fn open(&self) -> anyhow::Result<Channel> {
+    fn open(&self) -> anyhow::Result<(Channel, String)> {
         self.check_qualified()?;
-        self.dialer.single_connection(&self.url)
-    }
-
-    async fn check_version(&self, channel: &Channel) -> anyhow::Result<()> {
-        let mut client = MaintenanceClient::new(channel.clone());
-        let status = client.status(StatusRequest {}).await?;
-        Ok(check_version(&self.url, &status.get_ref().version)?)
+        let url = self.address();
+        Ok((self.dialer.single_connection(&url)?, url))
     }
 
     /// A channel connects at its first call, so it must have been answered once.
-    fn number(&self, channel: Channel) -> Connection {
+    fn number(&self, channel: Channel, url: String) -> Connection {
         Connection {
             channel,
+            url,
             serial: self.connections.fetch_add(1, SeqCst) + 1,
             trusted_at: Mutex::default(),
             patience: Mutex::new(Patience(REPLAY_TIMEOUT)),
@@ -179,7 +195,7 @@ impl Member {
         if let Some(control) = self.control.lock().clone() {
             return Ok(control);
         }
-        let channel = self.open()?;
+        let (channel, url) = self.open()?;
         let (key, range_end) = keys.to_etcd();
         let greeting = ProbeRequest {
             key,
@@ -197,9 +213,11 @@ impl Member {
                 self.has_same_prefix.store(answer.has_same_prefix, Relaxed);
             }
             Err(refusal) if is_broken(&refusal) => Err(refusal)?,
-            Err(_) => self.check_version(&channel).await?,
+            Err(refusal) if refusal.code() == Code::PermissionDenied => Err(explain(refusal))?,
+            Err(_) => check_version(&url, &channel).await?,
         }
-        let connection = Arc::new(self.number(channel));
+        ensure!(url == self.address(), "it is sought elsewhere by now");
+        let connection = Arc::new(self.number(channel, url));
         connection.lacks_probe.store(lacks_probe, Relaxed);
         Ok(self.control.lock().get_or_insert(connection).clone())
     }
@@ -207,7 +225,7 @@ impl Member {
     /// Brings the roster of `connection` up to date. A server that refuses to give it keeps the last.
     pub(super) async fn read_roster(&self, connection: &Connection) -> anyhow::Result<()> {
         if let Some(members) = connection.list_members().await? {
-            check_members(&self.url, &members)?;
+            check_members(&connection.url, &members)?;
             *connection.roster.lock() = Some(Roster::new(members.members));
         }
         Ok(())
@@ -230,9 +248,10 @@ impl Member {
                         .lock()
                         .take_if(|held| Arc::ptr_eq(held, &control));
                 }
-            })?;
+            });
+            let answer = answer.map_err(explain)?;
             let header = answer.header.context("a response has no header")?;
-            check_identity(&self.url, &header)?;
+            check_identity(&control.url, &header)?;
             let is_cache = header.member_id == 0;
             self.is_cache.store(is_cache, Relaxed);
             if !is_cache && (wants_roster || control.trusted_at.lock().is_none()) {
@@ -247,17 +266,15 @@ impl Member {
                 names_history: answer.names_history
                     || !(is_cache || control.lacks_probe.load(Relaxed)),
                 is_cache,
+                member_id: header.member_id,
                 // A server that does not count them gives zero.
                 member_era: Era(answer.era).max(Era::FIRST),
                 is_replaced: false,
             };
             Ok((answer, control))
         };
-        timeout(PROBE_TIMEOUT, probing).await.inspect_err(|_| {
-            // The connections may have died without a reset.
-            *self.control.lock() = None;
-            *self.passing_on.lock() = self.dial();
-        })?
+        // The connections may have died without a reset.
+        (timeout(PROBE_TIMEOUT, probing).await).inspect_err(|_| self.disconnect())?
     }
 }
 
@@ -268,9 +285,10 @@ fn channel_for_clients(
     url: &str,
     control: &Arc<Control>,
 ) -> anyhow::Result<Channel> {
-    let control = control.clone();
+    let (control, own_url) = (control.clone(), url.to_owned());
     dialer.checked_channel(url, move || {
-        let trusted = (control.lock().clone()).filter(|it| it.trusted_at.lock().is_some());
+        let is_trusted = |it: &Arc<Connection>| it.url == own_url && it.trusted_at.lock().is_some();
+        let trusted = control.lock().clone().filter(is_trusted);
         async move {
             let trusted = trusted.context("it has not shown that it has this cache's history")?;
             timeout(PROBE_TIMEOUT, trusted.check_alive()).await?
@@ -338,6 +356,16 @@ impl Connection {
             quiet_after: header.map_or(0, |header| header.revision),
             ..ProbeResponse::default()
         })
+    }
+}
+
+fn explain(failure: tonic::Status) -> anyhow::Error {
+    match failure.code() {
+        Code::PermissionDenied => anyhow::anyhow!(
+            "this cache's certificate or user may not read the keys under its --prefix ({})",
+            failure.message()
+        ),
+        _ => failure.into(),
     }
 }
 

@@ -1,10 +1,12 @@
 //! The upstream servers, and which of them to ask.
 
 mod continuity;
+mod learning;
 mod member;
 mod probing;
 mod roster;
 mod trust;
+mod version;
 mod vote;
 
 use std::sync::Arc;
@@ -134,8 +136,9 @@ impl Members {
     /// so that a move to another member has nothing to prove.
     pub async fn connect_all(&self) {
         let connecting = self.all.iter().map(|member| async {
-            if let Ok(Ok(_)) = timeout(PROBE_TIMEOUT, member.control(&self.keys)).await {
-                member.is_failing.store(false, Relaxed);
+            match timeout(PROBE_TIMEOUT, member.control(&self.keys)).await {
+                Ok(Ok(_)) => member.is_failing.store(false, Relaxed),
+                _ => self.try_elsewhere(member),
             }
         });
         join_all(connecting).await;

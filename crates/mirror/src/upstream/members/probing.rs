@@ -122,19 +122,30 @@ impl Members {
     async fn ask(&self, member: &Member, probe: Probe, is_survey: bool) -> anyhow::Result<Reply> {
         let reply = async {
             let (answer, connection) = member.probe(&self.keys, probe.applied, is_survey).await?;
-            self.verify(member, connection, probe, answer).await
+            let reply = self.verify(member, connection, probe, answer).await?;
+            let is_configured = reply.connection.url == member.url;
+            if reply.vote.is_some() && !is_configured {
+                member.disconnect();
+                anyhow::bail!("it serves another history");
+            } else if reply.vote.is_none() && is_configured {
+                member.place.lock().own_id = Some(answer.member_id);
+            }
+            Ok(reply)
         };
         let reply = reply.await;
         let was_failing = member.is_failing.swap(reply.is_err(), Relaxed);
         match &reply {
             // The whole chain says the same several times, over several lines.
             Err(error) if !was_failing => tracing::warn!(
-                member = member.url,
+                member = member.address(),
                 "no answer to a revision probe: {}",
                 error.root_cause()
             ),
             Err(_) => {}
             Ok(reply) => self.note_stray(member, reply.vote.is_some(), probe),
+        }
+        if reply.is_err() && member.control.lock().is_none() {
+            self.try_elsewhere(member);
         }
         reply
     }
@@ -178,6 +189,7 @@ impl Members {
                 *reply.connection.trusted_at.lock() =
                     Some((probe.era.next(), reply.answer.member_era));
                 member.is_stray.store(false, Relaxed);
+                member.place.lock().own_id = Some(reply.answer.member_id);
                 if member.position == self.home {
                     preferred = self.home;
                 }

@@ -20,17 +20,25 @@ impl Roster {
     /// Whether it has at least half of the members of an `earlier` one. A cluster changes one member
     /// at a time, while a member that has split off lists only itself.
     pub fn continues(&self, earlier: &Self) -> bool {
-        let is_kept = |(id, _): &&(u64, _)| self.0.iter().any(|(own, _)| own == id);
+        let is_kept = |(id, _): &&(u64, _)| self.has(*id);
         2 * earlier.0.iter().filter(is_kept).count() >= earlier.0.len()
     }
 
+    pub fn has(&self, id: u64) -> bool {
+        self.0.iter().any(|(own, _)| *own == id)
+    }
+
     pub fn lists(&self, url: &str) -> bool {
-        let mut urls = self.0.iter().flat_map(|(_, urls)| urls);
-        urls.any(|own| authority(own) == authority(url))
+        self.addresses().any(|(_, own)| is_same_address(own, url))
+    }
+
+    /// Each URL, with the id of its member.
+    pub fn addresses(&self) -> impl Iterator<Item = (u64, &str)> {
+        (self.0.iter()).flat_map(|(id, urls)| urls.iter().map(|url| (*id, &**url)))
     }
 }
 
-/// The host and the port. An address may be configured without its scheme.
-fn authority(url: &str) -> &str {
-    url.split_once("://").map_or(url, |(_, rest)| rest)
+/// Compares the host and the port, since an address may be configured without its scheme.
+pub fn is_same_address(one: &str, other: &str) -> bool {
+    one.rsplit("://").next() == other.rsplit("://").next()
 }

@@ -16,11 +16,10 @@ use super::Members;
 use super::continuity::{Verdict, compare_state};
 use super::member::{Answer, Connection, Member};
 use super::probing::Reply;
-use super::roster::Roster;
 use super::vote::{Lineage, Vote};
 use crate::Era;
 use crate::barrier::Probe;
-use crate::timing::{BULK_SILENCE, REPLAY_TIMEOUT};
+use crate::timing::REPLAY_TIMEOUT;
 use crate::upstream::Upstream;
 use crate::upstream::retry::Patience;
 use crate::upstream::watch::WatchOptions;
@@ -74,7 +73,7 @@ impl Members {
                     let fault = "its history is not the one that this cache has followed";
                     if !member.has_diverged.swap(true, Relaxed) {
                         let (member, known, revision) =
-                            (&member.url, probe.known.0, answer.revision.0);
+                            (&connection.url, probe.known.0, answer.revision.0);
                         tracing::error!(
                             member,
                             known,
@@ -96,7 +95,7 @@ impl Members {
                     );
                     if !member.is_stray() {
                         tracing::warn!(
-                            member = member.url,
+                            member = connection.url,
                             "it has compacted all that this cache could compare, so a restore cannot be ruled out"
                         );
                     }
@@ -127,22 +126,9 @@ impl Members {
     }
 
     /// Whether `connection` leads to a cluster that lacks most members of the mirror's.
-    async fn has_split_off(&self, connection: &Connection) -> bool {
-        let (believed, roster) = (
-            self.believed.lock().clone(),
-            connection.roster.lock().clone(),
-        );
-        let (Some(believed), Some(roster)) = (believed, roster) else {
-            return false;
-        };
-        let differs = || (believed.roster.lock().as_ref()).is_some_and(|it| !roster.continues(it));
-        // Members may have been replaced since the last survey.
-        if differs()
-            && let Ok(Ok(Some(now))) = timeout(BULK_SILENCE, believed.list_members()).await
-        {
-            *believed.roster.lock() = Some(Roster::new(now.members));
-        }
-        differs()
+    fn has_split_off(&self, connection: &Connection) -> bool {
+        let theirs = connection.roster.lock().clone();
+        (theirs.zip(self.roster())).is_some_and(|(theirs, own)| !theirs.continues(&own))
     }
 
     async fn compare(
@@ -165,7 +151,7 @@ impl Members {
         if is_checked {
             return Ok(Verdict::Same);
         }
-        if !answer.names_history && self.has_split_off(connection).await {
+        if !answer.names_history && self.has_split_off(connection) {
             return Ok(Verdict::Differs);
         }
         let is_suspect = member.is_stray() || has_diverged();
@@ -235,7 +221,7 @@ impl Upstream {
         let connection = patience.wait(member.connect()).await?;
         if self.is_etcd(member) {
             patience.wait(member.read_roster(&connection)).await?;
-            let has_split_off = self.members.has_split_off(&connection).await;
+            let has_split_off = self.members.has_split_off(&connection);
             ensure!(!has_split_off, "it has left this cache's cluster");
         }
         let mut vouched = self.members.vouched.subscribe();

@@ -75,7 +75,11 @@ async fn keep_lane(
         (upstream.members.sources.lock()).note(member, decline, Instant::now());
         turn = member + 1;
         if decline == Decline::Unreachable {
-            failures.note("fetch slices", &upstream.members.at(member).url, &failure);
+            failures.note(
+                "fetch slices",
+                &upstream.members.at(member).address(),
+                &failure,
+            );
             sleep(RETRY_PAUSE).await;
         }
     }

@@ -194,3 +194,64 @@ async fn a_member_that_has_moved_is_listed_at_its_new_address() {
     let at_old_address = ["member", "add", "other", &moved.proxied_url, "--learner"];
     cluster.cli(&at_old_address).await.success();
 }
+
+#[tokio::test]
+async fn caches_follow_a_store_whose_members_have_all_been_replaced() {
+    const PODS: &str = "/api/v1/pods";
+    let mut cluster = Cluster::start(1, 1).await;
+    cluster.add_edge(0, &[]).start();
+    cluster.ready().await;
+    lay_out_newcomer(&mut cluster);
+    let [old, new] = &cluster.stores[..] else {
+        unreachable!()
+    };
+    let add = ["member", "add", &new.name, &new.proxied_url];
+    cluster.cli(&add).await.success();
+    new.start();
+    until_members_are(&cluster, &[(old, "voter"), (new, "voter")]).await;
+    for cache in &cluster.caches {
+        until("the cache to learn of the new member", async || {
+            let status = cache.http().json("/tidemark/status").await;
+            status["members"].to_string().contains(&new.proxied_url)
+        })
+        .await;
+    }
+    cluster
+        .cli(&["member", "remove", &old.name])
+        .await
+        .success();
+    old.exited().await;
+
+    let pod = pod("a", "n1").to_string();
+    new.etcd().put_eventually(&pod_key("a"), pod).await;
+    let on_n1 = format!("{PODS}?fieldSelector=spec.nodeName=n1");
+    for cache in &cluster.caches {
+        until("a list", async || {
+            cache.http().get(&on_n1).await.status == 200
+        })
+        .await;
+        assert_eq!(cache.http().names(&on_n1).await, ["a"]);
+        let status = [
+            "status",
+            "--endpoints",
+            &new.url,
+            "--cache-urls",
+            &cache.url,
+        ];
+        until("the warning", async || {
+            let printed = tidemark(status).await.stdout;
+            printed.contains("could not start again") && printed.contains(&old.proxied_url)
+        })
+        .await;
+    }
+    let cache = &cluster.caches[0];
+    cache.etcd().put_eventually("/through", "the cache").await;
+
+    // An address that was only learned has no vote.
+    new.wipe();
+    *new.arguments.lock().last_mut().unwrap() = format!("{}={}", new.name, new.proxied_url);
+    new.start();
+    new.ready().await;
+    let list = cache.http().get(PODS).await;
+    assert_eq!(list.status, 429, "{}", list.text());
+}
