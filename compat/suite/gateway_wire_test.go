@@ -209,8 +209,10 @@ func TestGatewayIsInvisibleOnTheWire(t *testing.T) {
 			kubectl("", "create configmap -n wire --from-literal odd=<é&> "+name)
 		}
 		kubectl("", "label configmap -n wire one two a=b n=2")
-		cache, revision := plane.StartCaches(1, "--gzip=always")[0], newZoo(t, plane).revision()
+		cache := plane.StartCaches(1, "--gzip=always")[0]
 		awaitFromMemory(t, clientOver(t, plane, "h2"), cache, []string{"v1/configmaps", "v1/namespaces", "example.com/v1/wires"})
+		// An exact list from before the cache followed its kind is passed on, and the cache's first read writes a key.
+		revision := newZoo(t, plane).revision()
 
 		var comparisons sync.WaitGroup
 		turns := make(chan bool, 64)
