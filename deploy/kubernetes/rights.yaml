@@ -21,6 +21,9 @@ rules:
   # To see its feature gates, which decide its defaults, and its authorizers.
   - nonResourceURLs: [/metrics, /flagz]
     verbs: [get]
+  # To verify the tokens of service accounts without a review. These are public keys.
+  - nonResourceURLs: [/openid/v1/jwks]
+    verbs: [get]
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRoleBinding
@@ -75,7 +78,7 @@ spec:
       resourceRules:
         - {apiGroups: [""], resources: [configmaps], verbs: [get], namespaces: [kube-system]}
       nonResourceRules:
-        - {nonResourceURLs: [/metrics/slis, /version, /flagz], verbs: [get]}
+        - {nonResourceURLs: [/metrics/slis, /version, /flagz, /openid/v1/jwks], verbs: [get]}
     - subjects:
         - {kind: User, user: {name: "tidemark:front-proxy-check"}}
       resourceRules:

@@ -14,10 +14,11 @@ use serde_json::Value;
 use tidemark_net::{Chain, Subject};
 
 use crate::refusal::Refusal;
+use crate::rights::BoundObject;
 
 const ANONYMOUS: &str = "system:anonymous";
 const AUTHENTICATED: &str = "system:authenticated";
-const CREDENTIAL_ID: &str = "authentication.kubernetes.io/credential-id";
+pub const CREDENTIAL_ID: &str = "authentication.kubernetes.io/credential-id";
 
 /// An authenticated user, in the shape of Kubernetes' `UserInfo`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,6 +31,9 @@ pub struct User {
     pub groups: Vec<String>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub extra: BTreeMap<String, Vec<String>>,
+    /// If the cache has verified the user's token itself, the objects that it is good only with.
+    #[serde(skip)]
+    pub bound_to: Vec<BoundObject>,
 }
 
 /// What a caller's certificate is worth at one moment.
@@ -113,6 +117,7 @@ impl User {
             uid: uids.pop().unwrap_or_default(),
             groups,
             extra: [(CREDENTIAL_ID.into(), vec![credential_id])].into(),
+            bound_to: Vec::new(),
         };
         Ok(user.authenticated())
     }

@@ -7,7 +7,6 @@ use tokio::time::{sleep, timeout};
 
 use crate::Memory;
 use crate::attributes::{Attributes, Verb, is_true, option};
-use crate::passed_watch::PassedWatch;
 use crate::refusal::Refusal;
 use crate::turns::{Limits, Taker, Turn, Turns};
 
@@ -47,9 +46,9 @@ impl Default for Fallback {
 
 impl Fallback {
     /// The right to pass one read on. Hold it until kube-apiserver has sent the objects.
-    pub async fn turn(&self, taker: Taker, request: &Parts, read: &Attributes) -> Option<Turn> {
+    pub async fn turn(&self, taker: Taker, read: &Attributes) -> Option<Turn> {
         let is_for_one_node = read.required("spec.nodeName").any(|node| !node.is_empty());
-        let is_narrow = !read.name.is_empty() || is_for_one_node || !wants_state(request);
+        let is_narrow = !read.name.is_empty() || is_for_one_node || !read.lists_objects;
         let turns = if is_narrow { &self.narrow } else { &self.wide };
         turns.take(taker, TURN_PATIENCE).await
     }
@@ -57,12 +56,8 @@ impl Fallback {
 
 /// Whether it asks for one object as it is now, as a leader does for its lease. Nobody waits like
 /// that for a watch that resumes.
-pub fn is_urgent(request: &Parts, read: &Attributes) -> bool {
-    !read.name.is_empty() && wants_state(request)
-}
-
-fn wants_state(request: &Parts) -> bool {
-    PassedWatch::of(request).is_none_or(|watch| watch.begins_with_state)
+pub fn is_urgent(read: &Attributes) -> bool {
+    !read.name.is_empty() && (read.verb == Verb::Get || read.lists_objects)
 }
 
 /// Completes when a watch should go back to memory. Ending it any sooner would only make

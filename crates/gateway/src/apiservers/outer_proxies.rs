@@ -77,6 +77,7 @@ impl OuterProxies {
             uid: first_value(headers, &self.uid_headers).map_or(Some(String::new()), text_of)?,
             groups: groups.collect::<Option<_>>()?,
             extra,
+            bound_to: Vec::new(),
         };
         Some(user.authenticated())
     }

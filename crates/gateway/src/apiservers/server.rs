@@ -217,6 +217,19 @@ impl Server {
         .await
     }
 
+    /// The same on one connection, and so at the process that gave an earlier answer on it.
+    pub async fn ask_on(
+        &self,
+        connection: &Connection,
+        query: Query<'_>,
+    ) -> anyhow::Result<Answer> {
+        exchange(
+            &connection.sender,
+            self.own_request(&query, &connection.credentials)?,
+        )
+        .await
+    }
+
     /// As [`Server::ask`], with no timeout and the body unread. Hold the connection while reading it.
     pub async fn open_stream(
         &self,

@@ -193,9 +193,8 @@ impl Gateway {
         caller: &Credential,
         read: &Attributes,
     ) -> Result<Outcome, Refusal> {
-        let request = visit.request;
-        let is_urgent = is_urgent(request, read);
-        let take_turn = || Box::pin(self.fallback.turn(Taker::of(caller), request, read));
+        let is_urgent = is_urgent(read);
+        let take_turn = || Box::pin(self.fallback.turn(Taker::of(caller), read));
         let overdue = async {
             sleep(URGENT_PATIENCE).await;
             take_turn().await
@@ -260,7 +259,7 @@ impl Gateway {
         if response.extensions().get::<KindFailing>().is_some() {
             return Err(Refusal::KindChanged);
         }
-        if response.status() == StatusCode::TOO_MANY_REQUESTS && is_urgent(request, read) {
+        if response.status() == StatusCode::TOO_MANY_REQUESTS && is_urgent(read) {
             return Err(Refusal::RetryLater("the cache is busy or behind".into()));
         }
         if !is_final(response.status()) {

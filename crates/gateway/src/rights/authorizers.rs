@@ -1,4 +1,5 @@
-//! Finds out which of kube-apiserver's authorizers the cache may apply itself.
+//! Finds out which of kube-apiserver's authorizers the cache may apply itself, and which tokens it
+//! may verify.
 //!
 //! Only kube-apiserver's own flags prove that. A probe does not, since a webhook may deny just the
 //! read that was not tried. Flags are fixed for the life of a process, so they hold for as long as
@@ -15,6 +16,7 @@ use http_body_util::BodyExt;
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::service_accounts::{KEYS_PATH, Verifier};
 use crate::Authorizer;
 use crate::apiservers::{ApiServers, Connection, Query, Server};
 
@@ -51,11 +53,7 @@ struct Flags {
 
 impl Flags {
     fn parse(page: &str) -> Option<Self> {
-        // The page picks one of several separators at random.
-        let value = |name: &str| {
-            let mut rests = page.lines().filter_map(|line| line.strip_prefix(name));
-            rests.find_map(|rest| Some(rest.strip_prefix([':', '=', ' '])?.trim()))
-        };
+        let value = |name| flag(page, name);
         if !value("authorization-config")?.is_empty() {
             return Some(Self {
                 proven: LocalRules::default(),
@@ -78,11 +76,19 @@ impl Flags {
     }
 }
 
+/// A flag's value on the page `/flagz`, which picks one of several separators at random.
+fn flag<'a>(page: &'a str, name: &str) -> Option<&'a str> {
+    let mut rests = page.lines().filter_map(|line| line.strip_prefix(name));
+    rests.find_map(|rest| Some(rest.strip_prefix([':', '=', ' '])?.trim()))
+}
+
 /// The latest answer of one kube-apiserver.
 struct Finding {
     connection: Arc<Connection>,
     /// None if it does not show them, as by default before 1.36.
     flags: Option<Flags>,
+    /// None unless its flags and its keys prove which service accounts' tokens it accepts.
+    verifier: Option<Arc<Verifier>>,
 }
 
 pub struct Authorizers {
@@ -122,6 +128,19 @@ impl Authorizers {
         let former = findings.values().map(former_rules_of);
         let rules = running.reduce(LocalRules::and);
         (rules.or_else(|| former.reduce(LocalRules::and))).unwrap_or_default()
+    }
+
+    /// That of the kube-apiservers that are running now, if they all have the same.
+    pub fn token_verifier(&self) -> Option<Arc<Verifier>> {
+        let findings = self.findings.read();
+        let running = findings
+            .values()
+            .filter(|it| !it.connection.sender.is_closed());
+        let mut verifiers = running.map(|finding| &finding.verifier);
+        let first = verifiers.next()?;
+        verifiers
+            .all(|other| other == first)
+            .then(|| first.clone())?
     }
 
     /// Why `--authorization-mode` is refused, if it is.
@@ -192,12 +211,29 @@ async fn ask(server: &Server) -> anyhow::Result<Finding> {
     let (response, connection) = server.open_stream(query).await?;
     let status = response.status();
     let page = response.into_body().collect().await?.to_bytes();
-    let flags = match status.as_u16() {
-        200 => Flags::parse(&String::from_utf8_lossy(&page)),
-        403 | 404 => None,
+    let page = match status.as_u16() {
+        200 => String::from_utf8_lossy(&page),
+        403 | 404 => "".into(),
         _ => bail!("/flagz gives {status}"),
     };
-    Ok(Finding { connection, flags })
+    let mut verifier = Verifier::from_flags(|name| flag(&page, name));
+    if let Some(known) = &mut verifier {
+        match server
+            .ask_on(&connection, Query::get(KEYS_PATH, "*/*"))
+            .await
+            .and_then(|it| it.json())
+        {
+            Ok(keys) => known.keys = keys,
+            Err(why) => {
+                tracing::debug!(server.url, %why, "cannot read the keys of service accounts' tokens")
+            }
+        }
+    }
+    Ok(Finding {
+        connection,
+        flags: Flags::parse(&page),
+        verifier: verifier.map(Arc::new),
+    })
 }
 
 #[test]

@@ -10,9 +10,10 @@ mod node;
 mod rbac;
 mod reviews;
 mod rounds;
+mod service_accounts;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use axum::body::Body;
 use futures::future::join_all;
@@ -25,6 +26,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::authorizers::Authorizers;
 use self::rbac::Bindings;
 use self::reviews::Reviews;
+pub use self::service_accounts::BoundObject;
 use crate::Authorizer;
 use crate::apiservers::ApiServers;
 use crate::attributes::Attributes;
@@ -76,13 +78,35 @@ impl Rights {
         }
     }
 
-    /// Who is calling, unless only kube-apiserver can tell.
+    /// Who is calling, unless only kube-apiserver can tell. A token may have been revoked a moment
+    /// ago, which [`Rights::guard`] or any review as that caller finds out.
     pub async fn authenticate(&self, caller: &Credential) -> Result<Option<Arc<User>>, Refusal> {
         match caller {
             Credential::Certified(user) => Ok(Some(user.clone())),
+            Credential::Bearer(token) if let Some(user) = self.verify(token) => {
+                Ok(Some(user.into()))
+            }
             Credential::Bearer(_) => Box::pin(self.reviews.holder(caller)).await,
             Credential::Anonymous => Ok(None),
         }
+    }
+
+    /// The holder of a service account's token, unless the cache has any reason to doubt it.
+    fn verify(&self, token: &str) -> Option<User> {
+        let user = self
+            .authorizers
+            .token_verifier()?
+            .holder(token, SystemTime::now())?;
+        (self.has_bound_objects(&user) != Some(false)).then_some(user)
+    }
+
+    /// Whether the user's token is still good in the cache's newest state, if it has one.
+    fn has_bound_objects(&self, user: &User) -> Option<bool> {
+        if user.bound_to.is_empty() {
+            return Some(true);
+        }
+        let state = self.memory.state()?;
+        Some(user.bound_to.iter().all(|object| object.is_in(&*state)))
     }
 
     /// Runs `answering` and gives its response, unless `user` may not make this read.
@@ -126,14 +150,20 @@ impl Rights {
         let holds = async |group, plural| self.routes.is_in_store(group, plural).await == Ok(true);
         let local = self.authorizers.local_rules();
         let node = node::node_of(user).filter(|_| local.node);
-        let (holds_pods, rbac) =
-            tokio::join!(async { node.is_some() && holds("", "pods").await }, async {
-                let each = || join_all(rbac::PLURALS.map(|plural| holds(rbac::GROUP, plural)));
-                local.rbac && !each().await.contains(&false)
-            });
+        let holds_pods = async { node.is_some() && holds("", "pods").await };
+        let holds_rbac = async {
+            let each = || join_all(rbac::PLURALS.map(|plural| holds(rbac::GROUP, plural)));
+            local.rbac && !each().await.contains(&false)
+        };
+        let holds_bound_objects = async {
+            let each = || join_all(user.bound_to.iter().map(|it| holds("", it.plural)));
+            local.rbac && !each().await.contains(&false)
+        };
+        let (holds_pods, holds_rbac, holds_bound_objects) =
+            tokio::join!(holds_pods, holds_rbac, holds_bound_objects);
         Rules {
             node: node.filter(|_| holds_pods),
-            rbac,
+            rbac: holds_rbac && holds_bound_objects,
         }
     }
 
@@ -144,7 +174,7 @@ impl Rights {
         {
             return Some(true);
         }
-        if !rules.rbac {
+        if !rules.rbac || !self.has_bound_objects(user)? {
             return Some(false);
         }
         // Each state is taken under the lock, so that the index is never ahead of it.
