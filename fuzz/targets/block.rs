@@ -11,7 +11,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     assert!(bytes.starts_with(&again));
     assert_eq!(whole, again.len() == bytes.len());
 
-    _ = packed::Reader::default().read(bytes, |entry, kept| {
+    _ = packed::read(bytes, |entry, kept| {
         assert_eq!(*entry.value.read(), *kept.read())
     });
 

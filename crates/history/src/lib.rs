@@ -4,13 +4,13 @@
 //! [`Reader`]s take the latest view in O(1), or follow its events with a [`Cursor`]. Nothing here
 //! touches a socket, a disk or a clock.
 
+mod codec;
 mod cursor;
 mod forgotten;
 mod history;
 mod key_range;
 mod last_changes;
 mod record;
-mod runway;
 mod search;
 mod snapshot;
 mod subscriptions;
@@ -19,15 +19,15 @@ mod tree;
 mod value;
 mod view;
 
+pub use codec::Base;
 pub use cursor::{Cursor, Flow, Reader, Replay};
 pub use forgotten::Forgotten;
 pub use history::History;
 pub use key_range::KeyRange;
 pub use last_changes::LastChanges;
 pub use record::{Event, HistoryId, Indexes, Key, Record, Revision};
-pub use runway::Runway;
 pub use snapshot::{Place, Snapshot};
 pub use topic::Topic;
 pub use tree::{Iter, Tree};
-pub use value::{Base, Contents, Value, ValueRef};
+pub use value::{Contents, Packed, Value, ValueRef};
 pub use view::{Origin, TooOld, Unreachable, View};

@@ -4,21 +4,19 @@
 //! memory, and a process that fills up waits that much less for the kernel to supply it. A value
 //! is packed in place, after it has been published, so that no write or event waits for that.
 
-use std::borrow::Borrow;
 use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lz4_flex::block::{compress_with_dict, decompress_into_with_dict};
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
+
+use crate::Base;
 
 /// A shorter value saves too little beside the rest of its record.
 const MIN_PACKED_BYTES: usize = 1 << 10;
 /// A longer one is left for its readers to share, since each would hold an unpacked copy.
 const MAX_PACKED_BYTES: usize = 256 << 10;
-/// Packing reads the whole base each time, and a few kilobytes hold all that objects have in common.
-const MAX_BASE_BYTES: usize = 16 << 10;
 
 /// The bytes of one version of a key. Their form may change, but never what is read.
 pub struct Value {
@@ -34,20 +32,34 @@ enum Form {
     Fresh(Bytes),
     /// Packing it did not pay.
     Plain(Bytes),
-    /// `code` is an LZ4 block that unpacks to exactly the value's length.
-    Packed { base: Base, code: Box<[u8]> },
+    /// `bytes` are the outline, and then a code that unpacks to exactly the value's length.
+    Packed {
+        base: Base,
+        bytes: Box<[u8]>,
+        outline_length: u32,
+    },
 }
 
-/// The text that packed values refer to. It lives as long as any of them.
-#[derive(Clone, Default, PartialEq, Eq, Hash)]
-pub struct Base(Arc<[u8]>);
+/// A packed value, borrowed from where it is held or from a block.
+#[derive(Clone, Copy)]
+pub struct Packed<'a> {
+    /// What the code refers to.
+    pub base: &'a Base,
+    /// See [`Base`].
+    pub code: &'a [u8],
+    /// What its packer learned from it, for the caches. It may be empty.
+    pub outline: &'a [u8],
+    length: usize,
+}
 
-/// A [`Value`] or a slice, borrowed.
+/// A value in any form, borrowed.
 #[derive(Clone, Copy)]
 pub enum ValueRef<'a> {
     /// Bytes that can be read where they lie.
     Slice(&'a [u8]),
-    /// A value in any form.
+    /// A code that lies in a block.
+    Packed(&'a Packed<'a>),
+    /// A value that is held.
     Value(&'a Value),
 }
 
@@ -61,33 +73,20 @@ pub enum Contents<'a> {
     Unpacked(Vec<u8>),
 }
 
-impl Base {
-    /// A base for values that resemble `sample`.
-    pub fn new(sample: &[u8]) -> Self {
-        Self(sample[..sample.len().min(MAX_BASE_BYTES)].into())
-    }
-
-    /// What values refer to.
-    pub fn text(&self) -> &[u8] {
-        &self.0
-    }
-
-    /// Keeps a code that came from elsewhere, if it unpacks to exactly fill `bytes`.
-    pub fn adopt(&self, code: &[u8], bytes: &mut [u8]) -> Option<Value> {
-        self.unpack(code, bytes).then(|| Value {
-            length: bytes.len(),
-            form: RwLock::new(self.packed(code)),
-            replaced: None,
+impl<'a> Packed<'a> {
+    /// Takes a code that came from elsewhere, if it can be unpacked.
+    pub fn checked(base: &'a Base, code: &'a [u8], outline: &'a [u8]) -> Option<Self> {
+        let length = base.check(code).filter(|&it| it <= MAX_PACKED_BYTES)?;
+        Some(Self {
+            base,
+            code,
+            outline,
+            length,
         })
     }
 
-    fn packed(&self, code: &[u8]) -> Form {
-        let (base, code) = (self.clone(), code.into());
-        Form::Packed { base, code }
-    }
-
-    fn unpack(&self, code: &[u8], bytes: &mut [u8]) -> bool {
-        decompress_into_with_dict(code, bytes, &self.0).is_ok_and(|length| length == bytes.len())
+    fn append_to(self, out: &mut Vec<u8>) {
+        self.base.unpack(self.code, self.length, out);
     }
 }
 
@@ -142,16 +141,31 @@ impl Value {
     /// Packs it against the base that `choose` gives for its bytes, unless it is short, has been
     /// tried before, or would not shrink by a third. One that is being read is left as it is.
     pub fn pack(&self, choose: impl FnOnce(&[u8]) -> Base) {
+        self.pack_with_outline(choose, |_| Vec::new());
+    }
+
+    /// The same, keeping what `outline` makes of its bytes beside the code.
+    pub fn pack_with_outline(
+        &self,
+        choose: impl FnOnce(&[u8]) -> Base,
+        outline: impl FnOnce(&[u8]) -> Vec<u8>,
+    ) {
         if !self.awaits_packing() {
             return;
         }
         let settled = match &*self.form.read() {
             Form::Fresh(bytes) => {
-                let base = choose(bytes);
-                let code = compress_with_dict(bytes, &base.0);
-                match code.len() <= self.length / 3 * 2 {
-                    true => base.packed(&code),
-                    false => Form::Plain(bytes.clone()),
+                let (base, mut code) = (choose(bytes), Vec::with_capacity(self.length));
+                base.pack(bytes, &mut code);
+                if code.len() <= self.length / 3 * 2 {
+                    let outline = outline(bytes);
+                    Form::Packed {
+                        base,
+                        bytes: [&outline[..], &code].concat().into(),
+                        outline_length: outline.len() as u32,
+                    }
+                } else {
+                    Form::Plain(bytes.clone())
                 }
             }
             Form::Plain(_) | Form::Packed { .. } => return,
@@ -171,15 +185,28 @@ impl Form {
         }
     }
 
+    fn packed(&self, length: usize) -> Option<Packed<'_>> {
+        let Self::Packed {
+            base,
+            bytes,
+            outline_length,
+        } = self
+        else {
+            return None;
+        };
+        let (outline, code) = bytes.split_at(*outline_length as usize);
+        Some(Packed {
+            base,
+            code,
+            outline,
+            length,
+        })
+    }
+
     fn append_to(&self, length: usize, out: &mut Vec<u8>) {
-        match self {
-            Self::Fresh(bytes) | Self::Plain(bytes) => out.extend_from_slice(bytes),
-            Self::Packed { base, code } => {
-                let start = out.len();
-                out.resize(start + length, 0);
-                let has_state = base.unpack(code, &mut out[start..]);
-                assert!(has_state, "a packed value was damaged in memory");
-            }
+        match self.packed(length) {
+            Some(packed) => packed.append_to(out),
+            None => out.extend_from_slice(self.plain().expect("it is not packed")),
         }
     }
 }
@@ -189,6 +216,7 @@ impl<'a> ValueRef<'a> {
     pub fn len(self) -> usize {
         match self {
             Self::Slice(bytes) => bytes.len(),
+            Self::Packed(packed) => packed.length,
             Self::Value(value) => value.length,
         }
     }
@@ -201,7 +229,7 @@ impl<'a> ValueRef<'a> {
     /// See [`Value::replaced`].
     pub fn replaced(self) -> Option<&'a [u8]> {
         match self {
-            Self::Slice(_) => None,
+            Self::Slice(_) | Self::Packed(_) => None,
             Self::Value(value) => value.replaced.as_deref(),
         }
     }
@@ -210,6 +238,11 @@ impl<'a> ValueRef<'a> {
     pub fn read(self) -> Contents<'a> {
         match self {
             Self::Slice(bytes) => Contents::Borrowed(bytes),
+            Self::Packed(packed) => {
+                let mut bytes = Vec::new();
+                packed.append_to(&mut bytes);
+                Contents::Unpacked(bytes)
+            }
             Self::Value(value) => value.read(),
         }
     }
@@ -218,18 +251,34 @@ impl<'a> ValueRef<'a> {
     pub fn append_to(self, out: &mut Vec<u8>) {
         match self {
             Self::Slice(bytes) => out.extend_from_slice(bytes),
+            Self::Packed(packed) => packed.append_to(out),
             Self::Value(value) => value.form.read().append_to(value.length, out),
         }
     }
 
-    /// Shows it as it is held: its base and its code if it is packed, and otherwise its bytes.
-    pub fn as_held<T>(self, show: impl FnOnce(Option<&Base>, &[u8]) -> T) -> T {
+    /// Shows it to `show` as it is held, if it is packed.
+    pub fn if_packed<T>(self, show: impl FnOnce(Packed<'_>) -> T) -> Option<T> {
         match self {
-            Self::Slice(bytes) => show(None, bytes),
-            Self::Value(value) => match &*value.form.read() {
-                Form::Fresh(bytes) | Form::Plain(bytes) => show(None, bytes),
-                Form::Packed { base, code } => show(Some(base), code),
+            Self::Slice(_) => None,
+            Self::Packed(packed) => Some(show(*packed)),
+            Self::Value(value) => value.form.read().packed(value.length).map(show),
+        }
+    }
+
+    /// A copy in the same form. One from a block leaves its outline behind.
+    pub fn to_value(self) -> Value {
+        match self {
+            Self::Slice(bytes) => bytes.into(),
+            Self::Packed(packed) => Value {
+                length: packed.length,
+                form: RwLock::new(Form::Packed {
+                    base: packed.base.clone(),
+                    bytes: packed.code.into(),
+                    outline_length: 0,
+                }),
+                replaced: None,
             },
+            Self::Value(value) => value.clone(),
         }
     }
 }
@@ -263,12 +312,6 @@ impl Clone for Value {
 impl Default for ValueRef<'_> {
     fn default() -> Self {
         Self::Slice(&[])
-    }
-}
-
-impl Borrow<[u8]> for Base {
-    fn borrow(&self) -> &[u8] {
-        &self.0
     }
 }
 

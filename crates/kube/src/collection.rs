@@ -22,6 +22,8 @@ pub struct CollectionId(pub u64);
 pub struct Collection {
     /// Its name across catalogs and processes.
     pub id: CollectionId,
+    /// Names all that decides what an object's [outline](crate::outline) says.
+    pub(crate) outline_id: u64,
     /// API group; empty for the core group.
     pub group: String,
     /// API version within the group.

@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::catalog::CatalogError;
 use crate::collection::{Collection, CollectionId, Field, FieldId};
 use crate::convert::Converter;
+use crate::decoded::OUTLINE_VERSION;
 use crate::json::PathTree;
 use crate::member_path;
 use crate::protobuf::{MessageId, Routes};
@@ -227,8 +228,11 @@ impl Definition {
                 &it.default
             ))),
         ]);
+        // Whatever has an outline is decoded alike behind a gateway.
+        let outlined = serde_json::json!([OUTLINE_VERSION, identity[0], namespaced, identity[3]]);
         Ok(Collection {
             id: CollectionId(xxh3_64(identity.to_string().as_bytes())),
+            outline_id: xxh3_64(outlined.to_string().as_bytes()),
             group: self.group.clone(),
             version: self.version.clone(),
             kind: self.kind.clone(),

@@ -12,7 +12,6 @@
 
 use std::cell::RefCell;
 
-use bytes::BufMut;
 use tidemark_history::{Record, Revision, Value, ValueRef};
 use tidemark_proto::mvccpb::KeyValue;
 use tidemark_proto::tidemark::v1::Block;
@@ -128,19 +127,32 @@ impl Entry<'_> {
     /// Appends this entry to a block.
     pub fn encode(&self, block: &mut Vec<u8>) {
         block.reserve(self.encoded_len());
-        for length in [self.key.len(), self.value.len()] {
-            block.put_u32_le(u32::try_from(length).expect("requests are far below 4 GiB"));
-        }
+        self.encode_with(block, |block| self.value.append_to(block));
+    }
+
+    /// The same, with whatever `put_value` appends in place of the value.
+    pub(crate) fn encode_with(&self, block: &mut Vec<u8>, put_value: impl FnOnce(&mut Vec<u8>)) {
+        let length = |length| {
+            u32::try_from(length)
+                .expect("requests are far below 4 GiB")
+                .to_le_bytes()
+        };
+        block.extend(length(self.key.len()));
+        let value_length_at = block.len();
+        block.extend(length(0));
         for number in [
             self.create_revision,
             self.mod_revision,
             self.version,
             self.lease,
         ] {
-            block.put_i64_le(number);
+            block.extend(number.to_le_bytes());
         }
         block.extend_from_slice(self.key);
-        self.value.append_to(block);
+        let start = block.len();
+        put_value(block);
+        let value_length = length(block.len() - start);
+        block[value_length_at..][..value_length.len()].copy_from_slice(&value_length);
     }
 }
 
@@ -180,6 +192,11 @@ pub(crate) fn take_number(bytes: &mut &[u8]) -> Result<usize, Malformed> {
     Ok(u32::from_le_bytes(number) as usize)
 }
 
+pub(crate) fn take_counted<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
+    let length = take_number(bytes)?;
+    bytes.split_off(..length).ok_or(Malformed::Truncated)
+}
+
 thread_local! {
     // Setting up a context costs about as much as using it once, so each thread keeps its own.
     static COMPRESSOR: RefCell<Compressor<'static>> =
@@ -212,7 +229,7 @@ pub fn decompress(frame: &[u8], raw_length: usize, block: &mut Vec<u8>) -> Resul
     }
 }
 
-/// The uncompressed payload of a block received from `Scan`, ready for [`crate::packed::Reader`].
+/// The uncompressed payload of a block received from `Scan`, ready for [`crate::packed::read`].
 pub fn unpack(block: &Block) -> Result<Vec<u8>, Malformed> {
     let mut raw = Vec::new();
     decompress(&block.payload, block.raw_length as usize, &mut raw)?;

@@ -18,4 +18,4 @@ pub mod validate;
 
 pub use error::Error;
 pub use outcome::{StepResult, TxnOutcome};
-pub use packing::{Packer, directory_of, keep_packed};
+pub use packing::{Packer, directory_of, keep_packed, keep_packed_by};

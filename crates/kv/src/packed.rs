@@ -1,174 +1,191 @@
-//! The payload of a scan's block: entries whose values are packed as their sender holds them.
+//! The payload of a block on the network: entries whose values are packed as their sender holds them.
 //!
-//! Neither side packs anything, and the receiver touches a third of the memory. The entries are as
-//! in [`crate::block`], with each value in one of these forms:
+//! Neither side packs or unpacks anything. The entries are as in [`crate::block`], with each value in
+//! one of these forms:
 //!
 //! ```text
 //! 0 u32 | the value itself
-//! base number u32 | unpacked length u32 | LZ4 block against that base
-//! base number u32 | base length u32 | base | unpacked length u32 | LZ4 block
+//! 2^31 + base number u32 | [base length u32 | base] | outline length u32 | outline | code
+//! base number u32 | [base length u32 | base] | unpacked length u32 | LZ4 block
 //! ```
 //!
-//! A payload numbers its bases from 1, and the third form is the first use of each.
+//! A payload numbers its bases from 1, and each comes with its first use. Only releases before 0.4.0
+//! write the third form, and they cannot read the second.
 //!
 //! A base is the start of an earlier value, which may have been deleted since. So a payload holds
 //! only those bytes of a base that its own values contain, with zeros in place of the rest.
 
-use std::collections::HashSet;
+use std::cell::RefCell;
+use std::hint::black_box;
 
 use bytes::BufMut;
-use tidemark_history::{Base, Value, ValueRef};
+use tidemark_history::{Base, Packed, Value, ValueRef};
 
-use crate::block::{self, Entry, MAX_BYTES, Malformed, take_number};
+use crate::block::{self, Entry, MAX_BYTES, Malformed, take_counted, take_number};
 use crate::replaced::{NoteReader, NoteWriter};
 
-/// The payload for `entries` as it is sent: compressed, and followed by their notes. `raw` is left
-/// holding it uncompressed.
-pub fn compress(entries: &[Entry<'_>], raw: &mut Vec<u8>) -> Vec<u8> {
-    raw.clear();
-    write(entries, raw);
-    let (mut frames, mut notes) = (block::compress(raw), NoteWriter::default());
-    entries.iter().for_each(|entry| notes.push(entry));
-    notes.append_to(&mut frames);
-    frames
+const IS_CODE: usize = 1 << 31;
+/// About twice the reads from memory that a core can have under way.
+const FETCHED_TOGETHER: usize = 16;
+
+/// The forms of a value that the receiver reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Forms {
+    /// Only the first.
+    Plain,
+    /// All.
+    Packed,
+}
+
+impl Forms {
+    /// Those of a caller whose request has this `reads_codes`.
+    pub fn asked(reads_codes: bool) -> Self {
+        if reads_codes {
+            Self::Packed
+        } else {
+            Self::Plain
+        }
+    }
+}
+
+/// Lends an empty buffer that is likely to be in this core's cache, and needs no fresh pages.
+fn with_buffer<T>(work: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+    thread_local!(static BUFFER: RefCell<Vec<u8>> = RefCell::default());
+    BUFFER.with_borrow_mut(|buffer| {
+        let outcome = work(buffer);
+        buffer.clear();
+        buffer.shrink_to(2 * block::TARGET_BYTES);
+        outcome
+    })
+}
+
+/// The payload for `entries` as it is sent, compressed and followed by their notes, and its length
+/// before compression.
+pub fn compress(entries: &[Entry<'_>], forms: Forms) -> (Vec<u8>, usize) {
+    with_buffer(|raw| {
+        write(entries, forms, raw);
+        let (mut frames, mut notes) = (block::compress(raw), NoteWriter::default());
+        entries.iter().for_each(|entry| notes.push(entry));
+        notes.append_to(&mut frames);
+        (frames, raw.len())
+    })
+}
+
+/// A base that a payload brings.
+struct SentBase {
+    base: Base,
+    /// Where its text lies in the payload.
+    start: usize,
+    /// For each position in it, the longest copy that some value makes from there.
+    longest_copies: Vec<u8>,
+}
+
+impl SentBase {
+    /// Writes the parts that are used over the zeros that stand for them.
+    fn reveal(&self, payload: &mut [u8]) {
+        let mut left = 0_u8;
+        let bytes = self.base.text().iter().zip(&self.longest_copies);
+        for (shown, (&byte, &copy)) in payload[self.start..].iter_mut().zip(bytes) {
+            left = left.saturating_sub(1).max(copy);
+            *shown = if left > 0 { byte } else { 0 };
+        }
+    }
 }
 
 /// Appends the payload for `entries`.
-pub fn write(entries: &[Entry<'_>], out: &mut Vec<u8>) {
-    // Each base, and where its text lies in `out`.
-    let mut bases = Vec::<(Base, usize)>::new();
-    let mut value = Vec::new();
-    for entry in entries {
-        entry.value.as_held(|base, held| {
-            value.clear();
-            let position = base.map(|base| {
-                let known = bases.iter().position(|(known, _)| known == base);
-                known.unwrap_or(bases.len())
+pub fn write(entries: &[Entry<'_>], forms: Forms, out: &mut Vec<u8>) {
+    let mut bases = Vec::new();
+    for group in entries.chunks(FETCHED_TOGETHER) {
+        // The values lie all over memory, and these waits for it overlap.
+        let first_bytes = |entry: &Entry<'_>| {
+            let code = |packed: Packed<'_>| packed.code.iter().step_by(256).fold(0, |a, b| a ^ b);
+            entry.key.last().copied().unwrap_or(0) ^ entry.value.if_packed(code).unwrap_or(0)
+        };
+        black_box(group.iter().map(first_bytes).fold(0, |a, b| a ^ b));
+        for entry in group {
+            entry.encode_with(out, |out| {
+                let code = |packed: Packed<'_>| write_code(packed, &mut bases, out);
+                if forms == Forms::Plain || entry.value.if_packed(code).is_none() {
+                    out.put_u32_le(0);
+                    entry.value.append_to(out);
+                }
             });
-            value.put_u32_le(position.map_or(0, |position| position as u32 + 1));
-            let new_base = base.filter(|_| position == Some(bases.len()));
-            if let Some(base) = new_base {
-                value.put_u32_le(base.text().len() as u32);
-                value.put_bytes(0, base.text().len());
-            }
-            if base.is_some() {
-                value.put_u32_le(entry.value.len() as u32);
-            }
-            value.extend_from_slice(held);
-            let sent = ValueRef::Slice(&value);
-            Entry {
-                value: sent,
-                ..*entry
-            }
-            .encode(out);
-            if let Some(base) = new_base {
-                bases.push((base.clone(), out.len() - value.len() + 2 * size_of::<u32>()));
-            }
-            if let Some(position) = position {
-                let (base, start) = &bases[position];
-                reveal(held, base.text(), &mut out[*start..]);
-            }
+        }
+    }
+    bases.iter().for_each(|base| base.reveal(out));
+}
+
+fn write_code(packed: Packed<'_>, bases: &mut Vec<SentBase>, out: &mut Vec<u8>) {
+    let known = bases.iter().rposition(|sent| sent.base == *packed.base);
+    let position = known.unwrap_or(bases.len());
+    out.put_u32_le((IS_CODE + position + 1) as u32);
+    if known.is_none() {
+        let length = packed.base.text().len();
+        out.put_u32_le(length as u32);
+        bases.push(SentBase {
+            base: packed.base.clone(),
+            start: out.len(),
+            longest_copies: vec![0; length + 1],
         });
+        out.put_bytes(0, length);
+    }
+    out.put_u32_le(packed.outline.len() as u32);
+    out.extend_from_slice(packed.outline);
+    out.extend_from_slice(packed.code);
+    let longest = &mut bases[position].longest_copies[..];
+    for (start, length) in Base::parts_used(packed.code) {
+        longest[start] = longest[start].max(length);
     }
 }
 
-/// Copies to `shown` the parts of `base` that the LZ4 block `code` refers to.
-///
-/// A block is a run of sequences: a token with two lengths, literal bytes, and how far back a match
-/// starts. The base counts as lying just before the output. The last sequence has no match.
-fn reveal(mut code: &[u8], base: &[u8], shown: &mut [u8]) -> Option<()> {
-    const MIN_MATCH_BYTES: usize = 4;
-    let mut position = base.len();
-    loop {
-        let token = *code.split_off_first()?;
-        let literals = take_length(token >> 4, &mut code)?;
-        code.split_off(..literals)?;
-        position += literals;
-        let distance = u16::from_le_bytes(block::take_array(&mut code)?);
-        let length = take_length(token & 15, &mut code)? + MIN_MATCH_BYTES;
-        let start = position.checked_sub(distance.into())?;
-        if start < base.len() {
-            let part = start..base.len().min(start + length);
-            shown[part.clone()].copy_from_slice(&base[part]);
-        }
-        position += length;
+/// Like [`read`], for what [`compress`] gave. No bytes hold no entries.
+pub fn read_compressed<T>(
+    frames: &[u8],
+    raw_length: usize,
+    mut each: impl FnMut(Entry<'_>, Value) -> T,
+) -> Result<Vec<T>, Malformed> {
+    if frames.is_empty() {
+        return Ok(Vec::new());
     }
+    let mut notes = NoteReader::new(frames)?;
+    with_buffer(|raw| {
+        block::decompress(frames, raw_length, raw)?;
+        read(raw, |entry, value| each(entry, notes.attach(value)))
+    })
 }
 
-/// A length of 15 goes on in further bytes, up to the first that is not 255.
-fn take_length(first: u8, code: &mut &[u8]) -> Option<usize> {
-    let (mut length, mut goes_on) = (usize::from(first), first == 15);
-    while goes_on {
-        let more = *code.split_off_first()?;
-        length += usize::from(more);
-        goes_on = more == u8::MAX;
-    }
-    Some(length)
-}
-
-/// Reads payloads, and keeps one copy of each base that they bring.
-#[derive(Default)]
-pub struct Reader {
-    bases: HashSet<Base>,
-    unpacked: Vec<u8>,
-}
-
-impl Reader {
-    /// Like [`Reader::read`], for what [`compress`] gave. No bytes hold no entries.
-    pub fn read_compressed<T>(
-        &mut self,
-        frames: &[u8],
-        raw_length: usize,
-        mut each: impl FnMut(Entry<'_>, Value) -> T,
-    ) -> Result<Vec<T>, Malformed> {
-        if frames.is_empty() {
-            return Ok(Vec::new());
-        }
-        let (mut raw, mut notes) = (Vec::new(), NoteReader::new(frames)?);
-        block::decompress(frames, raw_length, &mut raw)?;
-        self.read(&raw, |entry, value| each(entry, notes.attach(value)))
-    }
-
-    /// Maps each entry of a payload, given unpacked and with its value in the form to keep.
-    pub fn read<T>(
-        &mut self,
-        payload: &[u8],
-        mut each: impl FnMut(Entry<'_>, Value) -> T,
-    ) -> Result<Vec<T>, Malformed> {
-        let mut numbered = Vec::new();
-        let read_one = |entry: Result<Entry<'_>, Malformed>| {
-            let entry = entry?;
-            let sent = entry.value.read();
-            let (bytes, kept) = self.value(&sent, &mut numbered)?;
-            let value = ValueRef::Slice(bytes);
-            Ok(each(Entry { value, ..entry }, kept))
+/// Maps each entry of a payload. It is given with its outline, and with its value in the form to keep.
+pub fn read<T>(
+    payload: &[u8],
+    mut each: impl FnMut(Entry<'_>, Value) -> T,
+) -> Result<Vec<T>, Malformed> {
+    let mut bases = Vec::new();
+    let read_one = |entry: Result<Entry<'_>, Malformed>| {
+        let entry = entry?;
+        let mut give = |value: ValueRef<'_>| Ok(each(Entry { value, ..entry }, value.to_value()));
+        let mut sent = &*entry.value.read();
+        let form = take_number(&mut sent)?;
+        let Some(position) = (form & !IS_CODE).checked_sub(1) else {
+            return give(ValueRef::Slice(sent));
         };
-        block::entries(payload).map(read_one).collect()
-    }
-
-    fn value<'a>(
-        &'a mut self,
-        mut sent: &'a [u8],
-        numbered: &mut Vec<Base>,
-    ) -> Result<(&'a [u8], Value), Malformed> {
-        let Some(position) = take_number(&mut sent)?.checked_sub(1) else {
-            return Ok((sent, sent.into()));
-        };
-        if position == numbered.len() {
-            let length = take_number(&mut sent)?;
-            let text = sent.split_off(..length).ok_or(Malformed::Truncated)?;
-            numbered.push(self.bases.get(text).cloned().unwrap_or_else(|| {
-                let base = Base::new(text);
-                self.bases.insert(base.clone());
-                base
-            }));
+        if position == bases.len() {
+            bases.push(Base::new(take_counted(&mut sent)?));
         }
-        let length = take_number(&mut sent)?;
-        let base = numbered.get(position).filter(|_| length <= MAX_BYTES);
-        let base = base.ok_or(Malformed::Packing)?;
-        self.unpacked.resize(length.max(self.unpacked.len()), 0);
-        let bytes = &mut self.unpacked[..length];
-        let kept = base.adopt(sent, bytes).ok_or(Malformed::Packing)?;
-        Ok((bytes, kept))
-    }
+        let base = bases.get(position).ok_or(Malformed::Packing)?;
+        if form & IS_CODE == 0 {
+            return give(ValueRef::Slice(&unpack_lz4(base, sent)?));
+        }
+        let outline = take_counted(&mut sent)?;
+        let packed = Packed::checked(base, sent, outline).ok_or(Malformed::Packing)?;
+        give(ValueRef::Packed(&packed))
+    };
+    block::entries(payload).map(read_one).collect()
+}
+
+fn unpack_lz4(base: &Base, mut sent: &[u8]) -> Result<Vec<u8>, Malformed> {
+    let length = take_number(&mut sent)?;
+    lz4_flex::block::decompress_with_dict(sent, length.min(MAX_BYTES), base.text())
+        .ok()
+        .filter(|value| value.len() == length)
+        .ok_or(Malformed::Packing)
 }

@@ -17,12 +17,17 @@ const MAX_DIRECTORIES: usize = 1024;
 /// A base stays in memory while one value refers to it, so a directory takes a new one only when
 /// it has seen this many times more values.
 const REBASE_FACTOR: u64 = 16;
-/// The one of median length among this many becomes the base, since an outlier would serve badly.
+/// The base is chosen among this many. A long one has more in common with the others, but an outlier
+/// would serve badly, so it is the one that is longer than two thirds of them.
 const CANDIDATES: u64 = 15;
 
 /// Runs until it is dropped. It keeps a thread busy, so run it on the threads for heavy work.
 pub async fn keep_packed<I: Indexes>(history: Reader<I>) -> Infallible {
-    let mut bases = Packer::default();
+    keep_packed_by(Packer::default(), history).await
+}
+
+/// The same with a packer of the caller's.
+pub async fn keep_packed_by<I: Indexes>(mut packer: Packer, history: Reader<I>) -> Infallible {
     let mut packed = None;
     loop {
         let noticed = history.view().revision();
@@ -30,7 +35,7 @@ pub async fn keep_packed<I: Indexes>(history: Reader<I>) -> Infallible {
         let records = unvisited(&history.view(), &mut packed, noticed);
         for record in records {
             if let Some(record) = record.upgrade() {
-                bases.pack(&record);
+                packer.pack(&record);
             }
             tokio::task::coop::consume_budget().await;
         }
@@ -68,8 +73,19 @@ fn unvisited<I: Indexes>(
 ///
 /// A scan sends a value with its base, so a base comes only from the value's own directory, to
 /// which the same rights apply.
-#[derive(Default)]
-pub struct Packer(BTreeMap<Box<[u8]>, Directory>);
+pub struct Packer {
+    directories: BTreeMap<Box<[u8]>, Directory>,
+    outline: Outliner,
+}
+
+/// Makes the outline of a key's value.
+type Outliner = fn(&[u8], &[u8]) -> Vec<u8>;
+
+impl Default for Packer {
+    fn default() -> Self {
+        Self::outlining(|_, _| Vec::new())
+    }
+}
 
 #[derive(Default)]
 struct Directory {
@@ -90,7 +106,7 @@ impl Directory {
         if self.seen >= due {
             let mut candidates = std::mem::take(&mut self.candidates);
             candidates.sort_by_key(|base| base.text().len());
-            self.base = candidates.swap_remove(candidates.len() / 2);
+            self.base = candidates.swap_remove(candidates.len() * 2 / 3);
             self.rebased_at = self.seen;
         }
         self.base.clone()
@@ -98,35 +114,45 @@ impl Directory {
 }
 
 impl Packer {
+    /// A packer that keeps an outline with each value that it packs.
+    pub fn outlining(outline: Outliner) -> Self {
+        Self {
+            directories: BTreeMap::new(),
+            outline,
+        }
+    }
+
     /// Packs on all cores, and blocks meanwhile. Bases are chosen in order, so the number of cores
     /// has no bearing on the result.
     pub fn pack_all<'a>(&mut self, records: impl Iterator<Item = &'a Record>) {
         let chosen: Vec<_> = records
             .filter(|record| record.value.awaits_packing())
-            .map(|record| {
-                (
-                    &record.value,
-                    self.choose(&record.key, &record.value.read()),
-                )
-            })
+            .map(|record| (record, self.choose(&record.key, &record.value.read())))
             .collect();
-        chosen
-            .into_par_iter()
-            .for_each(|(value, base)| value.pack(|_| base));
+        chosen.into_par_iter().for_each(|(record, base)| {
+            let outline = |bytes: &[u8]| (self.outline)(&record.key, bytes);
+            record.value.pack_with_outline(|_| base, outline);
+        });
     }
 
     fn pack<N>(&mut self, record: &Record<N>) {
-        record.value.pack(|bytes| self.choose(&record.key, bytes));
+        let (key, outline) = (&record.key, self.outline);
+        (record.value)
+            .pack_with_outline(|bytes| self.choose(key, bytes), |bytes| outline(key, bytes));
     }
 
     fn choose(&mut self, key: &[u8], value: &[u8]) -> Base {
         let name = directory_of(key);
         // A base outlives the value that it was taken from, which a secret must not.
-        if SECRETS.contains(key) || (self.0.len() >= MAX_DIRECTORIES && !self.0.contains_key(name))
+        if SECRETS.contains(key)
+            || (self.directories.len() >= MAX_DIRECTORIES && !self.directories.contains_key(name))
         {
             return Base::default();
         }
-        self.0.entry(name.into()).or_default().base_for(value)
+        self.directories
+            .entry(name.into())
+            .or_default()
+            .base_for(value)
     }
 }
 
@@ -170,7 +196,7 @@ mod tests {
         let key = str::from_utf8(&record.key).unwrap();
         assert_eq!(*record.value.read(), *text(key).as_bytes());
         ValueRef::Value(&record.value)
-            .as_held(|base, _| Some(str::from_utf8(base?.text()).unwrap().into()))
+            .if_packed(|packed| str::from_utf8(packed.base.text()).unwrap().into())
     }
 
     #[tokio::test(start_paused = true)]

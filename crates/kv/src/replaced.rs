@@ -15,7 +15,7 @@ use bytes::BufMut;
 use tidemark_history::Value;
 use zstd::zstd_safe::find_frame_compressed_size;
 
-use crate::block::{self, Entry, Malformed, take_array, take_number};
+use crate::block::{self, Entry, Malformed, take_array, take_counted, take_number};
 
 /// The first of the sixteen numbers that zstd reserves for skippable frames. Another layout takes
 /// another number.
@@ -93,9 +93,4 @@ impl NoteReader {
         self.entries += 1;
         value.replacing(self.by_position.remove(&(self.entries - 1)))
     }
-}
-
-fn take_counted<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
-    let length = take_number(bytes)?;
-    bytes.split_off(..length).ok_or(Malformed::Truncated)
 }

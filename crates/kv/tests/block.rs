@@ -69,6 +69,7 @@ fn packed_payload(records: &[Fields]) -> Vec<u8> {
     let mut payload = Vec::new();
     packed::write(
         &held.iter().map(Entry::from).collect::<Vec<_>>(),
+        packed::Forms::Packed,
         &mut payload,
     );
     payload
@@ -77,7 +78,7 @@ fn packed_payload(records: &[Fields]) -> Vec<u8> {
 proptest! {
     #[test]
     fn packed_entries_come_back_as_written(records in packable_records()) {
-        let read = packed::Reader::default().read(&packed_payload(&records), |entry, kept| {
+        let read = packed::read(&packed_payload(&records), |entry, kept| {
             (entry.to_record(()), entry.to_record_with(kept, ()))
         });
         let written = records.iter().map(|fields| entry(fields).to_record(()));
@@ -91,7 +92,7 @@ proptest! {
     ) {
         let mut payload = packed_payload(&records);
         *at.get_mut(&mut payload) ^= flip;
-        _ = packed::Reader::default().read(&payload, |entry, kept| assert_eq!(entry.value, ValueRef::Value(&kept)));
+        _ = packed::read(&payload, |entry, kept| assert_eq!(entry.value, ValueRef::Value(&kept)));
     }
 
     #[test]
@@ -141,11 +142,12 @@ fn text_that_values_share_is_held_once() {
     let records: Vec<_> = (0..10).map(|own| (vec![own], value(own), [1; 4])).collect();
     let payload = packed_payload(&records);
     assert!(payload.len() < 3 * shared.len());
-    let held = packed::Reader::default()
-        .read(&payload, |_, kept| {
-            ValueRef::Value(&kept).as_held(|_, held| held.len())
-        })
-        .unwrap();
+    let held = packed::read(&payload, |_, kept| {
+        ValueRef::Value(&kept)
+            .if_packed(|packed| packed.code.len())
+            .unwrap()
+    })
+    .unwrap();
     assert!(
         held.iter().all(|&held| held < shared.len() / 10),
         "{held:?}"
@@ -171,4 +173,37 @@ fn a_false_length_is_refused() {
             .is_err()
         );
     }
+}
+
+#[test]
+fn a_block_of_a_release_before_codes_is_read_and_one_for_it_holds_plain_values() {
+    let (base, value) = (
+        b"what all values say".repeat(3),
+        b"what all values say, and more".repeat(50),
+    );
+    let number = |number: usize| (number as u32).to_le_bytes();
+    let lz4 = lz4_flex::block::compress_with_dict(&value, &base);
+    let old = [
+        &number(1)[..],
+        &number(base.len()),
+        &base,
+        &number(value.len()),
+        &lz4,
+    ]
+    .concat();
+    let payload = pack(&[entry(&(b"key".to_vec(), old, [1; 4]))]);
+    let read = packed::read(&payload, |entry, kept| entry.to_record_with(kept, ())).unwrap();
+    assert_eq!(*read[0].value.read(), value);
+
+    read[0].value.pack(|_| Base::new(&base));
+    let mut plain = Vec::new();
+    packed::write(&[Entry::from(&read[0])], packed::Forms::Plain, &mut plain);
+    assert_eq!(
+        plain,
+        pack(&[entry(&(
+            b"key".to_vec(),
+            [&number(0)[..], &value].concat(),
+            [1; 4]
+        ))])
+    );
 }

@@ -39,9 +39,9 @@ proptest! {
             record
         }).collect();
         let mut payload = Vec::new();
-        packed::write(&records.iter().map(Entry::from).collect::<Vec<_>>(), &mut payload);
+        packed::write(&records.iter().map(Entry::from).collect::<Vec<_>>(), packed::Forms::Packed, &mut payload);
 
-        let read = packed::Reader::default().read(&payload, |_, value| value.read().to_vec());
+        let read = packed::read(&payload, |_, value| value.read().to_vec());
         prop_assert_eq!(read.unwrap(), values);
         prop_assert!(!payload.windows(PASSWORD.len()).any(|window| window == PASSWORD));
     }

@@ -27,7 +27,7 @@ pub fn admit(catalog: &Catalog, entry: Entry<'_>) -> Arc<Record> {
     admit_as(catalog, entry, Value::from(&*entry.value.read()))
 }
 
-/// The same, given the copy of its value to keep.
+/// The same, given the copy of its value to keep. One that came with an outline is not even unpacked.
 pub fn admit_as(catalog: &Catalog, entry: Entry<'_>, value: Value) -> Arc<Record> {
     let collection = catalog
         .collection_of(entry.key)
@@ -36,7 +36,13 @@ pub fn admit_as(catalog: &Catalog, entry: Entry<'_>, value: Value) -> Arc<Record
         1 => Some(&[][..]),
         _ => value.replaced().map(|replaced| &**replaced),
     };
-    let note = collection.map(|it| decode_stored(it, entry.key, &entry.value.read(), replaced));
+    let note = collection.map(|collection| {
+        let length = value.len();
+        let outlined =
+            (entry.value).if_packed(|it| Decoded::from_outline(collection, it.outline, length));
+        (outlined.flatten())
+            .unwrap_or_else(|| decode_stored(collection, entry.key, &entry.value.read(), replaced))
+    });
     Arc::new(entry.to_record_with(value, note))
 }
 

@@ -44,8 +44,8 @@ pub fn assemble(
     config.version = GUARDED_REVOKE_VERSION;
     let replica = Replica::default();
     let published = replica.machine.published();
-    let packing =
-        tidemark_net::threads::run_pooled(tidemark_kv::keep_packed(published.history().clone()));
+    let packing = tidemark_kv::keep_packed_by(tidemark_mvcc::packer(), published.history().clone());
+    let packing = tidemark_net::threads::run_pooled(packing);
     let (seed, election_timeout) = (config.seed, config.election_timeout);
     let substitutes = Substitutes::new(&config, dialer.clone());
     let (node, runner) = Node::new(config, replica, disk, dialer);

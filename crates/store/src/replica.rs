@@ -18,12 +18,21 @@ const BACKLOG_BYTES: usize = 8 << 20;
 /// The keys of this many commands are found in one state. Their inserts and deletes shift it little.
 const COMMANDS_PER_STEP: usize = 256;
 
-#[derive(Default)]
 pub(crate) struct Replica {
     pub machine: Machine,
     /// Used only for backlogs. Other values are packed in the background, after their publication.
     packer: Packer,
     unpublished_commands: usize,
+}
+
+impl Default for Replica {
+    fn default() -> Self {
+        Self {
+            machine: Machine::default(),
+            packer: tidemark_mvcc::packer(),
+            unpublished_commands: 0,
+        }
+    }
 }
 
 impl StateMachine for Replica {

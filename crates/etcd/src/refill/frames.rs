@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_history::Revision;
 use tidemark_kv::block::{Entry, TARGET_BYTES};
-use tidemark_kv::packed;
+use tidemark_kv::packed::{self, Forms};
 use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -64,7 +64,7 @@ impl Contents {
     }
 }
 
-type Name = (HistoryKey, Contents);
+type Name = (HistoryKey, Forms, Contents);
 
 /// The frames of the scans now running. They are freed shortly after the last one ends.
 #[derive(Default)]
@@ -89,10 +89,11 @@ pub struct Frame {
 }
 
 impl Frame {
-    pub fn new(entries: &[Entry<'_>], scratch: &mut Vec<u8>) -> Self {
+    pub fn new(entries: &[Entry<'_>], forms: Forms) -> Self {
+        let (payload, raw_length) = packed::compress(entries, forms);
         Self {
-            payload: packed::compress(entries, scratch).into(),
-            raw_length: scratch.len(),
+            payload: payload.into(),
+            raw_length,
         }
     }
 }
@@ -115,9 +116,9 @@ impl Frames {
         history_key: HistoryKey,
         contents: Contents,
         entries: &[Entry<'_>],
-        scratch: &mut Vec<u8>,
+        forms: Forms,
     ) -> Frame {
-        let name = (history_key, contents);
+        let name = (history_key, forms, contents);
         let cell = self
             .0
             .lock()
@@ -126,7 +127,7 @@ impl Frames {
             .or_default()
             .clone();
         let compress = async {
-            let frame = Frame::new(entries, scratch);
+            let frame = Frame::new(entries, forms);
             self.0.lock().account_for(name, frame.payload.len());
             frame
         };

@@ -12,6 +12,7 @@ use prost::Message;
 use tidemark_history::{KeyRange, Revision, Snapshot, View};
 use tidemark_kv::Error;
 use tidemark_kv::block::Entry;
+use tidemark_kv::packed::Forms;
 use tidemark_kv::protobuf::{field_len, put_field};
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::ResponseHeader;
@@ -97,6 +98,7 @@ pub async fn scan<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -> R
             positions,
             &frames,
             history_key,
+            Forms::asked(request.reads_codes),
         );
         let outcome = bulk::within_lifetime(sending).await;
         writer.finish(outcome).await;
@@ -130,9 +132,10 @@ async fn send_blocks<N>(
     positions: Range<usize>,
     frames: &Frames,
     history_key: HistoryKey,
+    forms: Forms,
 ) -> Result<(), Status> {
     let mut records = snapshot.records().slice(positions);
-    let (mut entries, mut scratch) = (Vec::new(), Vec::new());
+    let mut entries = Vec::new();
     loop {
         let mut length = 0;
         entries.clear();
@@ -145,7 +148,7 @@ async fn send_blocks<N>(
         }
         let contents = Contents::of_records(&entries);
         let frame = frames
-            .compress(history_key, contents, &entries, &mut scratch)
+            .compress(history_key, contents, &entries, forms)
             .await;
         send_block(writer, header, snapshot.revision, entries.len(), frame).await?;
         if records.len() == 0 {

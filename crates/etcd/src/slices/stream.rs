@@ -16,6 +16,7 @@ use tidemark_history::{HistoryId, Indexes, KeyRange, Revision};
 use tidemark_kube::Collection;
 use tidemark_kv::Error;
 use tidemark_kv::block::{Entry, TARGET_BYTES};
+use tidemark_kv::packed::Forms;
 use tidemark_kv::slices::{Join, Part, Refusal, Request, Slice, SliceId, UpdateWriter};
 use tidemark_kv::validate::MAX_REQUEST_BYTES;
 use tidemark_net::{Peer, threads};
@@ -88,7 +89,7 @@ struct Stream<B: Backend> {
     unfinished: VecDeque<(Contents<Note<B>>, Instant)>,
     /// Held while there are any, so that other streams can use their frames.
     frames: Option<Arc<Frames>>,
-    scratch: Vec<u8>,
+    forms: Forms,
 }
 
 /// Begins the response, and a task that writes it.
@@ -149,7 +150,7 @@ impl<B: Backend> Stream<B> {
             left: Vec::new(),
             unfinished: VecDeque::new(),
             frames: None,
-            scratch: Vec::new(),
+            forms: Forms::Plain,
         }
     }
 
@@ -223,7 +224,9 @@ impl<B: Backend> Stream<B> {
 
     fn accept(&mut self, request: Option<SliceRequest>) -> Result<(), Status> {
         let closed = || Status::cancelled("tidemark: the holder has closed the stream");
-        let request = Request::try_from(request.ok_or_else(closed)?)?;
+        let request = request.ok_or_else(closed)?;
+        self.forms = self.forms.max(Forms::asked(request.reads_codes));
+        let request = Request::try_from(request)?;
         self.reach = self.reach.max(request.reach);
         if self.mailbox.reach(request.reach) {
             self.slices.hurry.notify_one();
@@ -389,11 +392,11 @@ impl<B: Backend> Stream<B> {
         let events = &self.slices.front.metrics.slice_events;
         events.inc_by(message.has_previous.len() as u64);
         let shared = all.first().and_then(|delivery| delivery.frame.as_ref());
-        let mut compress = || match entries.is_empty() {
+        let compress = || match entries.is_empty() {
             true => Frame::default(),
-            false => Frame::new(&entries, &mut self.scratch),
+            false => Frame::new(&entries, self.forms),
         };
-        let frame = match shared.filter(|_| !lacks_a_state) {
+        let frame = match shared.filter(|_| !lacks_a_state && self.forms == Forms::Packed) {
             Some(frame) => frame.get_or_init(compress).clone(),
             None => compress(),
         };
@@ -446,7 +449,7 @@ impl<B: Backend> Stream<B> {
             }
         }
         let (message, entries) = update.finish();
-        let frame = Frame::new(&entries, &mut self.scratch);
+        let frame = Frame::new(&entries, self.forms);
         let unfinished = answers.into_iter().flatten().map(|(contents, _)| contents);
         let unfinished = unfinished.filter(|contents| !contents.is_sent());
         (self.unfinished).extend(unfinished.map(|contents| (contents, Instant::now())));
@@ -485,7 +488,7 @@ impl<B: Backend> Stream<B> {
             let (message, entries) = update.finish();
             let frame = match may_be_shared {
                 true => self.shared_frame(&entries).await,
-                false => Frame::new(&entries, &mut self.scratch),
+                false => Frame::new(&entries, self.forms),
             };
             self.put(message, frame).await?;
             if !contents.is_sent() {
@@ -503,7 +506,7 @@ impl<B: Backend> Stream<B> {
         let frames = self.frames.get_or_insert_with(|| self.slices.frames.join());
         let contents = refill::Contents::of_records(entries);
         let history = (self.identity.0, self.era);
-        (frames.compress(history, contents, entries, &mut self.scratch)).await
+        (frames.compress(history, contents, entries, self.forms)).await
     }
 
     async fn put(&mut self, message: SliceUpdate, frame: Frame) -> Result<(), Status> {

@@ -137,16 +137,24 @@ fn pack(strings: &mut Vec<u8>, text: &[u8]) {
 
 /// The strings in [`Summary::strings`].
 pub(super) fn unpack(mut strings: &[u8]) -> impl Iterator<Item = &[u8]> {
-    std::iter::from_fn(move || {
-        let (length, rest) = match strings.split_first()? {
-            (&LONG, rest) => {
-                let (length, rest) = rest.split_first_chunk()?;
-                (u32::from_le_bytes(*length) as usize, rest)
-            }
-            (&length, rest) => (usize::from(length), rest),
-        };
-        let text;
-        (text, strings) = rest.split_at(length);
-        Some(text)
-    })
+    std::iter::from_fn(move || take_string(&mut strings))
+}
+
+/// Whether `strings` holds whole strings and nothing else.
+pub(super) fn is_packed(mut strings: &[u8]) -> bool {
+    while take_string(&mut strings).is_some() {}
+    strings.is_empty()
+}
+
+fn take_string<'a>(strings: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let (length, rest) = match strings.split_first()? {
+        (&LONG, rest) => {
+            let (length, rest) = rest.split_first_chunk()?;
+            (u32::from_le_bytes(*length) as usize, rest)
+        }
+        (&length, rest) => (usize::from(length), rest),
+    };
+    let text;
+    (text, *strings) = rest.split_at_checked(length)?;
+    Some(text)
 }

@@ -4,6 +4,7 @@ mod damage;
 mod defect;
 mod findings;
 mod job_labels;
+mod outline;
 mod span;
 
 pub use self::damage::is_damaged;
@@ -12,6 +13,8 @@ pub use self::defect::{Defect, ForeignEncoding, Malformed, OtherObject};
 pub(crate) use self::findings::{Findings, Text};
 use self::findings::{Summary, unpack};
 use self::job_labels::with_template_labels;
+pub(crate) use self::outline::OUTLINE_VERSION;
+pub use self::outline::outline;
 pub(crate) use self::span::Span;
 use crate::collection::{Collection, FieldId};
 use crate::convert::Conversions;

@@ -25,6 +25,29 @@ impl Span {
         Self::from(start..start + part.len())
     }
 
+    /// Appends this span to an outline.
+    pub fn put(self, out: &mut Vec<u8>) {
+        out.extend(self.start.to_le_bytes());
+        out.extend(self.end.to_le_bytes());
+    }
+
+    /// Takes the next span of an outline, if it lies within `outer`.
+    pub fn take(outline: &mut &[u8], outer: Self) -> Option<Self> {
+        let mut number = || Some(u32::from_le_bytes(outline.split_off(..4)?.try_into().ok()?));
+        let (start, end) = (number()?, number()?);
+        [outer.start, start, end, outer.end]
+            .is_sorted()
+            .then_some(Self { start, end })
+    }
+
+    /// This span without its first and last bytes, which in JSON are brackets.
+    pub fn inside(self) -> Option<Self> {
+        (self.len() >= 2).then(|| Self {
+            start: self.start + 1,
+            end: self.end - 1,
+        })
+    }
+
     pub fn of(self, bytes: &[u8]) -> &[u8] {
         &bytes[self.start as usize..self.end as usize]
     }

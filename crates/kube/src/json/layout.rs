@@ -21,6 +21,43 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
+    /// Appends it to an outline.
+    pub(crate) fn put(&self, out: &mut Vec<u8>) {
+        let spans = [Some(self.body), self.metadata, self.resource_version]
+            .into_iter()
+            .flatten();
+        out.extend([
+            u8::from(self.multiline),
+            self.present,
+            spans.clone().count() as u8,
+        ]);
+        spans.for_each(|span| span.put(out));
+    }
+
+    /// Takes it from the outline of a value of `length` bytes.
+    pub(crate) fn take(outline: &mut &[u8], length: usize) -> Option<Self> {
+        let &[multiline, present, spans] = outline.split_off(..3)? else {
+            return None;
+        };
+        let mut layout = Self {
+            body: Span::take(outline, Span::from(0..length))?,
+            multiline: multiline != 0,
+            present,
+            ..Self::default()
+        };
+        let members = layout.body.inside()?;
+        if spans > 1 {
+            let members = layout
+                .metadata
+                .insert(Span::take(outline, members)?)
+                .inside()?;
+            if spans > 2 {
+                layout.resource_version = Some(Span::take(outline, members)?);
+            }
+        }
+        Some(layout)
+    }
+
     pub(super) fn mark_present(&mut self, member: Required) {
         self.present |= 1 << member as u8;
     }

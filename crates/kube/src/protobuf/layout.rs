@@ -27,6 +27,37 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
+    /// Appends it to an outline.
+    pub(crate) fn put(&self, out: &mut Vec<u8>) {
+        out.extend([u8::from(self.has_name), u8::from(self.has_namespace)]);
+        for span in [
+            self.object,
+            self.metadata_field,
+            self.metadata,
+            self.resource_version,
+        ] {
+            span.put(out);
+        }
+    }
+
+    /// Takes it from the outline of a value of `length` bytes.
+    pub(crate) fn take(outline: &mut &[u8], length: usize) -> Option<Self> {
+        let has_name = *outline.split_off_first()? != 0;
+        let has_namespace = *outline.split_off_first()? != 0;
+        let object = Span::take(outline, Span::from(0..length))?;
+        let metadata_field = Span::take(outline, object)?;
+        let metadata = Span::take(outline, metadata_field)?;
+        let resource_version = Span::take(outline, metadata)?;
+        Some(Self {
+            object,
+            metadata_field,
+            metadata,
+            resource_version,
+            has_name,
+            has_namespace,
+        })
+    }
+
     /// How many bytes [`write`](Self::write) appends. It does not read the value, which may be packed.
     pub(crate) fn length(&self, collection: &Collection, stored: Stored, is_whole: bool) -> usize {
         let rest = self.object.len() - self.metadata_field.len();

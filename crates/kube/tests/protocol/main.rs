@@ -4,6 +4,7 @@ mod catalog;
 mod json_model;
 mod object_model;
 mod objects;
+mod outlines;
 mod protobuf;
 mod protobuf_model;
 mod requests;

@@ -15,7 +15,7 @@ use crate::{POD_KEY, pods, read, read_from, request};
 
 const PROTOBUF: &str = "application/vnd.kubernetes.protobuf";
 
-fn pod() -> Value {
+pub fn pod() -> Value {
     json!({
         "metadata": {
             "name": "web", "namespace": "shop", "uid": "u1", "creationTimestamp": "2026-01-02T03:04:05Z",
@@ -31,7 +31,7 @@ fn pod() -> Value {
     })
 }
 
-fn in_protobuf(object: &Value) -> Vec<u8> {
+pub fn in_protobuf(object: &Value) -> Vec<u8> {
     served(
         pods(),
         object.to_string().as_bytes(),

@@ -75,7 +75,7 @@ pub enum Refusal {
     Forbidden,
 }
 
-/// Reads one message. `admit` is given each version unpacked, and its value in the form to keep.
+/// Reads one message. `admit` is given each version, and its value in the form to keep.
 /// Messages do not depend on each other, so several can be read at once. The caller checks the
 /// history that the header names.
 pub fn read_update<R>(
@@ -84,8 +84,7 @@ pub fn read_update<R>(
 ) -> Result<Vec<Update<R>>, Malformed> {
     let position = Revision(message.header.ok_or(Malformed::Miscounted)?.revision);
     let raw_length = message.raw_length as usize;
-    let versions =
-        packed::Reader::default().read_compressed(&message.payload, raw_length, admit)?;
+    let versions = packed::read_compressed(&message.payload, raw_length, admit)?;
     let mut unread = Unread {
         versions: versions.into_iter(),
         has_previous: message.has_previous.iter(),

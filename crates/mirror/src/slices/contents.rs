@@ -63,8 +63,8 @@ impl Contents {
         let past = delivered.past.into_iter();
         let past = Vec::from_iter(past.map(|it| Event::new(&index, it.record, it.previous)));
         let saving = |record: &Arc<Record>| {
-            let held = ValueRef::Value(&record.value).as_held(|_, held| held.len());
-            record.value.len().saturating_sub(held)
+            let held = ValueRef::Value(&record.value).if_packed(|packed| packed.code.len());
+            held.map_or(0, |held| record.value.len().saturating_sub(held))
         };
         let packed_away = delivered.state.iter().flatten().map(saving).sum();
         let mut history = match delivered.state {

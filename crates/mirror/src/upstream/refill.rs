@@ -221,6 +221,7 @@ async fn read(source: &mut Source, part: &mut Part) -> anyhow::Result<()> {
         key,
         range_end,
         min_revision: start.revision.0,
+        reads_codes: true,
     };
     let scan = source.call(|mut client| async move { client.scan(request).await });
     if let Some(mut blocks) = scan.await? {

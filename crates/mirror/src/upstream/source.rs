@@ -26,7 +26,6 @@ pub struct Source {
     member: Arc<Member>,
     channel: Option<Channel>,
     failures: Failures,
-    packed: packed::Reader,
 }
 
 impl Source {
@@ -39,7 +38,6 @@ impl Source {
             member: member.clone(),
             channel: None,
             failures: Failures::default(),
-            packed: packed::Reader::default(),
         }
     }
 
@@ -84,8 +82,7 @@ impl Source {
         revision_in(block.header.as_ref(), self.start.identity)?;
         let catalog = &self.upstream.catalog;
         let admit = |entry: block::Entry<'_>, value| admit_as(catalog, entry, value);
-        let records =
-            (self.packed).read_compressed(&block.payload, block.raw_length as usize, admit)?;
+        let records = packed::read_compressed(&block.payload, block.raw_length as usize, admit)?;
         self.failures.reset();
         Ok(records)
     }

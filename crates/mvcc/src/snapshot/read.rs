@@ -7,8 +7,8 @@ use std::sync::{Arc, mpsc};
 use bytes::{Buf, Bytes};
 use prost::Message;
 use tidemark_history::{History, HistoryId, Record, Revision, Value};
+use tidemark_kv::block;
 use tidemark_kv::replaced::NoteReader;
-use tidemark_kv::{Packer, block};
 
 use super::{FORMAT_VERSION, Header, check, damaged, rebuild};
 use crate::{Lease, Leases};
@@ -75,7 +75,7 @@ fn read_versions(
     entries: &mut Entries<impl Iterator<Item = io::Result<Bytes>>>,
     count: u64,
 ) -> io::Result<Vec<Arc<Record>>> {
-    let (mut versions, mut packer) = (Vec::new(), Packer::default());
+    let (mut versions, mut packer) = (Vec::new(), crate::packer());
     let (mut packed, mut unpacked_bytes) = (0, 0);
     for _ in 0..count {
         let version = entries.require()?;

@@ -144,14 +144,14 @@ async fn split_and_scan_copy_a_range_exactly() {
                 key: part[0].clone(),
                 range_end: part[1].clone(),
                 min_revision,
+                reads_codes: round % 2 == 0,
             };
             let mut blocks = refill.scan(request).await.unwrap().into_inner();
             while let Some(block) = blocks.message().await.unwrap() {
                 assert_eq!(block.revision, min_revision);
                 let raw = block::unpack(&block).unwrap();
-                let records = packed::Reader::default()
-                    .read(&raw, |entry, value| entry.to_record_with(value, ()))
-                    .unwrap();
+                let records =
+                    packed::read(&raw, |entry, value| entry.to_record_with(value, ())).unwrap();
                 assert_eq!(records.len(), block.count as usize);
                 copied.extend(records.iter().map(query::key_value));
             }

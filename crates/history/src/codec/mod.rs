@@ -1,0 +1,187 @@
+//! Packs a value against a base: the text of another value of its kind.
+//!
+//! A code is a list of steps, and then the literal bytes that they consume:
+//!
+//! ```text
+//! number of steps u32 | steps | literals
+//! step: literal length u8 | copy length u8 | copy source u16
+//! ```
+//!
+//! A step appends its literals, and then copies from the base or from what has been unpacked so far.
+//! It differs from LZ4 in what suits objects that are kept for long and sent in runs
+//! (journal/records.md has the figures):
+//!
+//! - Runs of hexadecimal digits, which are most of what is unique to an object, take half the room.
+//! - A source in the base is its position there, so that similar objects have equal steps, which
+//!   the compression of a run finds.
+//! - Steps have one size, so the parts of the base that a code uses can be listed without unpacking.
+
+mod pack;
+
+use std::sync::{Arc, OnceLock};
+
+/// A few kilobytes hold all that objects have in common, and a block on the network brings its bases.
+const MAX_BASE_BYTES: usize = 16 << 10;
+/// Set in a literal length if the literals are hexadecimal digits. The length then counts pairs.
+const IS_HEX: u8 = 0x80;
+/// Set in a source if the rest of it is a distance back in the value, and not a position in the base.
+const IS_OWN: u16 = 0x8000;
+/// Unpacking copies this many bytes at a time, and lets the next step overwrite the excess.
+const STRIDE: usize = 32;
+
+/// The text that packed values refer to. It lives as long as any of them.
+#[derive(Clone)]
+pub struct Base(Arc<Text>);
+
+struct Text {
+    /// It ends in [`STRIDE`] zeros that are no part of it.
+    padded: Box<[u8]>,
+    /// Made when the first value is packed, which never happens to a base that came from elsewhere.
+    index: OnceLock<pack::BaseIndex>,
+}
+
+type Step = [u8; 4];
+
+impl Base {
+    /// A base for values that resemble `sample`.
+    pub fn new(sample: &[u8]) -> Self {
+        let text = &sample[..sample.len().min(MAX_BASE_BYTES)];
+        Self(Arc::new(Text {
+            padded: [text, &[0; STRIDE]].concat().into(),
+            index: OnceLock::new(),
+        }))
+    }
+
+    /// What values refer to.
+    pub fn text(&self) -> &[u8] {
+        &self.0.padded[..self.0.padded.len() - STRIDE]
+    }
+
+    /// Appends the code of `value`.
+    pub(crate) fn pack(&self, value: &[u8], code: &mut Vec<u8>) {
+        let index = (self.0.index).get_or_init(|| pack::BaseIndex::new(self.text()));
+        pack::pack(self.text(), index, value, code);
+    }
+
+    /// The length that `code` unpacks to, or `None` if it is not a code for this base.
+    pub(crate) fn check(&self, code: &[u8]) -> Option<usize> {
+        let (steps, literals) = split(code)?;
+        let base_length = self.text().len();
+        let (mut length, mut consumed, mut fits) = (0, 0, true);
+        for &step in steps {
+            let (literal, is_hex, copy, source, is_own) = parse(step);
+            consumed += literal;
+            length += literal << usize::from(is_hex);
+            // No branch, since the kinds of step follow no pattern.
+            fits &= (is_own & (copy <= source) & (source <= length))
+                | (!is_own & (source + copy <= base_length));
+            length += copy;
+        }
+        (fits && consumed == literals.len()).then_some(length)
+    }
+
+    /// Appends the `length` bytes of a code that was packed against this base, or has passed
+    /// [`Base::check`].
+    pub(crate) fn unpack(&self, code: &[u8], length: usize, out: &mut Vec<u8>) {
+        let (steps, mut literals) = split(code).expect("the code was checked");
+        let start = out.len();
+        out.resize(start + length + STRIDE, 0);
+        let (value, mut end) = (&mut out[start..], 0);
+        for &step in steps {
+            let (literal, is_hex, copy, source, is_own) = parse(step);
+            if is_hex {
+                spell_hex(&literals[..literal], &mut value[end..]);
+                end += literal;
+            } else if literal + STRIDE <= literals.len() {
+                copy_in_strides(literals, &mut value[end..], literal);
+            } else {
+                value[end..end + literal].copy_from_slice(&literals[..literal]);
+            }
+            (literals, end) = (&literals[literal..], end + literal);
+            if !is_own {
+                copy_in_strides(&self.0.padded[source..], &mut value[end..], copy);
+            } else {
+                for done in (0..copy).step_by(STRIDE) {
+                    let from = end - source + done;
+                    value.copy_within(from..from + STRIDE, end + done);
+                }
+            }
+            end += copy;
+        }
+        assert_eq!(end, length, "a packed value was damaged in memory");
+        out.truncate(start + length);
+    }
+
+    /// The start and the length of each part of the base that `code` copies. Some are empty.
+    pub fn parts_used(code: &[u8]) -> impl Iterator<Item = (usize, u8)> {
+        let steps = split(code).map_or(&[][..], |(steps, _)| steps);
+        steps.iter().map(|&step| {
+            let (_, _, copy, source, is_own) = parse(step);
+            let in_base = usize::from(!is_own);
+            (source * in_base, (copy * in_base) as u8)
+        })
+    }
+}
+
+fn split(code: &[u8]) -> Option<(&[Step], &[u8])> {
+    let (count, rest) = code.split_first_chunk()?;
+    let length = (u32::from_le_bytes(*count) as usize).checked_mul(size_of::<Step>())?;
+    let (steps, literals) = rest.split_at_checked(length)?;
+    Some((steps.as_chunks().0, literals))
+}
+
+/// The literal length, whether that counts pairs of digits, the copy length, its source, and whether
+/// that is a distance.
+#[inline(always)]
+fn parse([literal, copy, low, high]: Step) -> (usize, bool, usize, usize, bool) {
+    let source = u16::from_le_bytes([low, high]);
+    (
+        usize::from(literal & !IS_HEX),
+        literal & IS_HEX != 0,
+        usize::from(copy),
+        usize::from(source & !IS_OWN),
+        source & IS_OWN != 0,
+    )
+}
+
+/// Copies at least `length` bytes, and at most a stride more.
+#[inline(always)]
+fn copy_in_strides(from: &[u8], to: &mut [u8], length: usize) {
+    let mut done = 0;
+    loop {
+        to[done..done + STRIDE].copy_from_slice(&from[done..done + STRIDE]);
+        done += STRIDE;
+        if done >= length {
+            return;
+        }
+    }
+}
+
+/// Writes two digits for each of `pairs`, eight digits at a time.
+fn spell_hex(pairs: &[u8], to: &mut [u8]) {
+    const ONES: u64 = u64::MAX / 0xff;
+    let (pairs, rest) = pairs.as_chunks::<4>();
+    let last = std::array::from_fn(|at| rest.get(at).copied().unwrap_or(0));
+    let groups = pairs.iter().chain((!rest.is_empty()).then_some(&last));
+    for (group, to) in groups.zip(to.as_chunks_mut::<8>().0) {
+        let word = u64::from(u32::from_le_bytes(*group));
+        let word = (word | word << 16) & 0x0000_ffff_0000_ffff;
+        let word = (word | word << 8) & 0x00ff_00ff_00ff_00ff;
+        let digits = (word | word << 4) & (ONES * 0x0f);
+        let is_letter = (digits + ONES * 6) >> 4 & ONES;
+        *to = (digits + ONES * u64::from(b'0') + is_letter * u64::from(b'a' - b'9' - 1))
+            .to_le_bytes();
+    }
+}
+
+impl Default for Base {
+    fn default() -> Self {
+        Self::new(&[])
+    }
+}
+
+impl PartialEq for Base {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0) || self.text() == other.text()
+    }
+}

@@ -1,0 +1,224 @@
+//! Finds the steps of a code.
+
+use super::{IS_HEX, IS_OWN, Step};
+
+const MAX_COPY: usize = u8::MAX as usize;
+const MAX_LITERALS: usize = !IS_HEX as usize;
+/// Fewer digits do not pay for a step of their own.
+const MIN_HEX_DIGITS: usize = 16;
+/// How many places in the base are tried for one copy. Objects repeat their member names, so the first
+/// is seldom the best.
+const CANDIDATES: usize = 8;
+const BASE_HASH_BITS: u32 = 14;
+const OWN_HASH_BITS: u32 = 11;
+/// The shortest copy. Shorter ones save little beside their steps, and slow unpacking down.
+const WORD: usize = size_of::<u64>();
+
+/// For each hash, a chain of the positions in a base that have it. A position counts from 1.
+pub(super) struct BaseIndex {
+    first: Box<[u16]>,
+    next: Box<[u16]>,
+}
+
+impl BaseIndex {
+    pub fn new(text: &[u8]) -> Self {
+        let (mut first, mut next) = (vec![0; 1 << BASE_HASH_BITS], vec![0; text.len()]);
+        for at in (0..text.len().saturating_sub(WORD)).rev() {
+            let slot = &mut first[hash(text, at, BASE_HASH_BITS)];
+            next[at] = std::mem::replace(slot, at as u16 + 1);
+        }
+        Self {
+            first: first.into(),
+            next: next.into(),
+        }
+    }
+}
+
+/// Some bytes of the value that occur in the base, or earlier in the value.
+#[derive(Clone, Copy, Default)]
+struct Copy {
+    from: usize,
+    length: usize,
+    is_own: bool,
+}
+
+pub(super) fn pack(base: &[u8], index: &BaseIndex, value: &[u8], code: &mut Vec<u8>) {
+    let mut writer = Writer::new(code, value.len());
+    let mut own = [0_u32; 1 << OWN_HASH_BITS];
+    let (mut written, mut at, mut misses) = (0, 0, 0);
+    while at + WORD <= value.len() {
+        let mut best = Copy::default();
+        let mut candidate = index.first[hash(value, at, BASE_HASH_BITS)];
+        for _ in 0..CANDIDATES {
+            let Some(from) = usize::from(candidate).checked_sub(1) else {
+                break;
+            };
+            let length = common_length(&base[from..], &value[at..]);
+            if length > best.length {
+                (best.from, best.length) = (from, length);
+            }
+            candidate = index.next[from];
+        }
+        let from = std::mem::replace(&mut own[hash(value, at, OWN_HASH_BITS)], at as u32) as usize;
+        if at - from <= usize::from(!IS_OWN) && word(value, from) == word(value, at) {
+            // A copy never overlaps its source, so that it can be made in strides.
+            let length = common_length(&value[from..at], &value[at..]);
+            if length > best.length {
+                best = Copy {
+                    from,
+                    length,
+                    is_own: true,
+                };
+            }
+        }
+        if best.length < WORD {
+            // The longer nothing is found, the less often it looks. A copy is extended backwards anyway.
+            misses += 1;
+            at += 1 + misses / 8;
+            continue;
+        }
+        let source = if best.is_own { value } else { base };
+        let room = if best.is_own {
+            at - best.from - best.length
+        } else {
+            usize::MAX
+        };
+        let earlier = source[..best.from]
+            .iter()
+            .rev()
+            .zip(value[written..at].iter().rev());
+        let back = earlier
+            .take(room)
+            .take_while(|(one, other)| one == other)
+            .count();
+        (at, best.from, best.length) = (at - back, best.from - back, best.length + back);
+        writer.literals(&value[written..at]);
+        writer.copy(at, best);
+        (written, misses) = (at + best.length, 0);
+        at = written;
+    }
+    writer.literals(&value[written..]);
+    writer.finish();
+}
+
+#[inline(always)]
+fn word(bytes: &[u8], at: usize) -> u64 {
+    u64::from_le_bytes(*bytes[at..].first_chunk().expect("a word is left"))
+}
+
+/// Of the word at `at`.
+#[inline(always)]
+fn hash(bytes: &[u8], at: usize, bits: u32) -> usize {
+    (word(bytes, at).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - bits)) as usize
+}
+
+#[inline(always)]
+fn common_length(one: &[u8], other: &[u8]) -> usize {
+    let mut length = 0;
+    for (one, other) in one.as_chunks().0.iter().zip(other.as_chunks().0) {
+        let difference = u64::from_le_bytes(*one) ^ u64::from_le_bytes(*other);
+        if difference != 0 {
+            return length + difference.trailing_zeros() as usize / 8;
+        }
+        length += WORD;
+    }
+    let rest = one[length..].iter().zip(&other[length..]);
+    length + rest.take_while(|(one, other)| one == other).count()
+}
+
+struct Writer<'a> {
+    code: &'a mut Vec<u8>,
+    /// Where the code starts.
+    start: usize,
+    literals: Vec<u8>,
+    /// The literal length of a step that has no copy yet.
+    open: Option<u8>,
+}
+
+impl<'a> Writer<'a> {
+    fn new(code: &'a mut Vec<u8>, value_length: usize) -> Self {
+        let start = code.len();
+        code.extend_from_slice(&0_u32.to_le_bytes());
+        Self {
+            code,
+            start,
+            literals: Vec::with_capacity(value_length),
+            open: None,
+        }
+    }
+
+    fn literals(&mut self, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            let digits = first_hex_run(bytes);
+            for plain in bytes[..digits.start].chunks(MAX_LITERALS) {
+                self.open(plain.len() as u8);
+                self.literals.extend_from_slice(plain);
+            }
+            for pairs in bytes[digits.clone()]
+                .as_chunks::<2>()
+                .0
+                .chunks(MAX_LITERALS)
+            {
+                self.open(pairs.len() as u8 | IS_HEX);
+                let value = |digit: u8| (digit & 0x0f) + 9 * (digit >> 6);
+                (self.literals).extend(
+                    pairs
+                        .iter()
+                        .map(|&[low, high]| value(low) | value(high) << 4),
+                );
+            }
+            bytes = &bytes[digits.end..];
+        }
+    }
+
+    fn open(&mut self, literal_length: u8) {
+        if self.open.is_some() {
+            self.step(0, 0);
+        }
+        self.open = Some(literal_length);
+    }
+
+    /// Writes the copy of the bytes at `at` in the value.
+    fn copy(&mut self, at: usize, copy: Copy) {
+        for done in (0..copy.length).step_by(MAX_COPY) {
+            let source = match copy.is_own {
+                true => (at - copy.from) as u16 | IS_OWN,
+                false => (copy.from + done) as u16,
+            };
+            self.step((copy.length - done).min(MAX_COPY) as u8, source);
+        }
+    }
+
+    fn step(&mut self, copy_length: u8, source: u16) {
+        let [low, high] = source.to_le_bytes();
+        let step: Step = [self.open.take().unwrap_or(0), copy_length, low, high];
+        self.code.extend_from_slice(&step);
+    }
+
+    fn finish(mut self) {
+        if self.open.is_some() {
+            self.step(0, 0);
+        }
+        let steps = (self.code.len() - self.start - size_of::<u32>()) / size_of::<Step>();
+        self.code[self.start..][..size_of::<u32>()].copy_from_slice(&(steps as u32).to_le_bytes());
+        self.code.extend_from_slice(&self.literals);
+    }
+}
+
+/// The first long run of pairs of lower-case hexadecimal digits, or an empty one at the end.
+fn first_hex_run(bytes: &[u8]) -> std::ops::Range<usize> {
+    let is_digit = |byte: &&u8| (byte.wrapping_sub(b'0') < 10) | (byte.wrapping_sub(b'a') < 6);
+    let mut start = 0;
+    while let Some(shortest) = bytes.get(start..start + MIN_HEX_DIGITS) {
+        let trailing = shortest.iter().rev().take_while(is_digit).count();
+        if trailing == MIN_HEX_DIGITS {
+            let more = bytes[start + trailing..]
+                .iter()
+                .take_while(is_digit)
+                .count();
+            return start..start + (trailing + more) / 2 * 2;
+        }
+        start += MIN_HEX_DIGITS - trailing;
+    }
+    bytes.len()..bytes.len()
+}

@@ -1,0 +1,58 @@
+//! Whatever is packed reads back, and no code from elsewhere can make reading fail.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use tidemark_history::{Base, Packed, Value, ValueRef};
+
+/// Stretches of shared text, hexadecimal digits, repeats and noise, of lengths around every limit.
+fn text() -> impl Strategy<Value = Vec<u8>> {
+    let shared = Vec::from_iter((0..1000).flat_map(|n| format!("{n} ").into_bytes()));
+    let part = prop_oneof![
+        4 => (0..2000_usize, 0..600_usize).prop_map(move |(at, length)| shared[at..][..length].to_vec()),
+        2 => "[0-9a-f]{0,40}|[0-9a-f]{250,260}|[/-:`-gA-F]{30}".prop_map(String::into_bytes),
+        1 => (vec(any::<u8>(), 1..40), 0..1000_usize).prop_map(|(unit, count)| unit.repeat(count)),
+        1 => vec(any::<u8>(), 0..200),
+    ];
+    vec(part, 4..20).prop_map(|parts| parts.concat())
+}
+
+fn code_of(value: &Value) -> Option<Vec<u8>> {
+    ValueRef::Value(value).if_packed(|packed| packed.code.to_vec())
+}
+
+proptest! {
+    #[test]
+    fn a_packed_value_reads_back_here_and_elsewhere(base in text(), text in text()) {
+        let (base, value) = (Base::new(&base), Value::from(&text[..]));
+        value.pack(|_| base.clone());
+        let mut appended = b"before".to_vec();
+        ValueRef::Value(&value).append_to(&mut appended);
+        prop_assert_eq!(appended, [b"before", &text[..]].concat());
+        if let Some(code) = code_of(&value) {
+            let sent = Packed::checked(&base, &code, &[]).unwrap();
+            prop_assert_eq!(ValueRef::Packed(&sent).to_value(), value);
+        }
+    }
+
+    #[test]
+    fn a_damaged_code_is_refused_or_can_be_read(
+        base in text(), text in text(), at in 0..80_usize, flip in 1..=255_u8,
+    ) {
+        let (base, value) = (Base::new(&base), Value::from(&text[..]));
+        value.pack(|_| base.clone());
+        let mut code = code_of(&value).unwrap_or(text);
+        code.get_mut(at).into_iter().for_each(|byte| *byte ^= flip);
+        if let Some(sent) = Packed::checked(&base, &code, &[]) {
+            let sent = ValueRef::Packed(&sent);
+            prop_assert_eq!(sent.read().len(), sent.len());
+        }
+    }
+}
+
+#[test]
+fn hexadecimal_digits_take_half_their_length() {
+    let hash = |n: u64| format!("{:016x}", n.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let value = Value::from(String::from_iter((1..200).map(hash)).as_bytes());
+    value.pack(|_| Base::default());
+    assert!(code_of(&value).unwrap().len() < value.len() * 55 / 100);
+}

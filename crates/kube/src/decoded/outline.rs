@@ -1,0 +1,71 @@
+//! What was learned from an object, as bytes that travel with it, so that others need not decode it.
+//!
+//! ```text
+//! outline id u64 | uid hash u64 | encoding u8 | layout | fields and labels
+//! ```
+//!
+//! An outline is only a hint. One with another id is passed over, and the value is decoded instead.
+
+use super::findings::{Summary, is_packed};
+use super::{Decoded, Layout, Object, decode_stored};
+use crate::collection::Collection;
+use crate::convert::Conversions;
+use crate::{json, protobuf};
+
+/// Part of every outline's id. Raise it whenever decoding can find something else in the same value.
+pub(crate) const OUTLINE_VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "/1");
+
+const JSON: u8 = 0;
+const PROTOBUF: u8 = 1;
+
+/// The outline of the value at `key`. It is empty unless that is an object which is served as it is.
+pub fn outline(collection: &Collection, key: &[u8], value: &[u8]) -> Vec<u8> {
+    let Decoded::Object(object) = decode_stored(collection, key, value, None) else {
+        return Vec::new();
+    };
+    if object.replacement.is_some() {
+        return Vec::new();
+    }
+    let mut out = Vec::with_capacity(64 + object.summary.strings.len());
+    out.extend(collection.outline_id.to_le_bytes());
+    out.extend(object.summary.uid_hash.to_le_bytes());
+    match &object.layout {
+        Layout::Json(layout) => {
+            out.push(JSON);
+            layout.put(&mut out);
+        }
+        Layout::Protobuf(layout) => {
+            out.push(PROTOBUF);
+            layout.put(&mut out);
+        }
+    }
+    out.extend_from_slice(&object.summary.strings);
+    out
+}
+
+impl Decoded {
+    /// What decoding the value would give, if `outline` was made under the same definition, and fits
+    /// a value of `length` bytes.
+    pub fn from_outline(collection: &Collection, outline: &[u8], length: usize) -> Option<Self> {
+        let rest = outline.strip_prefix(&collection.outline_id.to_le_bytes())?;
+        let (uid_hash, mut rest) = rest.split_first_chunk()?;
+        let layout = match *rest.split_off_first()? {
+            JSON => Layout::Json(json::Layout::take(&mut rest, length)?),
+            PROTOBUF if collection.message.is_some() => {
+                Layout::Protobuf(protobuf::Layout::take(&mut rest, length)?)
+            }
+            _ => return None,
+        };
+        is_packed(rest).then(|| {
+            Self::Object(Object {
+                summary: Summary {
+                    strings: rest.into(),
+                    uid_hash: u64::from_le_bytes(*uid_hash),
+                },
+                layout,
+                replacement: None,
+                conversions: Conversions::default(),
+            })
+        })
+    }
+}
