@@ -45,6 +45,10 @@ func (s *storm) hire(listen string, shares [][]Member, held map[string]*collecti
 	for resource, one := range held {
 		keys[resource] = one.keys
 	}
+	var ports []string
+	for _, server := range s.servers {
+		ports = append(ports, portOf(server))
+	}
 	for i, members := range shares {
 		if listen == "" {
 			program, err := os.Executable()
@@ -61,7 +65,7 @@ func (s *storm) hire(listen string, shares [][]Member, held map[string]*collecti
 		require.NoError(s, err)
 		worker := rpc.NewClient(connection)
 		s.Cleanup(func() { worker.Close() })
-		share := Share{s.Population, s.servers[0].HTTP, read(s, s.trust.CA), members, keys, s.verbose}
+		share := Share{s.Population, s.servers[0].HTTP, read(s, s.trust.CA), ports, members, keys, s.verbose}
 		require.NoError(s, worker.Call("Worker.Take", share, &None{}))
 		s.crew.workers = append(s.crew.workers, worker)
 	}

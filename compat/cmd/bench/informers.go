@@ -49,8 +49,8 @@ func informers(args []string, figures *table) {
 			}
 			// A controller's decoding would hold up any agents in its process.
 			shares := make([][]Member, load.workers)
-			for range *controllers {
-				shares = append(shares, []Member{{Class: controllerClass, Identity: identity("controller")}})
+			for number := range *controllers {
+				shares = append(shares, []Member{{Class: controllerClass, Node: load.Nodes + number, Identity: identity("controller")}})
 			}
 			for node := range load.Nodes {
 				agent := Member{Class: agentClass, Node: node, Identity: identity("node-" + fleet.NodeName(node))}

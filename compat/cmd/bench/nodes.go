@@ -37,9 +37,9 @@ func nodes(args []string, figures *table) {
 	var store string
 	choice(flags, &store, "store", "where the control plane keeps its objects", string(harness.OnEtcd), string(harness.OnTidemark))
 	var proxyShows string
-	choice(flags, &proxyShows, "kube-proxy", "what kube-proxy authenticates with", "certificate", "token")
+	choice(flags, &proxyShows, "kube-proxy", "what kube-proxy authenticates with", "token", "certificate")
 	routes := subset(flags, "routes", "tidemark,direct", "tidemark", "direct")
-	scenarios := subset(flags, "scenarios", "resume-prompt", restartScenarios...)
+	scenarios := subset(flags, "scenarios", "resume-haproxy,resume-prompt", restartScenarios...)
 	cacheFlags := flags.String("cache-flags", "", "further flags for the caches, separated by spaces")
 	apiServerFlags := flags.String("apiserver-flags", "", "further flags for the kube-apiservers, separated by spaces")
 	load.parse(flags, args)

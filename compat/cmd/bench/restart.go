@@ -23,9 +23,11 @@ const (
 
 // A scenario is named by what the clients do and by what they meet during the outage, as in "resume-socket".
 // Clients that "resume" keep their informers; to "relist", they are replaced by new ones when the servers die.
-// They are "refused" and back off as client-go does, or retry at "prompt" intervals, or wait in an inherited "socket".
+// They are "refused" and back off as client-go does, or retry at "prompt" intervals, or wait in an inherited "socket",
+// or go through a real "haproxy".
 // In a "rolling" restart the servers stop gracefully, one at a time. When "flapping", they are killed three times in a row.
-var restartScenarios = []string{"resume-refused", "relist-refused", "resume-prompt", "relist-prompt", "resume-socket", "relist-socket", "rolling-prompt", "flapping-prompt"}
+var restartScenarios = []string{"resume-refused", "relist-refused", "resume-prompt", "relist-prompt", "resume-socket", "relist-socket", "resume-haproxy", "relist-haproxy",
+	"rolling-prompt", "rolling-haproxy", "flapping-prompt"}
 
 // storm is a fleet on a tier, under writes.
 type storm struct {
@@ -46,6 +48,10 @@ type storm struct {
 func (s *storm) restart(scenario string) {
 	behaviour, meets, _ := strings.Cut(scenario, "-")
 	s.balancing.Holds, s.isRolling = meets == "prompt", behaviour == "rolling"
+	if s.balancing.IsHAProxy = meets == "haproxy"; s.balancing.IsHAProxy && s.isKubeAPIServer {
+		s.record(scenario+": restart", "the balancer's file is for caches")
+		return
+	}
 	if meets == "socket" {
 		if s.isKubeAPIServer {
 			s.record(scenario+": restart", "cannot inherit a socket")

@@ -31,12 +31,17 @@ type tier struct {
 func (s *storm) admit(server *harness.Server, isAdmitted bool) {
 	s.balancingLock.Lock()
 	defer s.balancingLock.Unlock()
-	_, port, _ := net.SplitHostPort(server.Address())
+	port := portOf(server)
 	s.balancing.Ports = slices.DeleteFunc(s.balancing.Ports, func(other string) bool { return other == port })
 	if isAdmitted {
 		s.balancing.Ports = append(s.balancing.Ports, port)
 	}
 	s.crew.tell("Balance", s.balancing)
+}
+
+func portOf(server *harness.Server) string {
+	_, port, _ := net.SplitHostPort(server.Address())
+	return port
 }
 
 // machines lists the servers with these numbers, and those behind them.

@@ -7,7 +7,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"net/rpc"
 	"runtime/debug"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"syscall"
 	"time"
 
-	utilnet "k8s.io/apimachinery/pkg/util/net"
 	"k8s.io/client-go/kubernetes"
 	"k8s.io/client-go/rest"
 
@@ -41,20 +39,24 @@ type Member struct {
 type Share struct {
 	fleet.Population
 	// URL is the name by which clients know the servers, and CA the authority that vouches for it.
-	URL     string
-	CA      []byte
+	URL string
+	CA  []byte
+	// Ports are those of all servers.
+	Ports   []string
 	Members []Member
 	// Keys lists the objects of each resource but pods.
 	Keys    map[string][]string
 	Verbose bool
 }
 
-// Balancing is the state of the balancer, which is part of each client's dialer so that no relay adds to the times.
+// Balancing is the state of the balancer. Unless it is HAProxy, it is part of each client's dialer, so that no relay adds to the times.
 type Balancing struct {
 	// Ports are those of the admitted servers, on the coordinator's host.
 	Ports []string
 	// Holds makes a dial retry every 50 to 250 ms instead of failing.
 	Holds bool
+	// IsHAProxy sends clients through a real balancer, which finds out for itself which servers are up.
+	IsHAProxy bool
 }
 
 // Question asks how long each member has taken since Start.
@@ -71,6 +73,7 @@ type Worker struct {
 	share     Share
 	ledgers   map[string]*fleet.Ledger
 	balancing atomic.Pointer[Balancing]
+	haproxy   *haproxy
 
 	stop context.CancelFunc
 	// readers holds those of each member, which is fresh once all of them are.
@@ -118,19 +121,30 @@ func (w *Worker) Learn(news map[string][]fleet.Entry, _ *None) error {
 }
 
 // Balance changes where new connections go.
-func (w *Worker) Balance(balancing Balancing, _ *None) error {
+func (w *Worker) Balance(balancing Balancing, _ *None) (err error) {
+	if balancing.IsHAProxy && w.haproxy == nil {
+		if w.haproxy, err = startHAProxy(w.addresses(w.share.Ports)); err != nil {
+			return err
+		}
+	}
 	w.balancing.Store(&balancing)
 	return nil
 }
 
-func (w *Worker) dial(ctx context.Context, _, _ string) (net.Conn, error) {
+func (w *Worker) addresses(ports []string) (addresses []string) {
+	for _, port := range ports {
+		addresses = append(addresses, net.JoinHostPort(w.host, port))
+	}
+	return addresses
+}
+
+func (w *Worker) dial(ctx context.Context, node int) (net.Conn, error) {
 	for ctx.Err() == nil {
 		balancing := w.balancing.Load()
-		var addresses []string
-		for _, port := range balancing.Ports {
-			addresses = append(addresses, net.JoinHostPort(w.host, port))
+		if balancing.IsHAProxy {
+			return w.haproxy.dial(ctx, node)
 		}
-		if connection, err := harness.DialAny(addresses); err == nil || !balancing.Holds {
+		if connection, err := harness.DialAny(w.addresses(balancing.Ports)); err == nil || !balancing.Holds {
 			return connection, err
 		}
 		time.Sleep(50*time.Millisecond + rand.N(200*time.Millisecond))
@@ -174,8 +188,7 @@ func (w *Worker) Start(None, *None) error {
 func (w *Worker) subscriptions(ctx context.Context, member Member) []kubelet.Subscription {
 	connect := func(identity pki.Pair) *rest.Config {
 		config := clientConfig(w.share.URL, w.share.CA, identity)
-		config.Dial = w.dial
-		config.Wrap(dialOnce)
+		config.Dial = func(ctx context.Context, _, _ string) (net.Conn, error) { return w.dial(ctx, member.Node) }
 		return fleet.Observed(config)
 	}
 	name := fleet.NodeName(member.Node)
@@ -265,15 +278,4 @@ func follow(ctx context.Context, one kubelet.Subscription, ledger *fleet.Ledger,
 
 func clientConfig(url string, authority []byte, identity pki.Pair) *rest.Config {
 	return &rest.Config{Host: url, TLSClientConfig: rest.TLSClientConfig{CAData: authority, CertData: identity.Cert, KeyData: identity.Key}}
-}
-
-// dialOnce makes a client's requests wait for one connection. Go would dial for each request that finds none, and
-// keep only the first to arrive, but three servers cannot hold a socket for each watch of 5,000 nodes.
-func dialOnce(outermost http.RoundTripper) http.RoundTripper {
-	for inner := outermost; ; inner = inner.(utilnet.RoundTripperWrapper).WrappedRoundTripper() {
-		if transport, innermost := inner.(*http.Transport); innermost {
-			transport.MaxConnsPerHost = 1
-			return outermost
-		}
-	}
 }
