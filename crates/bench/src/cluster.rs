@@ -10,6 +10,9 @@ pub struct Cluster {
     pub stores: Vec<Node>,
     #[serde(default)]
     pub caches: Vec<Node>,
+    /// From `--balancer`.
+    #[serde(skip)]
+    pub balancers: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -38,12 +41,26 @@ pub struct Credentials {
     pub token: Option<String>,
 }
 
+impl Credentials {
+    /// Relative paths begin at the file's directory, so that it can be copied to other machines.
+    pub fn read(file: &Path) -> Result<Self> {
+        let mut credentials: Self = read_json(file)?;
+        let Self { ca, cert, key, .. } = &mut credentials;
+        for path in [ca, cert, key].into_iter().flatten() {
+            *path = file.with_file_name("").join(&path);
+        }
+        Ok(credentials)
+    }
+}
+
 /// Where readers connect.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Endpoints {
     pub stores: Vec<String>,
     pub http: Vec<String>,
     pub etcd: Vec<String>,
+    /// If there are any, HTTP clients go through them.
+    pub balancers: Vec<String>,
 }
 
 impl Cluster {
@@ -52,6 +69,7 @@ impl Cluster {
         let has_edges = self.caches.iter().any(|cache| cache.edge);
         let serving = self.caches.iter().filter(|cache| cache.edge == has_edges);
         Endpoints {
+            balancers: self.balancers.clone(),
             stores: self.stores.iter().map(|store| store.url.clone()).collect(),
             http: serving.map(|cache| cache.url.clone()).collect(),
             etcd: self

@@ -15,9 +15,11 @@ use http::{HeaderValue, Request, Uri, header};
 use http_body_util::{BodyExt, Empty};
 use hyper_util::rt::TokioIo;
 use nix::sys::socket::{setsockopt, sockopt};
-use rustls::crypto::aws_lc_rs;
+use rustls::ClientConfig;
+use rustls::crypto::aws_lc_rs::{self, kx_group};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use tokio::io::BufReader;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
@@ -25,7 +27,9 @@ use tokio_rustls::client::TlsStream;
 use tokio_util::either::Either;
 use tonic::transport::{Channel, Endpoint};
 
-use crate::cluster::{Credentials, read_json};
+use crate::certificates::Authority;
+use crate::cluster::Credentials;
+use crate::workload::Dialing;
 use socket::Socket;
 use trust::Trust;
 
@@ -99,20 +103,27 @@ impl Target {
 
 #[derive(Clone)]
 pub struct Dialer {
-    http1: TlsConnector,
-    http2: TlsConnector,
+    http1: Arc<ClientConfig>,
+    http2: Arc<ClientConfig>,
     authorization: Option<HeaderValue>,
 }
 
 impl Dialer {
     /// Takes its credentials from a file in the form of `cluster.json`.
     pub fn new(file: Option<&Path>) -> Result<Self> {
-        let credentials: Credentials = file.map(read_json).transpose()?.unwrap_or_default();
+        Self::like(Dialing::Frugal, file)
+    }
+
+    pub fn like(dialing: Dialing, file: Option<&Path>) -> Result<Self> {
+        let credentials = file.map(Credentials::read).transpose()?.unwrap_or_default();
         let mut provider = aws_lc_rs::default_provider();
-        // A post-quantum key share would only add to the simulator's share of a handshake.
-        provider.kx_groups = vec![aws_lc_rs::kx_group::X25519];
+        provider.kx_groups = match dialing {
+            Dialing::Frugal => vec![kx_group::X25519],
+            // The hello has a key for each of the two.
+            Dialing::Go => vec![kx_group::X25519MLKEM768, kx_group::X25519],
+        };
         let provider = Arc::new(provider);
-        let builder = rustls::ClientConfig::builder_with_provider(provider.clone())
+        let builder = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?;
         let builder = match &credentials.ca {
             Some(ca) => builder
@@ -131,20 +142,34 @@ impl Dialer {
         };
         // Real agents are separate processes, and cannot resume each other's sessions.
         config.resumption = rustls::client::Resumption::disabled();
-        let offering = |protocol: &str| {
-            let mut config = config.clone();
-            config.alpn_protocols = vec![protocol.into()];
-            TlsConnector::from(Arc::new(config))
-        };
         let authorization = credentials
             .token
             .map(|token| format!("Bearer {token}").parse())
             .transpose()?;
-        Ok(Self {
+        Ok(Self::with_config(&config, authorization))
+    }
+
+    fn with_config(config: &ClientConfig, authorization: Option<HeaderValue>) -> Self {
+        let offering = |protocol: &str| {
+            let mut config = config.clone();
+            config.alpn_protocols = vec![protocol.into()];
+            Arc::new(config)
+        };
+        Self {
             http1: offering("http/1.1"),
             http2: offering("h2"),
             authorization,
-        })
+        }
+    }
+
+    /// The same dialer with a new key and certificate.
+    pub fn for_node(&self, authority: &Authority, name: &str) -> Result<Self> {
+        let (certificate, key) = authority.issue_to_node(name)?;
+        let mut config = ClientConfig::clone(&self.http2);
+        let chain = vec![certificate.into()];
+        let identity = CertifiedKey::from_der(chain, key.into(), config.crypto_provider())?;
+        config.client_auth_cert_resolver = Arc::new(SingleCertAndKey::from(identity));
+        Ok(Self::with_config(&config, self.authorization.clone()))
     }
 
     /// Adds TLS if the target's URL asks for it, reading the socket `read_bytes` at a time where
@@ -160,7 +185,7 @@ impl Dialer {
         let Some(name) = target.tls_name.clone() else {
             return Ok(Either::Left(stream));
         };
-        let connector = if http2 { &self.http2 } else { &self.http1 };
+        let connector = TlsConnector::from(if http2 { &self.http2 } else { &self.http1 }.clone());
         let stream = BufReader::with_capacity(read_bytes, stream);
         let secured =
             tokio::time::timeout(HANDSHAKE_TIMEOUT, connector.connect(name, stream)).await??;

@@ -9,6 +9,7 @@
 //! It speaks only etcd v3 and the Kubernetes API, and shares no code with the servers beyond the
 //! generated protocol types, so it can judge them and their peers alike.
 
+mod certificates;
 mod check;
 mod clock;
 mod cluster;
@@ -26,7 +27,7 @@ mod workload;
 mod writer;
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio_util::sync::CancellationToken;
@@ -63,6 +64,12 @@ struct RunOptions {
     /// Print the file that caches started by others need as their --collections.
     #[arg(long, help_heading = MANY_MACHINES)]
     collections: bool,
+    /// Write keys and certificates for the servers that --store, --cache and --edge name, and credentials.json for the simulator.
+    #[arg(long, value_name = "DIR", requires = "store", help_heading = MANY_MACHINES)]
+    certificates: Option<PathBuf>,
+    /// Send HTTP clients through these TCP balancers, and not through the simulated one. Each node keeps to one.
+    #[arg(long, value_name = "URL,..", value_delimiter = ',')]
+    balancer: Vec<String>,
     /// Multiplies the objects, writes and agents.
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
@@ -152,6 +159,9 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> Result<()> {
         None if options.run.list => list_workloads(),
         None if options.run.timeline => print_timeline(&options.run),
         None if options.run.collections => print_collections(&options.run),
+        None if let Some(directory) = &options.run.certificates => {
+            write_certificates(&options.run, directory)
+        }
         None => coordinate(&options.run, shutdown).await,
     }
 }
@@ -172,6 +182,12 @@ fn print_collections(options: &RunOptions) -> Result<()> {
     Ok(())
 }
 
+fn write_certificates(options: &RunOptions, directory: &Path) -> Result<()> {
+    let workload = workload::load(&options.workload, &options.set, options.scale)?;
+    let cluster = coordinator::describe(options, None)?;
+    certificates::write_all(directory, &cluster, workload.tls)
+}
+
 fn print_timeline(options: &RunOptions) -> Result<()> {
     let workload = workload::load(&options.workload, &options.set, options.scale)?;
     let mut start = options.start_at.context("--timeline needs --start-at")?;
@@ -186,7 +202,9 @@ fn print_timeline(options: &RunOptions) -> Result<()> {
             }
             let kind = toml::Value::try_from(fault.kind)?;
             let kind = kind.as_str().context("a fault's kind is a word")?;
-            println!("{:.3} {kind} {}", start + fault.at, fault.seconds);
+            let speed = fault.speed.map(|speed| format!(" {speed}"));
+            let (due, speed) = (start + fault.at, speed.unwrap_or_default());
+            println!("{due:.3} {kind} {}{speed}", fault.seconds);
         }
         start += phase.seconds;
         waited = waited.or((phase.wait_for_fresh_seconds > 0.0).then_some(&phase.name));

@@ -24,7 +24,7 @@ use crate::usage::Usage;
 use crate::workload::{Class, WriteMix};
 use crate::writer::{Pace, Records};
 
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 pub const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// A worker or a writer that has not reported for this long is gone.
 pub const SILENCE: Duration = Duration::from_secs(30);

@@ -45,6 +45,8 @@ pub enum Observation {
     Abandoned(Micros),
     /// The bytes received since this was last said, before decompression.
     Received(u64),
+    /// A connection was made, with its TLS handshake if it has one. It need not have been kept.
+    Connected,
     /// How long an attempt waited for the coordinator's acknowledged revision.
     WaitedForFloor(Micros),
     /// A stalled reader saw the server reset its connection, this long into the stall.
@@ -128,6 +130,8 @@ pub enum EventKind {
 pub enum Interruption {
     /// No cache accepted a connection.
     Unreachable,
+    /// The connection was accepted, but was closed or timed out during its handshake.
+    NoHandshake,
     /// The connection broke, perhaps among the events of one revision.
     Broken,
     /// The server ended the stream in good order.

@@ -5,19 +5,17 @@ mod lane;
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result, bail};
-use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::clock::{self, Micros, OffsetEstimator};
-use crate::dial::{Dialer, Target};
 use crate::floors::{FloorFetcher, Floors};
 use crate::link::{
     AskFloor, Inbox, JoinOptions, Outbox, Purpose, REPORT_INTERVAL, Report, Share, ToWorker, join,
 };
 use crate::objects::Revision;
 use crate::observation::ReaderId;
-use crate::reader::{Balancer, Context, Reader};
+use crate::reader::{Context, Reader};
 use crate::usage;
 use crate::workload::Class;
 use lane::Lane;
@@ -37,7 +35,6 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> Result<()> {
-    let dialer = Dialer::new(options.join.credentials.as_deref())?;
     let (mut inbox, outbox) = join(&options.join, Purpose::Control { bulk: options.bulk }).await?;
     let ToWorker::Setup(setup) = inbox
         .receive()
@@ -54,15 +51,8 @@ pub async fn run(options: Options) -> Result<()> {
     )
     .await?;
     let (floors, fetcher) = Floors::new();
-    let context = Arc::new(Context {
-        catalog: setup.catalog,
-        dialer,
-        stores: servers(&setup.endpoints.stores).await?,
-        http: servers(&setup.endpoints.http).await?,
-        etcd: servers(&setup.endpoints.etcd).await?,
-        floors,
-        ways: Mutex::default(),
-    });
+    let credentials = options.join.credentials.as_deref();
+    let context = Arc::new(Context::new(setup, credentials, floors).await?);
     let threads = options
         .threads
         .map_or_else(std::thread::available_parallelism, Ok)?;
@@ -81,12 +71,10 @@ pub async fn run(options: Options) -> Result<()> {
         tokio::spawn(ask_for_floors(fetcher, outbox, answers)),
         tokio::spawn(report(lanes, reports)),
     ];
-    _ = futures::future::select_all(tasks).await.0?;
-    Ok(())
-}
-
-async fn servers(urls: &[String]) -> Result<Arc<Balancer>> {
-    Ok(Balancer::new(Target::resolve_all(urls).await?))
+    match futures::future::select_all(tasks).await.0? {
+        Err(error) if error.is::<CannotHost>() => Err(error),
+        _ => Ok(()),
+    }
 }
 
 /// Each answer also tells the coordinator's clock.
@@ -128,6 +116,16 @@ async fn report(lanes: Arc<[Lane]>, mut outbox: Outbox) -> Result<()> {
     }
 }
 
+/// Marks the one failure that is not the end of a run.
+#[derive(Debug)]
+struct CannotHost;
+
+impl std::fmt::Display for CannotHost {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("cannot host the readers")
+    }
+}
+
 struct Host {
     context: Arc<Context>,
     lanes: Arc<[Lane]>,
@@ -161,7 +159,8 @@ impl Host {
                 } => {
                     for (number, class) in (0..).zip(classes) {
                         let share = if class.bulk { bulk } else { small };
-                        self.reconcile(number, Arc::new(class), share, loaded);
+                        (self.reconcile(number, Arc::new(class), share, loaded))
+                            .context(CannotHost)?;
                     }
                 }
                 ToWorker::Setup(_) => bail!("the coordinator sent a second workload"),
@@ -175,7 +174,7 @@ impl Host {
         class: Arc<Class>,
         share: Option<Share>,
         loaded: Revision,
-    ) {
+    ) -> Result<()> {
         if self.classes.len() == usize::from(number) {
             self.classes.push(Hosted {
                 class: watch::Sender::new(class.clone()),
@@ -185,7 +184,7 @@ impl Host {
         let hosted = &mut self.classes[usize::from(number)];
         hosted.class.send_replace(class.clone());
         let Some(Share { position, of }) = share else {
-            return;
+            return Ok(());
         };
         let agents = (position..class.count).step_by(of as usize);
         hosted
@@ -211,10 +210,11 @@ impl Host {
                     loaded,
                     self.context.clone(),
                     lane.recorder.clone(),
-                );
+                )?;
                 lane.runtime.spawn(reader.run(stop.clone()));
             }
             hosted.stops.push(stop);
         }
+        Ok(())
     }
 }

@@ -14,6 +14,11 @@ use crate::report::Figures;
 use crate::workload::{Fault, FaultKind};
 use crate::writer::Books;
 
+/// Far shorter than any timeout, so that a slow cache is never taken for a frozen one.
+const SLOW_PERIOD_SECONDS: f64 = 0.04;
+/// About how late the runtime ends a sleep.
+const TIMER_TICK_SECONDS: f64 = 0.001;
+
 pub struct Faults<'a> {
     pub servers: &'a [Arc<Server>],
     pub books: &'a Books,
@@ -33,6 +38,19 @@ async fn freeze(server: &Server, seconds: f64) -> Result<()> {
     let _frozen = Frozen(server);
     clock::sleep_seconds(seconds).await;
     Ok(())
+}
+
+/// Lets a server run for only part of each period, as a limit on its machine's processors would.
+async fn slow_down(server: &Server, speed: f64, seconds: f64) {
+    let ends = clock::local() + clock::micros(seconds);
+    while clock::local() < ends {
+        let began = clock::local();
+        // It fails while the server is dead, and goes on with the next process.
+        _ = freeze(server, (1.0 - speed) * SLOW_PERIOD_SECONDS).await;
+        // Timers fire late, so the server's turn follows from how long it really stood still.
+        let frozen = clock::seconds(clock::local() - began);
+        clock::sleep_seconds(frozen * speed / (1.0 - speed) - TIMER_TICK_SECONDS).await;
+    }
 }
 
 /// Kills the servers together, and starts them together `seconds` after the kill.
@@ -93,6 +111,12 @@ impl Faults<'_> {
                     "catch_up_times_write_rate",
                     (fault.seconds + catch_up) / catch_up,
                 );
+            }
+            FaultKind::SlowCache => {
+                let serving = caches.iter().find(|cache| cache.is_edge).or(caches.first());
+                let cache = serving.context("there is no cache to slow down")?;
+                let speed = fault.speed.expect("the workload was validated");
+                slow_down(cache, speed, fault.seconds).await;
             }
             FaultKind::FreezeLeader => {
                 freeze(stores[self.books.store.leader().await?], fault.seconds).await?

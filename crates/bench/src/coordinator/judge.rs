@@ -41,7 +41,7 @@ impl Judge<'_> {
 
     fn is_drained(&self) -> bool {
         let mut followers = self.measurer.followers();
-        followers.all(|(reader, _)| self.checker.is_caught_up(reader))
+        followers.all(|(reader, connected)| connected && self.checker.is_caught_up(reader))
     }
 }
 

@@ -14,13 +14,16 @@ use tokio::process::{Child, Command};
 
 use super::wait_until;
 use crate::RunOptions;
+use crate::certificates::Authority;
 use crate::objects::Catalog;
-use crate::workload::{Class, Protocol, Workload};
+use crate::workload::{Class, Dialing, Keys, Protocol, Workload};
 
 /// Below the ephemeral ports, which on some hosts start at 16,384, or a reader could take the port
 /// of a cache that is restarting.
 const PORTS: std::ops::Range<u16> = 8_100..16_000;
 const PORTS_PER_CLUSTER: u16 = 100;
+/// Where `up` keeps its authority and what that issues.
+const KEYS: &str = "pki";
 const START_SECONDS: f64 = 120.0;
 /// Under the usual limit of 20,000 files, counting two for each stalled reader.
 const FILES_PER_WORKER: u32 = 15_000;
@@ -89,7 +92,11 @@ impl OwnCluster {
         let edges = options.edges.unwrap_or(workload.edges);
         // An older build knows no such flag.
         up.args((edges > 0).then(|| format!("--edges={edges}")));
-        up.args(options.tls.then_some("--tls"));
+        let tls = options.tls || workload.tls != Keys::None;
+        up.args(tls.then_some("--tls"));
+        if workload.tls >= Keys::RsaAuthority {
+            Authority::open_or_create(&directory.join(KEYS), workload.tls)?;
+        }
         up.args(
             options
                 .store_arg
@@ -103,7 +110,7 @@ impl OwnCluster {
                 .map(|argument| format!("--cache-arg={argument}")),
         );
         // All readers show one certificate, which would get only one client's share of the watches.
-        if options.tls
+        if tls
             && !options
                 .cache_arg
                 .iter()
@@ -146,6 +153,16 @@ impl OwnCluster {
         Ok(())
     }
 
+    /// `up` issues only P-256 keys. Caches take new files while they run.
+    pub fn replace_serving_keys(&self, options: &RunOptions, keys: Keys) -> Result<()> {
+        if keys != Keys::Rsa {
+            return Ok(());
+        }
+        let directory = self.file.with_file_name(KEYS);
+        let cluster = super::describe(options, Some(&self.file))?;
+        Authority::open_or_create(&directory, keys)?.issue_to_caches(&directory, &cluster, keys)
+    }
+
     pub async fn stop(mut self) {
         if let Some(pid) = self.up.id() {
             _ = kill(Pid::from_raw(pid as i32), Signal::SIGTERM);
@@ -157,7 +174,7 @@ impl OwnCluster {
 fn files<'a>(classes: impl Iterator<Item = &'a Class>) -> u32 {
     let (mut own, mut by_program) = (0, HashMap::new());
     for class in classes {
-        if class.protocol == Protocol::Http2 {
+        if class.protocol == Protocol::Http2 && class.dialer == Dialing::Frugal {
             let shared = by_program.entry(&class.program).or_default();
             *shared = class.count.max(*shared);
         } else {

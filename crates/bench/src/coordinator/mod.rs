@@ -65,6 +65,7 @@ pub async fn run(
         if file.is_none() && options.store.is_empty() {
             let own = own.insert(OwnCluster::spawn(options, workload, &catalog)?);
             own.wait_until_serving().await?;
+            own.replace_serving_keys(options, workload.tls)?;
             file = Some(own.file.clone());
         }
         let credentials = options.credentials.clone().or(file.clone());
@@ -112,7 +113,7 @@ pub async fn run(
     outcome?
 }
 
-fn describe(options: &RunOptions, file: Option<&PathBuf>) -> Result<Cluster> {
+pub fn describe(options: &RunOptions, file: Option<&PathBuf>) -> Result<Cluster> {
     let remote = |role: &str, urls: &[String]| {
         let node = |(number, url): (u32, &String)| Node {
             name: format!("{role}-{number}"),
@@ -131,8 +132,10 @@ fn describe(options: &RunOptions, file: Option<&PathBuf>) -> Result<Cluster> {
                 remote("edge", &options.edge),
             ]
             .concat(),
+            ..Cluster::default()
         },
     };
+    cluster.balancers = options.balancer.clone();
     ensure!(!cluster.stores.is_empty(), "the cluster has no store");
     if options.observe {
         cluster

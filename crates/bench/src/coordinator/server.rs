@@ -45,7 +45,7 @@ pub struct Server {
     pub starts: Mutex<Vec<Micros>>,
     became_ready: Mutex<Vec<Micros>>,
     dialer: Dialer,
-    is_edge: bool,
+    pub is_edge: bool,
     argv: Vec<String>,
     pid: Mutex<Option<i32>>,
     /// The process, if this run started it.

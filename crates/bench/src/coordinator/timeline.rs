@@ -8,7 +8,7 @@ use super::fleet::Fleet;
 use super::{Run, wait_until};
 use crate::clock::{self, Micros};
 use crate::report::{Figures, Played};
-use crate::workload::{Action, Class, Phase};
+use crate::workload::{Action, Class, FaultKind, Phase};
 
 const PROGRESS_SECONDS: f64 = 2.0;
 
@@ -70,18 +70,21 @@ impl Run<'_> {
             servers: self.servers,
             books: self.books(),
         };
-        let made = try_join_all(
-            phase
-                .faults
-                .iter()
-                .filter(|_| !self.options.observe)
-                .map(|fault| faults.make(fault)),
-        );
-        let made = made.await?;
-        clock::sleep_seconds(clock::seconds(due - clock::now())).await;
-        // Those still waiting after this are reported as never fresh.
-        _ = wait_until(phase.wait_for_fresh_seconds, async || fleet.waiting() == 0).await;
-        Ok(made.into_iter().flatten().collect())
+        let (lasting, awaited): (Vec<_>, Vec<_>) = (phase.faults.iter())
+            .filter(|_| !self.options.observe)
+            .partition(|fault| fault.kind == FaultKind::SlowCache);
+        let make = |fault| faults.make(fault);
+        let played = async {
+            let made = try_join_all(awaited.into_iter().map(make)).await?;
+            clock::sleep_seconds(clock::seconds(due - clock::now())).await;
+            // Those still waiting after this are reported as never fresh.
+            _ = wait_until(phase.wait_for_fresh_seconds, async || fleet.waiting() == 0).await;
+            Ok(made.into_iter().flatten().collect())
+        };
+        tokio::select! {
+            Err(error) = try_join_all(lasting.into_iter().map(make)) => Err(error),
+            figures = played => figures,
+        }
     }
 
     async fn show_progress(

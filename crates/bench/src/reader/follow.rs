@@ -64,9 +64,10 @@ impl Reader {
                 _ if ended && too_short && matches!(self.source, Source::Kube(_)) => false,
                 // No client relists after a clean close, which is how servers shed a watcher.
                 Interruption::Closed => true,
-                Interruption::Broken | Interruption::Unreachable | Interruption::Refused(_) => {
-                    class.after_break == AfterBreak::Resume
-                }
+                Interruption::Broken
+                | Interruption::Unreachable
+                | Interruption::NoHandshake
+                | Interruption::Refused(_) => class.after_break == AfterBreak::Resume,
                 _ => false,
             };
             position = position.filter(|_| resumes);

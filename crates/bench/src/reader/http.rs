@@ -1,33 +1,22 @@
 //! One reader's HTTP connection, and the bodies that arrive on it.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use http::{HeaderValue, StatusCode, header};
-use http_body_util::{BodyExt, Empty};
+use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use hyper::client::conn::http1;
-use hyper_util::rt::TokioIo;
-use socket2::{SockRef, Socket};
-use tokio::io::BufReader;
-use tokio_util::either::Either;
 
 use super::inflate::Inflater;
 use super::log::Log;
 use super::parse::failure;
-use super::route::{Attempt, Route};
+use super::way::{Connection, Sender, Way};
 use super::{Outcome, http2};
-use crate::dial::{Dialer, SMALL_READ_BYTES, Target};
 use crate::objects::{Revision, decimal};
 use crate::observation::Interruption;
-use crate::workload::{Action, Class, Encoding, Protocol};
+use crate::workload::{Class, Encoding};
 
-/// Fits a core's cache, so a chunk is hashed without going back to memory.
-const BULK_READ_BYTES: usize = 256 << 10;
-/// A class no larger than this gets the large buffers.
-const FEW_READERS: u32 = 1000;
 /// Only guards against a server that never answers: holding a request is allowed.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
 pub const PROTOBUF: &str = "application/vnd.kubernetes.protobuf";
@@ -69,51 +58,26 @@ impl Head {
     }
 }
 
-/// A client's choice of server, and its HTTP/2 connection there. All its readers share them.
-pub struct Way {
-    route: Route,
-    http2: Option<http2::Connection>,
-}
-
-pub type SharedWay = Arc<tokio::sync::Mutex<Way>>;
-
-impl Way {
-    pub fn new(route: Route) -> SharedWay {
-        Arc::new(Self { route, http2: None }.into())
-    }
-}
-
-enum Sender {
-    Http1(Box<Target>, http1::SendRequest<Empty<Bytes>>),
-    Http2(http2::Connection),
-}
-
 pub struct Client {
-    dialer: Dialer,
-    way: SharedWay,
+    way: Arc<Way>,
     class: Arc<Class>,
-    connection: Option<Sender>,
-    /// Lets a reader that has stopped reading see a reset.
-    socket: Option<Socket>,
+    connection: Option<Connection>,
     log: Arc<Log>,
 }
 
 impl Client {
-    pub fn new(dialer: Dialer, way: SharedWay, class: Arc<Class>, log: Arc<Log>) -> Self {
+    pub fn new(way: Arc<Way>, class: Arc<Class>, log: Arc<Log>) -> Self {
         Self {
-            dialer,
             way,
             class,
             connection: None,
-            socket: None,
             log,
         }
     }
 
     pub fn was_reset(&self) -> bool {
-        self.socket
-            .as_ref()
-            .is_some_and(|socket| socket.peer_addr().is_err())
+        let socket = (self.connection.as_ref()).and_then(|open| open.socket.as_ref());
+        socket.is_some_and(|socket| socket.peer_addr().is_err())
     }
 
     pub fn inflates_once(&self) -> bool {
@@ -122,91 +86,28 @@ impl Client {
 
     /// Keeps the connection if it still works. Otherwise makes one attempt at a new one.
     pub async fn connect(&mut self) -> Outcome<()> {
-        let usable = match &mut self.connection {
+        let usable = match self.connection.as_mut().map(|open| &mut open.sender) {
             Some(Sender::Http1(_, sender)) => sender.ready().await.is_ok(),
             Some(Sender::Http2(connection)) => connection.takes_requests(),
             None => false,
         };
-        if usable {
-            return Ok(());
+        if !usable {
+            self.connection = None;
+            self.connection = Some(self.way.connect(&self.class, &self.log).await?);
         }
-        (self.connection, self.socket) = (None, None);
-        let mut way = self.way.clone().lock_owned().await;
-        if let Some(shared) = way.http2.as_ref().filter(|shared| shared.takes_requests()) {
-            self.connection = Some(Sender::Http2(shared.clone()));
-            return Ok(());
-        }
-        way.http2 = None;
-        let mut attempt = Attempt::default();
-        while let Some(target) = way.route.next(&mut attempt) {
-            // Boxed, or every reader would carry the room for a handshake.
-            let Ok(sender) = Box::pin(self.open(&target, way.route.client)).await else {
-                way.route.refused(&attempt);
-                continue;
-            };
-            way.route.accepted(attempt);
-            if let Sender::Http2(connection) = &sender {
-                way.http2 = Some(connection.clone());
-            }
-            self.connection = Some(sender);
-            return Ok(());
-        }
-        Err(Interruption::Unreachable)
-    }
-
-    fn is_http2(&self) -> bool {
-        self.class.protocol == Protocol::Http2
-    }
-
-    fn read_bytes(&self) -> usize {
-        if self.class.readers() <= FEW_READERS && self.class.action != Action::Get {
-            BULK_READ_BYTES
-        } else {
-            SMALL_READ_BYTES
-        }
-    }
-
-    async fn open(&mut self, target: &Target, client: u32) -> io::Result<Sender> {
-        let stream = target.connect(Some(client)).await?;
-        if self.class.stall_seconds > 0.0 {
-            self.socket = Some(SockRef::from(&stream).try_clone()?);
-        }
-        let read_bytes = self.read_bytes();
-        let stream = (self.dialer)
-            .secure(target, stream, self.is_http2(), read_bytes)
-            .await?;
-        if self.is_http2() {
-            let origin = http2::Origin {
-                tls: matches!(stream, Either::Right(_)),
-                authority: target.authority.as_bytes().into(),
-                authorization: self.dialer.authorization().map(Vec::from),
-            };
-            return Ok(Sender::Http2(match stream {
-                Either::Left(plain) => {
-                    http2::Connection::start(BufReader::with_capacity(read_bytes, plain), origin)
-                }
-                Either::Right(secured) => http2::Connection::start(secured, origin),
-            }));
-        }
-        let (sender, connection) = http1::Builder::new()
-            .read_buf_exact_size(Some(read_bytes))
-            .handshake(TokioIo::new(stream))
-            .await
-            .map_err(io::Error::other)?;
-        tokio::spawn(connection);
-        // A copy, because only the route counts as a client of the server.
-        Ok(Sender::Http1(Box::new(target.clone()), sender))
+        Ok(())
     }
 
     async fn send(&mut self, request: &Request<'_>) -> Outcome<(Head, Chunks)> {
-        let (target, sender) = match self.connection.as_mut().ok_or(Interruption::Unreachable)? {
+        let connection = self.connection.as_mut().ok_or(Interruption::Unreachable)?;
+        let (target, sender) = match &mut connection.sender {
             Sender::Http1(target, sender) => (target, sender),
             Sender::Http2(connection) => {
                 let (head, body) = connection.get(request).await?;
                 return Ok((head, Chunks::Http2(body)));
             }
         };
-        let mut message = self.dialer.request(target, request.path);
+        let mut message = self.way.dialer.request(target, request.path);
         for (name, value, wanted) in [
             (header::ACCEPT, PROTOBUF, request.protobuf),
             (header::ACCEPT_ENCODING, "gzip", request.gzip),
@@ -239,7 +140,7 @@ impl Client {
         let mut body = Body {
             chunks,
             inflater: None,
-            inflates_in: head.gzip.then(|| self.read_bytes()),
+            inflates_in: head.gzip.then(|| self.class.read_bytes()),
             bytes_per_second: self.class.bytes_per_second,
             log: self.log.clone(),
         };

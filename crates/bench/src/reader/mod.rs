@@ -1,6 +1,7 @@
 //! Simulated clients. They judge nothing: they say what they were sent, and the checker decides.
 
 mod blocks;
+mod context;
 pub mod etcd;
 mod follow;
 mod http;
@@ -12,23 +13,21 @@ mod parse;
 mod retry;
 mod route;
 mod source;
+mod way;
 
-use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::clock::{self, Micros};
-use crate::dial::Dialer;
-use crate::floors::Floors;
-use crate::objects::{Catalog, Revision, Selector};
+use crate::objects::{Revision, Selector};
 use crate::observation::{Answer, Demand, Event, Interruption, Observation, ReaderId};
-use crate::workload::{Action, Class, Protocol};
+use crate::workload::{Action, Class};
+pub use context::Context;
 pub use kube::selection_path;
 use log::Log;
 pub use log::Recorder;
@@ -36,9 +35,6 @@ pub use route::{Balancer, Route};
 use source::Source;
 
 type Outcome<T> = Result<T, Interruption>;
-
-/// Source addresses set aside for each class.
-const ADDRESSES_PER_CLASS: u32 = 1 << 20;
 
 /// One frame of a watch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,18 +53,6 @@ impl Item {
             Self::Bookmark { revision, .. } => revision,
         }
     }
-}
-
-/// What all the readers of one worker share.
-pub struct Context {
-    pub catalog: Catalog,
-    pub dialer: Dialer,
-    pub stores: Arc<Balancer>,
-    pub http: Arc<Balancer>,
-    pub etcd: Arc<Balancer>,
-    pub floors: Floors,
-    /// Of the clients that speak HTTP/2, by program and number.
-    pub ways: Mutex<HashMap<(String, u32), http::SharedWay>>,
 }
 
 pub struct Reader {
@@ -93,41 +77,14 @@ impl Reader {
         loaded: Revision,
         context: Arc<Context>,
         recorder: Recorder,
-    ) -> Self {
+    ) -> anyhow::Result<Self> {
         let class = updates.borrow().clone();
-        let agent = id.index / class.watches;
         let log = Arc::new(Log::new(id, recorder));
-        let (targets, kube) = match class.protocol {
-            Protocol::Http1 | Protocol::Http2 if !context.http.is_empty() => (&context.http, true),
-            Protocol::Etcd if !context.http.is_empty() => (&context.etcd, false),
-            // A cluster without caches is read at its stores.
-            _ => (&context.stores, false),
-        };
-        let client = u32::from(id.class) * ADDRESSES_PER_CLASS + agent;
-        let mut route = Route::new(targets.clone(), client);
-        if class.one_cache {
-            route.keep_to_first();
-        }
-        let dialer = context.dialer.clone();
-        let source = if kube {
-            let mut way = http::Way::new(route);
-            if class.protocol == Protocol::Http2 {
-                let client = (class.program.clone(), agent);
-                way = context.ways.lock().entry(client).or_insert(way).clone();
-            }
-            Source::Kube(Box::new(http::Client::new(
-                dialer,
-                way,
-                class.clone(),
-                log.clone(),
-            )))
-        } else {
-            Source::Etcd(Box::new(etcd::Client::new(dialer, route, log.clone())))
-        };
+        let source = context.source(id, &class, log.clone())?;
         let random = SmallRng::seed_from_u64(
             context.catalog.seed ^ (u64::from(id.class) << 56) ^ (u64::from(id.index) << 24),
         );
-        Self {
+        Ok(Self {
             id,
             class,
             updates,
@@ -137,7 +94,7 @@ impl Reader {
             log,
             backoff: Default::default(),
             random,
-        }
+        })
     }
 
     pub async fn run(mut self, stop: CancellationToken) {

@@ -6,6 +6,8 @@ use crate::clock::{self, Micros, SECOND};
 use crate::observation::Interruption;
 use crate::workload::Retry;
 
+/// client-go repeats a request whose connection was closed on it by itself, with no backoff or jitter.
+const CLIENT_GO_REDIAL_SECONDS: f64 = 1.0;
 const CLIENT_GO_FIRST_SECONDS: f64 = 0.8;
 const CLIENT_GO_LONGEST_SECONDS: f64 = 30.0;
 const CLIENT_GO_RESET: Micros = 120 * SECOND;
@@ -21,6 +23,7 @@ impl Backoff {
         match (retry, cause) {
             (Retry::Prompt, _) => random.random_range(0.05..0.25),
             (Retry::ClientGo, Interruption::Refused(Some(hint))) => f64::from(*hint),
+            (Retry::ClientGo, Interruption::NoHandshake) => CLIENT_GO_REDIAL_SECONDS,
             (Retry::ClientGo, _) => {
                 let now = clock::local();
                 let recent = self.last.filter(|(_, at)| now - at < CLIENT_GO_RESET);

@@ -22,7 +22,8 @@ pub struct Balancer {
     targets: Vec<Arc<Target>>,
     /// For each server, whether the last try failed.
     refusing: Vec<AtomicBool>,
-    next_dial_in_outage: AtomicI64,
+    /// `None` where the one target is a real balancer, which is to get every try.
+    next_dial_in_outage: Option<AtomicI64>,
 }
 
 impl Balancer {
@@ -30,7 +31,15 @@ impl Balancer {
         Arc::new(Self {
             refusing: targets.iter().map(|_| AtomicBool::new(false)).collect(),
             targets: targets.into_iter().map(Arc::new).collect(),
-            next_dial_in_outage: AtomicI64::new(0),
+            next_dial_in_outage: Some(AtomicI64::new(0)),
+        })
+    }
+
+    pub fn real(target: Target) -> Arc<Self> {
+        Arc::new(Self {
+            targets: vec![Arc::new(target)],
+            refusing: vec![AtomicBool::new(false)],
+            next_dial_in_outage: None,
         })
     }
 
@@ -41,10 +50,8 @@ impl Balancer {
     fn may_dial(&self, now: Micros) -> bool {
         let take_turn = |next| (now >= next).then_some(now + OUTAGE_DIAL_INTERVAL);
         self.refusing.iter().any(|refusing| !refusing.load(Relaxed))
-            || self
-                .next_dial_in_outage
-                .fetch_update(Relaxed, Relaxed, take_turn)
-                .is_ok()
+            || (self.next_dial_in_outage.as_ref())
+                .is_none_or(|next| next.fetch_update(Relaxed, Relaxed, take_turn).is_ok())
     }
 }
 
@@ -111,9 +118,10 @@ impl Route {
 
     /// The last server tried took the connection, so the others' refusals are forgotten.
     pub fn accepted(&mut self, Attempt(tried): Attempt) {
-        tried
-            .last()
-            .inspect(|&&server| self.servers.refusing[server].store(false, Relaxed));
+        if let Some(&server) = tried.last() {
+            self.servers.refusing[server].store(false, Relaxed);
+            self.place = Some(self.servers.targets[server].clone());
+        }
         for (server, visited) in self.visited.iter_mut().enumerate() {
             *visited = tried.last() == Some(&server);
         }

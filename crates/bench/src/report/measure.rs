@@ -10,13 +10,15 @@ use crate::check::{Origin, Verdict};
 use crate::clock::{self, Micros, SECOND};
 use crate::link::Report;
 use crate::observation::{Interruption, Observation, ReaderId, Record};
-use crate::workload::{Class, Workload};
+use crate::workload::{Class, Phase, Workload};
 use crate::writer::Books;
 
 /// A follower may notice that its cache died only this long after the next one started.
 const NOTICE: Micros = SECOND;
 /// A follower that is fresh only this long after the writes stopped did not manage it under load.
 const GRACE: Micros = 5 * SECOND;
+/// Caches move watchers to even out their load. A watch counts as lost only if that takes longer.
+const HANDOVER: Micros = SECOND;
 /// A read that its phase's end cut short is endless if it had already waited this long.
 const ABANDONED_COUNTS_AFTER: Micros = 2 * SECOND;
 const ERRORS_KEPT: usize = 10;
@@ -43,13 +45,19 @@ impl PhaseTally {
         took.max().unwrap_or(0)
     }
 
-    fn whole_nodes(&self) -> Figures {
+    fn whole_nodes(&self, phase: &Phase) -> Figures {
         let (mut fresh, mut figures) = (Spans::default(), Figures::default());
         for &took in self.nodes.values() {
             fresh.record_or_endless((took < Micros::MAX).then_some(took));
         }
         figures.set_unless_zero("synced", (fresh.count() - fresh.endless) as f64);
         fresh.describe("fresh", Unit::Seconds, &mut figures);
+        let parts = (phase.readers.values().zip(&self.classes))
+            .filter(|(class, _)| !class.program.is_empty());
+        let nodes = parts.clone().map(|(class, _)| class.count).max();
+        let connections: u64 = parts.map(|(_, tally)| tally.connections).sum();
+        let each = connections as f64 / f64::from(nodes.unwrap_or(0).max(1));
+        figures.set_unless_zero("connections_each", each);
         figures
     }
 }
@@ -207,6 +215,7 @@ impl<'a> Measurer<'a> {
             }
             Observation::Dropped(after) => tally.dropped.record(*after),
             Observation::Received(bytes) => tally.bytes += bytes,
+            Observation::Connected => tally.connections += 1,
             Observation::WaitedForFloor(waited) => phase.floor_wait.record(*waited),
             Observation::Interrupted(Interruption::Refused(_)) => tally.refusals += 1,
             Observation::Interrupted(Interruption::TooOld) => tally.too_old += 1,
@@ -260,6 +269,15 @@ impl<'a> Measurer<'a> {
             .iter()
             .copied()
             .find(|start| (noticed..ended.unwrap_or(deadline)).contains(start));
+        let is_lost = !spell.first
+            && restart.is_none()
+            && ended.is_none_or(|ended| ended - spell.began > HANDOVER);
+        // A follower that loses its watch for good has not come back from the last restart after all.
+        let undone =
+            (is_lost && ended.is_none() && self.phase_at(spell.began).is_some()).then(|| {
+                let earlier = self.cache_starts.iter().rfind(|at| **at <= spell.began);
+                earlier.copied().unwrap_or(self.played[0].start)
+            });
         let class = usize::from(reader.class);
         let readers = self.workload.phases[0]
             .readers
@@ -270,6 +288,7 @@ impl<'a> Measurer<'a> {
         let is_new = spell.first && restart.is_none() && readers.lifetime_seconds > 0.0;
         let node = (!readers.program.is_empty() && !is_new).then(|| reader.index / readers.watches);
         for origin in restart
+            .or(undone)
             .into_iter()
             .chain(spell.first.then_some(spell.began))
         {
@@ -287,6 +306,7 @@ impl<'a> Measurer<'a> {
             tally
                 .interruption
                 .record_or_endless(ended.map(|ended| ended - spell.began));
+            tally.lost_watches += u64::from(is_lost);
             tally.relisted += u64::from(spell.relisted);
         }
     }
@@ -320,7 +340,7 @@ impl<'a> Measurer<'a> {
                 for ((name, class), tally) in phase.readers.iter().zip(&tally.classes) {
                     groups.push((name.clone(), tally.figures(class, seconds)));
                 }
-                groups.push(("whole-nodes".into(), tally.whole_nodes()));
+                groups.push(("whole-nodes".into(), tally.whole_nodes(phase)));
                 if let Some(&started) = self.cache_starts.iter().find(|at| span.contains(at)) {
                     let fresh = started.saturating_add(tally.slowest_class());
                     let cost = summary::cost(&all_processes, started, fresh, span.end);

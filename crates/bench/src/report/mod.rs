@@ -104,7 +104,8 @@ impl Outcome {
         }
     }
 
-    /// The figures named `PHASE.GROUP.FIGURE`, leaving out those that this run lacks.
+    /// The figures named `PHASE.GROUP.FIGURE`, leaving out those that this run lacks. First comes
+    /// what no percentile may hide: the watches that were lost anywhere in the run.
     pub fn headline(&self, names: &[String]) -> Figures {
         let find = |name: &String| {
             let [phase, group, figure] = name.split('.').collect::<Vec<_>>()[..] else {
@@ -118,7 +119,15 @@ impl Outcome {
                     .figure(group, figure)?,
             ))
         };
-        names.iter().filter_map(find).collect()
+        let groups = self.phases.iter().flat_map(|phase| &phase.groups);
+        let lost = groups.filter_map(|(_, figures)| figures.get("lost_watches"));
+        let lost = (
+            "lost_watches".into(),
+            lost.fold(0.0, |sum, each| sum + each),
+        );
+        std::iter::once(lost)
+            .chain(names.iter().filter_map(find))
+            .collect()
     }
 
     pub fn last_line(&self, names: &[String]) -> String {

@@ -16,6 +16,9 @@ pub struct Tally {
     pub events: u64,
     pub reads: Spans,
     pub dropped: Spans,
+    pub connections: u64,
+    /// Followers that lost a watch with no restart to explain it, and were not soon fresh again.
+    pub lost_watches: u64,
     pub refusals: u64,
     pub too_old: u64,
     pub errors: u64,
@@ -33,6 +36,8 @@ impl Tally {
         self.events += other.events;
         self.reads.merge(&other.reads);
         self.dropped.merge(&other.dropped);
+        self.connections += other.connections;
+        self.lost_watches += other.lost_watches;
         self.refusals += other.refusals;
         self.too_old += other.too_old;
         self.errors += other.errors;
@@ -77,6 +82,8 @@ impl Tally {
             .describe("dropped", Unit::Seconds, &mut figures);
         let counts = [
             ("dropped", self.dropped.count()),
+            ("connections", self.connections),
+            ("lost_watches", self.lost_watches),
             ("refusals", self.refusals),
             ("too_old", self.too_old),
             ("errors", self.errors),

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use toml::{Table, Value};
 
-use super::{Action, Class, Kind, Select, Workload};
+use super::{Action, Class, Dialing, FaultKind, Kind, Protocol, Select, Workload};
 
 macro_rules! workloads {
     ($($name:literal),* $(,)?) => {
@@ -47,6 +47,10 @@ const BUILT_IN: &[(&str, &str)] = workloads![
     "nodes-outage",
     "nodes-rollout",
     "nodes-varied",
+    "nodes-slow",
+    "real-nodes",
+    "real-nodes-timed",
+    "ultra",
 ];
 
 const DEFAULTS: &str = include_str!("../../workloads/defaults.toml");
@@ -237,6 +241,15 @@ fn validate(workload: &Workload) -> Result<()> {
         );
         ensure!(*factor >= 0.0, "bursts.{name} is below zero");
     }
+    for fault in workload.phases.iter().flat_map(|phase| &phase.faults) {
+        match (fault.kind, fault.speed) {
+            (FaultKind::SlowCache, speed) => ensure!(
+                speed.is_some_and(|speed| speed > 0.0 && speed < 1.0),
+                "slow-cache needs a speed between 0 and 1"
+            ),
+            (_, speed) => ensure!(speed.is_none(), "only slow-cache has a speed"),
+        }
+    }
     for (name, class) in workload.phases.iter().flat_map(|phase| &phase.readers) {
         validate_class(workload, class).with_context(|| format!("readers.{name}"))?;
         let first = &workload.phases[0].readers[name];
@@ -293,6 +306,15 @@ fn validate_class(workload: &Workload, class: &Class) -> Result<()> {
     ensure!(
         class.select != Select::UidRange || class.shards > 0,
         "select = \"uid-range\" needs shards"
+    );
+    ensure!(
+        class.dialer != Dialing::Go
+            || (class.protocol == Protocol::Http2 && class.stall_seconds == 0.0),
+        "dialer = \"go\" needs protocol = \"http2\", and readers that do not stall"
+    );
+    ensure!(
+        !class.own_certificate || matches!(class.protocol, Protocol::Http1 | Protocol::Http2),
+        "only readers over HTTP can have their own certificate"
     );
     ensure!(
         class.action != Action::Get || class.select == Select::Name,

@@ -6,7 +6,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::dial::SMALL_READ_BYTES;
 pub use file::{built_in, load};
+
+/// Fits a core's cache, so a chunk is hashed without going back to memory.
+const BULK_READ_BYTES: usize = 256 << 10;
+/// A class no larger than this gets the large buffers.
+const FEW_READERS: u32 = 1000;
 
 /// A workload with inheritance, overrides and scale all applied.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,6 +28,8 @@ pub struct Workload {
     pub nodes: u32,
     /// How objects are stored, and read by every class that does not say otherwise.
     pub encoding: Encoding,
+    /// The keys of a cluster that the simulator starts, or writes certificates for.
+    pub tls: Keys,
     /// Keeps the caches down while loading, for a peer that ingests slowly.
     pub load_without_caches: bool,
     /// How long readers get, once writes stop, to receive the last of them.
@@ -82,6 +90,18 @@ impl Encoding {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Keys {
+    /// Plain text, unless `--tls` asks for `P256`.
+    None,
+    P256,
+    /// kubeadm's RSA authority, and P-256 keys for the caches.
+    RsaAuthority,
+    /// kubeadm's RSA authority and serving key.
+    Rsa,
+}
+
 /// The weight of each kind of write.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -128,8 +148,10 @@ pub struct Fault {
     /// Seconds into the phase.
     #[serde(default)]
     pub at: f64,
-    /// How long the process stays dead or frozen; in a rolling restart, the pause after each cache.
+    /// How long the process stays dead, frozen or slow; in a rolling restart, the pause after each cache.
     pub seconds: f64,
+    /// The share of the time for which a slow cache runs.
+    pub speed: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,6 +160,8 @@ pub enum FaultKind {
     KillCaches,
     RollCaches,
     FreezeCache,
+    /// Ends with its phase at the latest, and outlasts a restart of the cache.
+    SlowCache,
     KillLeader,
     FreezeLeader,
     RestartFollower,
@@ -164,6 +188,9 @@ pub struct Class {
     /// What it asks for over HTTP.
     pub encoding: Encoding,
     pub protocol: Protocol,
+    pub dialer: Dialing,
+    /// Each client shows a certificate of its own, and not the one in the cluster file.
+    pub own_certificate: bool,
     pub gzip: bool,
     /// Inflates and parses only once the blocks of a watch that many readers are sent alike.
     pub inflate_once: bool,
@@ -198,6 +225,15 @@ impl Class {
             f64::from(self.readers()) / self.rate
         } else {
             0.0
+        }
+    }
+
+    /// How much a reader takes from its socket at once.
+    pub fn read_bytes(&self) -> usize {
+        if self.readers() <= FEW_READERS && self.action != Action::Get {
+            BULK_READ_BYTES
+        } else {
+            SMALL_READ_BYTES
         }
     }
 
@@ -249,6 +285,17 @@ pub enum Protocol {
     Etcd,
     /// Straight from the store.
     Store,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Dialing {
+    /// One dial at a time for each connection, with the cheapest key exchange.
+    #[default]
+    Frugal,
+    /// As Go does over HTTP/2: each request that finds no connection dials, and the first
+    /// connection to be made is kept. The hello offers a post-quantum key exchange.
+    Go,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

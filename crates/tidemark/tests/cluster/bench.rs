@@ -337,6 +337,35 @@ async fn whole_nodes_come_back_from_both_restarts_in_either_encoding() {
 }
 
 #[tokio::test]
+async fn real_nodes_dial_for_each_watch_and_come_back() {
+    let results = run(&[
+        "real-nodes",
+        "--set=phase.steady.seconds=2",
+        "--set=phase.settle.seconds=1",
+    ])
+    .await;
+    results
+        .promises_kept()
+        // A node keeps two connections, and has 22 watches.
+        .expect("sync.whole-nodes.connections_each", |each| each > 2.0)
+        .expect("resume.whole-nodes.synced", |synced| synced == AGENTS)
+        .expect("relist.whole-nodes.synced", |synced| synced == AGENTS);
+}
+
+#[tokio::test]
+async fn whole_nodes_come_back_while_one_cache_is_slow() {
+    run(&[
+        "nodes-slow",
+        "--set=phase.steady.seconds=2",
+        "--set=phase.settle.seconds=1",
+    ])
+    .await
+    .promises_kept()
+    .expect("resume.whole-nodes.synced", |synced| synced == AGENTS)
+    .expect("relist.whole-nodes.synced", |synced| synced == AGENTS);
+}
+
+#[tokio::test]
 async fn whole_nodes_and_their_controllers_come_back_on_edges() {
     run(&[
         "nodes",

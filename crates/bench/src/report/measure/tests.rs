@@ -119,6 +119,24 @@ fn a_follower_that_never_syncs_under_load_counts_as_infinite() {
 }
 
 #[test]
+fn a_follower_that_was_fresh_and_then_lost_its_watch_shows() {
+    let broken = (16, Observation::Interrupted(Interruption::Broken));
+    let moved = [(14, synced()), broken.clone(), (16, synced())];
+    let slow = [(14, synced()), broken.clone(), (19, synced())];
+    let for_good = [(14, synced()), broken];
+    let lost_and_p99 = |figures: Figures| {
+        let p99 = figures.get("fresh_p99_s").map(f64::round);
+        (figures.get("lost_watches"), p99)
+    };
+    assert_eq!(lost_and_p99(figures(&[&moved])), (None, Some(2.0)));
+    assert_eq!(lost_and_p99(figures(&[&slow])), (Some(1.0), Some(2.0)));
+    assert_eq!(
+        lost_and_p99(figures(&[&moved, &for_good])),
+        (Some(1.0), Some(f64::INFINITY))
+    );
+}
+
+#[test]
 fn a_node_is_fresh_when_its_slowest_watch_is_wherever_that_was_measured() {
     let workload = crate::workload::load("nodes", &[], 1.0).unwrap();
     let class = |name| {
