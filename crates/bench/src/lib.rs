@@ -21,6 +21,7 @@ mod objects;
 mod observation;
 mod reader;
 mod report;
+mod roofline;
 mod usage;
 mod worker;
 mod workload;
@@ -48,11 +49,13 @@ pub struct Options {
 enum Role {
     Worker(worker::Options),
     Writer(writer::remote::Options),
+    #[command(hide = true)]
+    Floor(roofline::floor::Options),
 }
 
 #[derive(clap::Args, Debug)]
 struct RunOptions {
-    /// A built-in workload (see --list), or a TOML file.
+    /// A built-in workload (see --list), or a TOML file. `roofline` prints a cache's unit costs beside this machine's floor.
     #[arg(default_value = "tidewater")]
     workload: String,
     /// List the built-in workloads.
@@ -156,6 +159,10 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> Result<()> {
             .run_until_cancelled(writer::remote::run(writer))
             .await
             .unwrap_or(Ok(())),
+        Some(Role::Floor(floor)) => roofline::floor::serve(&floor),
+        None if options.run.workload == roofline::NAME => {
+            roofline::run(options.run, shutdown).await
+        }
         None if options.run.list => list_workloads(),
         None if options.run.timeline => print_timeline(&options.run),
         None if options.run.collections => print_collections(&options.run),

@@ -31,7 +31,7 @@ use crate::writer::{Books, Store};
 use crate::{RunOptions, clock, usage};
 use faults::Faults;
 use fleet::Fleet;
-use launch::OwnCluster;
+pub use launch::OwnCluster;
 use server::{Role, Server};
 use writers::Writers;
 

@@ -9,9 +9,8 @@ use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use socket2::{SockRef, Socket};
-use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::io::AsyncWriteExt;
 use tokio::sync::watch;
-use tokio_util::either::Either;
 
 use super::log::Log;
 use super::route::{Attempt, Route};
@@ -143,18 +142,7 @@ impl Way {
             // A copy, because only the route counts as a client of the server.
             return Ok(Sender::Http1(Box::new(target.clone()), sender));
         }
-        let origin = http2::Origin {
-            tls: matches!(stream, Either::Right(_)),
-            authority: target.authority.as_bytes().into(),
-            authorization: self.dialer.authorization().map(Vec::from),
-        };
-        let connection = match stream {
-            Either::Left(plain) => {
-                let buffered = BufReader::with_capacity(class.read_bytes(), plain);
-                http2::Connection::start(buffered, origin)
-            }
-            Either::Right(secured) => http2::Connection::start(secured, origin),
-        };
+        let connection = http2::Connection::over(stream, &self.dialer, target, class.read_bytes());
         self.http2.send_replace(Some(connection.clone()));
         Ok(Sender::Http2(connection))
     }

@@ -4,7 +4,7 @@
 //! does. `journal/simulator-cost.md` has the figures. What breaks the protocol is a malformed answer.
 
 mod fields;
-mod frame;
+pub mod frame;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -15,12 +15,14 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 
 use parking_lot::Mutex;
-use tokio::io::{AsyncBufRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncBufRead, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio_util::either::Either;
 
 use super::Outcome;
 use super::http::{Head, Request};
+use crate::dial::{Dialer, Stream, Target};
 use crate::observation::Interruption;
-pub use fields::Origin;
+use fields::Origin;
 use session::{Session, StreamId};
 
 /// After this much, a connection lets its readers run, while the bytes are still in the core's cache.
@@ -59,8 +61,20 @@ impl Drop for Owner {
 pub struct Connection(Arc<Owner>);
 
 impl Connection {
+    pub fn over(stream: Stream, dialer: &Dialer, target: &Target, read_bytes: usize) -> Self {
+        let origin = Origin {
+            tls: matches!(stream, Either::Right(_)),
+            authority: target.authority.as_bytes().into(),
+            authorization: dialer.authorization().map(Vec::from),
+        };
+        match stream {
+            Either::Left(plain) => Self::start(BufReader::with_capacity(read_bytes, plain), origin),
+            Either::Right(secured) => Self::start(secured, origin),
+        }
+    }
+
     /// Spawns the task that reads and writes `socket`.
-    pub fn start(
+    fn start(
         mut socket: impl AsyncBufRead + AsyncWrite + Unpin + Send + 'static,
         origin: Origin,
     ) -> Self {
