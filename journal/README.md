@@ -44,7 +44,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [feed](feed.md) | Keeping up with many writes, and leaving a silent member |
 | [admission](admission.md) | Who goes first: agents, controllers and greedy clients |
 | [moving-watchers](moving-watchers.md) | Draining, rebalancing, and a cache that compaction overtook |
-| [balancer](balancer.md) | Health checks that do not slow a restart |
+| [balancer](balancer.md) | A balancer that holds connections, and health checks that do not slow a restart |
 | [bulk-transfer](bulk-transfer.md) | Rendering and compressing a large answer once for all its readers |
 | [fan-out](fan-out.md) | Waking a watcher for each event, or in batches |
 | [whole-nodes](whole-nodes.md) | Sharing what every node copies, and keeping small watchers on time |
@@ -70,6 +70,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [new-history](new-history.md) | The first revision after a restore |
 | **Checking and measuring** | |
 | [checker](checker.md) | Checking every byte of a fleet's answers with no clock |
+| [roofline](roofline.md) | What each unit of serving costs, beside the least that it can |
 | [simulator-cost](simulator-cost.md) | How much of a figure is the fleet simulator's |
 | [simulation](simulation.md) | The seeded simulation, and the bugs planted to test it |
 | [independent-check](independent-check.md) | The audit's runs, and what it missed |

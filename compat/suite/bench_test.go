@@ -18,7 +18,7 @@ func TestStockInformersEndRightAfterAllServersRestart(t *testing.T) {
 		"rolling":                "informers -systems tidemark -scenarios rolling-prompt",
 		"flapping":               "informers -systems tidemark -scenarios flapping-prompt",
 		"on the peer":            "informers -systems peer -scenarios resume-prompt",
-		"in front of Kubernetes": "nodes -routes tidemark -cache-flags=--authorization-mode=Node,RBAC",
+		"in front of Kubernetes": "nodes -scenarios resume-prompt -routes tidemark -cache-flags=--authorization-mode=Node,RBAC",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
