@@ -42,7 +42,7 @@ const OWN_SAMPLE_SECONDS: f64 = 0.1;
 const BACKLOG: u32 = 4096;
 
 /// Polls less often as time passes, so that a wait's length is known to about 2%.
-async fn wait_until(seconds: f64, mut condition: impl AsyncFnMut() -> bool) -> Result<()> {
+pub async fn wait_until(seconds: f64, mut condition: impl AsyncFnMut() -> bool) -> Result<()> {
     let began = clock::local();
     while !condition().await {
         let waited = clock::seconds(clock::local() - began);

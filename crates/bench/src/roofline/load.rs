@@ -11,6 +11,7 @@ use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::coordinator::wait_until;
 use crate::dial::{Dialer, SMALL_READ_BYTES, Target};
 use crate::reader::{Request, http2};
 use crate::{clock, usage};
@@ -26,6 +27,9 @@ const IDLE_SECONDS: f64 = 4.0;
 /// So far apart that no server can put two of them in one write.
 const EVENT_GAP_SECONDS: f64 = 0.4;
 const EVENTS: usize = 10;
+/// More than a bookmark, and less than any endpoint slice in gzip.
+const LEAST_EVENT_BYTES: usize = 200;
+const PATIENCE_SECONDS: f64 = 60.0;
 
 /// A server under test.
 pub trait Subject {
@@ -46,6 +50,18 @@ pub struct Costs {
     pub node_kb: f64,
     /// What a watcher of the crowd received for each event.
     pub event_bytes: usize,
+}
+
+impl Costs {
+    pub fn by_unit(&self) -> [(&'static str, f64); 5] {
+        [
+            ("a connection, µs", self.connection_us),
+            ("a resumed watch, µs", self.watch_us),
+            ("an idle watch, µs a second", self.idle_watch_us),
+            ("a write to a crowd's watcher, µs", self.crowd_write_us),
+            ("a node's memory, KB", self.node_kb),
+        ]
+    }
 }
 
 /// The processor time, in microseconds, that the process used during `step`.
@@ -156,17 +172,17 @@ pub async fn measure(
             server.change_shared_collection().await?;
         }
         until(IDLE_SECONDS - SETTLE_SECONDS).await;
-        Ok(())
+        let has_events =
+            |bytes: &Arc<AtomicUsize>| bytes.load(Relaxed) >= EVENTS * LEAST_EVENT_BYTES;
+        wait_until(PATIENCE_SECONDS, async || crowd().all(has_events))
+            .await
+            .context("a watcher did not get its events")
     })
     .await?;
 
-    let received = crowd().map(|bytes| bytes.load(Relaxed));
-    let (least, most) = (received.clone().min(), received.max().unwrap_or(0));
+    let received: usize = crowd().map(|bytes| bytes.load(Relaxed)).sum();
     let ended = watches.iter().flatten().any(|it| it.reading.is_finished());
-    ensure!(
-        !ended && least.is_some_and(|least| least > most / 2),
-        "the server ended watches or fell behind; try a smaller --scale, or a quieter machine"
-    );
+    ensure!(!ended, "the server ended a watch");
     let connections = clients.len() as f64;
     let watches = connections * WATCHES_PER_CONNECTION as f64;
     Ok(Costs {
@@ -175,6 +191,6 @@ pub async fn measure(
         idle_watch_us: idling / watches / IDLE_SECONDS,
         crowd_write_us: (writing - idling) / connections / EVENTS as f64,
         node_kb: grown_bytes / 1e3 / connections * CONNECTIONS_PER_NODE as f64,
-        event_bytes: most / EVENTS,
+        event_bytes: received / clients.len() / EVENTS,
     })
 }

@@ -137,17 +137,9 @@ pub async fn run(mut options: RunOptions, shutdown: CancellationToken) -> Result
         .await;
     cluster.stop().await;
     let [cache, floor] = measured.context("interrupted")??;
-    let units: [(_, fn(&Costs) -> f64); _] = [
-        ("a connection, µs", |costs| costs.connection_us),
-        ("a resumed watch, µs", |costs| costs.watch_us),
-        ("an idle watch, µs a second", |costs| costs.idle_watch_us),
-        ("a write to a crowd's watcher, µs", |it| it.crowd_write_us),
-        ("a node's memory, KB", |costs| costs.node_kb),
-    ];
     let title = format!("{} nodes", catalog.nodes);
     println!("{title:34}{:>9}{:>9}{:>7}", "cache", "floor", "ratio");
-    for (unit, cost) in units {
-        let (ours, least) = (cost(&cache), cost(&floor));
+    for ((unit, ours), (_, least)) in cache.by_unit().into_iter().zip(floor.by_unit()) {
         println!("{unit:34}{ours:9.2}{least:9.2}{:7.1}", ours / least);
     }
     Ok(())

@@ -381,6 +381,21 @@ async fn whole_nodes_and_their_controllers_come_back_on_edges() {
 }
 
 #[tokio::test]
+async fn the_roofline_has_each_unit_for_a_cache_and_for_the_floor() {
+    let _permit = RUNS.acquire().await.unwrap();
+    let command = Process::command(["bench", "roofline", SCALE]);
+    let output = tokio::process::Command::from(command).output().await;
+    let output = output.unwrap();
+    let printed = String::from_utf8_lossy(&output.stdout);
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{complaint}");
+    assert_eq!(printed.lines().count(), 6, "{printed}");
+    let connection = printed.lines().nth(1).unwrap().split_whitespace();
+    let mut costs = connection.rev().take(3).map(|cost| cost.parse::<f64>());
+    assert!(costs.all(|cost| cost.unwrap() > 0.0), "{printed}");
+}
+
+#[tokio::test]
 async fn a_run_stops_and_says_so_if_the_caches_lack_one_of_its_kinds() {
     let cluster = Cluster::start(1, 1).await;
     let (store, cache) = (
