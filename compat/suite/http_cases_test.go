@@ -30,7 +30,7 @@ var fieldSelectors = []string{
 	"metadata.name=p1", "metadata.namespace=a", "metadata.namespace!=a,metadata.name!=p1", "status.phase=Pending",
 	"spec.nodeName=node-1,status.phase!=Failed", "spec.nodeName=node-1,spec.nodeName=node-0", `metadata.name=a\,b`, "metadata.name=p1,",
 	"spec.restartPolicy=Always", "spec.schedulerName=default-scheduler", "spec.serviceAccountName=", "spec.hostNetwork=false",
-	"status.podIP=", "status.nominatedNodeName=",
+	"status.podIP=", "status.podIPs=", "status.podIPs=10.1.2.3", "status.podIPs!=10.1.2.3", "status.nominatedNodeName=",
 	// Malformed or unknown.
 	"spec.unknown=1", "spec.nodeName", `metadata.name=a\b`, "metadata.name=a=b", "metadata.name in (a)",
 }

@@ -91,7 +91,7 @@ func (p *pair) churn(r *requests) {
 			p.write("POST", collection+"/"+name+"/binding", toJSON(p.t, object{"metadata": object{"name": name}, "target": object{"name": node}}))
 			bound[id] = true
 		case r.oneIn(3):
-			p.write("PATCH", collection+"/"+name+"/status", toJSON(p.t, object{"status": object{"phase": pick(r, "Running", "Failed", "Succeeded")}}))
+			p.write("PATCH", collection+"/"+name+"/status", toJSON(p.t, object{"status": object{"podIP": "10.1.2.3", "phase": pick(r, "Running", "Failed", "Succeeded")}}))
 		default:
 			labels := object{"step": step, "example.com/tier": pick[any](r, nil, "", "web")}
 			p.write("PATCH", collection+"/"+name, toJSON(p.t, object{"metadata": object{"labels": labels}}))

@@ -249,7 +249,9 @@ fn every_selectable_field_of_a_built_in_kind_is_found_in_its_protobuf() {
         let collection = catalog
             .find(&kind.group, &kind.version, &kind.plural)
             .unwrap();
-        for name in kind.indexed.iter().chain(&kind.selectable) {
+        // That one is a list, which reads as empty here as it does in kube-apiserver.
+        let names = kind.indexed.iter().chain(&kind.selectable);
+        for name in names.filter(|name| *name != "status.podIPs") {
             // Only the value that has the field's type converts.
             let converted = [json!("7"), json!(7), json!(true)]
                 .into_iter()
