@@ -40,3 +40,25 @@ A starting cache asks all members at once, so the vote costs it the second quick
 kine reports itself as etcd 3.6 and leaves `version` at 0, which the mirror took for a deletion. Counting versions for it would
 hide this one difference and leave the others, so such a server is refused: when it has no cluster id, or at the first key or event whose version is impossible.
 The tests use a server of their own that makes these mistakes. They have not been run against kine itself.
+
+## What the simulation found
+
+With a stray among its faults, 7 of 200 seeds lost an acknowledged write although the vote was in place. There were two causes.
+
+| Cause | Fix |
+| --- | --- |
+| The connection for clients' calls reconnected by itself, and reached the stray before any probe did | After it connects, the probes' trusted connection to that member must still answer. That proves that both reach one process |
+| A member with an empty disk passed its clients' writes to any configured peer | A member takes a passed-on write only if the sender names its history |
+
+Of seeds 0 to 299, 42 catch the planted bug `believe-a-stray`, and 10 catch `write-to-a-stray`.
+Our first version of the fault let the empty member hear its cluster. It joined again, and giving it back its old disk then exceeded the bad disks that the store tolerates.
+
+## Members that move
+
+A cache reads the member list each second from the member that it believes. While a configured address does not answer, a listed member stands in for it.
+
+| Option | Verdict |
+| --- | --- |
+| Add learned members to the list of addresses | Every user of that list goes by position, and it would grow without end |
+| Replace the configured addresses | A restore onto the original machines would then never be heard |
+| **Alternate between an address and a stand-in while neither answers** | Kept. A stand-in has no vote, so a reused address can replace nothing |
