@@ -29,6 +29,8 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [slices](slices.md) | Holding part of the data, on a starting cache and on an edge |
 | [wide-reads](wide-reads.md) | What an edge does with a controller |
 | [continuity](continuity.md) | Knowing that a reconnected etcd still has the cache's history |
+| [stray-members](stray-members.md) | Which history a cache believes, and following members that move |
+| [sparing-etcd](sparing-etcd.md) | Mass deletes and old resumes in front of etcd |
 | [old-revisions](old-revisions.md) | Idle collections, and pages from before the window |
 | [protobuf](protobuf.md) | Storing, serving and converting Kubernetes' protobuf |
 | [large-answers](large-answers.md) | Shards, rendering ahead, and compressing a live stream once |

@@ -31,8 +31,8 @@ use crate::upstream::Upstream;
 /// etcd sends a watch that is catching up this many revisions at a time, ten times a second.
 const SEGMENT_REVISIONS: i64 = 1000;
 const SEGMENTS_AT_ONCE: usize = 12;
-/// For any watch from the past, etcd reads all later revisions under the lock that writes need,
-/// which takes about 4 ms for each thousand. So a resume from further back than this is too old.
+/// For any watch from the past, etcd reads all later revisions under the lock that writes need. So
+/// a resume from further back than this is too old. journal/sparing-etcd.md has the figures.
 const MAX_ETCD_PAST_REVISIONS: i64 = 20_000;
 /// etcd loads a segment whole for every attempt, so one that keeps failing is given up as too old.
 const MAX_PLAIN_ATTEMPTS: u32 = 3;
