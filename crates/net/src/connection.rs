@@ -1,13 +1,14 @@
 //! What a service knows about the connection behind a request.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio_util::sync::CancellationToken;
+use tokio::sync::Notify;
 
-use crate::moving::Destination;
+use crate::task::Mailbox;
 use crate::wire::{Sent, Wire};
 use crate::{Caller, Chain};
 
@@ -31,79 +32,170 @@ impl Peer {
             caller,
             certificate: None,
             address: SocketAddr::from(([127, 0, 0, 1], 0)),
-            connection: Connection::new(CancellationToken::new(), &CancellationToken::new()),
+            connection: Connection::new(None),
+        }
+    }
+
+    /// The same peer, with the handle of one of its requests.
+    pub(crate) fn on(&self, connection: Connection) -> Self {
+        Self {
+            caller: self.caller.clone(),
+            certificate: self.certificate.clone(),
+            address: self.address,
+            connection,
         }
     }
 }
 
-/// A handle that ends a connection, along with every stream on it.
-#[derive(Clone, Debug)]
+/// A request's handle on the connection that carried it.
+#[derive(Clone)]
 pub struct Connection {
+    pub(crate) shared: Arc<Shared>,
+    /// The request's HTTP/2 stream, or 0.
+    pub(crate) stream: u32,
+}
+
+pub(crate) struct Shared {
     id: u64,
-    pub(crate) phase: u32,
-    pub(crate) closing: CancellationToken,
-    pub(crate) aborted: CancellationToken,
+    phase: u32,
+    /// A [`State`], which only ever rises.
+    state: AtomicU8,
+    state_changed: Notify,
+    pub mailbox: Mutex<Mailbox>,
     /// Only if the peer is on another machine.
-    pub(crate) wire: Option<Arc<Wire>>,
-    pub(crate) destination: Destination,
+    pub wire: Option<Wire>,
+    /// The threads that are to serve it, once that has been decided.
+    pub destination: OnceLock<Handle>,
+}
+
+/// How far a connection has got on its way to closing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum State {
+    /// It takes requests.
+    #[default]
+    Open,
+    /// It takes no more. Streams that can resume should go on elsewhere, and others may stay.
+    Closing,
+    /// The server is stopping, or sends its clients away. Every endless stream should end.
+    Dismissed,
+    /// It is being reset.
+    Aborted,
 }
 
 impl Connection {
-    pub(crate) fn new(closing: CancellationToken, cut_off: &CancellationToken) -> Self {
+    /// `address` is the peer's, if there is a socket.
+    pub(crate) fn new(address: Option<SocketAddr>) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
-        Self {
-            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
-            phase: 0,
-            closing,
-            aborted: cut_off.child_token(),
-            wire: None,
-            destination: Destination::default(),
-        }
+        let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
+        let is_remote = |address: &SocketAddr| !address.ip().to_canonical().is_loopback();
+        let shared = Arc::new(Shared {
+            id,
+            // The golden ratio spreads any run of consecutive numbers evenly.
+            phase: address.map_or(0, |_| (id as u32).wrapping_mul(0x9e37_79b9)),
+            state: AtomicU8::new(State::Open as u8),
+            state_changed: Notify::new(),
+            mailbox: Mutex::default(),
+            wire: address.filter(is_remote).map(|_| Wire::default()),
+            destination: OnceLock::new(),
+        });
+        Self { shared, stream: 0 }
+    }
+
+    pub(crate) fn of_stream(&self, stream: u32) -> Self {
+        let shared = self.shared.clone();
+        Self { shared, stream }
     }
 
     /// A number that no other connection of this process has.
     pub fn id(&self) -> u64 {
-        self.id
+        self.shared.id
     }
 
     /// A number for spreading the timers of connections. It is 0 for all that have no socket, so that a
     /// simulation replays.
     pub fn phase(&self) -> u32 {
-        self.phase
+        self.shared.phase
+    }
+
+    /// Whether other requests may share it with this one.
+    pub fn is_multiplexed(&self) -> bool {
+        self.stream != 0
     }
 
     /// Whether its bytes cross a network.
     pub fn is_remote(&self) -> bool {
-        self.wire.is_some()
+        self.shared.wire.is_some()
     }
 
     /// What it has just sent across a network, if the acknowledgement of that will show the network's delay.
     pub fn sent(&self) -> Option<Sent> {
-        self.wire.as_ref()?.lock().and_then(Sent::on)
+        self.shared.wire.as_ref()?.lock().and_then(Sent::on)
     }
 
     /// Whether the peer has acknowledged `sent`. `None` once the connection has ended.
     pub fn has_arrived(&self, sent: Sent) -> Option<bool> {
-        (self.wire.as_ref()?.lock()).and_then(|socket| sent.has_arrived(socket))
+        (self.shared.wire.as_ref()?.lock()).and_then(|socket| sent.has_arrived(socket))
     }
 
-    /// Has other threads serve this HTTP/2 connection from now on, unless it has moved already.
+    /// Has other threads serve this connection from now on, unless it has moved already. Only its
+    /// first call shows whether a connection brings small requests or takes gigabytes, and sending
+    /// those would keep the small requests of all other connections waiting.
     pub fn move_to(&self, threads: Handle) {
-        self.destination.set(threads);
+        _ = self.shared.destination.set(threads);
     }
 
-    /// Resets the connection now, discarding whatever the peer has not read.
-    pub fn abort(&self) {
-        self.aborted.cancel();
+    /// Every answer is polled when this changes.
+    pub fn state(&self) -> State {
+        const STATES: [State; 4] = [
+            State::Open,
+            State::Closing,
+            State::Dismissed,
+            State::Aborted,
+        ];
+        STATES[usize::from(self.shared.state.load(Ordering::Acquire))]
     }
 
     /// Takes no more requests (GOAWAY, or the end of keep-alive) and closes after the open ones.
     pub fn close_gracefully(&self) {
-        self.closing.cancel();
+        self.advance_to(State::Closing);
+    }
+
+    /// The same, and asks even the streams that cannot resume to end.
+    pub fn dismiss(&self) {
+        self.advance_to(State::Dismissed);
+    }
+
+    /// Resets the connection now, discarding whatever the peer has not read.
+    pub fn abort(&self) {
+        self.advance_to(State::Aborted);
+    }
+
+    pub(crate) fn advance_to(&self, state: State) {
+        if self.shared.state.fetch_max(state as u8, Ordering::AcqRel) < state as u8 {
+            self.shared.state_changed.notify_waiters();
+            self.post(|_| {});
+        }
     }
 
     /// Completes once the connection has been asked to close, or the server to shut down.
     pub async fn closing(&self) {
-        self.closing.cancelled().await;
+        self.reaches(State::Closing).await;
+    }
+
+    /// Completes once the connection has got at least as far as `state`.
+    pub async fn reaches(&self, state: State) {
+        loop {
+            let changed = self.shared.state_changed.notified();
+            if self.state() >= state {
+                return;
+            }
+            changed.await;
+        }
+    }
+}
+
+impl std::fmt::Debug for Connection {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "connection {}, stream {}", self.id(), self.stream)
     }
 }

@@ -14,9 +14,9 @@ use tonic::transport::{Channel, Endpoint};
 
 use crate::Limits;
 use crate::address::Target;
+use crate::http2::MAX_PAYLOAD_BYTES;
 use crate::preface::Greeted;
 use crate::read_ahead::ReadAhead;
-use crate::server::FRAME_BYTES;
 use crate::socket::{Io, Socket};
 use crate::tls::HTTP2;
 use crate::{BoxError, Security};
@@ -119,7 +119,7 @@ pub fn endpoint(url: &str) -> anyhow::Result<Endpoint> {
             .origin(origin.to_string().parse()?)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .max_frame_size(FRAME_BYTES)
+            .max_frame_size(MAX_PAYLOAD_BYTES)
             .http2_keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(PING_TIMEOUT),
     )

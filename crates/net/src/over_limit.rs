@@ -6,11 +6,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
 use futures::TryFutureExt;
 use futures::future::{Either, ready};
 use http::Request;
 use http_body_util::Either as EitherBody;
-use hyper::body::Incoming;
 use parking_lot::Mutex;
 
 use crate::capacity::{CAPACITY, Slot};
@@ -57,7 +57,7 @@ impl OverLimit {
 
     /// Serves a member for good, and a probe or a scrape once. All others are told to try again.
     pub fn screen(self, service: impl Service, has_credentials: bool) -> impl Service {
-        tower::service_fn(move |request: Request<Incoming>| {
+        tower::service_fn(move |request: Request<Body>| {
             let peer: &Peer = (request.extensions().get()).expect("every request has a peer");
             let path = request.uri().path();
             // Without TLS everybody has a member's rights, so only the path can tell.

@@ -30,6 +30,11 @@ impl Sniffed {
         }
     }
 
+    /// The stream after HTTP/2's preface.
+    pub fn into_rest(self) -> Box<dyn Io> {
+        self.io
+    }
+
     /// Reads until the protocol is known.
     pub async fn is_http2(&mut self) -> io::Result<bool> {
         while HTTP2_PREFACE.starts_with(&self.first[..self.filled]) {

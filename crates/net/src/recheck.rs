@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use axum::body::Body;
 use futures::future::{Either, ready};
 use http::Request;
-use hyper::body::Incoming;
 use rustls::pki_types::UnixTime;
 
 use crate::tls::Tls;
@@ -14,7 +14,7 @@ use crate::{BoxError, Peer, Service};
 /// refused unread and its connection closes, so that it comes back with a renewed certificate, or is
 /// told why not. Streams that are open go on, as they do at kube-apiserver.
 pub(crate) fn while_trusted(service: impl Service, tls: Option<Arc<Tls>>) -> impl Service {
-    tower::service_fn(move |request: Request<Incoming>| {
+    tower::service_fn(move |request: Request<Body>| {
         let peer: &Peer = (request.extensions().get()).expect("every request has a peer");
         let shown = tls.as_ref().zip(peer.certificate.as_ref());
         if shown.is_none_or(|(tls, chain)| tls.vouches_for(chain, UnixTime::now())) {

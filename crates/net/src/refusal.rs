@@ -1,7 +1,7 @@
 //! The answers that a port gives by itself, each in the form that its client understands.
 
 use bytes::Bytes;
-use http::{Request, Response, StatusCode, header};
+use http::{HeaderMap, Request, Response, StatusCode, header};
 use http_body_util::Full;
 
 use crate::handshake::Lack;
@@ -13,7 +13,7 @@ pub(crate) fn too_many_connections<B>(
 ) -> Response<Full<Bytes>> {
     const MESSAGE: &str =
         "too many connections: the server has no more file descriptors for this client";
-    if is_grpc(request) {
+    if is_grpc(request.headers()) {
         return tonic::Status::unavailable(MESSAGE).into_http();
     }
     let fields = format!(
@@ -32,7 +32,7 @@ pub(crate) fn unauthenticated<B>(request: &Request<B>, lack: Lack) -> Response<F
         Lack::Tls => "this port speaks TLS: use https",
         Lack::Certificate => "this request needs a client certificate, and none was presented",
     };
-    if is_grpc(request) {
+    if is_grpc(request.headers()) {
         return tonic::Status::unauthenticated(message).into_http();
     }
     status(
@@ -42,8 +42,8 @@ pub(crate) fn unauthenticated<B>(request: &Request<B>, lack: Lack) -> Response<F
     )
 }
 
-fn is_grpc<B>(request: &Request<B>) -> bool {
-    let content_type = request.headers().get(header::CONTENT_TYPE);
+pub(crate) fn is_grpc(headers: &HeaderMap) -> bool {
+    let content_type = headers.get(header::CONTENT_TYPE);
     content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"))
 }
 

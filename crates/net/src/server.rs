@@ -8,12 +8,13 @@ use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::Context;
+use axum::body::Body;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use http::{Method, Request, Response, Version};
 use http_body_util::{Either, Full};
 use hyper::body::Incoming;
-use hyper::server::conn::{http1, http2};
+use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
@@ -23,7 +24,7 @@ use tower::ServiceExt;
 
 use crate::accept::{self, Accepted};
 use crate::handshake::{self, Client, Lack};
-use crate::http2::{Executor, Task};
+use crate::http2::{self, Respond};
 use crate::monitoring::HEALTH_PATHS;
 use crate::over_limit::{self, OverLimit};
 use crate::preface::Sniffed;
@@ -32,26 +33,14 @@ use crate::socket::{Io, Socket};
 use crate::tls::Tls;
 use crate::upgrade::{Lent, Takeover};
 use crate::{
-    BoxError, Caller, CoarseClock, Connection, Limits, Listener, Peer, Steering, inherited, refusal,
+    BoxError, Caller, CoarseClock, Connection, Limits, Listener, Peer, State, Steering, inherited,
+    refusal,
 };
 
 /// The time that open requests get to finish after a shutdown begins.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time that a client gets to read why its request was malformed or late.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
-/// Bounds what is queued for a reader of an HTTP/2 stream, beyond the body's current chunk.
-const BUFFER_BYTES: usize = 128 << 10;
-const STREAMS_PER_CONNECTION: u32 = 10_000;
-const STREAM_WINDOW_BYTES: u32 = 4 << 20;
-const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
-/// Large enough to make framing free, small enough to hold up other streams for only 1 ms at 2 Gbit/s.
-pub(crate) const FRAME_BYTES: u32 = 256 << 10;
-const PING_INTERVAL: Duration = Duration::from_secs(5);
-/// Generous, because the answer queues behind everything that a slow reader has yet to read.
-const PING_TIMEOUT: Duration = Duration::from_secs(20);
-
-// One stream that is not being read must not use up the window of its whole connection.
-const _: () = assert!(STREAM_WINDOW_BYTES < CONNECTION_WINDOW_BYTES);
 
 const REQUEST_TIMEOUT: &[u8] =
     b"HTTP/1.1 408 Request Timeout\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
@@ -64,18 +53,14 @@ pub trait Service: Clone + Send + Sync + 'static {
     /// Answers one request.
     fn respond(
         self,
-        request: Request<Incoming>,
+        request: Request<Body>,
     ) -> impl Future<Output = Result<Response<Self::Body>, BoxError>> + Send + 'static;
 }
 
 impl<S, B> Service for S
 where
-    S: tower::Service<
-            Request<Incoming>,
-            Response = Response<B>,
-            Error: Into<BoxError>,
-            Future: Send,
-        > + Clone
+    S: tower::Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>, Future: Send>
+        + Clone
         + Send
         + Sync
         + 'static,
@@ -83,7 +68,7 @@ where
 {
     type Body = B;
 
-    async fn respond(self, request: Request<Incoming>) -> Result<Response<B>, BoxError> {
+    async fn respond(self, request: Request<Body>) -> Result<Response<B>, BoxError> {
         self.oneshot(request).await.map_err(Into::into)
     }
 }
@@ -99,10 +84,9 @@ pub async fn serve(
     shutdown: CancellationToken,
 ) -> anyhow::Result<()> {
     let further = inherited::claim_rest(listener.local_addr().port())?;
-    let (stop, steering) = (listener.steering.stop.clone(), listener.steering);
-    let cut_off = CancellationToken::new();
+    let (stop, steering) = (CancellationToken::new(), listener.steering);
     // Dropping this future closes the port and the connections too.
-    let _guards = (stop.drop_guard_ref(), cut_off.drop_guard_ref());
+    let _guards = (stop.drop_guard_ref(), CutOff(steering.clone()));
     let connections = TaskTracker::new();
     let port = Arc::new(Port {
         service,
@@ -111,7 +95,6 @@ pub async fn serve(
         clock: CoarseClock::default(),
         limits: listener.limits,
         steering: steering.clone(),
-        cut_off: cut_off.clone(),
     });
 
     for queue in listener.queues.into_iter().chain(further) {
@@ -126,6 +109,7 @@ pub async fn serve(
 
     shutdown.cancelled().await;
     stop.cancel();
+    steering.stop(State::Dismissed);
     connections.close();
     let drain = || timeout(DRAIN_TIMEOUT, connections.wait());
     // The end of a request that was waited for may still lie in its connection's buffers.
@@ -142,8 +126,8 @@ pub async fn serve(
 
 /// Serves one connection that no listener accepted, such as a simulated one, until it ends.
 pub async fn serve_stream(io: impl Io, service: impl Service, peer: Peer) -> anyhow::Result<()> {
-    let aborted = peer.connection.aborted.clone();
-    let conversation = async {
+    let connection = peer.connection.clone();
+    let conversation = async move {
         let mut io = Sniffed::new(Box::new(io));
         let is_http2 = timeout(Limits::OWN.greeting, io.is_http2()).await??;
         speak(
@@ -156,8 +140,16 @@ pub async fn serve_stream(io: impl Io, service: impl Service, peer: Peer) -> any
         )
         .await
     };
-    let outcome = aborted.run_until_cancelled(conversation).await;
-    outcome.unwrap_or(Ok(()))
+    connection.run(conversation).await
+}
+
+/// Resets a port's remaining connections when it is dropped.
+struct CutOff(Steering);
+
+impl Drop for CutOff {
+    fn drop(&mut self) {
+        self.0.stop(State::Aborted);
+    }
 }
 
 struct Port<S> {
@@ -168,28 +160,25 @@ struct Port<S> {
     clock: CoarseClock,
     limits: &'static Limits,
     steering: Steering,
-    cut_off: CancellationToken,
 }
 
 impl<S: Service> Port<S> {
     async fn run(self: Arc<Self>, accepted: Accepted) {
         let address = accepted.address;
-        let mut connection =
-            Connection::new(self.steering.closing_of_new_connection(), &self.cut_off);
-        // The golden ratio spreads any run of consecutive numbers evenly.
-        connection.phase = (connection.id() as u32).wrapping_mul(0x9e37_79b9);
-        connection.wire = (!address.ip().to_canonical().is_loopback()).then(Arc::default);
-        let outcome = tokio::select! {
-            biased;
-            () = connection.aborted.cancelled() => Ok(()),
-            outcome = self.converse(accepted, &connection) => outcome,
-        };
+        let connection = Connection::new(Some(address));
+        let _registered = self.steering.register(&connection);
+        let conversation = self.converse(accepted, connection.clone());
+        let outcome = connection.run(conversation).await;
         if let Err(error) = outcome {
             tracing::debug!(%address, error = format!("{error:#}"), "connection ended");
         }
     }
 
-    async fn converse(&self, accepted: Accepted, connection: &Connection) -> anyhow::Result<()> {
+    async fn converse(
+        self: Arc<Self>,
+        accepted: Accepted,
+        connection: Connection,
+    ) -> anyhow::Result<()> {
         let Accepted {
             stream,
             address,
@@ -210,7 +199,7 @@ impl<S: Service> Port<S> {
             caller: client.caller,
             certificate: client.certificate,
             address,
-            connection: connection.clone(),
+            connection,
         };
         let service = self.service.clone();
         // The service of an open port judges certificates itself.
@@ -263,7 +252,7 @@ impl<S: Service> Port<S> {
 /// Serves a client without credentials, such as a kubelet's probe or a balancer's check.
 async fn health_checks_only<S: Service>(
     service: S,
-    request: Request<Incoming>,
+    request: Request<Body>,
     lack: Lack,
 ) -> Result<Response<Either<S::Body, Full<Bytes>>>, BoxError> {
     let peer: &Peer = (request.extensions().get()).expect("every request has a peer");
@@ -283,52 +272,58 @@ async fn speak<S: Service>(
     clock: CoarseClock,
     limits: &Limits,
 ) -> anyhow::Result<()> {
-    let closing = peer.connection.closing.clone();
-    let destination = peer.connection.destination.clone();
-    let takeover = Takeover::default();
+    if !is_http2 {
+        return Box::pin(speak_http1(io, service, peer, clock, limits)).await;
+    }
+    let respond: Respond = Box::new(move |request| {
+        let responding = service.clone().respond(request);
+        Box::pin(responding.map_ok(|response| response.map(Body::new)))
+    });
+    let mut serving = std::pin::pin!(http2::serve(io.into_rest(), peer, respond, limits));
+    match limits.gathers_answers {
+        true => last_in_line(serving).await,
+        false => serving.as_mut().await,
+    }
+}
+
+async fn speak_http1<S: Service>(
+    io: Sniffed,
+    service: S,
+    peer: Peer,
+    clock: CoarseClock,
+    limits: &Limits,
+) -> anyhow::Result<()> {
+    let (connection, takeover) = (peer.connection.clone(), Takeover::default());
     let inspector = takeover.clone();
-    let respond = move |mut request: Request<Incoming>| {
+    let service = hyper::service::service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(peer.clone());
         let may_stream = request.method() == Method::GET && request.version() == Version::HTTP_11;
-        let (inspector, responding) = (inspector.clone(), service.clone().respond(request));
+        let (inspector, responding) = (
+            inspector.clone(),
+            service.clone().respond(request.map(Body::new)),
+        );
         responding.map_ok(move |response| inspector.inspect(response, may_stream))
-    };
-    if is_http2 {
-        let task = Task::new(io);
-        let (io, expecting) = (TokioIo::new(task.clone()), task.clone());
-        let service = hyper::service::service_fn(move |request: Request<Incoming>| {
-            expecting.expect(request.method());
-            respond(request)
-        });
-        let settings = http2_settings(task.executor(destination.clone()), clock, limits);
-        let mut http = Box::new(settings.serve_connection(io, service));
-        let gathers_answers = limits.gathers_answers;
-        let serving = Box::pin(async move {
-            let wind_down = http2::Connection::graceful_shutdown;
-            let serving = std::pin::pin!(task.run(finish(&mut *http, &closing, wind_down)));
-            match gathers_answers {
-                true => last_in_line(serving).await,
-                false => serving.await,
-            }
-        });
-        return destination.follow(serving).await;
-    }
-    let service = hyper::service::service_fn(respond);
+    });
     let io = TokioIo::new(Lent {
         io,
         takeover: takeover.clone(),
     });
     let mut http = Box::new(http1_settings(clock, limits).serve_connection(io, service));
-    // It falls due only while hyper is polled, just before this is, so it needs no waking.
-    let is_due = poll_fn(|_| match takeover.is_due() {
-        true => Poll::Ready(()),
-        false => Poll::Pending,
-    });
-    let outcome = tokio::select! {
-        biased;
-        outcome = finish(&mut *http, &closing, http1::Connection::graceful_shutdown) => outcome,
-        () = is_due => Ok(()),
-    };
+    let mut is_closing = false;
+    let outcome = poll_fn(|cx| {
+        loop {
+            match Pin::new(&mut *http).poll(cx) {
+                // It falls due only while hyper is polled, so it needs no waking.
+                Poll::Pending if takeover.is_due() => return Poll::Ready(Ok(())),
+                Poll::Pending if !is_closing && connection.state() >= State::Closing => {
+                    is_closing = true
+                }
+                outcome => return outcome,
+            }
+            Pin::new(&mut *http).graceful_shutdown();
+        }
+    })
+    .await;
     // In a block of its own, so that all else that hyper held is freed before a long takeover.
     let (mut io, read_buf) = {
         let finished = http;
@@ -368,20 +363,6 @@ async fn last_in_line<T>(mut work: Pin<&mut impl Future<Output = T>>) -> T {
     }
 }
 
-/// Drives a connection to its end, calling `wind_down` on the way if it is asked to close.
-async fn finish<C: Future + Unpin>(
-    http: &mut C,
-    closing: &CancellationToken,
-    wind_down: fn(Pin<&mut C>),
-) -> C::Output {
-    tokio::select! {
-        biased;
-        outcome = &mut *http => return outcome,
-        () = closing.cancelled() => wind_down(Pin::new(http)),
-    }
-    http.await
-}
-
 fn http1_settings(clock: CoarseClock, limits: &Limits) -> http1::Builder {
     let mut settings = http1::Builder::new();
     settings
@@ -392,26 +373,5 @@ fn http1_settings(clock: CoarseClock, limits: &Limits) -> http1::Builder {
     if let Some(count) = limits.header_count {
         settings.max_headers(count);
     }
-    settings
-}
-
-fn http2_settings(
-    executor: Executor,
-    clock: CoarseClock,
-    limits: &Limits,
-) -> http2::Builder<Executor> {
-    let mut settings = http2::Builder::new(executor);
-    settings
-        .timer(clock)
-        .max_concurrent_streams(STREAMS_PER_CONNECTION)
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .max_frame_size(FRAME_BYTES)
-        .max_send_buf_size(BUFFER_BYTES)
-        .max_header_list_size(limits.head_bytes as u32)
-        // A client that cancels all of its calls at once is within its rights.
-        .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION as usize)
-        .keep_alive_interval((!limits.allows_pauses).then_some(PING_INTERVAL))
-        .keep_alive_timeout(PING_TIMEOUT);
     settings
 }

@@ -13,7 +13,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep};
 
-use crate::{CoarseClock, Connection, Limits};
+use crate::{CoarseClock, Connection, Limits, State};
 
 /// How often each connection asks the kernel whether its peer still acknowledges anything.
 /// It is a little longer than the time between a watch's bookmarks.
@@ -90,7 +90,7 @@ impl Socket {
     /// Once `connection` is aborted, closing resets it. An orderly close would leave the unsent
     /// bytes in the kernel for as long as a stalled reader stays alive.
     pub fn serving(mut self, connection: Connection) -> Self {
-        if let Some(wire) = &connection.wire {
+        if let Some(wire) = &connection.shared.wire {
             *wire.lock() = Some(self.stream.as_raw_fd());
         }
         self.connection = Some(connection);
@@ -143,10 +143,10 @@ impl Drop for Socket {
         let Some(connection) = &self.connection else {
             return;
         };
-        if let Some(wire) = &connection.wire {
+        if let Some(wire) = &connection.shared.wire {
             *wire.lock() = None;
         }
-        if connection.aborted.is_cancelled() {
+        if connection.state() == State::Aborted {
             // Fails only if the connection is already gone.
             let _ = self.stream.set_zero_linger();
         }

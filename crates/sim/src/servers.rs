@@ -174,16 +174,14 @@ impl Boot {
                 }
             },
         ));
-        // hyper would put the real time on the wire.
-        let service = ServiceExt::<Request<hyper::body::Incoming>>::map_response(
-            routes,
-            |mut response: Response<Body>| {
+        // The server would put the real time on the wire.
+        let service =
+            ServiceExt::<Request<Body>>::map_response(routes, |mut response: Response<Body>| {
                 response
                     .headers_mut()
                     .insert(DATE, HeaderValue::from_static("simulated"));
                 response
-            },
-        );
+            });
         let mut listener = self.network.listen(self.host, port);
         let connections = TaskTracker::new();
         while let Some(Some(stream)) = shutdown.run_until_cancelled(listener.recv()).await {
@@ -197,7 +195,7 @@ impl Boot {
                     .await
                     .is_none()
                 {
-                    connection.close_gracefully();
+                    connection.dismiss();
                     _ = conversation.await;
                 }
             });

@@ -16,7 +16,7 @@ use tonic::{Code, Status};
 use super::framing;
 use crate::tally::Tally;
 
-/// A reader that takes no chunk for this long loses its connection. HTTP/2 offers nothing gentler:
+/// A reader that takes no chunk for this long has its stream reset. HTTP/2 offers nothing gentler:
 /// a status would queue behind the bytes that it is not reading.
 const STALL_TIMEOUT: Duration = Duration::from_secs(45);
 /// When this many readers are holding up their responses, they hold about 600 MB. Any further one
@@ -160,7 +160,7 @@ impl ResponseWriter {
         self.tally
             .ends_with(outcome.as_ref().map_or_else(Status::code, |()| Code::Ok));
         if self.frames.send(framing::trailers(outcome)).is_ok() {
-            // If the reader stalls, `room` resets its connection, and nothing is left to do here.
+            // If the reader stalls, `room` resets its stream, and nothing is left to do here.
             _ = self.room(usize::MAX).await;
         }
     }
@@ -197,7 +197,7 @@ impl ResponseWriter {
                 "dropping a stalled gRPC reader"
             );
             self.stalls.dropped.inc();
-            self.connection.abort();
+            self.connection.abort_answer();
             self.window.close();
             return Err(stalled());
         };

@@ -1,0 +1,289 @@
+//! The server's side of HTTP/2 (RFC 9113).
+//!
+//! A connection owns its answers as rows of a table. It has one task and one timer, and each of its
+//! turns is one write: it reads what has arrived, polls the rows that were woken, and sends all that
+//! they produced. An idle connection holds no buffer, and an idle answer has no task or timer of its
+//! own. journal/own-http2.md has what that gains over hyper.
+
+mod frame;
+mod headers;
+mod hpack;
+mod huffman;
+mod liveness;
+mod session;
+mod stream;
+mod upload;
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use h2::Reason;
+use tokio::io::{AsyncWriteExt, ReadBuf};
+use tokio::task::coop::{has_budget_remaining, unconstrained};
+use tokio::time::{Instant, timeout};
+
+pub(crate) use self::frame::MAX_PAYLOAD_BYTES;
+use self::liveness::{Liveness, Verdict};
+pub(crate) use self::session::Respond;
+use self::session::{Session, Stage};
+use self::stream::{Pause, WRITE_BYTES};
+use crate::task::Wishes;
+use crate::{Io, Limits, Peer, State};
+
+const READ_BYTES: usize = 64 << 10;
+const READS_PER_TURN: usize = 4;
+/// A client that leaves this much unread is not read either, or its pings could fill our memory.
+const MAX_UNSENT_BYTES: usize = 4 * WRITE_BYTES;
+/// How many turns a busy connection takes before other tasks may run.
+const TURNS_PER_POLL: usize = 2;
+/// A client that takes no data on any stream for this long has stopped reading the whole connection.
+const STUCK: Duration = Duration::from_secs(10);
+/// How long a client has to close its side after ours.
+const LINGER: Duration = Duration::from_secs(1);
+
+struct Driver {
+    io: Box<dyn Io>,
+    session: Session,
+    /// Given to the socket, so that it is asked only when it has something to say.
+    socket_waker: Waker,
+    may_read: bool,
+    /// No row wants to be polled before this.
+    earliest: Option<Instant>,
+    has_seen: State,
+    /// `None` on a port that lets its clients pause for any time.
+    liveness: Option<Liveness>,
+    /// When it last sent data, if it has had no room for more since.
+    stuck_since: Option<Instant>,
+}
+
+/// Serves a client whose preface has been read, until the connection ends.
+pub(crate) async fn serve(
+    io: Box<dyn Io>,
+    peer: Peer,
+    respond: Respond,
+    limits: &Limits,
+) -> anyhow::Result<()> {
+    let liveness = (!limits.allows_pauses).then(|| Liveness::new(Instant::now()));
+    let mut driver = Box::new(Driver {
+        io,
+        socket_waker: peer.connection.socket_waker(),
+        session: Session::new(peer, respond, limits.head_bytes),
+        may_read: true,
+        earliest: liveness.as_ref().map(|it| it.next_check),
+        liveness,
+        stuck_since: None,
+        has_seen: Default::default(),
+    });
+    let Some(outcome) = poll_fn(|cx| driver.poll(cx)).await? else {
+        return Ok(());
+    };
+    driver.session.streams.clear();
+    // Closing with bytes unread is a reset, which would destroy what the client has yet to read.
+    let Driver { io, session, .. } = &mut *driver;
+    let closing = async {
+        poll_fn(|cx| session.sender.outbox.poll_write(&mut **io, cx)).await?;
+        io.shutdown().await?;
+        tokio::io::copy(io, &mut tokio::io::sink()).await
+    };
+    _ = Box::pin(timeout(LINGER, closing)).await;
+    outcome.map_err(|reason| anyhow::anyhow!("the client broke HTTP/2's rules: {reason}"))
+}
+
+/// `None` if the client has left. Otherwise we close, after a GOAWAY.
+type Ending = Option<Result<(), Reason>>;
+
+impl Driver {
+    fn poll(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Ending>> {
+        for turn in 1.. {
+            self.hear();
+            let has_read = self.may_read;
+            if let Poll::Ready(ending) = self.poll_read()? {
+                return Poll::Ready(Ok(ending));
+            }
+            if has_read {
+                // What has arrived may have woken the readers of requests.
+                self.hear();
+            }
+            self.send();
+            if self.follow_state() == State::Aborted {
+                return Poll::Ready(Ok(None));
+            }
+            self.session.renew_window();
+            // What has been framed leaves now, even if the answers have used up tokio's allowance.
+            let Self { io, session, .. } = self;
+            let writing = poll_fn(|cx| session.sender.outbox.poll_write(&mut **io, cx));
+            let socket = &mut Context::from_waker(&self.socket_waker);
+            let is_written = pin!(unconstrained(writing)).poll(socket)?.is_ready();
+            if is_written
+                && session.streams.is_empty()
+                && matches!(session.stage, Stage::Closing(_))
+            {
+                return Poll::Ready(Ok(Some(Ok(()))));
+            }
+            let sender = &session.sender;
+            let has_more = (is_written && sender.has_room() && !sender.waiting.is_empty())
+                || (self.may_read && sender.outbox.len() < MAX_UNSENT_BYTES)
+                || !session.woken.is_empty();
+            if !has_more {
+                break;
+            }
+            if turn == TURNS_PER_POLL || !has_budget_remaining() {
+                cx.waker().wake_by_ref();
+                break;
+            }
+        }
+        let sender = &mut self.session.sender;
+        let (has_sent, is_stuck) = (std::mem::take(&mut sender.has_sent), !sender.has_room());
+        let earlier = self.stuck_since.filter(|_| !has_sent);
+        self.stuck_since = is_stuck.then(|| earlier.unwrap_or_else(Instant::now));
+        if let Some(earliest) = self.earliest {
+            self.session.peer.connection.wake_at(earliest);
+        }
+        Poll::Pending
+    }
+
+    /// Takes the connection's mail, and wakes the rows whose time has come.
+    fn hear(&mut self) {
+        let session = &mut self.session;
+        let news = session.peer.connection.take_news(&mut session.woken);
+        self.may_read |= news.is_socket_ready;
+        for id in news.aborted {
+            if self
+                .stuck_since
+                .is_some_and(|since| since.elapsed() >= STUCK)
+            {
+                // A reset of the stream would queue behind what the client is not reading.
+                session.peer.connection.abort();
+            } else if session.streams.contains_key(&id) {
+                // gRPC clients try again after this code, and give up after CANCEL.
+                session.reset(id, Reason::INTERNAL_ERROR);
+            }
+        }
+        let now = self.earliest.map(|earliest| (earliest, Instant::now()));
+        let Some((_, now)) = now.filter(|(earliest, now)| earliest <= now) else {
+            return;
+        };
+        // The socket then checks on its peer now, and need not wake this task for that later.
+        self.may_read = true;
+        let mut later = Wishes::default();
+        if let Some(liveness) = &mut self.liveness {
+            match liveness.check(now) {
+                Some(Verdict::Ping) => session.sender.put(frame::PING, 0, 0, &[0; 8]),
+                Some(Verdict::Drop) => session.peer.connection.abort(),
+                None => {}
+            }
+            later.wake_at(liveness.next_check);
+        }
+        match session.stage {
+            Stage::Warned(until) if until <= now => session.refuse_further_streams(),
+            Stage::Warned(until) => later.wake_at(until),
+            Stage::Open | Stage::Closing(_) => {}
+        }
+        for (&id, stream) in &mut session.streams {
+            match stream.wishes.deadline {
+                Some(deadline) if deadline <= now => stream.wake(id, &mut session.woken),
+                Some(deadline) => later.wake_at(deadline),
+                None => {}
+            }
+        }
+        self.earliest = later.deadline;
+    }
+
+    /// Tells the client and every row when the connection is asked to close.
+    fn follow_state(&mut self) -> State {
+        let session = &mut self.session;
+        let state = session.peer.connection.state();
+        if std::mem::replace(&mut self.has_seen, state) == state {
+            return state;
+        }
+        if session.stage == Stage::Open {
+            let until = session.warn(Instant::now());
+            self.earliest = Some(self.earliest.map_or(until, |earliest| earliest.min(until)));
+        }
+        for (&id, stream) in &mut session.streams {
+            stream.wake(id, &mut session.woken);
+        }
+        state
+    }
+
+    /// Ready if the connection is over.
+    fn poll_read(&mut self) -> Poll<io::Result<Ending>> {
+        if !self.may_read {
+            return Poll::Pending;
+        }
+        let mut space = Vec::<u8>::with_capacity(READ_BYTES);
+        for _ in 0..READS_PER_TURN {
+            if self.session.sender.outbox.len() >= MAX_UNSENT_BYTES {
+                break;
+            }
+            let mut buffer = ReadBuf::uninit(space.spare_capacity_mut());
+            let socket = &mut Context::from_waker(&self.socket_waker);
+            if Pin::new(&mut *self.io)
+                .poll_read(socket, &mut buffer)?
+                .is_pending()
+            {
+                self.may_read = false;
+                break;
+            }
+            if buffer.filled().is_empty() {
+                return Poll::Ready(Ok(None));
+            }
+            self.liveness.iter_mut().for_each(Liveness::hear);
+            if let Err(reason) = self.session.receive(buffer.filled()) {
+                return Poll::Ready(Ok(Some(Err(reason))));
+            }
+        }
+        Poll::Pending
+    }
+
+    /// Lets the rows that waited for room fill the next write, and then polls those that were woken.
+    fn send(&mut self) {
+        for _ in 0..self.session.sender.waiting.len() {
+            if !self.session.sender.has_room() {
+                break;
+            }
+            let id = self.session.sender.waiting.pop_front();
+            self.send_on(id.expect("they were counted"), true);
+        }
+        while has_budget_remaining()
+            && let Some(id) = self.session.woken.pop_front()
+        {
+            self.send_on(id, false);
+        }
+    }
+
+    fn send_on(&mut self, id: u32, has_waited: bool) {
+        let Session {
+            streams,
+            sender,
+            peer,
+            ..
+        } = &mut self.session;
+        let Some(stream) = streams.get_mut(&id) else {
+            return;
+        };
+        stream.is_waiting &= !has_waited;
+        let pause = stream.send(id, sender);
+        stream.wishes = peer.connection.take_wishes();
+        if let Some(deadline) = stream.wishes.deadline {
+            self.earliest = Some(
+                self.earliest
+                    .map_or(deadline, |earliest| earliest.min(deadline)),
+            );
+        }
+        match pause {
+            Pause::NoRoom if !stream.is_waiting => {
+                stream.is_waiting = true;
+                sender.waiting.push_back(id);
+            }
+            Pause::NoRoom | Pause::Idle => {}
+            Pause::Finished if stream.upload.is_none() => drop(streams.remove(&id)),
+            // The rest of the request is of no use.
+            Pause::Finished => self.session.reset(id, Reason::NO_ERROR),
+            Pause::Failed(reason) => self.session.reset(id, reason),
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! Carries a request's body from its connection to whoever reads it, and keeps its flow control.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll, Waker};
+
+use axum::body::Body;
+use bytes::Bytes;
+use h2::Reason;
+use http::HeaderMap;
+use http_body::{Frame, SizeHint};
+use parking_lot::Mutex;
+
+/// What a client may send on a stream that nobody reads. It is small, so that many such streams
+/// still leave room for their neighbours.
+pub const FIRST_WINDOW_BYTES: usize = 256 << 10;
+/// The same once the stream is being read.
+const WINDOW_BYTES: usize = 4 << 20;
+/// The client gets more room each time that this much has been read.
+const STEP_BYTES: usize = FIRST_WINDOW_BYTES / 2;
+/// While a connection's requests hold this much that nobody has read, its own window is not renewed.
+const MAX_UNREAD_BYTES: usize = 16 << 20;
+
+/// The bytes that all the requests of a connection hold for their readers.
+#[derive(Clone, Default)]
+pub struct Unread(Arc<AtomicUsize>);
+
+/// The connection's end of a request's body.
+pub struct Upload {
+    buffer: Arc<Mutex<Buffer>>,
+    /// How much more the client may send.
+    window: usize,
+    /// How much more it has announced.
+    missing: Option<u64>,
+}
+
+struct Buffer {
+    /// Small frames are joined here, so each costs only its bytes.
+    data: Vec<u8>,
+    trailers: Option<Box<HeaderMap>>,
+    /// Set once nothing more will come.
+    end: Option<Result<(), Reason>>,
+    /// Read or thrown away since the window was last renewed.
+    consumed: usize,
+    reader: Option<Waker>,
+    has_reader: bool,
+    unread: Unread,
+}
+
+struct Reader {
+    buffer: Arc<Mutex<Buffer>>,
+    stream: Waker,
+    /// How much is left to read, if the client has announced a length.
+    length: Option<u64>,
+}
+
+impl Unread {
+    pub fn is_too_much(&self) -> bool {
+        self.0.load(Relaxed) >= MAX_UNREAD_BYTES
+    }
+}
+
+impl Upload {
+    /// `stream` is woken when [`Upload::renew_window`] may have something to say.
+    pub fn new(length: Option<u64>, unread: Unread, stream: Waker) -> (Self, Body) {
+        let buffer = Arc::new(Mutex::new(Buffer {
+            data: Vec::new(),
+            trailers: None,
+            end: None,
+            consumed: 0,
+            reader: None,
+            has_reader: true,
+            unread,
+        }));
+        let upload = Self {
+            buffer: buffer.clone(),
+            window: FIRST_WINDOW_BYTES,
+            missing: length,
+        };
+        (
+            upload,
+            Body::new(Reader {
+                buffer,
+                stream,
+                length,
+            }),
+        )
+    }
+
+    /// Takes the `data` of a frame whose payload has `bytes`, padding included.
+    pub fn receive(&mut self, data: &[u8], bytes: usize) -> Result<(), Reason> {
+        self.window = (self.window.checked_sub(bytes)).ok_or(Reason::FLOW_CONTROL_ERROR)?;
+        if let Some(missing) = &mut self.missing {
+            *missing = (missing.checked_sub(data.len() as u64)).ok_or(Reason::PROTOCOL_ERROR)?;
+        }
+        self.tell(|buffer| {
+            let kept = if buffer.has_reader { data } else { &[] };
+            buffer.data.extend_from_slice(kept);
+            buffer.unread.0.fetch_add(kept.len(), Relaxed);
+            buffer.consumed += bytes - kept.len();
+        });
+        Ok(())
+    }
+
+    /// The client has sent everything.
+    pub fn finish(self, trailers: Option<HeaderMap>) -> Result<(), Reason> {
+        if self.missing.is_some_and(|missing| missing > 0) {
+            return Err(Reason::PROTOCOL_ERROR);
+        }
+        self.tell(|buffer| (buffer.trailers, buffer.end) = (trailers.map(Box::new), Some(Ok(()))));
+        Ok(())
+    }
+
+    /// How much more room to give the client now, if any.
+    pub fn renew_window(&mut self) -> Option<u32> {
+        let mut buffer = self.buffer.lock();
+        if buffer.consumed < STEP_BYTES {
+            return None;
+        }
+        buffer.consumed = 0;
+        let added = WINDOW_BYTES - buffer.data.len() - self.window;
+        self.window += added;
+        Some(added as u32)
+    }
+
+    fn tell(&self, change: impl FnOnce(&mut Buffer)) {
+        let mut buffer = self.buffer.lock();
+        change(&mut buffer);
+        let reader = buffer.reader.take();
+        drop(buffer);
+        reader.into_iter().for_each(Waker::wake);
+    }
+}
+
+/// A body that is cut short must not look complete.
+impl Drop for Upload {
+    fn drop(&mut self) {
+        self.tell(|buffer| _ = buffer.end.get_or_insert(Err(Reason::CANCEL)));
+    }
+}
+
+impl Reader {
+    fn take_data(&self, buffer: &mut Buffer) -> Vec<u8> {
+        let data = std::mem::take(&mut buffer.data);
+        buffer.consumed += data.len();
+        let was_too_much = buffer.unread.0.fetch_sub(data.len(), Relaxed) >= MAX_UNREAD_BYTES;
+        if was_too_much || (buffer.consumed >= STEP_BYTES && buffer.end.is_none()) {
+            self.stream.wake_by_ref();
+        }
+        data
+    }
+}
+
+impl http_body::Body for Reader {
+    type Data = Bytes;
+    type Error = h2::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
+        let mut buffer = self.buffer.lock();
+        if !buffer.data.is_empty() {
+            let data = self.take_data(&mut buffer);
+            drop(buffer);
+            self.length = self.length.map(|length| length - data.len() as u64);
+            return Poll::Ready(Some(Ok(Frame::data(data.into()))));
+        }
+        match buffer.end {
+            Some(Ok(())) => Poll::Ready(buffer.trailers.take().map(|it| Ok(Frame::trailers(*it)))),
+            Some(Err(reason)) => Poll::Ready(Some(Err(reason.into()))),
+            None => {
+                buffer.reader = Some(cx.waker().clone());
+                Poll::Pending
+            }
+        }
+    }
+
+    fn is_end_stream(&self) -> bool {
+        let buffer = self.buffer.lock();
+        buffer.end == Some(Ok(())) && buffer.data.is_empty() && buffer.trailers.is_none()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.length.map(SizeHint::with_exact).unwrap_or_default()
+    }
+}
+
+impl Drop for Reader {
+    fn drop(&mut self) {
+        let mut buffer = self.buffer.lock();
+        buffer.has_reader = false;
+        self.take_data(&mut buffer);
+    }
+}

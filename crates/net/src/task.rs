@@ -1,0 +1,220 @@
+//! The one task that a connection and all its answers run in: how it is woken, and its timer.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::AcqRel};
+use std::task::{Poll, Wake, Waker};
+
+use tokio::time::{Instant, Sleep, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Connection;
+use crate::connection::State;
+
+/// What others have for a connection's task, and what its answers ask of it.
+#[derive(Default)]
+pub(crate) struct Mailbox {
+    /// Taken by whoever wakes the task, and absent while it runs.
+    task: Option<Waker>,
+    /// Something has come that the task has not looked at.
+    has_mail: bool,
+    woken: Vec<u32>,
+    news: News,
+    wishes: Wishes,
+}
+
+#[derive(Default)]
+pub(crate) struct News {
+    pub is_socket_ready: bool,
+    /// The streams that are to be reset.
+    pub aborted: Vec<u32>,
+}
+
+/// What an answer wants to be polled again for.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Wishes {
+    pub deadline: Option<Instant>,
+}
+
+/// Wakes one row of an HTTP/2 connection.
+pub(crate) struct StreamWaker {
+    connection: Connection,
+    /// Whether the row is going to be polled anyway.
+    is_set: AtomicBool,
+}
+
+struct SocketWaker(Connection);
+
+impl Wishes {
+    pub fn wake_at(&mut self, deadline: Instant) {
+        self.deadline = Some(
+            self.deadline
+                .map_or(deadline, |earlier| earlier.min(deadline)),
+        );
+    }
+}
+
+impl StreamWaker {
+    /// Says whether it was clear.
+    pub fn set(&self) -> bool {
+        !self.is_set.swap(true, AcqRel)
+    }
+
+    /// Call before polling the row.
+    pub fn clear(&self) {
+        self.is_set.swap(false, AcqRel);
+    }
+}
+
+impl Wake for StreamWaker {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        if self.set() {
+            (self.connection).post(|mailbox| mailbox.woken.push(self.connection.stream));
+        }
+    }
+}
+
+impl Wake for SocketWaker {
+    fn wake(self: Arc<Self>) {
+        self.0.post(|mailbox| mailbox.news.is_socket_ready = true);
+    }
+}
+
+impl Connection {
+    /// Has the answer that is being polled polled again at `deadline`, or a little later. It must ask
+    /// each time that it returns `Pending`. All answers of a connection share one timer this way.
+    pub fn wake_at(&self, deadline: Instant) {
+        self.shared.mailbox.lock().wishes.wake_at(deadline);
+    }
+
+    /// Ends this one answer at once, and frees what it holds. That takes the connection on HTTP/1.1, and
+    /// if the client has stopped reading all of it.
+    pub fn abort_answer(&self) {
+        match self.is_multiplexed() {
+            true => self.post(|mailbox| mailbox.news.aborted.push(self.stream)),
+            false => self.abort(),
+        }
+    }
+
+    /// Leaves something for the task, and wakes it.
+    pub(crate) fn post(&self, leave: impl FnOnce(&mut Mailbox)) {
+        let mut mailbox = self.shared.mailbox.lock();
+        leave(&mut mailbox);
+        mailbox.has_mail = true;
+        let task = mailbox.task.take();
+        drop(mailbox);
+        task.into_iter().for_each(Waker::wake);
+    }
+
+    pub(crate) fn stream_waker(&self) -> Arc<StreamWaker> {
+        Arc::new(StreamWaker {
+            connection: self.clone(),
+            is_set: false.into(),
+        })
+    }
+
+    pub(crate) fn socket_waker(&self) -> Waker {
+        Arc::new(SocketWaker(self.clone())).into()
+    }
+
+    /// Also moves the streams that have been woken to `woken`.
+    pub(crate) fn take_news(&self, woken: &mut VecDeque<u32>) -> News {
+        let mut mailbox = self.shared.mailbox.lock();
+        mailbox.has_mail = false;
+        woken.extend(mailbox.woken.drain(..));
+        std::mem::take(&mut mailbox.news)
+    }
+
+    /// What the answer that was just polled has asked for.
+    pub(crate) fn take_wishes(&self) -> Wishes {
+        std::mem::take(&mut self.shared.mailbox.lock().wishes)
+    }
+
+    /// Runs `conversation` as this connection's task, until it ends or is aborted. It goes on in other
+    /// threads from the first time that it is woken after [`Connection::move_to`].
+    pub(crate) async fn run(
+        self,
+        conversation: impl Future<Output = anyhow::Result<()>> + Send + 'static,
+    ) -> anyhow::Result<()> {
+        let mut task = Task {
+            connection: self,
+            conversation: Box::pin(conversation),
+            timer: None,
+        };
+        let here = poll_fn(|cx| match task.connection.shared.destination.get() {
+            Some(threads) => Poll::Ready(Err(threads.clone())),
+            None => task.poll(cx).map(Ok),
+        });
+        match here.await {
+            Ok(outcome) => outcome,
+            Err(threads) => {
+                AbortOnDropHandle::new(threads.spawn(poll_fn(move |cx| task.poll(cx)))).await?
+            }
+        }
+    }
+}
+
+struct Task<F> {
+    connection: Connection,
+    conversation: Pin<Box<F>>,
+    timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl<F: Future<Output = anyhow::Result<()>>> Task<F> {
+    fn poll(&mut self, cx: &mut std::task::Context<'_>) -> Poll<anyhow::Result<()>> {
+        let shared = &self.connection.shared;
+        let waker = {
+            let mut mailbox = shared.mailbox.lock();
+            mailbox.has_mail = false;
+            mailbox
+                .task
+                .take()
+                .filter(|waker| waker.will_wake(cx.waker()))
+        };
+        if self.connection.state() == State::Aborted {
+            return Poll::Ready(Ok(()));
+        }
+        let outcome = self.conversation.as_mut().poll(cx);
+        let mut mailbox = shared.mailbox.lock();
+        let (wishes, mut has_more) = (std::mem::take(&mut mailbox.wishes), mailbox.has_mail);
+        mailbox.task = Some(waker.unwrap_or_else(|| cx.waker().clone()));
+        drop(mailbox);
+        // Without a wish the timer is left as it is, which at worst wakes the task for nothing.
+        if let Some(deadline) = wishes.deadline {
+            let timer = (self.timer).get_or_insert_with(|| Box::pin(sleep_until(deadline)));
+            if timer.deadline() != deadline {
+                timer.as_mut().reset(deadline);
+            }
+            has_more |= timer.as_mut().poll(cx).is_ready();
+        }
+        if has_more || self.connection.state() == State::Aborted {
+            cx.waker().wake_by_ref();
+        }
+        outcome
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Caller, Peer, threads};
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_connection_goes_on_at_its_destination() {
+        let is_pooled = || std::thread::current().name() == Some("bulk");
+        let connection = Peer::detached(Caller::anonymous()).connection;
+        let running = connection.clone().run(async move {
+            let before = is_pooled();
+            connection.move_to(threads::pool());
+            tokio::task::yield_now().await;
+            assert_eq!((before, is_pooled()), (false, true));
+            Ok(())
+        });
+        running.await.unwrap();
+    }
+}
