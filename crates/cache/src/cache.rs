@@ -76,13 +76,13 @@ impl Cache {
             http: Arc::new(http),
         });
         let (housekeeping, advancing) = (cache.clone().keep_house(), cache.http.clone().advance());
-        let pacing = cache.http.pacer.clone().run();
+        let scheduling = cache.http.scheduler.clone().run();
         let upkeep = async {
             // Dropping the set stops them.
             let mut tasks = JoinSet::new();
             tasks.spawn(housekeeping);
             tasks.spawn(advancing);
-            tasks.spawn(pacing);
+            tasks.spawn(scheduling);
             following.await
         };
         Ok((cache, upkeep))

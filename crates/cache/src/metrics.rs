@@ -82,7 +82,7 @@ impl Collector for Exporter {
             (
                 "pace_bytes_per_second",
                 "The most that large answers and crowds' changes may take of the link.",
-                &ConstGauge::new(self.0.http().pacer.rate()),
+                &ConstGauge::new(self.0.http().scheduler.rate()),
             ),
             ("objects", "Keys held.", &gauge(now.objects)),
             (

@@ -30,24 +30,8 @@ pub const RETRY_AFTER: Range<Duration> = Duration::from_secs(1)..Duration::from_
 /// How long `/readyz` waits for a proof of freshness.
 pub const READINESS_TIMEOUT: Duration = Duration::from_millis(900);
 
-// Admission.
-
-/// An answer whose reader has kept it waiting this long lets another one run.
-pub const PARK_AFTER: Ticks = 2;
-/// When a lane has no room left, an answer that has waited this long for its reader is dropped.
+/// While its class is full, an answer that has waited this long for its reader is dropped.
 pub const EVICT_AFTER: Ticks = seconds(2);
-/// An answer that has not got its turn after this long is refused.
-pub const QUEUE_TIMEOUT: Ticks = seconds(10);
-/// The same for a copy that a whole fleet takes. A link needs that long for them all.
-pub const COPY_QUEUE_TIMEOUT: Ticks = seconds(40);
-/// Such a copy gives way to clients' own answers until it is this old.
-pub const MAX_COURTESY_OF_COPIES: Duration = Duration::from_secs(2);
-/// A part of this is added, so that a crowd that came together is not refused together.
-pub const QUEUE_TIMEOUT_SPREAD: Ticks = seconds(4);
-/// A lane stays slowed for this long after a flood, because refused clients come back.
-pub const FLOOD_MEMORY: Ticks = seconds(5);
-/// How often an answer that gives way to smaller ones checks whether they are done.
-pub const CROWD_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 // Watches.
 
@@ -97,7 +81,10 @@ pub const LONGEST_DRAIN: Duration = Duration::from_secs(2);
 /// How often each of the `audience` of one topic writes at most, if they are a crowd.
 pub fn period_of_crowd(audience: usize) -> Option<Duration> {
     let period = LONG_PERIOD.min(PERIOD_PER_WATCHER * audience as u32);
-    Some(period.max(MIN_PERIOD_PER_WATCHER * audience as u32)).filter(|it| *it >= TIMER_RESOLUTION)
+    let millis = period
+        .max(MIN_PERIOD_PER_WATCHER * audience as u32)
+        .as_millis();
+    (millis > 0).then(|| Duration::from_millis(millis as u64))
 }
 
 const fn millis(time: Duration) -> u128 {
@@ -117,10 +104,6 @@ const _: () = {
     assert!(millis(CLOSING_GRACE) < millis(SERVER_DRAIN_TIMEOUT));
     // Nearly all of the time is left for the write itself.
     assert!(10 * millis(ADVANCE_GRACE) < millis(ADVANCE_TIMEOUT));
-    // A stalled reader first makes way and is then dropped, before those behind it are refused.
-    assert!(PARK_AFTER < EVICT_AFTER && EVICT_AFTER < QUEUE_TIMEOUT);
-    // A lane is still slowed when the clients that it refused come back.
-    assert!(millis(RETRY_AFTER.end) <= tick_millis(FLOOD_MEMORY));
     // A watcher learns of a round only when its bookmark is due, and leaves in the round's second half.
     assert!(2 * millis(BOOKMARK_INTERVAL) < tick_millis(SHORTEST_REBALANCE_ROUND));
     // A client without bookmarks is held for the silent lifetime, and still gets a second try.

@@ -1,5 +1,7 @@
 //! A watcher's position: first in its slice's past, if it starts there, and then in the window.
 
+use std::task::{Context, Poll};
+
 use tidemark_history::{Cursor, Flow, Replay, Revision, TooOld};
 
 use crate::index::{Event, Index};
@@ -58,9 +60,10 @@ impl Watch {
         }
     }
 
-    pub async fn ready(&self) {
-        if self.past.is_none() {
-            self.window.ready().await;
+    pub fn poll_ready(&self, cx: &mut Context<'_>) -> Poll<()> {
+        match self.past {
+            Some(_) => Poll::Ready(()),
+            None => self.window.poll_ready(cx),
         }
     }
 

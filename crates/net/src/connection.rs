@@ -1,6 +1,6 @@
 //! What a service knows about the connection behind a request.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -63,7 +63,7 @@ pub(crate) struct Shared {
     state_changed: Notify,
     pub mailbox: Mutex<Mailbox>,
     /// Only if the peer is on another machine.
-    pub wire: Option<Wire>,
+    pub wire: Option<(IpAddr, Wire)>,
     /// The threads that are to serve it, once that has been decided.
     pub destination: OnceLock<Handle>,
 }
@@ -95,7 +95,9 @@ impl Connection {
             state: AtomicU8::new(State::Open as u8),
             state_changed: Notify::new(),
             mailbox: Mutex::default(),
-            wire: address.filter(is_remote).map(|_| Wire::default()),
+            wire: address
+                .filter(is_remote)
+                .map(|it| (it.ip(), Wire::default())),
             destination: OnceLock::new(),
         });
         Self { shared, stream: 0 }
@@ -122,19 +124,23 @@ impl Connection {
         self.stream != 0
     }
 
+    pub(crate) fn remote_address(&self) -> Option<IpAddr> {
+        Some(self.shared.wire.as_ref()?.0)
+    }
+
     /// Whether its bytes cross a network.
-    pub fn is_remote(&self) -> bool {
+    pub(crate) fn is_remote(&self) -> bool {
         self.shared.wire.is_some()
     }
 
     /// What it has just sent across a network, if the acknowledgement of that will show the network's delay.
-    pub fn sent(&self) -> Option<Sent> {
-        self.shared.wire.as_ref()?.lock().and_then(Sent::on)
+    pub(crate) fn sent(&self) -> Option<Sent> {
+        self.shared.wire.as_ref()?.1.lock().and_then(Sent::on)
     }
 
     /// Whether the peer has acknowledged `sent`. `None` once the connection has ended.
-    pub fn has_arrived(&self, sent: Sent) -> Option<bool> {
-        (self.shared.wire.as_ref()?.lock()).and_then(|socket| sent.has_arrived(socket))
+    pub(crate) fn has_arrived(&self, sent: Sent) -> Option<bool> {
+        (self.shared.wire.as_ref()?.1.lock()).and_then(|socket| sent.has_arrived(socket))
     }
 
     /// Has other threads serve this connection from now on, unless it has moved already. Only its

@@ -90,7 +90,7 @@ impl Socket {
     /// Once `connection` is aborted, closing resets it. An orderly close would leave the unsent
     /// bytes in the kernel for as long as a stalled reader stays alive.
     pub fn serving(mut self, connection: Connection) -> Self {
-        if let Some(wire) = &connection.shared.wire {
+        if let Some((_, wire)) = &connection.shared.wire {
             *wire.lock() = Some(self.stream.as_raw_fd());
         }
         self.connection = Some(connection);
@@ -143,7 +143,7 @@ impl Drop for Socket {
         let Some(connection) = &self.connection else {
             return;
         };
-        if let Some(wire) = &connection.shared.wire {
+        if let Some((_, wire)) = &connection.shared.wire {
             *wire.lock() = None;
         }
         if connection.state() == State::Aborted {

@@ -12,6 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Connection;
 use crate::connection::State;
+use crate::scheduler::Flow;
 
 /// What others have for a connection's task, and what its answers ask of it.
 #[derive(Default)]
@@ -21,8 +22,9 @@ pub(crate) struct Mailbox {
     /// Something has come that the task has not looked at.
     has_mail: bool,
     woken: Vec<u32>,
-    news: News,
-    wishes: Wishes,
+    pub news: News,
+    pub wishes: Wishes,
+    pub flow: Flow,
 }
 
 #[derive(Default)]
@@ -30,12 +32,16 @@ pub(crate) struct News {
     pub is_socket_ready: bool,
     /// The streams that are to be reset.
     pub aborted: Vec<u32>,
+    /// The bits of the classes for which a turn has come.
+    pub granted: u8,
 }
 
 /// What an answer wants to be polled again for.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Wishes {
     pub deadline: Option<Instant>,
+    /// The bits of the classes whose next turn it waits for.
+    pub classes: u8,
 }
 
 /// Wakes one row of an HTTP/2 connection.
@@ -103,13 +109,14 @@ impl Connection {
     }
 
     /// Leaves something for the task, and wakes it.
-    pub(crate) fn post(&self, leave: impl FnOnce(&mut Mailbox)) {
+    pub(crate) fn post<T>(&self, leave: impl FnOnce(&mut Mailbox) -> T) -> T {
         let mut mailbox = self.shared.mailbox.lock();
-        leave(&mut mailbox);
+        let outcome = leave(&mut mailbox);
         mailbox.has_mail = true;
         let task = mailbox.task.take();
         drop(mailbox);
         task.into_iter().for_each(Waker::wake);
+        outcome
     }
 
     pub(crate) fn stream_waker(&self) -> Arc<StreamWaker> {
@@ -127,6 +134,7 @@ impl Connection {
     pub(crate) fn take_news(&self, woken: &mut VecDeque<u32>) -> News {
         let mut mailbox = self.shared.mailbox.lock();
         mailbox.has_mail = false;
+        mailbox.flow.take_granted();
         woken.extend(mailbox.woken.drain(..));
         std::mem::take(&mut mailbox.news)
     }
@@ -172,6 +180,7 @@ impl<F: Future<Output = anyhow::Result<()>>> Task<F> {
         let waker = {
             let mut mailbox = shared.mailbox.lock();
             mailbox.has_mail = false;
+            mailbox.flow.take_granted();
             mailbox
                 .task
                 .take()
@@ -184,7 +193,11 @@ impl<F: Future<Output = anyhow::Result<()>>> Task<F> {
         let mut mailbox = shared.mailbox.lock();
         let (wishes, mut has_more) = (std::mem::take(&mut mailbox.wishes), mailbox.has_mail);
         mailbox.task = Some(waker.unwrap_or_else(|| cx.waker().clone()));
+        let holds_turns = mailbox.flow.holds_any();
         drop(mailbox);
+        if holds_turns {
+            self.connection.give_back_turns(false);
+        }
         // Without a wish the timer is left as it is, which at worst wakes the task for nothing.
         if let Some(deadline) = wishes.deadline {
             let timer = (self.timer).get_or_insert_with(|| Box::pin(sleep_until(deadline)));
@@ -197,6 +210,12 @@ impl<F: Future<Output = anyhow::Result<()>>> Task<F> {
             cx.waker().wake_by_ref();
         }
         outcome
+    }
+}
+
+impl<F> Drop for Task<F> {
+    fn drop(&mut self) {
+        self.connection.give_back_turns(true);
     }
 }
 

@@ -35,6 +35,21 @@ pub struct Call {
     pub withdrawn: Option<Withdrawn>,
 }
 
+impl Clone for Call {
+    fn clone(&self) -> Self {
+        Self {
+            api: self.api.clone(),
+            read: self.read.clone(),
+            shown: self.shown.clone(),
+            transfer: self.transfer.clone(),
+            viewed: Mutex::new(*self.viewed.lock()),
+            may_gzip: self.may_gzip,
+            rights: self.rights.clone(),
+            withdrawn: self.withdrawn.clone(),
+        }
+    }
+}
+
 impl Call {
     /// A node is not told the names of objects that it may not read.
     pub fn may_name_others(&self) -> bool {

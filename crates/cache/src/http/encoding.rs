@@ -2,13 +2,17 @@
 //!
 //! Go and kube-rs both mishandle concatenated members, so shared blocks are spliced into one.
 
+use std::convert::Infallible;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 
 use axum::body::Body;
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 use http::{HeaderMap, HeaderValue, Response};
+use http_body::Frame;
 use tidemark_kube::{Encoding, Read, Verb, WatchStart};
 
 use super::blocks::Block;
@@ -22,6 +26,9 @@ const EMPTY_FINAL_BLOCK: [u8; 2] = [3, 0];
 /// The head or the tail of an answer is shorter, and would hardly shrink.
 const MIN_DEFLATED_BYTES: usize = 1 << 10;
 
+/// A slow reader shows that it is alive by finishing a chunk, so none may be huge.
+const MAX_CHUNK_BYTES: usize = 256 << 10;
+
 /// The next part of an answer.
 pub enum Piece {
     /// Part of a list or an initial state.
@@ -32,6 +39,8 @@ pub enum Piece {
     Shared(Arc<Block>),
     /// The compressed blocks of small changes, which other watchers use too. They go out together.
     Events(Vec<Arc<Block>>),
+    /// Part of another cache's answer, which is in its final form.
+    Relayed(Bytes),
 }
 
 impl Piece {
@@ -79,91 +88,181 @@ pub fn client_inflates(read: &Read, user_agent: &str) -> bool {
     is_go || (is_streamed_list && !user_agent.ends_with("/python"))
 }
 
-/// A response that sends `pieces` as fast as its client reads them.
+/// A response that sends `pieces` as fast as its client reads them and the scheduler allows.
 pub fn streamed(
     transfer: OpenTransfer,
     content_type: &'static str,
     is_gzipped: bool,
-    pieces: impl Stream<Item = Piece> + Send + 'static,
+    pieces: impl Stream<Item = Piece> + Send + Unpin + 'static,
 ) -> Response<Body> {
-    if !is_gzipped {
-        return response(
-            content_type,
-            transfer.body(pieces.map(|piece| match piece {
-                Piece::Own(bytes) | Piece::Live(bytes) => bytes.into(),
-                Piece::Shared(block) => block.bytes.clone(),
-                Piece::Events(_) => unreachable!("only a gzipped stream shares its small events"),
-            })),
-        );
+    let mut response = response(content_type, body(transfer, is_gzipped, pieces));
+    if is_gzipped {
+        (response.headers_mut()).insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
     }
-    let mut response = response(content_type, transfer.body(gzip_member(pieces)));
-    response
-        .headers_mut()
-        .insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
     response
 }
 
-fn gzip_member(pieces: impl Stream<Item = Piece>) -> impl Stream<Item = Bytes> {
-    async_stream::stream! {
-        yield Bytes::from_static(GZIP_HEADER);
-        let mut inflated = Inflated::default();
-        for await piece in pieces {
-            yield match piece {
-                piece if piece.is_empty() => continue,
-                Piece::Own(bytes) if bytes.len() >= MIN_DEFLATED_BYTES => {
-                    inflated.add(&Block::compress(&bytes)).clone()
-                }
-                Piece::Own(bytes) | Piece::Live(bytes) => {
-                    inflated.checksum.update(&bytes);
-                    inflated.length += bytes.len();
-                    stored_blocks(&bytes)
-                }
-                Piece::Shared(block) => inflated.add(&block).clone(),
-                Piece::Events(blocks) => {
-                    let mut rest = &blocks[..];
-                    while !rest.is_empty() {
-                        yield inflated.join(&mut rest);
-                    }
-                    continue;
-                }
-            };
+pub fn body(
+    transfer: OpenTransfer,
+    is_gzipped: bool,
+    pieces: impl Stream<Item = Piece> + Send + Unpin + 'static,
+) -> Body {
+    let (chunks, unsent) = (Chunks::new(pieces, is_gzipped), Bytes::new());
+    Body::new(Streamed {
+        transfer,
+        unsent,
+        chunks,
+    })
+}
+
+struct Streamed<S> {
+    transfer: OpenTransfer,
+    /// Encoded, and waiting for its turn.
+    unsent: Bytes,
+    chunks: Chunks<S>,
+}
+
+impl<S: Stream<Item = Piece> + Unpin> http_body::Body for Streamed<S> {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        self.transfer.note_demand();
+        while self.unsent.is_empty() {
+            match ready!(self.chunks.poll_next_unpin(cx)) {
+                Some(chunk) => self.unsent = chunk,
+                None => return Poll::Ready(None),
+            }
         }
-        // gzip keeps the length modulo 2^32.
-        let trailer = [inflated.checksum.finalize(), inflated.length as u32].map(u32::to_le_bytes);
-        yield [&EMPTY_FINAL_BLOCK, trailer.as_flattened()].concat().into();
+        ready!(
+            self.transfer
+                .poll_send(self.unsent.len().min(MAX_CHUNK_BYTES))
+        );
+        let chunk = match self.unsent.len() {
+            ..=MAX_CHUNK_BYTES => std::mem::take(&mut self.unsent),
+            _ => self.unsent.split_to(MAX_CHUNK_BYTES),
+        };
+        Poll::Ready(Some(Ok(Frame::data(chunk))))
     }
 }
 
-/// What a gzip member stands for so far.
-#[derive(Default)]
-struct Inflated {
-    checksum: crc32fast::Hasher,
-    length: usize,
+/// The bytes that stand for a stream of pieces.
+struct Chunks<S> {
+    /// `None` once they have ended.
+    pieces: Option<S>,
+    gzip: Option<Member>,
 }
 
-impl Inflated {
+/// A gzip member that is under way.
+#[derive(Default)]
+struct Member {
+    has_header: bool,
+    /// Of what it stands for so far.
+    checksum: u32,
+    length: usize,
+    /// What is left of a [`Piece::Events`].
+    events: std::vec::IntoIter<Arc<Block>>,
+}
+
+impl<S> Chunks<S> {
+    fn new(pieces: S, is_gzipped: bool) -> Self {
+        let (pieces, gzip) = (Some(pieces), is_gzipped.then(Member::default));
+        Self { pieces, gzip }
+    }
+}
+
+impl<S: Stream<Item = Piece> + Unpin> Stream for Chunks<S> {
+    type Item = Bytes;
+
+    fn poll_next(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Bytes>> {
+        let Self { pieces, gzip } = self.get_mut();
+        if let Some(owed) = gzip.as_mut().and_then(Member::owed) {
+            return Poll::Ready(Some(owed));
+        }
+        let Some(stream) = pieces else {
+            return Poll::Ready(None);
+        };
+        Poll::Ready(match (ready!(stream.poll_next_unpin(cx)), gzip) {
+            (None, gzip) => {
+                *pieces = None;
+                gzip.as_ref().map(Member::trailer)
+            }
+            (Some(piece), Some(member)) => Some(member.encode(piece)),
+            (Some(Piece::Own(bytes) | Piece::Live(bytes)), None) => Some(bytes.into()),
+            (Some(Piece::Shared(block)), None) => Some(block.bytes.clone()),
+            (Some(Piece::Relayed(bytes)), None) => Some(bytes),
+            (Some(Piece::Events(_)), None) => {
+                unreachable!("only a gzipped stream shares its small events")
+            }
+        })
+    }
+}
+
+impl Member {
+    /// What has to be sent before the next piece.
+    fn owed(&mut self) -> Option<Bytes> {
+        if !std::mem::replace(&mut self.has_header, true) {
+            return Some(Bytes::from_static(GZIP_HEADER));
+        }
+        (self.events.len() > 0).then(|| self.join_events())
+    }
+
+    fn encode(&mut self, piece: Piece) -> Bytes {
+        match piece {
+            piece if piece.is_empty() => Bytes::new(),
+            Piece::Own(bytes) if bytes.len() >= MIN_DEFLATED_BYTES => {
+                self.add(&Block::compress(&bytes)).clone()
+            }
+            Piece::Own(bytes) | Piece::Live(bytes) => {
+                let mut checksum = crc32fast::Hasher::new_with_initial(self.checksum);
+                checksum.update(&bytes);
+                (self.checksum, self.length) = (checksum.finalize(), self.length + bytes.len());
+                stored_blocks(&bytes)
+            }
+            Piece::Shared(block) => self.add(&block).clone(),
+            Piece::Events(blocks) => {
+                self.events = blocks.into_iter();
+                self.join_events()
+            }
+            Piece::Relayed(_) => unreachable!("a relayed answer is not compressed again"),
+        }
+    }
+
     fn add<'a>(&mut self, block: &'a Block) -> &'a Bytes {
-        let (checksum, length) = block.inflated.as_ref().expect("it is compressed");
-        self.checksum.combine(checksum);
-        self.length += length;
+        let inflated = block.inflated.as_ref().expect("it is compressed");
+        (self.checksum, self.length) =
+            (inflated.after(self.checksum), self.length + inflated.length);
         &block.bytes
     }
 
-    /// Takes the first few of `blocks` as one chunk. A stalled watcher keeps that copy, so it is small.
-    fn join(&mut self, blocks: &mut &[Arc<Block>]) -> Bytes {
-        let mut bytes = 0;
-        let fitting = blocks.iter().take_while(|block| {
-            bytes += block.bytes.len();
-            bytes <= CHUNK_BYTES
-        });
-        let taken;
-        (taken, *blocks) = blocks.split_at(fitting.count().max(1));
-        match taken {
-            [only] => self.add(only).clone(),
-            _ => Vec::from_iter(taken.iter().map(|block| &self.add(block)[..]))
-                .concat()
-                .into(),
+    /// Takes the first few of `events` as one chunk. A stalled watcher keeps that copy, so it is small.
+    fn join_events(&mut self) -> Bytes {
+        let mut events = std::mem::take(&mut self.events);
+        let bytes: usize = events
+            .as_slice()
+            .iter()
+            .map(|block| block.bytes.len())
+            .sum();
+        let mut joined = Vec::with_capacity(bytes.min(CHUNK_BYTES));
+        while let [next, ..] = events.as_slice()
+            && (joined.is_empty() || joined.len() + next.bytes.len() <= CHUNK_BYTES)
+        {
+            joined.extend_from_slice(self.add(next));
+            events.next();
         }
+        if events.len() > 0 {
+            self.events = events;
+        }
+        joined.into()
+    }
+
+    fn trailer(&self) -> Bytes {
+        // gzip keeps the length modulo 2^32.
+        let trailer = [self.checksum, self.length as u32].map(u32::to_le_bytes);
+        [&EMPTY_FINAL_BLOCK, trailer.as_flattened()].concat().into()
     }
 }
 
@@ -197,7 +296,9 @@ mod tests {
             Piece::Own(long.clone()),
             Piece::Events(vec![block; 1000]),
         ];
-        let body: Vec<Bytes> = gzip_member(futures::stream::iter(pieces)).collect().await;
+        let body: Vec<Bytes> = Chunks::new(futures::stream::iter(pieces), true)
+            .collect()
+            .await;
         let mut decoded = Vec::new();
         flate2::read::GzDecoder::new(&body.concat()[..])
             .read_to_end(&mut decoded)
@@ -209,7 +310,9 @@ mod tests {
     async fn the_short_end_of_an_answer_is_compressed_and_a_live_event_is_not() {
         let text = b"0123456789".repeat(1000);
         let sent = async |piece| {
-            let body: Vec<Bytes> = gzip_member(futures::stream::iter([piece])).collect().await;
+            let body: Vec<Bytes> = Chunks::new(futures::stream::iter([piece]), true)
+                .collect()
+                .await;
             body.concat().len()
         };
         assert!(sent(Piece::Own(text.clone())).await < text.len() / 10);

@@ -17,12 +17,12 @@ use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use tidemark_kube::{Read, Status, Verb};
-use tidemark_net::{Caller, Dialer, Peer};
+use tidemark_net::{Caller, Class, Dialer, Peer};
 use tokio::time::{Instant, sleep, sleep_until};
 use tonic::transport::Channel;
 use tower::ServiceExt;
 
-use super::pacer::Traffic;
+use super::encoding::{self, Piece};
 use super::rights::{Rights, authorize};
 use super::transfers::{Client, OpenTransfer, Transfer};
 use super::{Call, HttpApi};
@@ -317,11 +317,15 @@ impl HttpApi {
                     connection.abort();
                     return std::future::pending().await;
                 };
-                yield chunk;
+                yield Piece::Relayed(chunk);
             }
         };
-        *transfer.traffic.lock() = Traffic::Bulk;
-        let mut response = Response::new(OpenTransfer::new(self, transfer).body(chunks));
+        transfer.set_class(Class::Bulk);
+        let mut response = Response::new(encoding::body(
+            OpenTransfer::new(self, &transfer),
+            false,
+            Box::pin(chunks),
+        ));
         (*response.status_mut(), *response.headers_mut()) = (head.status, head.headers);
         response
     }

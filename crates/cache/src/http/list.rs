@@ -40,8 +40,8 @@ pub async fn get(call: &Call, freshness: Freshness) -> Result<Response<Body>, St
     let mut response = match &found {
         Some(record) if record.value.len() > CHUNK_BYTES => {
             let pieces = objects::large_object(call, renderer, record).await?;
-            let transfer = OpenTransfer::new(&call.api, call.transfer.clone());
-            encoding::streamed(transfer, encoding.content_type(), false, pieces)
+            let transfer = OpenTransfer::new(&call.api, &call.transfer);
+            encoding::streamed(transfer, encoding.content_type(), false, Box::pin(pieces))
         }
         Some(record) => {
             let mut body = Vec::with_capacity(record.value.len() + 128);
@@ -126,6 +126,8 @@ async fn in_turn(
     limit: usize,
     unreadable: Option<Arc<Record>>,
 ) -> Result<Response<Body>, Status> {
+    // Already while it waits, since its snapshot counts against the allowance.
+    let transfer = OpenTransfer::new(&call.api, &call.transfer);
     let mut objects = Objects::admit(call, selection, limit).await?;
     let page_end = end_page(&mut objects.selection, limit).await;
     if let Some((last, remaining)) = &page_end {
@@ -146,12 +148,11 @@ async fn in_turn(
     let is_gzipped = objects.is_gzipped;
     let tail = renderer.list_tail().to_vec();
     let pieces = objects.pieces(call, renderer, Framing::Item, head, tail);
-    let transfer = OpenTransfer::new(&call.api, call.transfer.clone());
     Ok(encoding::streamed(
         transfer,
         content_type,
         is_gzipped,
-        pieces,
+        Box::pin(pieces),
     ))
 }
 

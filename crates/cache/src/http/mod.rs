@@ -1,6 +1,5 @@
 //! The Kubernetes read API, and what it keeps for its clients. A request starts in [`stages`].
 
-mod admission;
 mod advance;
 mod blocks;
 mod call;
@@ -8,7 +7,6 @@ mod encoding;
 mod full_caches;
 mod list;
 mod objects;
-mod pacer;
 mod pages;
 mod prepare;
 mod readers;
@@ -34,14 +32,13 @@ use tidemark_history::Revision;
 use tidemark_mirror::selection::unreadable;
 use tidemark_mirror::ticks::Ticks;
 use tidemark_mirror::{Mirror, Record};
-use tidemark_net::CoarseClock;
+use tidemark_net::{CoarseClock, Scheduler};
+use tokio::runtime::Handle;
 
-use self::admission::Admission;
 use self::advance::Advancer;
 use self::blocks::SharedBlocks;
 use self::call::Call;
 pub use self::full_caches::FullCaches;
-use self::pacer::Pacer;
 use self::readers::Readers;
 pub use self::source::{ShownKind, Unshown, Wanted};
 use self::transfers::Transfers;
@@ -59,9 +56,8 @@ pub struct HttpApi {
     settings: Settings,
     mirror: Arc<Mirror>,
     hand_off: Arc<HandOff>,
-    admission: Admission,
     transfers: Transfers,
-    pub(crate) pacer: Arc<Pacer>,
+    pub(crate) scheduler: Arc<Scheduler>,
     readers: Readers,
     blocks: SharedBlocks,
     advancer: Advancer,
@@ -85,8 +81,7 @@ impl HttpApi {
             settings,
             mirror,
             hand_off,
-            admission: Admission::default(),
-            pacer: Arc::default(),
+            scheduler: Scheduler::new(Handle::current().metrics().num_workers()),
             readers: Readers::default(),
             blocks: SharedBlocks::default(),
             clock: CoarseClock::default(),
@@ -105,9 +100,10 @@ impl HttpApi {
 
     /// Call once in each tick.
     pub(crate) fn tick(&self, now: Ticks) {
-        let dropped = self.transfers.tick(now, self.snapshot_allowance());
+        let dropped = self
+            .transfers
+            .tick(now, self.snapshot_allowance(), &self.scheduler);
         self.metrics.stalled_dropped.inc_by(dropped);
-        self.admission.tick(now);
         self.readers.tick(now);
         self.blocks.tick(now);
     }

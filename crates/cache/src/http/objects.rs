@@ -7,11 +7,11 @@ use tidemark_history::{Revision, ValueRef};
 use tidemark_kube::{EventType, Renderer, Status, Stored, Verb};
 use tidemark_mirror::Record;
 use tidemark_mirror::selection::{SCAN_STEP, Selection};
+use tidemark_net::{Class, Overloaded, Permit};
 
 use super::Call;
 use super::blocks;
 use super::encoding::Piece;
-use crate::http::admission::{Overloaded, Permit};
 
 /// A chunk is sent once it has this length. A socket takes that much in one write, so the chunk's
 /// memory is free for the next answer while it is still in the processor's cache.
@@ -25,10 +25,6 @@ const MANY_READERS: usize = 8;
 const ALWAYS_SHARED_BYTES: usize = 4 << 20;
 /// One client's smaller answer fits in a few packets, and compressing it would only delay it.
 const MIN_GZIP_BYTES: usize = 64 << 10;
-/// An answer sends this many chunks before it lets other tasks run, which is enough for most agents.
-/// If it yielded after each chunk, a thousand answers would be half sent at once, and their buffers
-/// and sockets would fall out of the processor's caches.
-const CHUNKS_PER_TURN: usize = 8;
 
 /// What surrounds each object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -53,15 +49,30 @@ pub struct Objects {
     permit: Option<Permit>,
 }
 
-async fn wait_for_turn(
+/// Waits until an answer of about `bytes` may begin, whose objects have about `object_bytes` each.
+async fn wait_for_place(
     call: &Call,
     bytes: usize,
+    object_bytes: usize,
     has_many_readers: bool,
 ) -> Result<Permit, Status> {
-    let admitted = (call.api.admission).admit(&call.transfer, bytes, has_many_readers);
+    let (class, client) = (
+        Class::of_answer(bytes, has_many_readers),
+        call.transfer.client,
+    );
+    call.transfer.set_class(class);
+    let admitted = call
+        .api
+        .scheduler
+        .admit(class, client.hash, held_for(object_bytes));
     let why = "the cache is sending too many answers of this size";
     call.hold(async { admitted.await.map_err(|Overloaded| why) })
         .await
+}
+
+/// A stalled reader keeps one piece that is partly written, and the next.
+fn held_for(piece_bytes: usize) -> usize {
+    2 * piece_bytes
 }
 
 /// The answer to a get of a large object. It goes through admission like a list, so that clients
@@ -71,17 +82,14 @@ pub async fn large_object(
     mut renderer: Renderer,
     record: &Record,
 ) -> Result<impl Stream<Item = Piece> + Send + use<>, Status> {
-    let mut permit = wait_for_turn(call, record.value.len(), false).await?;
+    let permit = wait_for_place(call, record.value.len(), record.value.len(), false).await?;
     let mut out = Vec::with_capacity(record.value.len() + 128);
     let object = stored(record, record.mod_revision);
     renderer.object(&mut out, object, unix_time())?;
     Ok(async_stream::stream! {
-        // The last byte is a piece of its own. The connection asks for it only after it has sent the
-        // rest, so the permit is held for as long as the copy is.
-        let end = out.split_off(out.len() - 1);
-        permit.pay(out.len()).await;
         yield Piece::Own(out);
-        yield Piece::Own(end);
+        // The connection asks for more only once it has sent that, so the permit lasts as long as the copy.
+        drop(permit);
     })
 }
 
@@ -98,7 +106,13 @@ impl Objects {
                 let count = |key| api.readers.count(key, call.transfer.connection.id());
                 let are_many = selection.first_candidate().map_or(0, count) >= MANY_READERS;
                 api.transfers.hold_snapshot(&call.transfer);
-                let permit = wait_for_turn(call, bytes, are_many).await?;
+                let permit = wait_for_place(
+                    call,
+                    bytes,
+                    bytes / selection.candidates().clamp(1, limit),
+                    are_many,
+                )
+                .await?;
                 (bytes, are_many, Some(permit))
             }
         };
@@ -134,17 +148,16 @@ impl Objects {
         let (api, transfer, format) = (call.api.clone(), call.transfer.clone(), renderer.format());
         async_stream::stream! {
             let mut out = head;
-            let mut pay = async |bytes| {
+            let mut hold = |bytes| {
                 if let Some(permit) = &mut permit {
-                    permit.pay(bytes).await;
+                    permit.hold(held_for(bytes));
                 }
             };
             if is_shared {
                 yield Piece::Own(std::mem::take(&mut out));
                 for await block in blocks::of(&api, selection, renderer, framing, is_gzipped) {
-                    pay(block.bytes.len()).await;
+                    hold(block.bytes.len());
                     yield Piece::Shared(block);
-                    tokio::task::coop::consume_budget().await;
                 }
             } else {
                 // Compressing a chunk or computing its cells takes long enough to yield after each.
@@ -152,7 +165,7 @@ impl Objects {
                 if let Some(first) = selection.take_one().await {
                     framing.first().write(&mut out, &mut renderer, &first);
                 }
-                for step in 1_usize.. {
+                loop {
                     out.reserve(capacity.saturating_sub(out.len()));
                     if out.len() < CHUNK_BYTES {
                         selection.advance(SCAN_STEP, |record| {
@@ -162,13 +175,13 @@ impl Objects {
                     }
                     let is_full = out.len() >= CHUNK_BYTES;
                     if is_full {
-                        pay(out.len()).await;
+                        hold(out.len());
                         yield Piece::Own(std::mem::take(&mut out));
                     }
                     if selection.is_exhausted() {
                         break;
                     }
-                    if is_slow || !is_full || step.is_multiple_of(CHUNKS_PER_TURN) {
+                    if is_slow || !is_full {
                         tokio::task::yield_now().await;
                     }
                 }

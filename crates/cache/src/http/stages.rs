@@ -3,16 +3,14 @@
 use std::sync::Arc;
 
 use axum::body::Body;
-use futures::FutureExt;
 use http::header::{ACCEPT, CONNECTION, RETRY_AFTER, USER_AGENT};
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Response, StatusCode, Version};
 use tidemark_kube::{Catalog, Encoding, Read, Request, Status, Verb, WatchStart};
-use tidemark_net::Peer;
+use tidemark_net::{Peer, Scheduler, State};
 use tokio::time::Instant;
 
 use super::full_caches::{PassedOn, WideRead};
-use super::pacer::{SMALL_BYTES, Traffic};
 use super::rights::{Rights, authorize};
 use super::transfers::{Client, Transfer};
 use super::websocket::Handshake;
@@ -91,7 +89,7 @@ impl HttpApi {
             }) => return handshake.complete(response),
             // A watch's connection may be told to close long after the response's head has left.
             Some(_) => true,
-            None => peer.connection.closing().now_or_never().is_some(),
+            None => peer.connection.state() >= State::Closing,
         };
         // Without this the client would send its next request into a connection that is closing.
         if is_last && request.version < Version::HTTP_2 {
@@ -139,7 +137,7 @@ impl HttpApi {
                     withdrawn: request.extensions.get().cloned(),
                 };
                 let wide = WideRead::of(&call, peer, request);
-                match dispatch(call, request).await {
+                match dispatch(call, &self.scheduler, request).await {
                     Err(too_wide) if too_wide.code == StatusCode::MISDIRECTED_REQUEST => {
                         // Boxed, because few reads get here and all would pay for its size.
                         Box::pin(self.serve_elsewhere(wide, too_wide)).await
@@ -200,8 +198,13 @@ impl HttpApi {
     }
 }
 
-async fn dispatch(mut call: Call, request: &Parts) -> Result<Response<Body>, Status> {
-    let _awaited = (call.read.selector.is_narrow()).then(|| call.api.admission.await_own());
+async fn dispatch(
+    mut call: Call,
+    scheduler: &Scheduler,
+    request: &Parts,
+) -> Result<Response<Body>, Status> {
+    let is_urgent = call.read.selector.is_narrow() && !matches!(call.read.verb, Verb::Get(_));
+    let _urgent = is_urgent.then(|| scheduler.urgent());
     call.rule_out_misplaced().await?;
     match call.read.verb {
         Verb::Get(freshness) => list::get(&call, freshness).await,
@@ -213,12 +216,7 @@ async fn dispatch(mut call: Call, request: &Parts) -> Result<Response<Body>, Sta
         Verb::Watch { start, bookmarks } => {
             let websocket = Handshake::of(request)?;
             call.may_gzip &= websocket.is_none();
-            let (api, is_remote) = (call.api.clone(), call.transfer.connection.is_remote());
             let mut response = watch::watch(call, start, bookmarks).await?;
-            // Each head is small, but a fleet opens its watches all at once.
-            if is_remote && let Some(paid) = api.pacer.pay(Traffic::Own, SMALL_BYTES / 2) {
-                _ = paid.await;
-            }
             response.extensions_mut().insert(Watching { websocket });
             Ok(response)
         }

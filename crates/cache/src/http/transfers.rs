@@ -1,34 +1,29 @@
 //! Keeps track of streamed answers, to bound their number and drop the ones that nobody reads.
 
-use std::collections::BTreeMap;
-use std::convert::Infallible;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::task::{Poll, ready};
+use std::task::Poll;
 
-use bytes::Bytes;
-use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use slab::Slab;
 use tidemark_mirror::ticks::{TICK, Ticks, seconds};
-use tidemark_net::{Connection, Peer};
-use tokio::sync::oneshot;
-use xxhash_rust::xxh3::xxh3_64;
+use tidemark_net::{Class, Connection, Peer, Scheduler};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::HttpApi;
-use super::pacer::{SMALL_BYTES, Traffic};
 use crate::Settings;
+use crate::timing::EVICT_AFTER;
 
 const NOT_BLOCKED: Ticks = Ticks::MAX;
-/// A slow reader shows that it is alive by finishing a chunk, so none may be huge.
-const MAX_CHUNK_BYTES: usize = 256 << 10;
-/// Copies and bulk answers pay for this much at a time, so that they make few and large writes.
-const INSTALMENT_BYTES: usize = 112 << 10;
+/// A shorter chunk never waits for a turn.
+const SMALL_BYTES: usize = 8 << 10;
 
 /// The unit that shares are fair between: a user's name or, without one, an address and a user agent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Client {
-    hash: u64,
+    pub hash: u64,
     /// Without a name, a whole fleet behind one balancer may look like one client.
     is_named: bool,
 }
@@ -38,8 +33,12 @@ impl Client {
         if !peer.caller.is_anonymous() {
             return Self::named(peer.caller.name());
         }
+        let address = match peer.address.ip() {
+            std::net::IpAddr::V4(address) => address.to_ipv6_mapped(),
+            std::net::IpAddr::V6(address) => address,
+        };
         Self {
-            hash: xxh3_64(format!("{} {user_agent}", peer.address.ip()).as_bytes()),
+            hash: xxh3_64_with_seed(user_agent.as_bytes(), xxh3_64(&address.octets())),
             is_named: false,
         }
     }
@@ -62,33 +61,49 @@ impl std::fmt::Display for Client {
 pub struct Transfer {
     pub client: Client,
     pub connection: Connection,
-    /// What its next chunks count as on the link.
-    pub traffic: Mutex<Traffic>,
+    standing: Mutex<Standing>,
+}
+
+#[derive(Clone, Copy)]
+struct Standing {
+    /// What its next chunks count as.
+    class: Class,
+    /// Whether it is a watch past its initial state, which holds nothing but its next chunk.
+    only_follows: bool,
     /// When the connection last took a chunk, if it has not asked for the next one since.
-    blocked_since: AtomicU64,
+    blocked_since: Ticks,
     /// The total memory that writes had replaced when this answer's snapshot was taken. Whatever they
     /// have replaced since may be kept alive by it. It is `u64::MAX` while it holds no snapshot.
-    replaced_before_snapshot: AtomicU64,
+    replaced_before_snapshot: u64,
 }
 
 impl Transfer {
     pub fn new(client: Client, connection: Connection) -> Arc<Self> {
+        let standing = Mutex::new(Standing {
+            class: Class::Small,
+            only_follows: false,
+            blocked_since: NOT_BLOCKED,
+            replaced_before_snapshot: u64::MAX,
+        });
         Arc::new(Self {
             client,
             connection,
-            traffic: Mutex::new(Traffic::Own),
-            blocked_since: NOT_BLOCKED.into(),
-            replaced_before_snapshot: u64::MAX.into(),
+            standing,
         })
     }
 
-    pub fn release_snapshot(&self) {
-        self.replaced_before_snapshot.store(u64::MAX, Relaxed);
+    pub fn set_class(&self, class: Class) {
+        self.standing.lock().class = class;
     }
 
-    /// How long the reader has kept it waiting.
-    pub fn blocked_for(&self, now: Ticks) -> Ticks {
-        now.saturating_sub(self.blocked_since.load(Relaxed))
+    pub fn release_snapshot(&self) {
+        self.standing.lock().replaced_before_snapshot = u64::MAX;
+    }
+
+    /// It has sent its initial state, if it had one.
+    pub fn follow_changes(&self) {
+        let mut standing = self.standing.lock();
+        (standing.class, standing.only_follows) = (Class::Small, true);
     }
 }
 
@@ -104,16 +119,15 @@ pub struct Transfers {
 
 #[derive(Default)]
 struct Open {
-    by_serial: BTreeMap<u64, Arc<Transfer>>,
-    per_client: BTreeMap<Client, usize>,
-    next_serial: u64,
+    all: Slab<Arc<Transfer>>,
+    per_client: HashMap<u64, usize, foldhash::fast::RandomState>,
 }
 
 /// A transfer's place among the open ones, until it is dropped.
 pub struct OpenTransfer {
     api: Arc<HttpApi>,
-    pub transfer: Arc<Transfer>,
-    serial: u64,
+    transfer: Arc<Transfer>,
+    place: usize,
 }
 
 impl Transfers {
@@ -127,137 +141,122 @@ impl Transfers {
         }
     }
 
-    fn replaced_bytes(&self) -> u64 {
-        self.replaced_bytes.get()
-    }
-
     /// From now on, `transfer` keeps alive whatever writes replace.
     pub fn hold_snapshot(&self, transfer: &Transfer) {
-        transfer
-            .replaced_before_snapshot
-            .store(self.replaced_bytes(), Relaxed);
+        transfer.standing.lock().replaced_before_snapshot = self.replaced_bytes.get();
     }
 
     /// Whether `client` may open another watch.
     pub fn has_room_for_watch(&self, client: Client) -> bool {
-        let open = self.open.lock();
-        let held = open.per_client.get(&client).copied().unwrap_or(0);
-        open.by_serial.len() < self.max_watches
+        self.has_room(&self.open.lock(), client)
+    }
+
+    fn has_room(&self, open: &Open, client: Client) -> bool {
+        let held = open.per_client.get(&client.hash).copied().unwrap_or(0);
+        open.all.len() < self.max_watches
             && (!client.is_named || held < self.max_watches.div_ceil(10))
     }
 
     /// Asks every connection that carries an answer to close after it. That ends its watches.
     pub fn close_all(&self) {
-        let open = Vec::from_iter(self.open.lock().by_serial.values().cloned());
-        open.iter()
-            .for_each(|transfer| transfer.connection.close_gracefully());
+        let open = self.open.lock();
+        let connections = Vec::from_iter(open.all.iter().map(|(_, it)| it.connection.clone()));
+        drop(open);
+        connections.iter().for_each(Connection::close_gracefully);
     }
 
-    /// Disconnects and counts the readers that have stalled for too long, and those so slow that
+    /// Ends and counts the answers that have been left unread for too long, and those so slow that
     /// writes have replaced more than `allowance_bytes` since their snapshot.
-    pub fn tick(&self, now: Ticks, allowance_bytes: usize) -> u64 {
+    pub fn tick(&self, now: Ticks, allowance_bytes: usize, scheduler: &Scheduler) -> u64 {
         self.now.store(now, Relaxed);
         if !now.is_multiple_of(seconds(1)) {
             return 0;
         }
-        let lowest_allowed = self.replaced_bytes().saturating_sub(allowance_bytes as u64);
+        let lowest_allowed = (self.replaced_bytes.get()).saturating_sub(allowance_bytes as u64);
+        let is_overdue = |transfer: &Transfer| {
+            let standing = *transfer.standing.lock();
+            let blocked = now.saturating_sub(standing.blocked_since);
+            match standing.only_follows {
+                // Its client may be busy with the connection's other streams. It goes on when it is read.
+                true => blocked > self.stall_limit && !transfer.connection.is_multiplexed(),
+                false => {
+                    blocked > self.stall_limit
+                        || (blocked >= EVICT_AFTER && scheduler.is_full(standing.class))
+                        || standing.replaced_before_snapshot < lowest_allowed
+                }
+            }
+        };
         let open = self.open.lock();
-        let stalled = open.by_serial.values().filter(|transfer| {
-            transfer.blocked_for(now) > self.stall_limit
-                || transfer.replaced_before_snapshot.load(Relaxed) < lowest_allowed
-        });
-        stalled
-            .inspect(|transfer| transfer.connection.abort())
+        let overdue = open.all.iter().filter(|(_, transfer)| is_overdue(transfer));
+        overdue
+            .inspect(|(_, it)| it.connection.abort_answer())
             .count() as u64
     }
 }
 
 impl OpenTransfer {
-    pub fn new(api: &Arc<HttpApi>, transfer: Arc<Transfer>) -> Self {
-        let mut open = api.transfers.open.lock();
-        open.next_serial += 1;
-        let serial = open.next_serial;
-        *open.per_client.entry(transfer.client).or_default() += 1;
-        open.by_serial.insert(serial, transfer.clone());
+    pub fn new(api: &Arc<HttpApi>, transfer: &Arc<Transfer>) -> Self {
+        Self::add(api, transfer, &mut api.transfers.open.lock())
+    }
+
+    /// `None` if the cache or the client has too many watches.
+    pub fn of_watch(api: &Arc<HttpApi>, transfer: &Arc<Transfer>) -> Option<Self> {
+        let open = &mut *api.transfers.open.lock();
+        (api.transfers.has_room(open, transfer.client)).then(|| Self::add(api, transfer, open))
+    }
+
+    fn add(api: &Arc<HttpApi>, transfer: &Arc<Transfer>, open: &mut Open) -> Self {
+        *open.per_client.entry(transfer.client.hash).or_default() += 1;
         Self {
             api: api.clone(),
-            transfer,
-            serial,
+            transfer: transfer.clone(),
+            place: open.all.insert(transfer.clone()),
         }
     }
 
-    /// A response body. The connection asks for a chunk only when it has room, so the time from one
-    /// chunk to the next request is the reader's.
-    pub fn body(self, chunks: impl Stream<Item = Bytes> + Send + 'static) -> axum::body::Body {
-        let mut chunks = Box::pin(chunks.flat_map(|chunk| futures::stream::iter(cut(chunk))));
-        let (mut credit, mut held) = (0, None);
-        axum::body::Body::from_stream(futures::stream::poll_fn(move |cx| {
-            let Self { api, transfer, .. } = &self;
-            transfer.blocked_since.store(NOT_BLOCKED, Relaxed);
-            if held.is_none() {
-                let chunk = ready!(chunks.poll_next_unpin(cx));
-                held = chunk.map(|chunk| (self.pay(chunk.len(), &mut credit), chunk));
-            }
-            if let Some((Some(paid), _)) = &mut held {
-                _ = ready!(paid.poll_unpin(cx));
-            }
-            (transfer.blocked_since).store(api.transfers.now.load(Relaxed), Relaxed);
-            Poll::Ready(held.take().map(|(_, chunk)| {
-                if transfer.connection.is_remote() {
-                    api.pacer.offer(&transfer.connection);
-                }
-                api.metrics.sent_bytes.inc_by(chunk.len() as u64);
-                Ok::<_, Infallible>(chunk)
-            }))
-        }))
+    /// The connection asks for a chunk only when it has sent the last, so the time until this call
+    /// was the reader's.
+    pub fn note_demand(&self) {
+        self.transfer.standing.lock().blocked_since = NOT_BLOCKED;
     }
 
-    /// Pays for a chunk from `credit`, or else at the pacer, which may make it wait.
-    fn pay(&self, bytes: usize, credit: &mut usize) -> Option<oneshot::Receiver<()>> {
-        if !self.transfer.connection.is_remote() || bytes < *credit + SMALL_BYTES {
-            *credit = credit.saturating_sub(bytes);
-            return None;
+    /// Ready when a chunk of `bytes` may be handed to the connection. If not, the connection polls
+    /// its answer again when it may.
+    pub fn poll_send(&self, bytes: usize) -> Poll<()> {
+        let Self { api, transfer, .. } = self;
+        let class = transfer.standing.lock().class;
+        if bytes >= SMALL_BYTES && !transfer.connection.take_turn(&api.scheduler, class) {
+            return Poll::Pending;
         }
-        let (traffic, owed) = (*self.transfer.traffic.lock(), bytes - *credit);
-        let paid = match traffic {
-            Traffic::Copy | Traffic::Bulk => owed.max(INSTALMENT_BYTES),
-            Traffic::Own | Traffic::Crowd => owed,
-        };
-        *credit = paid - owed;
-        self.api.pacer.pay(traffic, paid)
+        transfer.connection.spend(class, bytes);
+        transfer.standing.lock().blocked_since = api.transfers.now.load(Relaxed);
+        api.metrics.sent_bytes.inc_by(bytes as u64);
+        Poll::Ready(())
     }
-}
-
-fn cut(mut bytes: Bytes) -> impl Iterator<Item = Bytes> {
-    std::iter::from_fn(move || match bytes.len() {
-        0 => None,
-        1..=MAX_CHUNK_BYTES => Some(std::mem::take(&mut bytes)),
-        _ => Some(bytes.split_to(MAX_CHUNK_BYTES)),
-    })
 }
 
 impl Drop for OpenTransfer {
     fn drop(&mut self) {
-        let mut open = self.api.transfers.open.lock();
-        open.by_serial.remove(&self.serial);
-        let held = open
-            .per_client
-            .get_mut(&self.transfer.client)
-            .expect("it was counted");
+        let (mut open, client) = (self.api.transfers.open.lock(), self.transfer.client.hash);
+        open.all.remove(self.place);
+        let held = open.per_client.get_mut(&client).expect("it was counted");
         *held -= 1;
         if *held == 0 {
-            open.per_client.remove(&self.transfer.client);
+            open.per_client.remove(&client);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
     use clap::Parser;
+    use futures::StreamExt;
     use tidemark_kube::Catalog;
     use tidemark_net::{Caller, Security};
 
     use super::*;
+    use crate::http::encoding::{self, Piece};
 
     #[tokio::test]
     async fn a_slow_reader_of_the_largest_object_is_not_taken_for_a_stalled_one() {
@@ -270,14 +269,19 @@ mod tests {
         let peer = Peer::detached(Caller::new("slow", []));
         let transfer = Transfer::new(Client::of(&peer, ""), peer.connection);
         let object = Bytes::from_iter((0..3 << 19).map(|at| (at % 251) as u8));
-        let chunks = futures::stream::iter([object.clone(), "end".into()]);
-        let body = OpenTransfer::new(api, transfer).body(chunks);
+        let chunks = futures::stream::iter([object.clone(), "end".into()]).map(Piece::Relayed);
+        let body = encoding::body(OpenTransfer::new(api, &transfer), false, chunks);
         let (mut body, mut read, mut now) = (body.into_data_stream(), Vec::new(), 0);
         while let Some(chunk) = body.next().await {
             for part in chunk.unwrap().chunks(BYTES_PER_TICK) {
                 read.extend_from_slice(part);
                 now += 1;
-                assert_eq!(api.transfers.tick(now, 0), 0, "at byte {}", read.len());
+                assert_eq!(
+                    api.transfers.tick(now, 0, &api.scheduler),
+                    0,
+                    "at byte {}",
+                    read.len()
+                );
             }
         }
         assert!(read == [&object[..], b"end"].concat());

@@ -29,7 +29,7 @@ pub(crate) use self::frame::MAX_PAYLOAD_BYTES;
 use self::liveness::{Liveness, Verdict};
 pub(crate) use self::session::Respond;
 use self::session::{Session, Stage};
-use self::stream::{Pause, WRITE_BYTES};
+use self::stream::{Pause, Stream, WRITE_BYTES};
 use crate::task::Wishes;
 use crate::{Io, Limits, Peer, State};
 
@@ -145,7 +145,7 @@ impl Driver {
         Poll::Pending
     }
 
-    /// Takes the connection's mail, and wakes the rows whose time has come.
+    /// Takes the connection's mail, and wakes the rows whose turn or time has come.
     fn hear(&mut self) {
         let session = &mut self.session;
         let news = session.peer.connection.take_news(&mut session.woken);
@@ -160,6 +160,13 @@ impl Driver {
             } else if session.streams.contains_key(&id) {
                 // gRPC clients try again after this code, and give up after CANCEL.
                 session.reset(id, Reason::INTERNAL_ERROR);
+            }
+        }
+        if news.granted != 0 {
+            let has_turn =
+                |(_, stream): &(_, &mut Stream)| stream.wishes.classes & news.granted != 0;
+            for (&id, stream) in session.streams.iter_mut().filter(has_turn) {
+                stream.wake(id, &mut session.woken);
             }
         }
         let now = self.earliest.map(|earliest| (earliest, Instant::now()));

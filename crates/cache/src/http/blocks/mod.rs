@@ -20,6 +20,7 @@ use tidemark_kube::Renderer;
 use tidemark_mirror::Record;
 use tidemark_mirror::ticks::Ticks;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+use zlib_rs::crc32::{crc32_combine_gen, crc32_combine_op};
 
 use self::kept::{Kept, Name};
 pub use self::selection::of;
@@ -54,8 +55,31 @@ pub struct Block {
     /// If compressed, deflate blocks that end on a byte boundary. Except in an [`event`], they
     /// refer to nothing before them.
     pub bytes: Bytes,
-    /// If compressed, the checksum and the length of what they stand for.
-    pub inflated: Option<(crc32fast::Hasher, usize)>,
+    /// If compressed, what they stand for.
+    pub inflated: Option<Inflated>,
+}
+
+/// What a gzip member needs to know of a block's bytes.
+pub struct Inflated {
+    pub length: usize,
+    checksum: u32,
+    /// Carries an earlier checksum past `length` bytes. Finding it costs ten times as much as using it.
+    shift: u32,
+}
+
+impl Inflated {
+    fn of(raw: &[u8]) -> Self {
+        Self {
+            length: raw.len(),
+            checksum: crc32fast::hash(raw),
+            shift: crc32_combine_gen(raw.len() as u64),
+        }
+    }
+
+    /// The checksum of bytes with the checksum `earlier`, followed by these.
+    pub fn after(&self, earlier: u32) -> u32 {
+        crc32_combine_op(earlier, self.checksum, self.shift)
+    }
 }
 
 pub type FutureBlock = Shared<BoxFuture<'static, Arc<Block>>>;
@@ -113,11 +137,9 @@ impl Block {
             deflated.len() < deflated.capacity(),
             "deflate outgrew its worst case"
         );
-        let mut checksum = crc32fast::Hasher::new();
-        checksum.update(raw);
         Self {
             bytes: Bytes::copy_from_slice(&deflated),
-            inflated: Some((checksum, raw.len())),
+            inflated: Some(Inflated::of(raw)),
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Reads one watcher's events from the window, and knows whether it could resume from where it is.
 
+use std::task::{Context, Poll};
+
 use tidemark_history::{Flow, Revision};
 use tidemark_kube::Status;
 use tidemark_mirror::Watch;
@@ -77,9 +79,9 @@ impl Follower {
         }
     }
 
-    /// Completes when there may be events to read.
-    pub async fn ready(&self) {
-        self.cursor.ready().await;
+    /// Ready when there may be events to read.
+    pub fn poll_ready(&self, cx: &mut Context<'_>) -> Poll<()> {
+        self.cursor.poll_ready(cx)
     }
 
     /// How many watchers shared this one's topic at its latest event.
@@ -87,19 +89,18 @@ impl Follower {
         self.cursor.audience()
     }
 
-    /// The newest resume point, to read up to. It waits for one if only split revisions are left.
-    pub async fn resume_point(&mut self) -> Revision {
-        let (call, position) = (&self.output.call, self.cursor.position());
-        match self.hold_back.limit(call, position) {
-            Ok(limit) => limit,
-            Err(_) if self.cursor.has_deferred() => position,
-            Err(split) => {
-                // Boxed, or every idle watch would hold the memory for it.
-                let found = Box::pin(call.resume_point_from(split)).await;
-                self.hold_back.release(found.unwrap_or(split));
-                found.unwrap_or(split)
-            }
+    /// The newest resume point, to read up to. It fails with a split revision if only such are left.
+    pub fn resume_point(&mut self) -> Result<Revision, Revision> {
+        let position = self.cursor.position();
+        match self.hold_back.limit(&self.output.call, position) {
+            Err(_) if self.cursor.has_deferred() => Ok(position),
+            outcome => outcome,
         }
+    }
+
+    /// Lets it read up to `revision`, whatever that holds.
+    pub fn release(&mut self, revision: Revision) {
+        self.hold_back.release(revision);
     }
 
     /// Renders about a chunk of the changes up to `through`.

@@ -1,145 +1,296 @@
-//! Runs a watch: carries out the steps of its [`Lifecycle`] on the cache's clock and connection.
+//! Runs a watch: carries out the steps of its [`Lifecycle`] each time that its connection polls it.
+//!
+//! A watcher is plain data. It has no task and no timer of its own, and one that is not polled costs
+//! nothing more.
 
-use std::pin::pin;
+use std::collections::VecDeque;
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
-use futures::future::OptionFuture;
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use futures::{FutureExt, Stream};
-use tokio::task::yield_now;
-use tokio::time::{Instant, sleep_until};
+use futures::{FutureExt, Stream, StreamExt};
+use tidemark_history::Revision;
+use tidemark_net::{Class, State};
+use tokio::time::Instant;
 
 use super::follower::{Failure, Follower};
 use super::lifecycle::{Action, Input, Lifecycle, Plan};
+use super::output::Unsent;
 use crate::handoff::{Reason, Stay};
 use crate::http::Call;
 use crate::http::encoding::Piece;
-use crate::http::pacer::{Traffic, Turn};
 use crate::timing::{BOOKMARK_INTERVAL, DEFAULT_WATCH_LIFETIME, TIMER_RESOLUTION, period_of_crowd};
 
-/// The whole stream of a watch: `state`, then changes until the watch ends.
-pub fn stream(
-    state: Option<BoxStream<'static, Piece>>,
-    mut follower: Follower,
-    takes_bookmarks: bool,
-) -> impl Stream<Item = Piece> + Send {
-    let call = &follower.output.call;
-    let (api, transfer) = (call.api.clone(), call.transfer.clone());
-    let withdrawn = call.withdrawn.clone().map(|withdrawn| withdrawn.0);
-    let plan = plan(call, takes_bookmarks);
-    let stay = Stay {
-        began: *call.viewed.lock(),
-        share_of_round: takes_bookmarks.then(|| 0.5 + api.random_share() as f32 / 2.0),
-    };
-    async_stream::stream! {
-        let mut has_sent = false;
-        if let Some(state) = state {
-            for await piece in state {
-                has_sent |= !piece.is_empty();
-                yield piece;
+/// The whole stream of a watch: its initial state if it has one, then changes until it ends.
+pub struct Watcher {
+    follower: Follower,
+    lifecycle: Lifecycle,
+    next: Next,
+    /// What the last step produced beyond one piece.
+    unsent: VecDeque<Unsent>,
+    stay: Stay,
+    /// The period in which it writes, and the waker that keeps to it, while it is one of a crowd.
+    crowd: Option<(Duration, Waker)>,
+    /// The state of its connection that it has acted on.
+    has_heard: State,
+    /// Completes when a gateway no longer lets memory answer it.
+    withdrawal: Option<BoxFuture<'static, ()>>,
+    is_withdrawn: bool,
+    /// Its last read left events unread.
+    is_behind: bool,
+    owes_yield: bool,
+}
+
+enum Next {
+    /// The rest of the initial state, and whether that has had any bytes.
+    State(BoxStream<'static, Piece>, bool),
+    Start,
+    Act(Action),
+    /// The search for a resume point to leave at.
+    Search(BoxFuture<'static, Option<Revision>>),
+    /// The wait for a resume point to follow this split revision, before that is read.
+    HoldBack(BoxFuture<'static, Option<Revision>>, Revision),
+    Done,
+}
+
+impl Watcher {
+    pub fn new(
+        state: Option<BoxStream<'static, Piece>>,
+        follower: Follower,
+        takes_bookmarks: bool,
+    ) -> Self {
+        let call = &follower.output.call;
+        let (plan, share) = (plan(call, takes_bookmarks), call.api.random_share());
+        let withdrawal = (call.withdrawn.clone()).map(|it| it.0.cancelled_owned().boxed());
+        let (lifecycle, began) = (
+            Lifecycle::new(plan, first_due(call, &plan, plan.began), false),
+            *call.viewed.lock(),
+        );
+        Self {
+            lifecycle,
+            next: state.map_or(Next::Start, |state| Next::State(state, false)),
+            unsent: VecDeque::new(),
+            stay: Stay {
+                began,
+                share_of_round: takes_bookmarks.then(|| 0.5 + share as f32 / 2.0),
+            },
+            crowd: None,
+            has_heard: State::Open,
+            withdrawal,
+            is_withdrawn: false,
+            is_behind: false,
+            owes_yield: false,
+            follower,
+        }
+    }
+
+    fn call(&self) -> &Call {
+        &self.follower.output.call
+    }
+
+    fn reason_to_leave(&self) -> Option<Reason> {
+        self.call().api.hand_off.reason_to_leave(&self.stay)
+    }
+
+    /// Works on `next` until it has an outcome for the lifecycle. `None` if it has only moved on.
+    fn poll_input(&mut self, now: Instant, cx: &mut Context<'_>) -> Poll<Option<Input>> {
+        Poll::Ready(match &mut self.next {
+            Next::Start => {
+                self.call().transfer.follow_changes();
+                Some(Input::Woken)
+            }
+            Next::Act(Action::Read { through }) => {
+                let through = *through;
+                self.read(through)
+            }
+            Next::Act(Action::ReadToResumePoint) => match self.follower.resume_point() {
+                Ok(through) => self.read(through),
+                Err(split) => {
+                    self.next = Next::HoldBack(self.search(split), split);
+                    None
+                }
+            },
+            Next::HoldBack(search, split) => {
+                let through = ready!(search.poll_unpin(cx)).unwrap_or(*split);
+                self.follower.release(through);
+                self.read(through)
+            }
+            Next::Act(Action::Wait { until }) => {
+                let until = *until;
+                Some(ready!(self.poll_wait(now, until, cx)))
+            }
+            Next::Act(Action::Search(split)) => {
+                let split = *split;
+                self.next = Next::Search(self.search(split));
+                None
+            }
+            Next::Search(search) => Some(Input::Searched(ready!(search.poll_unpin(cx)))),
+            &mut Next::Act(Action::End {
+                at,
+                closes_connection,
+            }) => {
+                let connection = &self.call().transfer.connection;
+                if at > now {
+                    connection.wake_at(at);
+                    return Poll::Pending;
+                }
+                if closes_connection {
+                    connection.close_gracefully();
+                }
+                self.next = Next::Done;
+                None
+            }
+            Next::State(..) | Next::Done => unreachable!("neither has a step"),
+        })
+    }
+
+    fn search(&self, split: Revision) -> BoxFuture<'static, Option<Revision>> {
+        let call = self.call().clone();
+        async move { call.resume_point_from(split).await }.boxed()
+    }
+
+    /// `None` if the watch has failed, and has written its error.
+    fn read(&mut self, through: Revision) -> Option<Input> {
+        self.follow_audience();
+        match self.follower.read(through) {
+            // It gets all that there is first, since no watch of a deleted kind can resume.
+            Ok(progress) if self.is_withdrawn && progress.is_idle() => Some(Input::Withdrawn),
+            Ok(progress) => Some(Input::Read(progress)),
+            // Its resume will be passed on.
+            Err(Failure::Unwritable(_)) if self.call().withdrawn.is_some() => {
+                Some(Input::Withdrawn)
+            }
+            // It was too slow to leave before the window went.
+            Err(Failure::Overtaken(_)) if self.reason_to_leave() == Some(Reason::Evacuation) => {
+                Some(Input::Evacuated(self.follower.position()))
+            }
+            Err(
+                Failure::Overtaken(status) | Failure::Unwritable(status) | Failure::Other(status),
+            ) => {
+                self.call().api.metrics.count_refusal(&status);
+                self.follower.output.error(&status);
+                self.next = Next::Done;
+                None
             }
         }
-        // Between half an interval and a whole one from now.
-        let (half, phase) = (plan.interval / 2, transfer.connection.phase());
-        let first_due = api.pacer.beat(phase, half, Instant::now() + half);
-        *transfer.traffic.lock() = Traffic::Own;
-        // Only in a crowd.
-        let mut turn = None;
-        let mut lifecycle = Lifecycle::new(plan, first_due, has_sent);
-        let mut closing = pin!(transfer.connection.closing().fuse());
-        let mut timer = pin!(sleep_until(api.clock.round_up(first_due)));
-        let (mut input, mut has_failed) = (Input::Woken, false);
+    }
+
+    /// Joins or leaves a crowd, as the number of its topic's watchers changes.
+    fn follow_audience(&mut self) {
+        let period = period_of_crowd(self.follower.audience());
+        if period == self.crowd.as_ref().map(|(period, _)| *period) {
+            return;
+        }
+        let Call { api, transfer, .. } = self.call();
+        transfer.set_class(if period.is_some() {
+            Class::Crowd
+        } else {
+            Class::Small
+        });
+        let waker = |period| transfer.connection.crowd_waker(&api.scheduler, period);
+        self.crowd = period.map(|period| (period, waker(period)));
+        self.follower.output.set_crowd(period.is_some());
+    }
+
+    fn poll_wait(&mut self, now: Instant, until: Instant, cx: &mut Context<'_>) -> Poll<Input> {
+        if self.is_withdrawn {
+            return Poll::Ready(Input::Woken);
+        }
+        let state = self.call().transfer.connection.state();
+        if std::mem::replace(&mut self.has_heard, state) != state {
+            let reason = self.reason_to_leave();
+            // Only to even out the load, a client that may not expect to resume is not moved.
+            let may_stay = state == State::Closing
+                && !self.lifecycle.plan().takes_bookmarks
+                && reason.is_none();
+            if !may_stay {
+                let api = &self.call().api;
+                let delay = api.jitter(Duration::ZERO..api.hand_off.drain_time());
+                return Poll::Ready(Input::Closing(reason, delay));
+            }
+        }
+        if now >= until {
+            return Poll::Ready(Input::Due(self.reason_to_leave()));
+        }
+        let Call { api, transfer, .. } = self.call();
+        let is_ready = match &self.crowd {
+            Some((_, waker)) if !self.is_behind => {
+                let has_turn = transfer.connection.has_turn(Class::Crowd);
+                let has_events = self
+                    .follower
+                    .poll_ready(&mut Context::from_waker(waker))
+                    .is_ready();
+                if has_events && !has_turn {
+                    waker.wake_by_ref();
+                }
+                has_events && has_turn
+            }
+            _ => self.follower.poll_ready(cx).is_ready(),
+        };
+        if is_ready {
+            return Poll::Ready(Input::Woken);
+        }
+        transfer.connection.wake_at(api.clock.round_up(until));
+        Poll::Pending
+    }
+
+    fn step(&mut self, now: Instant, input: Input) {
+        self.is_behind = matches!(input, Input::Read(progress) if !progress.is_caught_up);
+        // A long backlog is read a chunk at a time, and other answers have their turns in between.
+        self.owes_yield = self.is_behind;
+        let step = self.lifecycle.step(now, input);
+        if step.bookmark {
+            self.follower.bookmark();
+        }
+        if let Some(revision) = step.advance_past {
+            self.call().api.advancer.request_past(revision);
+        }
+        self.next = Next::Act(step.action);
+    }
+}
+
+impl Stream for Watcher {
+    type Item = Piece;
+
+    fn poll_next(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Piece>> {
+        let this = self.get_mut();
+        if let Next::State(pieces, has_sent) = &mut this.next {
+            if let Some(piece) = ready!(pieces.poll_next_unpin(cx)) {
+                *has_sent |= !piece.is_empty();
+                return Poll::Ready(Some(piece));
+            }
+            let (plan, call) = (*this.lifecycle.plan(), &this.follower.output.call);
+            this.lifecycle =
+                Lifecycle::new(plan, first_due(call, &plan, Instant::now()), *has_sent);
+            this.next = Next::Start;
+        }
+        let withdrawal = (this.withdrawal).take_if(|it| it.poll_unpin(cx).is_ready());
+        this.is_withdrawn |= withdrawal.is_some();
+        let now = Instant::now();
         loop {
-            let is_behind = matches!(input, Input::Read(progress) if !progress.is_caught_up);
-            let step = (!has_failed).then(|| lifecycle.step(Instant::now(), input));
-            if step.is_some_and(|step| step.bookmark) {
-                follower.bookmark();
+            if let Some(Unsent::Block(block)) = this.unsent.front_mut() {
+                this.unsent[0] = Unsent::Ready(Piece::Shared(ready!(block.poll_unpin(cx))));
             }
-            for unsent in follower.output.take() {
-                yield unsent.made().await;
+            if let Some(Unsent::Ready(piece)) = this.unsent.pop_front() {
+                return Poll::Ready(Some(piece));
             }
-            let Some(step) = step else { return };
-            let is_withdrawn = withdrawn.as_ref().is_some_and(|it| it.is_cancelled());
-            if let Some(revision) = step.advance_past {
-                api.advancer.request_past(revision);
+            if let Next::Done = this.next {
+                return Poll::Ready(None);
             }
-            if is_behind {
-                yield_now().await;
+            if std::mem::take(&mut this.owes_yield) {
+                cx.waker().wake_by_ref();
+                return Poll::Pending;
             }
-            let period = period_of_crowd(follower.audience());
-            let is_crowd = period.is_some();
-            if is_crowd != turn.is_some() {
-                turn = is_crowd.then(|| Turn::new(&api.pacer, transfer.connection.clone(), phase));
-                follower.output.set_crowd(is_crowd);
-                *transfer.traffic.lock() = if is_crowd { Traffic::Crowd } else { Traffic::Own };
+            if let Some(input) = ready!(this.poll_input(now, cx)) {
+                this.step(now, input);
             }
-            let action = match step.action {
-                Action::ReadToResumePoint => Action::Read { through: follower.resume_point().await },
-                action => action,
-            };
-            input = match action {
-                Action::ReadToResumePoint => unreachable!("it has become a read"),
-                Action::Read { through } => match follower.read(through) {
-                    // It gets all that there is first, since no watch of a deleted kind can resume.
-                    Ok(progress) if is_withdrawn && progress.is_idle() => Input::Withdrawn,
-                    Ok(progress) => Input::Read(progress),
-                    // Its resume will be passed on.
-                    Err(Failure::Unwritable(_)) if withdrawn.is_some() => Input::Withdrawn,
-                    // It was too slow to leave before the window went.
-                    Err(Failure::Overtaken(_))
-                        if api.hand_off.reason_to_leave(&stay) == Some(Reason::Evacuation) =>
-                    {
-                        Input::Evacuated(follower.position())
-                    }
-                    Err(
-                        Failure::Overtaken(status)
-                        | Failure::Unwritable(status)
-                        | Failure::Other(status),
-                    ) => {
-                        api.metrics.count_refusal(&status);
-                        follower.output.error(&status);
-                        has_failed = true;
-                        continue;
-                    }
-                },
-                Action::Wait { until } => {
-                    let ready = async {
-                        match turn.as_ref().zip(period).filter(|_| !is_behind) {
-                            Some((turn, period)) => turn.after(follower.ready(), period).await,
-                            None => follower.ready().await,
-                        }
-                    };
-                    let until = api.clock.round_up(until);
-                    if timer.deadline() != until || timer.is_elapsed() {
-                        timer.as_mut().reset(until);
-                    }
-                    let withdrawal = OptionFuture::from(withdrawn.as_ref().map(|it| it.cancelled()));
-                    tokio::select! {
-                        biased;
-                        Some(()) = withdrawal => Input::Woken,
-                        () = &mut closing => {
-                            let delay = api.jitter(Duration::ZERO..api.hand_off.drain_time());
-                            Input::Closing(api.hand_off.reason_to_leave(&stay), delay)
-                        }
-                        () = &mut timer => Input::Due(api.hand_off.reason_to_leave(&stay)),
-                        () = ready => Input::Woken,
-                    }
-                }
-                Action::Search(split) => {
-                    // Boxed, or every idle watch would hold the memory for it.
-                    Input::Searched(Box::pin(follower.output.call.resume_point_from(split)).await)
-                }
-                Action::End { at, closes_connection } => {
-                    if at > Instant::now() {
-                        timer.as_mut().reset(at);
-                        timer.await;
-                    }
-                    if closes_connection {
-                        transfer.connection.close_gracefully();
-                    }
-                    return;
-                }
-            };
+            if !this.follower.output.is_empty()
+                && let Some(piece) = this.follower.output.take(&mut this.unsent)
+            {
+                return Poll::Ready(Some(piece));
+            }
         }
     }
 }
@@ -159,8 +310,12 @@ fn plan(call: &Call, takes_bookmarks: bool) -> Plan {
         long_lived: began + longest / 2,
         takes_bookmarks,
         interval,
-        beat: api
-            .pacer
-            .beat(call.transfer.connection.phase(), interval, began),
+        beat: (api.scheduler).beat(call.transfer.connection.phase(), interval, began),
     }
+}
+
+/// Between half an interval and a whole one from `now`.
+fn first_due(call: &Call, plan: &Plan, now: Instant) -> Instant {
+    let half = plan.interval / 2;
+    (call.api.scheduler).beat(call.transfer.connection.phase(), half, now + half)
 }

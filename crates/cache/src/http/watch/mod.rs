@@ -21,6 +21,7 @@ use tokio::time::sleep;
 use self::change::Change;
 pub use self::change::concerns;
 use self::follower::{Follower, Start};
+use self::live::Watcher;
 use self::output::Output;
 use super::objects::{Framing, Objects, stored, unix_time};
 use super::resume_point::FIRST_REVISION;
@@ -99,7 +100,7 @@ async fn with_state(
     let passed_over = bad.passed_over.filter(|_| call.may_name_others());
     let output = Output::new(call, renderer, is_gzipped);
     let follower = Follower::new(cursor, output, revision, start);
-    let pieces = live::stream(Some(state.boxed()), follower, bookmarks);
+    let pieces = Watcher::new(Some(state.boxed()), follower, bookmarks);
     let mut response = encoding::streamed(transfer, content_type, is_gzipped, pieces);
     describe(&mut response, revision, passed_over.as_deref());
     Ok(response)
@@ -176,7 +177,7 @@ fn changes_after(
         transfer,
         content_type,
         is_gzipped,
-        live::stream(None, follower, bookmarks),
+        Watcher::new(None, follower, bookmarks),
     );
     describe(&mut response, revision, passed_over.as_deref());
     Ok(response)
@@ -216,11 +217,8 @@ fn content_type(renderer: &Renderer) -> &'static str {
 }
 
 fn open_transfer(call: &Call) -> Result<OpenTransfer, Status> {
-    if !call.api.transfers.has_room_for_watch(call.transfer.client) {
-        let why = "too many watches are open; the limit is set by --max-watches";
-        return Err(call.retry_later(why));
-    }
-    Ok(OpenTransfer::new(&call.api, call.transfer.clone()))
+    let why = "too many watches are open; the limit is set by --max-watches";
+    OpenTransfer::of_watch(&call.api, &call.transfer).ok_or_else(|| call.retry_later(why))
 }
 
 /// How a watch starts at a revision that the cache chose for it.

@@ -4,6 +4,7 @@
 //! events, of which each stalled watcher would otherwise hold a copy, and the events of a gzipped
 //! stream that is busy or that a crowd watches, which would otherwise be compressed once for each.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidemark_history::Revision;
@@ -69,15 +70,6 @@ pub enum Unsent {
     Block(FutureBlock),
 }
 
-impl Unsent {
-    pub async fn made(self) -> Piece {
-        match self {
-            Self::Ready(piece) => piece,
-            Self::Block(block) => Piece::Shared(block.await),
-        }
-    }
-}
-
 impl Output {
     pub fn new(call: Call, renderer: Renderer, is_gzipped: bool) -> Self {
         let load = || Load {
@@ -134,8 +126,9 @@ impl Output {
         self.shared.truncate(mark.shared);
     }
 
-    /// Takes out all that has been written, in order.
-    pub fn take(&mut self) -> impl Iterator<Item = Unsent> + use<> {
+    /// Takes out all that has been written, in order, and adds it to `unsent`. If it is all one
+    /// piece that is ready, as it nearly always is, that is returned instead.
+    pub fn take(&mut self, unsent: &mut VecDeque<Unsent>) -> Option<Piece> {
         let was_full = self.is_full();
         let (bytes, shared) = (
             std::mem::take(&mut self.bytes),
@@ -153,14 +146,23 @@ impl Output {
             previous = std::mem::replace(&mut load.last_taken, last);
         }
         // Nearly all writes have no shared event, and then cost no allocation here.
-        let (unsent, copied) = self.interleave(&bytes, &shared, previous.as_ref());
+        let (mut first, copied) = self.interleave(&bytes, &shared, previous.as_ref());
         let last = if copied == 0 {
             bytes
         } else {
             bytes[copied..].to_vec()
         };
-        let last = (!last.is_empty()).then_some(Unsent::Ready(Piece::Live(last)));
-        unsent.into_iter().chain(last)
+        if first.is_empty() {
+            return Some(Piece::Live(last));
+        }
+        if let ([Unsent::Ready(_)], []) = (&first[..], &last[..])
+            && let Some(Unsent::Ready(only)) = first.pop()
+        {
+            return Some(only);
+        }
+        unsent.extend(first);
+        unsent.extend((!last.is_empty()).then_some(Unsent::Ready(Piece::Live(last))));
+        None
     }
 
     /// Puts blocks for the `shared` events in their places among `bytes`. Also returns the place of

@@ -145,6 +145,10 @@ impl Lifecycle {
         }
     }
 
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
     pub fn step(&mut self, now: Instant, input: Input) -> Step {
         if let Input::Read(progress) = input {
             self.has_sent |= progress.has_written;

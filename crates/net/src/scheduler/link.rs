@@ -1,8 +1,12 @@
-//! Finds how fast the cache may send without a queue forming on its link.
+//! Finds how fast a server may send without a queue forming on its link.
 //!
 //! The evidence is whether sampled writes were acknowledged on time. One client that is late says
-//! nothing about our link, so only a large majority of several connections counts.
+//! nothing about our link, so only a large majority of several connections counts. Even that may be a
+//! link of theirs. A queue on our own would delay everybody, so an address that is on time while the
+//! majority stays late does not share their trouble, and is no longer paced with them.
 
+use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::time::Duration;
 
 /// In bytes a second, as are all rates here. It doubles within 0.1 s if the link allows.
@@ -21,8 +25,12 @@ const LONGEST_STEP: Duration = Duration::from_millis(100);
 const FUTILE_CUTS: u32 = 50;
 /// After this many steps without a cut, a tolerance that was raised is halved again.
 const CALM_STEPS: u32 = 6000;
+/// An address that was on time among late ones is not paced for this many steps, or until it is late.
+const EXEMPT_STEPS: u32 = 1000;
 
-pub struct Speed {
+pub struct Link {
+    /// The addresses that are not paced, each with the steps that it has left.
+    exempt: BTreeMap<IpAddr, u32>,
     rate: f64,
     tolerance: Duration,
     /// The highest rate that was used lately.
@@ -50,13 +58,22 @@ struct Step {
     elapsed: Duration,
     sent_bytes: f64,
     has_held_back: bool,
-    /// Each connection that was sampled, and whether it was late.
-    witnesses: Vec<(u64, bool)>,
+    /// The latest of each connection that was sampled.
+    witnesses: Vec<Witness>,
 }
 
-impl Default for Speed {
+/// Whether one write was acknowledged on time.
+#[derive(Clone, Copy)]
+pub struct Witness {
+    pub connection: u64,
+    pub address: IpAddr,
+    pub is_late: bool,
+}
+
+impl Default for Link {
     fn default() -> Self {
         Self {
+            exempt: BTreeMap::new(),
             rate: FIRST_RATE,
             tolerance: TOLERANCE,
             peak: 0.0,
@@ -69,7 +86,7 @@ impl Default for Speed {
     }
 }
 
-impl Speed {
+impl Link {
     pub fn rate(&self) -> f64 {
         self.rate
     }
@@ -79,10 +96,21 @@ impl Speed {
         self.tolerance
     }
 
-    pub fn witness(&mut self, connection: u64, is_late: bool) {
+    pub fn paces(&self, address: IpAddr) -> bool {
+        !self.exempt.contains_key(&address)
+    }
+
+    pub fn hear(&mut self, witness: Witness) {
+        if witness.is_late {
+            self.exempt.remove(&witness.address);
+        } else if let Some(steps) = self.exempt.get_mut(&witness.address) {
+            // It stays exempt for as long as the others' trouble lasts.
+            *steps = (*steps).max(EXEMPT_STEPS.saturating_sub(self.steps_since_cut));
+            return;
+        }
         let witnesses = &mut self.step.witnesses;
-        witnesses.retain(|&(other, _)| other != connection);
-        witnesses.push((connection, is_late));
+        witnesses.retain(|other| other.connection != witness.connection);
+        witnesses.push(witness);
     }
 
     /// Lets time pass, in which `sent_bytes` were sent. `has_held_back` says whether more wanted to go.
@@ -94,7 +122,7 @@ impl Speed {
         let late = step
             .witnesses
             .iter()
-            .filter(|(_, is_late)| *is_late)
+            .filter(|witness| witness.is_late)
             .count();
         let is_late = late > 0 && 4 * late >= 3 * step.witnesses.len();
         let is_in_doubt = is_late && late < MIN_WITNESSES;
@@ -102,7 +130,11 @@ impl Speed {
             return;
         }
         let step = std::mem::take(step);
-        let used = step.sent_bytes / step.elapsed.as_secs_f64();
+        self.exempt.retain(|_, steps| {
+            *steps -= 1;
+            *steps > 0
+        });
+        let used = step.sent_bytes.max(0.0) / step.elapsed.as_secs_f64();
         self.peak = (0.9 * self.peak).max(used);
         self.usual += 0.25 * (used - self.usual);
         if let Some(queueing) = &mut self.queueing {
@@ -110,6 +142,10 @@ impl Speed {
             queueing.sent_bytes += step.sent_bytes;
         }
         if is_late && !is_in_doubt {
+            // A queue that is only beginning lets the first few samples through on time.
+            if self.queueing.is_some() {
+                self.exempt_the_timely(&step.witnesses);
+            }
             self.cut();
         } else if let Some(ended) = self.queueing.take() {
             // The link was busy throughout, and its queue is as long as before. So it carried what was sent.
@@ -120,6 +156,17 @@ impl Speed {
             // A rate that only bursts reach has not been tried, and would flood the link later.
             self.raise(step.has_held_back && self.usual > 0.6 * self.rate);
         }
+    }
+
+    fn exempt_the_timely(&mut self, witnesses: &[Witness]) {
+        let is_late = |address| {
+            witnesses
+                .iter()
+                .any(|it| it.is_late && it.address == address)
+        };
+        let timely = witnesses.iter().filter(|it| !is_late(it.address));
+        self.exempt
+            .extend(timely.map(|it| (it.address, EXEMPT_STEPS)));
     }
 
     /// The first cuts are gentle, because clients that hold back their acknowledgements do so together.
