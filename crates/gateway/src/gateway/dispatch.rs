@@ -1,7 +1,6 @@
 //! Chooses the way of each request: from memory, on to kube-apiserver, or refused.
 
 use std::future::pending;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use axum::body::Body;
@@ -16,7 +15,7 @@ use crate::apiservers::OUR_MARK;
 use crate::attributes::{Attributes, Verb, continue_token, option};
 use crate::body::Followed;
 use crate::caller::Credential;
-use crate::fallback::{URGENT_PATIENCE, as_consistent_read, is_urgent, wait_for_return};
+use crate::fallback::{URGENT_PATIENCE, as_consistent_read, is_urgent, is_wide, wait_for_return};
 use crate::form;
 use crate::forward::Errand;
 use crate::kinds::{Route, Way};
@@ -26,6 +25,8 @@ use crate::passed_watch::PassedWatch;
 use crate::refusal::Refusal;
 use crate::turns::{Taker, Turn};
 use crate::visit::Visit;
+
+const STORE_DOWN: &str = "etcd is down";
 
 enum Outcome {
     Answered(Response<Body>),
@@ -92,14 +93,16 @@ impl Gateway {
         }
         let outcome = match visit.read {
             Some(_) if let Some(why) = form::obstacle(request, verb) => Outcome::pass_on(why),
-            Some(_) if self.is_store_down.load(Relaxed) => without_store(visit)?,
+            Some(read) if self.is_store_down.load(Relaxed) => {
+                self.without_store(visit, &caller, read).await?
+            }
             Some(read) => match self.try_in_time(visit, &caller, read).await? {
                 // etcd was lost while the read waited.
                 Outcome::Answered(refusal)
                     if refusal.status() == StatusCode::TOO_MANY_REQUESTS
                         && self.is_store_down.load(Relaxed) =>
                 {
-                    without_store(visit)?
+                    self.without_store(visit, &caller, read).await?
                 }
                 outcome => outcome,
             },
@@ -139,7 +142,7 @@ impl Gateway {
             _ => self.continued(visit)?,
         };
         let stands_in_for_memory = turn.is_some() || matches!(why, "not allowed" | "not supported");
-        if rewritten.is_none() && stands_in_for_memory {
+        if rewritten.is_none() && stands_in_for_memory && why != STORE_DOWN {
             rewritten = as_consistent_read(&*self.memory, request, verb).await?;
         }
         let errand = Errand {
@@ -155,18 +158,16 @@ impl Gateway {
         self.metrics
             .count_request(request, &response, Way::PassedOn.as_str(), why);
         if let Some(watch) = watch {
-            let (connection, is_fallback) = (peer.connection.clone(), turn.is_some());
-            let (memory, rights) = (self.memory.clone(), Arc::clone(&self.rights));
+            let connection = peer.connection.clone();
+            let can_return = visit
+                .read
+                .filter(|_| turn.is_some())
+                .map(|read| self.can_return(read.clone()));
             let is_memory_better = async move {
-                match until {
-                    Some(until) => until.child_token().cancelled_owned().await,
-                    None if is_fallback => {
-                        wait_for_return(|| {
-                            !rights.reviews.are_failing() && memory.state().is_some()
-                        })
-                        .await
-                    }
-                    None => pending().await,
+                match (until, can_return) {
+                    (Some(until), _) => until.child_token().cancelled_owned().await,
+                    (_, Some(can_return)) => wait_for_return(can_return).await,
+                    _ => pending().await,
                 }
             };
             response = watch.relay(response, turn.take(), async move {
@@ -183,6 +184,20 @@ impl Gateway {
                 _held: (stream, turn),
             })
         }))
+    }
+
+    /// A test of whether every cause for leaving this read to kube-apiserver has gone.
+    fn can_return(&self, read: Attributes) -> impl Fn() -> bool + use<> {
+        let (memory, rights, routes) = (
+            self.memory.clone(),
+            self.rights.clone(),
+            self.routes.clone(),
+        );
+        move || {
+            !rights.reviews.are_failing()
+                && memory.state().is_some()
+                && matches!(routes.find_now(&read), None | Some(Route::Memory { .. }))
+        }
     }
 
     /// Tries memory, and leaves the read to kube-apiserver if it gets no review, or if it is urgent
@@ -217,6 +232,47 @@ impl Gateway {
         }
     }
 
+    /// While etcd is down, kube-apiserver knows best what it can still serve. Lists that need etcd are
+    /// kept from it, since they would all be waiting there when etcd comes back.
+    async fn without_store(
+        &self,
+        visit: &Visit<'_>,
+        caller: &Credential,
+        read: &Attributes,
+    ) -> Result<Outcome, Refusal> {
+        let given = |name| option(visit.request, name).is_some_and(|value| !value.is_empty());
+        let needs_etcd = read.verb != Verb::Get && (!given("resourceVersion") || given("continue"));
+        match needs_etcd {
+            true => Err(Refusal::RetryLater("etcd does not answer".into())),
+            false => self.wait_for_turn(STORE_DOWN, caller, read).await,
+        }
+    }
+
+    /// For a read whose kind the cache keeps failing to find.
+    async fn without_route(
+        &self,
+        caller: &Credential,
+        read: &Attributes,
+    ) -> Result<Outcome, Refusal> {
+        match is_wide(read) && self.memory.state().is_none() {
+            true => Err(Refusal::RetryLater(
+                "the cache is filling, or has lost touch with the store".into(),
+            )),
+            false => self.wait_for_turn("late", caller, read).await,
+        }
+    }
+
+    async fn wait_for_turn(
+        &self,
+        why: &'static str,
+        caller: &Credential,
+        read: &Attributes,
+    ) -> Result<Outcome, Refusal> {
+        let turn = Box::pin(self.fallback.turn(Taker::of(caller), read)).await;
+        let busy = || Refusal::RetryLater(format!("too many reads are being passed on: {why}"));
+        Ok(Outcome::fall_back(why, turn.ok_or_else(busy)?))
+    }
+
     async fn try_memory(
         &self,
         visit: &mut Visit<'_>,
@@ -235,6 +291,7 @@ impl Gateway {
         let (until, warnings) = match self.routes.find(read).await? {
             Route::Memory { until, warnings } => (until, warnings),
             Route::PassOn { until } => return Ok(Outcome::pass_on_kind(until)),
+            Route::Undecided => return self.without_route(caller, read).await,
         };
         let watch = (read.verb == Verb::Watch).then(|| {
             let mut watch = request.clone();
@@ -290,16 +347,6 @@ impl Gateway {
         let request =
             prefix.and_then(|prefix| with_their_token(visit.request, read, &prefix, &token));
         request.map(Some).ok_or(Refusal::ContinueExpired)
-    }
-}
-
-/// While etcd is down, kube-apiserver knows best what it can still serve. Lists that need etcd are
-/// kept from it, since they would all be waiting there when etcd comes back.
-fn without_store(visit: &Visit<'_>) -> Result<Outcome, Refusal> {
-    let given = |name| option(visit.request, name).is_some_and(|value| !value.is_empty());
-    match visit.verb() == Verb::Get || (given("resourceVersion") && !given("continue")) {
-        true => Ok(Outcome::pass_on("etcd is down")),
-        false => Err(Refusal::RetryLater("etcd does not answer".into())),
     }
 }
 

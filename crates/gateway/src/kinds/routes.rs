@@ -76,6 +76,8 @@ pub enum Route {
     PassOn {
         until: Option<CancellationToken>,
     },
+    /// The cache keeps failing to find out, so the read should wait no longer.
+    Undecided,
 }
 
 struct Entry {
@@ -166,7 +168,11 @@ impl Routes {
     pub fn find_now(&self, read: &Attributes) -> Option<Route> {
         const NEVER_OURS: Option<Route> = Some(Route::PassOn { until: None });
         let name = read.kind();
-        let after_survey = || NEVER_OURS.filter(|_| self.is_survey_stuck.load(SeqCst));
+        let after_survey = || {
+            self.is_survey_stuck
+                .load(SeqCst)
+                .then_some(Route::Undecided)
+        };
         // These are read before the entry, which a survey changes first.
         let built_in_surveyed = self.built_in_surveyed.load(SeqCst);
         let all_surveyed = self.all_surveyed.load(SeqCst);
@@ -204,6 +210,7 @@ impl Routes {
         match &entry.reason {
             Reason::Shown => {}
             Reason::Unused | Reason::Checking => return None,
+            Reason::StillChecking => return Some(Route::Undecided),
             _ => {
                 let until = Some(entry.passed_on.clone());
                 return Some(Route::PassOn { until });

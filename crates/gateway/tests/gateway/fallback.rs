@@ -110,6 +110,45 @@ async fn only_a_few_of_a_storms_lists_reach_kube_apiserver() {
     eventually("the others have arrived", || world.seen(PODS).len() == 8).await;
 }
 
+#[tokio::test]
+async fn a_watch_that_was_passed_on_while_etcd_was_down_returns_to_memory() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    gateway.set_store_down(true);
+    let watch = get(
+        &gateway,
+        &ann,
+        "/api/v1/pods?watch=1&resourceVersion=7",
+        &[],
+    )
+    .await;
+    assert_eq!(source(&watch), world.servers[0].url);
+    gateway.set_store_down(false);
+    let end = within_a_minute(watch.into_body().collect()).await;
+    end.expect("it ends cleanly");
+}
+
+#[tokio::test]
+async fn a_cache_that_takes_long_to_fill_passes_no_list_on_and_takes_its_watches_back() {
+    let world = World::new(1);
+    world.memory.0.lock().is_filling = true;
+    world.memory.0.lock().is_cut_off = true;
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "429");
+    let watch = get(
+        &gateway,
+        &ann,
+        "/api/v1/pods?watch=1&resourceVersion=7",
+        &[],
+    )
+    .await;
+    assert_eq!(source(&watch), world.servers[0].url);
+    world.memory.0.lock().is_filling = false;
+    world.memory.0.lock().is_cut_off = false;
+    let end = within_a_minute(watch.into_body().collect()).await;
+    end.expect("it ends cleanly");
+}
+
 /// So it is while the caller's priority level is full.
 #[tokio::test]
 async fn a_caller_whose_reviews_stall_is_passed_on_and_holds_up_nobody_else() {

@@ -20,6 +20,8 @@ pub const REVISION: i64 = 100;
 #[derive(Clone, Default)]
 pub struct Contents {
     pub is_filling: bool,
+    /// Whether the store does not even tell its revision.
+    pub is_cut_off: bool,
     pub pods: Vec<Value>,
     /// A read with the option `slow=1` sets this, and waits until it is cleared.
     pub has_slow_read: bool,
@@ -114,6 +116,7 @@ impl Memory for FakeMemory {
     }
 
     async fn store_revision(&self) -> anyhow::Result<i64> {
+        anyhow::ensure!(!self.0.lock().is_cut_off, "the store does not answer");
         Ok(REVISION)
     }
 
