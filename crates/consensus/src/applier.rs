@@ -1,11 +1,11 @@
-//! Runs the state machine, apart from Raft so that a slow command costs no heartbeat.
+//! Runs the state machine. Anything that may be slow runs apart from Raft, so it costs no heartbeat.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::apply::{apply_commands, commands_of, cost_of, replay_entries};
@@ -25,6 +25,8 @@ pub enum Job<R> {
     /// `repliers` has one element for each command if they were proposed here, and none otherwise.
     Apply {
         entry: Entry,
+        /// The entry's commands, if they have been unpacked already.
+        unpacked: Option<Vec<(Bytes, u64)>>,
         history: u64,
         repliers: Vec<Replier<R>>,
     },
@@ -52,9 +54,9 @@ struct Group<R> {
 
 impl<R: Send + 'static> Group<R> {
     /// Returns the entry's cost.
-    fn add(&mut self, entry: &Entry, repliers: Vec<Replier<R>>) -> u64 {
+    fn add(&mut self, commands: Vec<(Bytes, u64)>, repliers: Vec<Replier<R>>) -> u64 {
         let start = self.commands.len();
-        self.commands.extend(commands_of(entry));
+        self.commands.extend(commands);
         self.repliers.extend(repliers.into_iter().map(Some));
         self.repliers.resize_with(self.commands.len(), || None);
         cost_of(&self.commands[start..])
@@ -73,44 +75,70 @@ impl<R: Send + 'static> Group<R> {
     }
 }
 
-/// Works until `jobs` is closed and empty, then gives the machine back.
-pub async fn run<R: Send + 'static>(
-    mut machine: Machine<R>,
-    mut jobs: mpsc::UnboundedReceiver<Job<R>>,
+pub struct Applier<R> {
+    machine: Machine<R>,
+    group: Group<R>,
     shared: Arc<Shared>,
-) -> io::Result<Machine<R>> {
-    let mut callbacks = Vec::new();
-    let mut group = Group {
-        history: 0,
-        commands: Vec::new(),
-        repliers: Vec::new(),
-        replies: Vec::new(),
-    };
-    while let Some(first) = jobs.recv().await {
-        let start = Instant::now();
-        let (mut next, mut bytes, mut cost, mut applied) = (Some(first), 0, 0, None);
-        while let Some(job) = next {
+}
+
+impl<R: Send + 'static> Applier<R> {
+    pub fn new(machine: Machine<R>, shared: Arc<Shared>) -> Self {
+        let group = Group {
+            history: 0,
+            commands: Vec::new(),
+            repliers: Vec::new(),
+            replies: Vec::new(),
+        };
+        Self {
+            machine,
+            group,
+            shared,
+        }
+    }
+
+    pub fn into_machine(self) -> Machine<R> {
+        self.machine
+    }
+
+    pub fn is_quick(&self, command: &Bytes) -> bool {
+        self.machine.is_quick(command)
+    }
+
+    /// Takes as many of `jobs` as should share a publication, and finishes them.
+    pub fn run(&mut self, mut jobs: impl Iterator<Item = Job<R>>) -> io::Result<()> {
+        let Self {
+            machine,
+            group,
+            shared,
+        } = self;
+        let (start, mut callbacks) = (Instant::now(), Vec::new());
+        let (mut bytes, mut cost, mut applied) = (0, 0, None);
+        while cost < PUBLISH_EVERY_COST
+            && let Some(job) = jobs.next()
+        {
             if !matches!(job, Job::Apply { .. } | Job::Then(_)) {
-                group.apply(&mut machine);
+                group.apply(machine);
             }
             match job {
                 Job::Apply {
                     entry,
+                    unpacked,
                     history,
                     repliers,
                 } => {
                     if history != group.history {
-                        group.apply(&mut machine);
+                        group.apply(machine);
                         group.history = history;
                         machine.set_history(history);
                     }
-                    cost += group.add(&entry, repliers);
+                    let commands = unpacked.unwrap_or_else(|| commands_of(&entry).collect());
+                    cost += group.add(commands, repliers);
                     shared.note_commands_of(&entry);
                     bytes += entry.weight();
                     applied = Some(entry.index);
                 }
                 Job::Replay { entries, history } => {
-                    cost += replay_entries(&mut machine, history, &entries);
+                    cost += replay_entries(machine, history, &entries);
                     entries
                         .iter()
                         .for_each(|entry| shared.note_commands_of(entry));
@@ -119,7 +147,7 @@ pub async fn run<R: Send + 'static>(
                 }
                 Job::Restore(snapshot) => {
                     applied = Some(snapshot.position.index);
-                    snapshot.restore(&mut *machine)?;
+                    snapshot.restore(&mut **machine)?;
                 }
                 Job::Freeze(sender) => {
                     machine.publish();
@@ -128,13 +156,8 @@ pub async fn run<R: Send + 'static>(
                 Job::Digest(coverage, sender) => drop(sender.send(machine.digest(coverage))),
                 Job::Then(callback) => callbacks.push(callback),
             }
-            next = if cost < PUBLISH_EVERY_COST {
-                jobs.try_recv().ok()
-            } else {
-                None
-            };
         }
-        group.apply(&mut machine);
+        group.apply(machine);
         if let Some(index) = applied {
             machine.publish();
             shared.applied.store(index, Ordering::Release);
@@ -145,10 +168,10 @@ pub async fn run<R: Send + 'static>(
                 .apply_seconds
                 .observe(start.elapsed().as_secs_f64());
         }
-        callbacks.drain(..).for_each(|callback| callback());
+        callbacks.into_iter().for_each(|callback| callback());
         for (replier, reply) in group.replies.drain(..) {
             drop(replier.send(Ok(reply)));
         }
+        Ok(())
     }
-    Ok(machine)
 }

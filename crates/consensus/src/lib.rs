@@ -14,6 +14,7 @@ mod commands;
 mod config;
 mod discovery;
 mod disk;
+mod dispatch;
 mod engine;
 mod error;
 mod machine;

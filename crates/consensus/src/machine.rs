@@ -44,7 +44,8 @@ pub const MAX_CHUNK_BYTES: usize = 64 << 20;
 
 /// State that every member derives from the same commands in the same order.
 ///
-/// All methods run on one thread of their own, so a slow one delays replies but never Raft.
+/// Its methods run on a thread of their own, so a slow one delays replies but never Raft. Only the
+/// commands that it calls [quick](Self::is_quick) may be applied and published on Raft's thread.
 pub trait StateMachine: Send + 'static {
     /// What the member that proposed a command gets back.
     type Reply: Send + 'static;
@@ -55,6 +56,11 @@ pub trait StateMachine: Send + 'static {
     /// The outcome must not depend on how commands are grouped. A member that is catching up gets
     /// up to 128 MiB at once. Each command is a slice of a larger buffer, so copy what is kept.
     fn apply(&mut self, commands: Vec<(Bytes, u64)>, reply: &mut dyn FnMut(Self::Reply));
+
+    /// Whether applying and publishing `command` now would take well under a millisecond.
+    fn is_quick(&self, _command: &Bytes) -> bool {
+        false
+    }
 
     /// Makes everything applied so far visible. Replies and read barriers are released only after
     /// it, and nothing may become visible before it.

@@ -9,7 +9,9 @@ use rand::{RngExt, SeedableRng};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
+use crate::applier::Applier;
 use crate::apply::replay_entries;
+use crate::dispatch::Dispatcher;
 use crate::engine::{Engine, Exit, Overrule, Restart};
 use crate::machine::Machine;
 use crate::membership::{founder_id, random_id};
@@ -17,7 +19,7 @@ use crate::node::{Request, Shared};
 use crate::storage::{self, Loaded, fatal, snapshot};
 use crate::wire::{Identity, Membership, Position, SnapshotHeader};
 use crate::workers::Workers;
-use crate::{Config, Disk, Error, Fatal, Phase, applier, discovery};
+use crate::{Config, Disk, Error, Fatal, Phase, discovery};
 
 /// Where a restored history starts: past anything that a first boot writes before it has chosen
 /// its identity, so that no such log can pass for this one.
@@ -102,11 +104,8 @@ impl<R: Send + 'static> Runner<R> {
                 () = refuse(&mut requests) => return Ok(()),
             };
 
-            let (jobs, job_receiver) = mpsc::unbounded_channel();
-            let mut applier = Box::pin(workers.run(
-                "apply",
-                applier::run(loaded_machine, job_receiver, shared.clone()),
-            ));
+            let (jobs, applying) = Dispatcher::new(Applier::new(loaded_machine, shared.clone()));
+            let mut applier = Box::pin(workers.run("apply", applying));
             let seed = random.random();
             let mut engine = Engine::new(
                 shared.clone(),

@@ -101,6 +101,24 @@ impl Command {
         }
     }
 
+    /// Whether it touches only a few keys, whatever the store holds.
+    pub fn is_narrow(&self) -> bool {
+        const FEW: usize = 8;
+        let Self::Txn(txn) = self else {
+            return matches!(self, Self::Compact(_) | Self::Grant(_) | Self::Renew(_));
+        };
+        let mut operations = txn.success.iter().chain(&txn.failure);
+        txn.compare.len().max(txn.success.len()).max(txn.failure.len()) <= FEW
+            && txn.compare.iter().all(|it| it.range_end.is_empty())
+            && operations.all(|operation| match &operation.request {
+                Some(Request::RequestPut(_)) => true,
+                Some(Request::RequestDeleteRange(delete)) => delete.range_end.is_empty(),
+                // Reading the past undoes every event since.
+                Some(Request::RequestRange(range)) => range.range_end.is_empty() && range.revision <= 0,
+                Some(Request::RequestTxn(_)) | None => false,
+            })
+    }
+
     /// Reads a command. The values that it puts are copied, as a kept slice would pin the buffer.
     pub fn decode(bytes: Bytes) -> io::Result<Self> {
         let unknown = || {

@@ -44,6 +44,7 @@ use self::snapshots::Snapshots;
 use self::sole_voter::Outsiders;
 use crate::applier::Job;
 use crate::config::ELECTION_TICKS;
+use crate::dispatch::Dispatcher;
 use crate::membership::random_id;
 use crate::node::{ChangeReplier, Request, Shared};
 use crate::recovery::Trust;
@@ -130,14 +131,14 @@ enum Event {
     DiskFailed(io::Error),
 }
 
-pub struct Engine<R> {
+pub struct Engine<R: Send + 'static> {
     shared: Arc<Shared>,
     disk: Arc<dyn Disk>,
     workers: Workers,
     random: StdRng,
     events: mpsc::UnboundedSender<Event>,
     inbox: mpsc::UnboundedReceiver<Event>,
-    applier: mpsc::UnboundedSender<Job<R>>,
+    applier: Dispatcher<R>,
 
     id: MemberId,
     incarnation: u64,
@@ -176,7 +177,7 @@ impl<R: Send + 'static> Engine<R> {
         disk: Arc<dyn Disk>,
         id: MemberId,
         loaded: Loaded,
-        applier: mpsc::UnboundedSender<Job<R>>,
+        applier: Dispatcher<R>,
         seed: u64,
     ) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
@@ -299,6 +300,7 @@ impl<R: Send + 'static> Engine<R> {
             }
             if self.exit.is_none() {
                 self.flush();
+                self.applier.dispatch().await;
             }
         }
     }
@@ -464,8 +466,7 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     fn submit(&self, job: Job<R>) {
-        // Fails only after the applier has failed, which ends this engine too.
-        drop(self.applier.send(job));
+        self.applier.submit(job);
     }
 
     /// Runs `work` off the loop, and takes its result as an event.

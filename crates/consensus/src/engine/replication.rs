@@ -186,6 +186,7 @@ impl<R: Send + 'static> Engine<R> {
             if self.readiness == Readiness::Serving {
                 self.submit(Job::Apply {
                     entry,
+                    unpacked: None,
                     history: self.membership.history,
                     repliers,
                 });

@@ -14,6 +14,8 @@ use tokio::time::Instant;
 /// A round of this many commands costs little beside the commands themselves.
 static FULL: std::sync::LazyLock<usize> =
     std::sync::LazyLock::new(|| std::env::var("FULL").map_or(16, |it| it.parse().unwrap()));
+static NATURAL: std::sync::LazyLock<bool> =
+    std::sync::LazyLock::new(|| std::env::var("NAT").is_ok_and(|it| it == "1"));
 /// One writer, and now and then a command of the store's own, must not pass for a crowd.
 const FEWEST_TO_WAIT_FOR: usize = 3;
 
@@ -39,6 +41,10 @@ impl Rounds {
         self.expected = self.expected.max(self.commands_under_way + waiting);
         let expects_more =
             self.expected >= FEWEST_TO_WAIT_FOR && waiting < self.expected.min(*FULL);
+        let expects_more = match *NATURAL {
+            true => self.commands_under_way > 0 && waiting < *FULL,
+            false => expects_more,
+        };
         let until = self.last_began? + interval;
         (expects_more && now < until).then_some(until)
     }

@@ -59,6 +59,11 @@ impl StateMachine for Ledger {
         }
     }
 
+    /// Mixes the two ways in which commands are applied.
+    fn is_quick(&self, command: &Bytes) -> bool {
+        !command.clone().get_u64().is_multiple_of(4)
+    }
+
     fn publish(&mut self) {
         self.published.lock().clone_from(&self.draft);
     }

@@ -1,0 +1,128 @@
+//! Decides which thread runs the state machine for the jobs of one turn.
+//!
+//! Waking the applier's thread, and being woken by it, costs more than a few small writes do. So the
+//! engine applies those itself, when that thread has nothing left to do. See journal/write-cost.md.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use crate::applier::{Applier, Job};
+use crate::apply::commands_of;
+use crate::machine::Machine;
+
+/// The most that the engine applies itself in a turn: about a quarter of a millisecond of work.
+static QUICK_COMMANDS: std::sync::LazyLock<usize> =
+    std::sync::LazyLock::new(|| std::env::var("QUICK").map_or(8, |it| it.parse().unwrap()));
+const QUICK_BYTES: usize = 64 << 10;
+
+/// The engine's end. Jobs run in the order in which they were submitted.
+pub struct Dispatcher<R: Send + 'static> {
+    /// Behind a lock only so that jobs can be submitted through a shared reference.
+    submitted: Mutex<Vec<Job<R>>>,
+    thread: mpsc::UnboundedSender<Job<R>>,
+    common: Arc<Common<R>>,
+}
+
+struct Common<R> {
+    /// `None` once the thread has ended.
+    applier: Mutex<Option<Applier<R>>>,
+    /// The jobs that the thread has been sent and has not finished.
+    unfinished: AtomicUsize,
+}
+
+impl<R: Send + 'static> Dispatcher<R> {
+    /// Also returns the work of the applier's thread, which gives the machine back once this is dropped.
+    pub fn new(applier: Applier<R>) -> (Self, impl Future<Output = std::io::Result<Machine<R>>>) {
+        let (thread, mut jobs) = mpsc::unbounded_channel();
+        let common = Arc::new(Common {
+            applier: Mutex::new(Some(applier)),
+            unfinished: AtomicUsize::new(0),
+        });
+        let dispatcher = Self {
+            submitted: Mutex::default(),
+            thread,
+            common: common.clone(),
+        };
+        let work = async move {
+            while let Some(first) = jobs.recv().await {
+                let (mut applier, mut count) = (common.applier.lock(), 0);
+                let waiting = std::iter::from_fn(|| jobs.try_recv().ok());
+                let taken = [first].into_iter().chain(waiting).inspect(|_| count += 1);
+                applier.as_mut().expect("only this takes it").run(taken)?;
+                drop(applier);
+                common.unfinished.fetch_sub(count, Ordering::Release);
+            }
+            let applier = common.applier.lock().take();
+            Ok(applier.expect("only this takes it").into_machine())
+        };
+        (dispatcher, work)
+    }
+
+    pub fn submit(&self, job: Job<R>) {
+        self.submitted.lock().push(job);
+    }
+
+    /// Starts what has been submitted.
+    pub async fn dispatch(&mut self) {
+        if self.submitted.get_mut().is_empty() {
+            return;
+        }
+        if !self.may_be_quick() {
+            return self.hand_over();
+        }
+        // Other members wait for the messages of this turn, which other tasks have yet to send.
+        tokio::task::yield_now().await;
+        let mut applier = self.common.applier.lock();
+        let applier_here = applier.as_mut().expect("the thread ends after this");
+        let (jobs, mut count) = (self.submitted.get_mut(), 0);
+        let is_quick = jobs.iter_mut().all(|job| match job {
+            Job::Apply {
+                entry, unpacked, ..
+            } => {
+                let commands = unpacked.insert(commands_of(entry).collect());
+                count += commands.len();
+                count <= *QUICK_COMMANDS && commands.iter().all(|(it, _)| applier_here.is_quick(it))
+            }
+            _ => true,
+        });
+        if is_quick {
+            let mut jobs = jobs.drain(..).peekable();
+            while jobs.peek().is_some() {
+                applier_here
+                    .run(&mut jobs)
+                    .expect("only a restore can fail");
+            }
+        }
+        drop(applier);
+        self.hand_over();
+    }
+
+    /// Whether the thread is idle, and the jobs are few and small.
+    fn may_be_quick(&mut self) -> bool {
+        let jobs = self.submitted.get_mut();
+        let bytes = |job: &Job<R>| match job {
+            Job::Apply { entry, .. } => Some(entry.unpacked_bytes()),
+            Job::Then(_) => Some(0),
+            _ => None,
+        };
+        self.common.unfinished.load(Ordering::Acquire) == 0
+            && jobs.len() <= *QUICK_COMMANDS
+            && (jobs.iter().map(bytes).sum::<Option<usize>>()).is_some_and(|it| it <= QUICK_BYTES)
+    }
+
+    fn hand_over(&mut self) {
+        let jobs = self.submitted.get_mut();
+        (self.common.unfinished).fetch_add(jobs.len(), Ordering::Relaxed);
+        // Sending fails only after the applier has failed, which ends the engine too.
+        jobs.drain(..).for_each(|job| drop(self.thread.send(job)));
+    }
+}
+
+impl<R: Send + 'static> Drop for Dispatcher<R> {
+    fn drop(&mut self) {
+        self.hand_over();
+    }
+}
