@@ -219,7 +219,12 @@ impl<R: Send + 'static> Engine<R> {
         if self.is_removed() {
             return;
         }
+        let only_commits = self.only_commits(&message);
         self.step(message);
+        if only_commits {
+            (self.raft.msgs)
+                .pop_if(|answer| answer.msg_type == MsgAppendResponse && !answer.reject);
+        }
 
         if term != self.raft.term {
             return;
@@ -234,6 +239,19 @@ impl<R: Send + 'static> Engine<R> {
             MsgAppendResponse => self.repair_progress(from),
             _ => {}
         }
+    }
+
+    /// Whether `message` only says that more of this member's log is committed. The entries have been
+    /// acknowledged before, and doing it again would wake the leader for nothing. If that answer was
+    /// lost, the leader asks again after its next heartbeat, and then has no news of commits.
+    fn only_commits(&self, message: &Message) -> bool {
+        let log = &self.raft.raft_log;
+        message.msg_type == MessageType::MsgAppend
+            && message.entries.is_empty()
+            && self.readiness == super::Readiness::Serving
+            && (message.term, message.from) == (self.raft.term, self.raft.leader_id)
+            && message.index == log.last_index()
+            && message.commit.min(message.index) > log.committed
     }
 
     /// Tells the sender of an ignored pre-vote about this member's term. The sender may be the only
