@@ -1,7 +1,7 @@
 //! Turns a create request into a watch, or into etcd's refusal.
 
 use futures::FutureExt;
-use tidemark_history::{HistoryId, KeyRange, Revision, Topic};
+use tidemark_history::{HistoryId, KeyRange, Revision};
 use tidemark_kv::Error;
 use tidemark_proto::etcdserverpb::watch_create_request::FilterType;
 use tidemark_proto::etcdserverpb::{WatchCreateRequest, WatchResponse};
@@ -222,7 +222,7 @@ impl<B: Backend> WatchStream<B> {
         let backend = self.call.front.backend.clone();
         let cursor = backend
             .history()
-            .watch(identity, Topic::of_range(&keys), after);
+            .watch_keys(&keys, after, |view| view.identity == identity);
         let view = backend.history().view();
         let reaching_back = (after < view.floor).then(|| {
             // A cache that follows this one asks in order to learn how far the window reaches.

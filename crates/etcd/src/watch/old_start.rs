@@ -106,7 +106,7 @@ impl<B: Backend> OldStarts<B> {
         if !view.has_state || written.unwrap_or(last_change) > after {
             return Verdict::Unknown;
         }
-        let cursor = (backend.history()).watch_in_group(None, topic, position, |latest| {
+        let cursor = (backend.history()).watch_keys(&keys, position, |latest| {
             latest.origin() == view.origin() && (latest.identity.0, backend.era()) == history
         });
         match last_change <= after {
