@@ -1,4 +1,4 @@
-//! The health checks that tools made for etcd use: `grpc.health.v1`, `/health` and `/version`.
+//! The health checks that tools made for etcd use: `grpc.health.v1`, `/health`, `/readyz` and `/version`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -102,9 +102,32 @@ pub async fn over_http<B: Backend>(
     uri: Uri,
 ) -> impl IntoResponse {
     let mut options = uri.query().unwrap_or_default().split('&');
-    let trouble = if !front.backend.is_serving() {
+    let may_be_stale = options.any(|option| option == "serializable=true");
+    let (code, body) = match trouble(&front, may_be_stale).await {
+        None => (StatusCode::OK, json!({"health": "true", "reason": ""})),
+        Some(reason) => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            json!({"health": "false", "reason": reason}),
+        ),
+    };
+    (code, [(CONTENT_TYPE, "application/json")], body.to_string())
+}
+
+/// The same check as etcd's `/readyz` answers it.
+pub async fn readiness<B: Backend>(State(front): State<Arc<Front<B>>>) -> impl IntoResponse {
+    match trouble(&front, false).await {
+        None => (StatusCode::OK, "ok\n".to_owned()),
+        Some(reason) => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            format!("not ready: {reason}\n"),
+        ),
+    }
+}
+
+async fn trouble<B: Backend>(front: &Front<B>, may_be_stale: bool) -> Option<String> {
+    if !front.backend.is_serving() {
         Some("NOT SERVING".to_owned())
-    } else if options.any(|option| option == "serializable=true") {
+    } else if may_be_stale {
         None
     } else {
         match timeout(CHECK_TIMEOUT, front.backend.barrier()).await {
@@ -113,15 +136,7 @@ pub async fn over_http<B: Backend>(
                 .map(|status| format!("RANGE ERROR:{}", status.message())),
             Err(_) => Some("RAFT NO LEADER".to_owned()),
         }
-    };
-    let (code, body) = match trouble {
-        None => (StatusCode::OK, json!({"health": "true", "reason": ""})),
-        Some(reason) => (
-            StatusCode::SERVICE_UNAVAILABLE,
-            json!({"health": "false", "reason": reason}),
-        ),
-    };
-    (code, [(CONTENT_TYPE, "application/json")], body.to_string())
+    }
 }
 
 pub async fn version() -> impl IntoResponse {

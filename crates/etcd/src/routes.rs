@@ -77,8 +77,17 @@ pub fn routes<B: Backend>(
         ("/version", get(health::version)),
         ("/etcdserverpb.{*method}", post(unsupported)),
     ];
+    // A member's port has these already, and a cache's other port.
+    let probes = [
+        (
+            "/readyz",
+            get(health::readiness::<B>).with_state(front.clone()),
+        ),
+        ("/livez", get(async || "ok\n")),
+    ];
     methods
         .into_iter()
+        .chain(probes.into_iter().filter(|_| front.is_cache()))
         .fold(Router::new(), |router, (path, method)| {
             router.route(path, method)
         })

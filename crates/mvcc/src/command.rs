@@ -108,13 +108,19 @@ impl Command {
             return matches!(self, Self::Compact(_) | Self::Grant(_) | Self::Renew(_));
         };
         let mut operations = txn.success.iter().chain(&txn.failure);
-        txn.compare.len().max(txn.success.len()).max(txn.failure.len()) <= FEW
+        txn.compare
+            .len()
+            .max(txn.success.len())
+            .max(txn.failure.len())
+            <= FEW
             && txn.compare.iter().all(|it| it.range_end.is_empty())
             && operations.all(|operation| match &operation.request {
                 Some(Request::RequestPut(_)) => true,
                 Some(Request::RequestDeleteRange(delete)) => delete.range_end.is_empty(),
                 // Reading the past undoes every event since.
-                Some(Request::RequestRange(range)) => range.range_end.is_empty() && range.revision <= 0,
+                Some(Request::RequestRange(range)) => {
+                    range.range_end.is_empty() && range.revision <= 0
+                }
                 Some(Request::RequestTxn(_)) | None => false,
             })
     }

@@ -34,6 +34,7 @@ async fn health_follows_the_majority() {
                 .into_inner(),
         );
         assert_eq!(http(node).json("/health").await["health"], "true");
+        assert_eq!(http(node).get("/readyz").await.status, 200);
         assert_eq!(http(node).json("/version").await["etcdserver"], "3.7.0");
     }
     cluster.stores[1..].iter().for_each(Node::kill);
@@ -43,6 +44,8 @@ async fn health_follows_the_majority() {
             assert_eq!(answer.unwrap().unwrap().status(), expected);
         }
         assert_eq!(http(node).get("/health").await.status, 503);
+        assert_eq!(http(node).get("/readyz").await.status, 503);
+        assert_eq!(http(node).get("/livez").await.status, 200);
         assert_eq!(
             http(node).json("/health?serializable=true").await["health"],
             "true"
