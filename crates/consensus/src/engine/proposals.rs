@@ -26,6 +26,8 @@ const ENTRY_BYTES: usize = 256 << 10;
 /// With this many entries under way, the next waits for one of them to be committed.
 static ENTRIES_UNDER_WAY: std::sync::LazyLock<usize> =
     std::sync::LazyLock::new(|| std::env::var("UW").map_or(4, |it| it.parse().unwrap()));
+static RIDE: std::sync::LazyLock<bool> =
+    std::sync::LazyLock::new(|| std::env::var("RIDE").is_ok_and(|it| it == "1"));
 /// But it waits no longer than this after the last, since the others may be slow or lost.
 const GATHERING: Duration = Duration::from_millis(2);
 /// About ten minutes with the default election timeout. There has to be a limit, because an entry
@@ -53,6 +55,9 @@ pub struct Proposals<R> {
     /// order.
     sent: BTreeMap<u64, Sent<R>>,
     next_sequence: u64,
+    last_sent_at: Option<Instant>,
+    /// Whether a sync has ended in this turn.
+    pub has_acknowledged: bool,
     /// Set while commands gather. The engine must take a turn then.
     pub wake_at: Option<Instant>,
     /// On the leader: entries to append, which wait for the next round.
@@ -73,6 +78,8 @@ impl<R> Default for Proposals<R> {
             unsent: VecDeque::new(),
             sent: BTreeMap::new(),
             next_sequence: 0,
+            last_sent_at: None,
+            has_acknowledged: false,
             wake_at: None,
             offered: VecDeque::new(),
             rounds: Rounds::default(),
@@ -97,10 +104,13 @@ impl<R> Proposals<R> {
     }
 
     /// When the commands that are gathering have to be sent, unless that time has come.
-    fn gathering_until(&self) -> Option<Instant> {
-        let (_, last) = self.sent.last_key_value()?;
-        let is_gathering = !self.unsent.is_empty() && self.sent.len() >= *ENTRIES_UNDER_WAY;
-        Some(last.at + GATHERING).filter(|until| is_gathering && *until > Instant::now())
+    ///
+    /// A follower that `will_acknowledge` entries sends its commands in the same packet. The leader
+    /// is waiting for that answer, and would hold them until it came.
+    fn gathering_until(&self, will_acknowledge: bool) -> Option<Instant> {
+        let is_gathering =
+            !self.unsent.is_empty() && (will_acknowledge || self.sent.len() >= *ENTRIES_UNDER_WAY);
+        Some(self.last_sent_at? + GATHERING).filter(|until| is_gathering && *until > Instant::now())
     }
 
     fn next_entry(&mut self) -> Vec<Proposal<R>> {
@@ -158,29 +168,31 @@ impl<R: Send + 'static> Engine<R> {
         }
     }
 
-    fn append_offered(&mut self) {
-        let (term, now) = (self.raft.term, Instant::now());
+    /// On the leader: until when everything that has been proposed waits for the next round.
+    fn round_waits_until(&mut self, own_commands: usize) -> Option<Instant> {
         let Proposals {
-            offered,
-            rounds,
-            wake_at,
-            ..
+            offered, rounds, ..
         } = &mut self.proposals;
-        offered.retain(|offered| offered.entry.term == term);
+        let commands = own_commands + offered.iter().map(|it| it.commands).sum::<usize>();
+        let interval = self.shared.config.round_interval;
+        (commands > 0).then(|| rounds.wait_until(commands, interval, Instant::now()))?
+    }
+
+    fn append_offered(&mut self) {
+        let Proposals {
+            offered, rounds, ..
+        } = &mut self.proposals;
+        offered.retain(|offered| offered.entry.term == self.raft.term);
+        if offered.is_empty() {
+            return;
+        }
         let commands = offered.iter().map(|offered| offered.commands).sum();
-        if commands == 0 {
-            return;
-        }
-        if let Some(until) = rounds.wait_until(commands, self.shared.config.round_interval, now) {
-            *wake_at = Some(wake_at.map_or(until, |other| other.min(until)));
-            return;
-        }
         let mut entries = Vec::from_iter(offered.drain(..).map(|offered| offered.entry.into()));
         assert!(
             self.raft.append_entry(&mut entries),
             "the library has no limit set"
         );
-        rounds.begin(commands, self.raft.raft_log.last_index(), now);
+        rounds.begin(commands, self.raft.raft_log.last_index(), Instant::now());
     }
 
     pub(super) fn handle_forwarded(&mut self, entry: Entry) {
@@ -201,7 +213,22 @@ impl<R: Send + 'static> Engine<R> {
             // A voter that is being removed must not help to commit a later write. Recovery does
             // not ask removed members, so it would not notice that the others lack that write.
             && !self.is_losing_voter();
-        self.proposals.wake_at = self.proposals.gathering_until();
+        match self.is_leader() {
+            true => (self.proposals.rounds).note_committed(self.raft.raft_log.committed),
+            false => self.proposals.rounds = Rounds::default(),
+        }
+        let has_acknowledged = std::mem::take(&mut self.proposals.has_acknowledged);
+        let will_acknowledge =
+            *RIDE && !self.is_leader() && !self.writes.is_idle() && !has_acknowledged;
+        self.proposals.wake_at = self.proposals.gathering_until(will_acknowledge);
+        let own_commands = match self.proposals.wake_at {
+            Some(_) => 0,
+            None => self.proposals.unsent.len(),
+        };
+        if leader_has_room && let Some(until) = self.round_waits_until(own_commands) {
+            self.proposals.wake_at = Some(self.proposals.wake_at.map_or(until, |it| it.min(until)));
+            return;
+        }
         while self.proposals.wake_at.is_none()
             && !self.proposals.unsent.is_empty()
             && let Some(leader) = self
@@ -211,6 +238,7 @@ impl<R: Send + 'static> Engine<R> {
             let proposals = self.proposals.next_entry();
             let sequence = self.proposals.next_sequence;
             self.proposals.next_sequence += 1;
+            self.proposals.last_sent_at = Some(Instant::now());
             let commands = proposals
                 .iter()
                 .map(|proposal| proposal.command.clone())
@@ -232,10 +260,6 @@ impl<R: Send + 'static> Engine<R> {
             } else {
                 self.send(leader, frame::Body::Forward(entry));
             }
-        }
-        match self.is_leader() {
-            true => (self.proposals.rounds).note_committed(self.raft.raft_log.committed),
-            false => self.proposals.rounds = Rounds::default(),
         }
         if leader_has_room {
             self.append_offered();
