@@ -7,7 +7,7 @@ use tidemark_consensus::{Chunk, Chunks, Coverage, Digester, StateMachine};
 use tidemark_etcd::Error;
 use tidemark_history::{HistoryId, Revision};
 use tidemark_kv::Packer;
-use tidemark_mvcc::{Drift, Machine, Outcome, State};
+use tidemark_mvcc::{Command, Drift, Machine, Outcome, State};
 
 use crate::lookahead;
 
@@ -15,6 +15,8 @@ pub(crate) type Reply = Result<Outcome, Error>;
 
 /// A group this large is a backlog, whose values are packed at once.
 const BACKLOG_BYTES: usize = 8 << 20;
+/// One write may have to wake every watch. Waking this many takes about half a millisecond.
+const FEW_WATCHES: usize = 1000;
 /// The keys of this many commands are found in one state. Their inserts and deletes shift it little.
 const COMMANDS_PER_STEP: usize = 256;
 
@@ -59,6 +61,11 @@ impl StateMachine for Replica {
             let events = view.events(before, view.revision());
             self.packer.pack_all(events.map(|event| &*event.record));
         }
+    }
+
+    fn is_quick(&self, command: &Bytes) -> bool {
+        self.machine.published().history().cursors() <= FEW_WATCHES
+            && Command::decode(command.clone()).is_ok_and(|command| command.is_narrow())
     }
 
     fn publish(&mut self) {
