@@ -53,3 +53,8 @@ over 2 s counted as one, and a cache that has just restarted has to fetch those 
 A slow replay is now no verdict, and is tried again with twice the time. With no event left, the cache compares the server's keys at its own revision with its state: each key's
 revisions and version, and the newest value. That is a keys-only scan, as a refill's survey is, and spares the fleet a relist. If that revision is compacted too, the
 feed could not have gone on anyway. The cache then still assumes a restore, and its log says that it cannot rule one out.
+
+## When etcd is only slow
+
+On a starved machine all probes timed out while a cache was still filling. Its new connections had nothing to be compared with, so it assumed a restore, and
+4,600 resumes got 410. The connection that was believed last is now kept after a timeout. With no other verdict the cache probes that one, and assumes a restore only once it has broken.

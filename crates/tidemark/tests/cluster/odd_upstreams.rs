@@ -283,3 +283,52 @@ async fn a_cache_that_may_not_ask_for_the_status_still_checks_the_version() {
         assert!(cache.log().contains(reason), "{}", cache.log());
     }
 }
+
+/// Such a cache has no event and no state to compare a new connection with.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_filling_cache_does_not_take_a_slow_etcd_for_a_restored_one() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let kv = cluster.stores[0].etcd().kv();
+    let [is_slow, may_fill] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
+    let greetings = Arc::new(AtomicUsize::new(0));
+    let (flags, greeted) = ((is_slow.clone(), may_fill.clone()), greetings.clone());
+    start_cache_behind(&mut cluster, &[], move |request| {
+        let path = request.uri().path();
+        if path.starts_with("/tidemark.") {
+            greeted.fetch_add(path.ends_with("/Probe").into(), SeqCst);
+            return refuse(Status::unimplemented(""));
+        } else if !path.ends_with("/Range") {
+            return Continue(request);
+        }
+        let (kv, is_slow, may_fill) = (kv.clone(), flags.0.load(SeqCst), flags.1.load(SeqCst));
+        let range = tower::service_fn(move |request: tonic::Request<RangeRequest>| {
+            let (mut kv, request) = (kv.clone(), request.into_inner());
+            async move {
+                match request.count_only {
+                    true if is_slow => std::future::pending().await,
+                    false if !may_fill => Err(Status::unavailable("")),
+                    _ => Ok(tonic::Response::new(kv.range(request).await?.into_inner())),
+                }
+            }
+        });
+        let mut server = tonic::server::Grpc::new(ProstCodec::default());
+        Break(async move { server.unary(range, request).await }.boxed())
+    })
+    .await;
+    let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    until("the cache's watch", async || {
+        store.metric("tidemark_etcd_watches").await > 0.0
+    })
+    .await;
+    is_slow.store(true, SeqCst);
+    let before = greetings.load(SeqCst);
+    until("a new connection", async || greetings.load(SeqCst) > before).await;
+    is_slow.store(false, SeqCst);
+    may_fill.store(true, SeqCst);
+    cache.ready().await;
+    until("a proof", async || {
+        cache.http().get(PODS).await.status == 200
+    })
+    .await;
+    assert!(!cache.log().contains("starting over"), "{}", cache.log());
+}

@@ -322,7 +322,7 @@ impl Connection {
         }
     }
 
-    async fn probe(&self, keys: &KeyRange, applied: Revision) -> tonic::Result<ProbeResponse> {
+    pub async fn probe(&self, keys: &KeyRange, applied: Revision) -> tonic::Result<ProbeResponse> {
         let (key, range_end) = keys.to_etcd();
         if !self.lacks_probe.load(Relaxed) {
             let request = ProbeRequest {
@@ -370,6 +370,6 @@ fn explain(failure: tonic::Status) -> anyhow::Error {
 }
 
 /// A refusal from the server has no source. Anything else has broken the connection.
-fn is_broken(failure: &tonic::Status) -> bool {
+pub fn is_broken(failure: &tonic::Status) -> bool {
     std::error::Error::source(failure).is_some()
 }

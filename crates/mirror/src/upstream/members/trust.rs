@@ -14,12 +14,12 @@ use tonic::transport::Channel;
 
 use super::Members;
 use super::continuity::{Verdict, compare_state};
-use super::member::{Answer, Connection, Member};
+use super::member::{Answer, Connection, Member, is_broken};
 use super::probing::Reply;
 use super::vote::{Lineage, Vote};
 use crate::Era;
 use crate::barrier::Probe;
-use crate::timing::REPLAY_TIMEOUT;
+use crate::timing::{PROBE_TIMEOUT, REPLAY_TIMEOUT};
 use crate::upstream::Upstream;
 use crate::upstream::retry::Patience;
 use crate::upstream::watch::WatchOptions;
@@ -85,6 +85,7 @@ impl Members {
                 }
                 Verdict::Differs => true,
                 Verdict::Unknown if answer.names_history => member.has_diverged.load(Relaxed),
+                Verdict::Unknown if self.has_outlasted(probe).await? => false,
                 Verdict::Unknown => {
                     let others = (self.all.iter())
                         .filter(|other| other.position != member.position && !other.is_stray());
@@ -123,6 +124,28 @@ impl Members {
             connection,
             vote,
         })
+    }
+
+    /// Whether the connection that was believed last still proves the mirror's history. It may have
+    /// been given up only for being slow. Fails while it neither answers nor breaks.
+    async fn has_outlasted(&self, probe: Probe) -> anyhow::Result<bool> {
+        let believed = self.believed.lock().clone();
+        let Some(believed) = believed else {
+            return Ok(false);
+        };
+        let Some((_, member_era)) = *believed.trusted_at.lock() else {
+            return Ok(false);
+        };
+        match timeout(PROBE_TIMEOUT, believed.probe(&self.keys, probe.applied)).await? {
+            Ok(answer) => {
+                let header = answer.header.unwrap_or_default();
+                Ok(header.cluster_id == probe.identity.0
+                    && header.revision >= probe.known.0
+                    && Era(answer.era).max(Era::FIRST) == member_era)
+            }
+            Err(failure) if is_broken(&failure) => Ok(false),
+            Err(refusal) => Err(refusal.into()),
+        }
     }
 
     /// Whether `connection` leads to a cluster that lacks most members of the mirror's.
