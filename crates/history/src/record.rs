@@ -5,6 +5,7 @@ use std::ops::{Add, RangeInclusive, Sub};
 use std::sync::Arc;
 
 use crate::Value;
+use crate::history::CHECKPOINT_BYTES_PER_EVENT;
 use crate::topic::{Topic, TopicFilter};
 
 /// A point in the store's history. Every transaction that changes something adds one.
@@ -211,6 +212,9 @@ impl<N> Event<N> {
         } else {
             0
         };
-        size_of::<Self>() + own + self.previous.as_ref().map_or(0, |old| old.bytes())
+        size_of::<Self>()
+            + CHECKPOINT_BYTES_PER_EVENT
+            + own
+            + self.previous.as_ref().map_or(0, |old| old.bytes())
     }
 }
