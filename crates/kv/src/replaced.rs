@@ -91,6 +91,9 @@ impl NoteReader {
     /// Gives the value of the block's next entry its note.
     pub fn attach(&mut self, value: Value) -> Value {
         self.entries += 1;
-        value.replacing(self.by_position.remove(&(self.entries - 1)))
+        match self.by_position.remove(&(self.entries - 1)) {
+            None => value,
+            note => value.replacing(note),
+        }
     }
 }

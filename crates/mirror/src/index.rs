@@ -84,6 +84,8 @@ struct Posting {
 
 /// Topics are spread over this many trees, which a refill builds side by side.
 const SHARDS: usize = 64;
+/// So many are built at once. More would save a few milliseconds, and need fresh memory for longer.
+const BUILDERS: usize = 8;
 
 fn shard_of(topic: Topic) -> usize {
     topic.0 as usize % SHARDS
@@ -128,7 +130,7 @@ pub struct Index {
 }
 
 impl Index {
-    /// Joins the parts of a state, given in key order, on all cores.
+    /// Joins the parts of a state, given in key order, on several cores.
     pub fn assemble(catalog: Arc<Catalog>, parts: Vec<IndexPart>) -> Self {
         let mut runs: Vec<Vec<Vec<Posting>>> = vec![Vec::new(); SHARDS];
         for IndexPart(part) in parts {
@@ -143,7 +145,11 @@ impl Index {
             postings.sort_by_key(|posting| posting.topic);
             Tree::from_iter(postings)
         };
-        let shards: Vec<_> = runs.into_par_iter().with_max_len(1).map(build).collect();
+        let shards: Vec<_> = runs
+            .into_par_iter()
+            .with_min_len(SHARDS / BUILDERS)
+            .map(build)
+            .collect();
         Self {
             catalog,
             era: Era::NONE,

@@ -31,10 +31,10 @@ use crate::throttle::Throttle;
 use crate::timing::THROTTLE_INTERVAL;
 use crate::upstream::Upstream;
 
-/// One for each core, within these. One decodes about 1 GB/s, and a member prepares one block at a
-/// time for each. A small machine needs more than it has cores, to fill its link.
-const MIN_STREAMS: usize = 12;
-const MAX_STREAMS: usize = 24;
+/// One takes in about 1 GB of objects a second, and a member prepares one block at a time for each.
+/// A small machine needs this many to fill its link. More only take memory, since each thread keeps
+/// partly used pages of every size.
+const STREAMS: usize = 12;
 /// Several for each stream, so that a slow member ends up with fewer.
 const MIN_PARTS: u64 = 96;
 /// As many as a member will cut a range into.
@@ -81,9 +81,7 @@ pub async fn refill(upstream: Arc<Upstream>, start: Probed) -> Copy {
     let ends = cuts.into_iter().map(Some).chain([range.end.clone()]);
     let ranges = starts.zip(ends).map(|(start, end)| KeyRange { start, end });
     let queue = Vec::from_iter(ranges.enumerate());
-    let streams = queue
-        .len()
-        .min(threads::cores().clamp(MIN_STREAMS, MAX_STREAMS));
+    let streams = queue.len().min(STREAMS);
     // A short copy is over before it could hold anyone up, and everyone waits for a later one.
     let is_throttled = queue.len() as u64 > MIN_PARTS && !upstream.history.view().has_state;
     let throttle = Arc::new(Throttle::new(
