@@ -46,7 +46,7 @@ controllers are unexplained. The buffer is not the cause: on the servers of `589
 0.77, 0.74, 0.66 and 0.69 s without. The readers still use about half as much CPU as the caches.
 
 Not built: hashing in one call (45 GB/s), which needs a cut at a fixed place and would save under half a CPU-second of a
-storm; and an HTTP client of our own, since hyper's framing is part of the check.
+storm; and, at that time, an HTTP client of our own. HTTP/2 [has one now](#a-resume-of-whole-nodes).
 
 ## Whole nodes
 
@@ -65,6 +65,46 @@ reader still adds up its own objects and its own CRC, and the checker gets its o
 The readers' CPU in the relist phase, at `--scale 0.25` with TLS on the servers of `3a519f1`, alternating on a busy machine, was 41 and 40 s
 without it and 28 and 25 s with it. That includes the phase's steady events. Inflating is now 5% of their profile. The rest is
 waking up, copying, decrypting and HTTP/2, at about 19 µs for each live event. Like the gain from sirocco, this one is the simulator's own.
+
+## A resume of whole nodes
+
+**The goal was a third of the simulator's cost, and it reached about three quarters.** A resume of `nodes` took the simulator 24 core-seconds beside the caches' 38, so on one
+machine it is part of the limit. All figures here are from a fast machine with a load of 180 to 330 on 32 cores. Each set of simulators ran side by side, on the same seed and
+on the servers of `c3b6403`, with TLS and gzip.
+
+| `nodes --scale 0.2`, three seeds | `8440cac` | `be7e49a` |
+| --- | --- | --- |
+| `simulator_core_s` of a resume | 8.0, 6.6, 6.9 | 6.0, 5.0, 5.7 |
+| The same of a relist | 26, 26, 34 | 25, 25, 33 |
+| The workers' cores with no fault | 1.07, 1.52, 1.79 | 1.00, 1.20, 1.70 |
+
+The next table has the workers' core-seconds over the whole phase of a resume, at `--scale 0.1` or `0.125`, as a share of the first simulator's in the same run. Each row includes those above it.
+
+| Change | Share, in five runs | Verdict |
+| --- | --- | --- |
+| `7a54fc3`: an HTTP/2 client of our own, in place of hyper and h2 | 0.52, 0.74, 0.84, 0.81, 0.85 | Kept. It also checks framing and flow control with no code of the servers' |
+| `ef6f4bb`, `024535a`: the coordinator decodes no reports during a run, and a shared block's CRC is quicker to append | 0.57, 0.69, 0.78, 0.80, 1.45 | Kept, because each left the profile. The gain is within the noise. In the last run the phase lasted far longer |
+| `951b3f7`: a busy thread wakes once a millisecond | 0.53, 0.77, 0.80, 0.87, 0.80 | **Removed.** It showed no gain, and added up to a millisecond to every latency |
+| `adf0d08`: a server's certificate is verified once | In the last three runs of the row above | Kept. It saves one of a handshake's two verifications |
+
+In three other runs, with every process confined to eight cores, the shares ranged from 0.7 to 1.4, mostly with the length of the phase. A loaded machine batches wake-ups by itself, so waking less often
+may yet pay on a quiet one.
+
+I expected the HTTP/2 library to be half of the cost, and it was about a fifth. What is left is flat:
+
+| The simulator's profile in a resume | Share |
+| --- | --- |
+| The kernel: sockets; going to sleep and waking | 19%; 10% |
+| Public-key arithmetic and hashes of the handshakes | 12% |
+| Allocating and copying | 13% |
+| The writers and the reports | 10% |
+| tokio | 8% |
+| rustls and decrypting | 8% |
+| Readers, fingerprints and inflating | 8% |
+| HTTP/2 | 5% |
+
+The kernel, the handshakes and the writers alone are half of that, which is more than a third of the old cost. Going lower would mean skipping the handshakes' signatures, or reading sockets late, and either
+would change what is checked or measured. To take the simulator out of a figure, give the workers machines of their own.
 
 ## Closed loops
 

@@ -196,9 +196,6 @@ impl Host {
                 &self.lanes[ordinal % self.lanes.len()],
                 CancellationToken::new(),
             );
-            if class.inflate_once {
-                lane.expect_crowds();
-            }
             for index in agent * class.watches..(agent + 1) * class.watches {
                 let id = ReaderId {
                     class: number,

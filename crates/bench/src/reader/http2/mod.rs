@@ -1,7 +1,7 @@
 //! An HTTP/2 client that only makes GET requests.
 //!
-//! A fleet takes millions of small events, and a general library spends more on each than the server
-//! does. `journal/simulator-cost.md` has the figures. What breaks the protocol is a malformed answer.
+//! It costs less for each small event than hyper's, and shares no framing code with the servers that
+//! it checks. What breaks the protocol is a malformed answer. `journal/simulator-cost.md` has the figures.
 
 mod fields;
 pub mod frame;
