@@ -67,7 +67,7 @@ impl Cache {
             mirror.clone(),
             hand_off.clone(),
             full_caches,
-            random,
+            random.random(),
         );
         let cache = Arc::new(Self {
             mirror,

@@ -13,6 +13,7 @@ mod http;
 mod metrics;
 mod options;
 mod server;
+mod tallies;
 mod timing;
 
 pub use cache::{Cache, Dialers};

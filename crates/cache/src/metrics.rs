@@ -3,46 +3,28 @@
 use std::sync::Arc;
 
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeLabelSet, EncodeMetric};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use tidemark_kube::Status;
 
 use crate::Cache;
+use crate::tallies::Tallies;
 
 type CounterBy = Family<[(&'static str, &'static str); 1], Counter>;
 
 #[derive(Default)]
 pub struct Metrics {
     pub stalled_dropped: Counter,
-    pub sent_bytes: Counter,
     pub passed_on: Counter,
     pub blocks_made: Counter,
     pub blocks_shared: Counter,
-    pub requests: CounterBy,
-    responses: Family<ResponseLabels, Counter>,
+    pub tallies: Tallies,
     refusals: CounterBy,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
-struct ResponseLabels {
-    verb: &'static str,
-    resource: String,
-    code: u16,
-}
-
 impl Metrics {
-    /// `verb` and `resource` are empty for a request that could not be understood.
-    pub fn count_response(&self, verb: &'static str, resource: String, code: u16) {
-        let labels = ResponseLabels {
-            verb,
-            resource,
-            code,
-        };
-        self.responses.get_or_create(&labels).inc();
-    }
-
     pub fn count_refusal(&self, status: &Status) {
         let labels = [("reason", status.reason)];
         self.refusals.get_or_create(&labels).inc();
@@ -61,7 +43,7 @@ impl std::fmt::Debug for Exporter {
 impl Collector for Exporter {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
         let (now, total) = (self.0.report(), &self.0.http().metrics);
-        let mirror = self.0.mirror.metrics();
+        let (mirror, sums) = (self.0.mirror.metrics(), total.tallies.sums());
         let gauge = |value: usize| ConstGauge::new(value as u64);
         let metrics: &[(&str, &str, &dyn EncodeMetric)] = &[
             (
@@ -182,7 +164,7 @@ impl Collector for Exporter {
             (
                 "sent_bytes",
                 "Bytes of streamed HTTP answers.",
-                &total.sent_bytes,
+                &sums.sent_bytes,
             ),
             (
                 "bulk_blocks_made",
@@ -197,12 +179,12 @@ impl Collector for Exporter {
             (
                 "requests",
                 "HTTP reads. A relist is a list or a streamed_list.",
-                &total.requests,
+                &sums.requests,
             ),
             (
                 "responses",
                 "HTTP answers begun, by verb, resource and status code.",
-                &total.responses,
+                &sums.responses,
             ),
             (
                 "refusals",

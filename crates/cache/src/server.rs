@@ -13,12 +13,15 @@ use serde_json::json;
 use tidemark_gateway::Gateway;
 use tidemark_kube::Catalog;
 use tidemark_mirror::Need;
-use tidemark_net::{Limits, Peer, Steering, monitoring, serve};
+use tidemark_net::{Limits, Peer, Responding, Service, Steering, monitoring, serve};
 use tokio_util::sync::CancellationToken;
 
 use crate::metrics::Exporter;
 use crate::timing::READINESS_TIMEOUT;
-use crate::{Cache, Dialers, Options, Unproven, gateway};
+use crate::{Cache, Dialers, HttpApi, Options, Unproven, gateway};
+
+const STATUS_PATH: &str = "/tidemark/status";
+const OWN_PATHS: [&str; 5] = ["/metrics", "/livez", "/readyz", "/healthz", STATUS_PATH];
 
 /// Runs one cache until `told_to_stop`.
 pub async fn run(options: Options, told_to_stop: CancellationToken) -> anyhow::Result<()> {
@@ -112,7 +115,7 @@ fn http_routes(
     mut registry: Registry,
     steering: Steering,
     told_to_stop: CancellationToken,
-) -> Router {
+) -> HttpRoutes {
     if let Some(gateway) = &gateway {
         gateway.register(&mut registry);
     }
@@ -130,17 +133,39 @@ fn http_routes(
             report.to_string()
         }
     };
-    let own = monitoring::routes(registry, readiness).route("/tidemark/status", get(status));
+    let own = monitoring::routes(registry, readiness).route(STATUS_PATH, get(status));
     match gateway {
-        Some(gateway) => gateway::routes(gateway, own, steering),
-        None => own.fallback(async move |request: Request| {
-            let (request, _) = request.into_parts();
-            let peer = request.extensions.get::<Peer>();
-            cache
-                .http()
-                .respond(peer.expect("the server adds it"), &request)
-                .await
-        }),
+        Some(gateway) => HttpRoutes {
+            router: gateway::routes(gateway, own, steering),
+            reads: None,
+        },
+        None => HttpRoutes {
+            router: own,
+            reads: Some(cache.http().clone()),
+        },
+    }
+}
+
+/// What the HTTP port serves.
+#[derive(Clone)]
+struct HttpRoutes {
+    router: Router,
+    /// A cache on its own answers every other path than [`OWN_PATHS`] from this. Going through the
+    /// router would take a fifth as long again as a resumed watch does.
+    reads: Option<Arc<HttpApi>>,
+}
+
+impl Service for HttpRoutes {
+    fn respond(&self, request: Request) -> Responding {
+        let is_read = |_: &&_| !OWN_PATHS.contains(&request.uri().path());
+        let Some(api) = self.reads.as_ref().filter(is_read).cloned() else {
+            return self.router.respond(request);
+        };
+        let (request, _) = request.into_parts();
+        Box::pin(async move {
+            let peer = request.extensions.get().expect("the server adds it");
+            Ok(api.respond(peer, &request).await)
+        })
     }
 }
 

@@ -140,7 +140,7 @@ impl<I: Indexes> Cursor<I> {
         if mailbox.orphaned || mailbox.unread.is_some_and(published) {
             return Poll::Ready(());
         }
-        mailbox.waker = Some(cx.waker().clone());
+        (mailbox.waker.get_or_insert_with(|| cx.waker().clone())).clone_from(cx.waker());
         Poll::Pending
     }
 

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::Waker;
 
 use arc_swap::ArcSwap;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 use self::ranges::Ranges;
@@ -43,26 +43,50 @@ pub(crate) struct Subscription {
     keys: Option<KeyRange>,
 }
 
-#[derive(Default)]
+/// New cursors lock only their topic's shard, so a whole fleet can subscribe side by side.
 struct Registry {
+    /// By the top bits of the topic.
+    shards: [Mutex<Shard>; 1 << SHARD_BITS],
+    /// Those that have `keys`. They are also in `shards`, under [`NO_TOPIC`].
+    by_keys: Mutex<Ranges<Arc<Subscription>>>,
+}
+
+#[derive(Default)]
+#[repr(align(64))]
+struct Shard {
     by_topic: BTreeMap<(Topic, u64), Arc<Subscription>>,
-    /// Those that have `keys`. They are also in `by_topic`, under [`NO_TOPIC`].
-    by_keys: Ranges<Arc<Subscription>>,
     next_serial: u64,
+}
+
+const SHARD_BITS: u32 = 8;
+
+fn shard_of(topic: Topic) -> usize {
+    (topic.0 >> (u64::BITS - SHARD_BITS)) as usize
 }
 
 /// No event is on it.
 const NO_TOPIC: Topic = Topic(1);
 
 impl Registry {
+    fn on(&mut self, topic: Topic) -> impl Iterator<Item = &Arc<Subscription>> {
+        let by_topic = &self.shards[shard_of(topic)].get_mut().by_topic;
+        by_topic
+            .range((topic, 0)..=(topic, u64::MAX))
+            .map(|(_, it)| it)
+    }
+
+    fn all(&mut self) -> impl Iterator<Item = &Arc<Subscription>> {
+        (self.shards.iter_mut()).flat_map(|shard| shard.get_mut().by_topic.values())
+    }
+
     /// Marks the cursors in `by_keys` for the events of `view` after `after`.
     fn mark_ranges<I: Indexes>(
-        &self,
+        &mut self,
         view: &View<I>,
         after: Revision,
         marked: &mut Vec<Arc<Subscription>>,
     ) {
-        if self.by_keys.is_empty() {
+        if self.by_keys.get_mut().is_empty() {
             return;
         }
         let mut mark = |subscription: &Arc<Subscription>, first, last| {
@@ -74,11 +98,11 @@ impl Registry {
         };
         if view.floor > after {
             // These events were trimmed at once, and could have been anybody's.
-            let all = self.by_topic.range((NO_TOPIC, 0)..=(NO_TOPIC, u64::MAX));
-            all.for_each(|(_, it)| mark(it, after + 1, view.floor));
+            self.on(NO_TOPIC)
+                .for_each(|it| mark(it, after + 1, view.floor));
         }
         for event in view.events(after, view.revision()) {
-            (self.by_keys).holding(&event.record.key, |it| {
+            self.by_keys.get_mut().holding(&event.record.key, |it| {
                 mark(it, event.revision, event.revision)
             });
         }
@@ -89,8 +113,8 @@ impl Registry {
 pub(crate) struct Hub<I: Indexes> {
     pub view: ArcSwap<View<I>>,
     pub published: Notify,
-    /// Held across a publication, so that a new cursor sees a view or is told of its events.
-    registry: Mutex<Registry>,
+    /// Held exclusively across a publication, so that a new cursor sees a view or is told of its events.
+    registry: RwLock<Registry>,
 }
 
 impl<I: Indexes> Hub<I> {
@@ -99,7 +123,10 @@ impl<I: Indexes> Hub<I> {
         Self {
             view,
             published: Notify::new(),
-            registry: Mutex::default(),
+            registry: RwLock::new(Registry {
+                shards: std::array::from_fn(|_| Mutex::default()),
+                by_keys: Mutex::default(),
+            }),
         }
     }
 
@@ -116,7 +143,7 @@ impl<I: Indexes> Hub<I> {
             keys,
             ..Subscription::default()
         });
-        let mut registry = self.registry.lock();
+        let registry = self.registry.read();
         let view = self.view.load();
         *subscription.mailbox.lock() = Mailbox {
             unread: (after < view.revision()).then(|| (after + 1, view.revision())),
@@ -124,28 +151,34 @@ impl<I: Indexes> Hub<I> {
             group,
             waker: None,
         };
-        registry.next_serial += 1;
-        let serial = registry.next_serial;
-        registry
-            .by_topic
-            .insert((topic, serial), subscription.clone());
+        let mut shard = registry.shards[shard_of(topic)].lock();
+        shard.next_serial += 1;
+        let serial = shard.next_serial;
+        shard.by_topic.insert((topic, serial), subscription.clone());
         if let Some(keys) = subscription.keys.clone() {
-            registry.by_keys.insert(keys, serial, subscription.clone());
+            registry
+                .by_keys
+                .lock()
+                .insert(keys, serial, subscription.clone());
         }
         (serial, subscription)
     }
 
     pub fn unsubscribe(&self, topic: Topic, serial: u64, subscription: &Subscription) {
-        let mut registry = self.registry.lock();
+        let registry = self.registry.read();
         let topic = subscription.keys.as_ref().map_or(topic, |keys| {
-            registry.by_keys.remove(keys, serial);
+            registry.by_keys.lock().remove(keys, serial);
             NO_TOPIC
         });
-        registry.by_topic.remove(&(topic, serial));
+        registry.shards[shard_of(topic)]
+            .lock()
+            .by_topic
+            .remove(&(topic, serial));
     }
 
     pub fn subscribers(&self) -> usize {
-        self.registry.lock().by_topic.len()
+        let shards = &self.registry.read().shards;
+        shards.iter().map(|shard| shard.lock().by_topic.len()).sum()
     }
 
     /// Publishes a view that adds events on these topics.
@@ -158,13 +191,10 @@ impl<I: Indexes> Hub<I> {
             for run in touched.chunk_by(|a, b| a.0 == b.0) {
                 let ((topic, first), (_, last)) = (run[0], run[run.len() - 1]);
                 let start = marked.len();
-                let highest = if topic == Topic::EVERY {
-                    Topic(u64::MAX)
-                } else {
-                    topic
-                };
-                let subscribers = registry.by_topic.range((topic, 0)..=(highest, u64::MAX));
-                marked.extend(subscribers.map(|(_, subscription)| subscription.clone()));
+                match topic {
+                    Topic::EVERY => marked.extend(registry.all().cloned()),
+                    _ => marked.extend(registry.on(topic).cloned()),
+                }
                 for subscription in &marked[start..] {
                     subscription.mailbox.lock().widen(first, last);
                     subscription
@@ -180,7 +210,7 @@ impl<I: Indexes> Hub<I> {
         let old = self.view.load_full();
         let head = view.revision();
         self.publish_after_marking(view, |registry, _, marked| {
-            for subscription in registry.by_topic.values() {
+            for subscription in registry.all() {
                 let mut mailbox = subscription.mailbox.lock();
                 mailbox.orphaned |= !is_continued;
                 if head > old.revision() {
@@ -194,7 +224,7 @@ impl<I: Indexes> Hub<I> {
     /// Publishes a view with no new events, in which the cursors of some groups cannot go on.
     pub fn publish_orphaning(&self, view: View<I>, is_ended: impl Fn(u64) -> bool) {
         self.publish_after_marking(view, |registry, _, marked| {
-            for subscription in registry.by_topic.values() {
+            for subscription in registry.all() {
                 let mut mailbox = subscription.mailbox.lock();
                 if mailbox.group.is_some_and(&is_ended) {
                     mailbox.orphaned = true;
@@ -207,11 +237,11 @@ impl<I: Indexes> Hub<I> {
     fn publish_after_marking(
         &self,
         view: View<I>,
-        mark: impl FnOnce(&Registry, &View<I>, &mut Vec<Arc<Subscription>>),
+        mark: impl FnOnce(&mut Registry, &View<I>, &mut Vec<Arc<Subscription>>),
     ) {
         let mut marked = Vec::new();
-        let registry = self.registry.lock();
-        mark(&registry, &view, &mut marked);
+        let mut registry = self.registry.write();
+        mark(&mut registry, &view, &mut marked);
         // Freeing what only the old view held can take long, so it waits until all are woken.
         let _old = self.view.swap(Arc::new(view));
         drop(registry);

@@ -105,7 +105,7 @@ impl<I: Indexes> View<I> {
 
     /// The window's events with revisions above `after` and up to `through`.
     pub fn events(&self, after: Revision, through: Revision) -> Iter<'_, Event<I::Note>> {
-        self.window.slice(self.end_of(after)..self.end_of(through))
+        self.window.slice(self.positions(after, through))
     }
 
     /// Those of [`View::events`] that may be on `topic`. It costs little for the others.
@@ -115,7 +115,7 @@ impl<I: Indexes> View<I> {
         after: Revision,
         through: Revision,
     ) -> impl Iterator<Item = &Event<I::Note>> {
-        let positions = self.end_of(after)..self.end_of(through);
+        let positions = self.positions(after, through);
         self.search(topic, positions).map(|(_, event)| event)
     }
 
@@ -126,11 +126,18 @@ impl<I: Indexes> View<I> {
         after: Revision,
         through: Revision,
     ) -> impl Iterator<Item = &Event<I::Note>> {
-        let positions = self.end_of(after)..self.end_of(through);
+        let positions = self.positions(after, through);
         let found = topics
             .iter()
             .flat_map(|&topic| self.search(topic, positions.clone()));
         BTreeMap::from_iter(found).into_values()
+    }
+
+    fn positions(&self, after: Revision, through: Revision) -> std::ops::Range<usize> {
+        match after < through {
+            true => self.end_of(after)..self.end_of(through),
+            false => 0..0,
+        }
     }
 
     /// The position in the window that follows the events up to `revision`.

@@ -56,6 +56,7 @@ pub struct Collection {
     pub(crate) categories: Vec<String>,
     pub(crate) owner: Option<FieldId>,
     pub(crate) owner_definition: OnceLock<Arc<str>>,
+    pub(crate) bookmarks: crate::render::Bookmarks,
     /// The selectable fields that are read from the value, indexed ones first.
     pub(crate) fields: Vec<Field>,
     /// The paths of `fields`, and of what decoding needs from every object.

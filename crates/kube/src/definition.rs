@@ -256,6 +256,7 @@ impl Definition {
                 .as_ref()
                 .and_then(|name| FieldId::find(&fields, name)),
             owner_definition: Default::default(),
+            bookmarks: Default::default(),
             aliases: self.resolve_aliases(&fields)?,
             paths: PathTree::new(paths())?,
             message,

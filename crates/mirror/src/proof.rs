@@ -1,7 +1,8 @@
 //! Holds reads at the [`Barrier`], and tells the mirror's other parts what the probes have found.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 
@@ -31,6 +32,9 @@ pub enum Prefix {
 /// Its inputs are reads, the probes' answers, what the ingest holds, and ticks.
 pub struct Proof {
     barrier: Mutex<Barrier<Release>>,
+    /// What every request asks of the barrier, kept up under its lock so that they need not take it.
+    holding: ArcSwap<Holding>,
+    staleness: AtomicU64,
     probe_wanted: Notify,
     /// The answer to the latest probe.
     probed: watch::Sender<Probed>,
@@ -44,6 +48,8 @@ impl Proof {
     pub fn new(max_waiting: usize) -> Self {
         Self {
             barrier: Mutex::new(Barrier::new(max_waiting)),
+            holding: ArcSwap::from_pointee(Holding::Nothing),
+            staleness: AtomicU64::new(0),
             probe_wanted: Notify::new(),
             probed: watch::Sender::default(),
             names_history: false.into(),
@@ -94,7 +100,7 @@ impl Proof {
     }
 
     pub fn tick(&self) {
-        let expired = self.barrier.lock().tick();
+        let expired = self.change(Barrier::tick);
         for (read, why) in expired {
             _ = read.send(Err(why));
         }
@@ -119,11 +125,11 @@ impl Proof {
     }
 
     pub fn holding(&self) -> Holding {
-        self.barrier.lock().holding()
+        **self.holding.load()
     }
 
     pub fn staleness(&self) -> Ticks {
-        self.barrier.lock().staleness()
+        self.staleness.load(Relaxed)
     }
 
     pub fn is_stale(&self) -> bool {
@@ -138,11 +144,18 @@ impl Proof {
         self.barrier.lock().waiting()
     }
 
-    fn release_after<T>(&self, change: impl FnOnce(&mut Barrier<Release>) -> T) -> T {
+    fn change<T>(&self, change: impl FnOnce(&mut Barrier<Release>) -> T) -> T {
         let mut barrier = self.barrier.lock();
         let result = change(&mut barrier);
-        let released = barrier.release();
-        drop(barrier);
+        if barrier.holding() != self.holding() {
+            self.holding.store(barrier.holding().into());
+        }
+        self.staleness.store(barrier.staleness(), Relaxed);
+        result
+    }
+
+    fn release_after<T>(&self, change: impl FnOnce(&mut Barrier<Release>) -> T) -> T {
+        let (result, released) = self.change(|barrier| (change(barrier), barrier.release()));
         wake(released);
         result
     }

@@ -232,11 +232,15 @@ pub fn watch_topic(view: &View, read: &Read, after: Revision) -> Topic {
         return Topic::of_range(&KeyRange::prefix(prefix));
     }
     let range = &read.keys;
-    let in_range = view.head.positions(range).len();
-    let is_narrower = |count| count <= in_range && range.single_key().is_none();
-    narrowest_term(view, read)
-        .filter(|&(count, _)| is_by_owner(read) || is_narrower(count))
-        .map_or(Topic::of_range(range), |(_, topic)| topic)
+    // Counting takes several searches, which the narrowest watches can do without.
+    let by_term = match read.selector.owner() {
+        Some(owner) => term_topic(read.collection(), owner),
+        None if range.single_key().is_some() => None,
+        None => narrowest_term(view, read)
+            .filter(|&(count, _)| count <= view.head.positions(range).len())
+            .map(|(_, topic)| topic),
+    };
+    by_term.unwrap_or_else(|| Topic::of_range(range))
 }
 
 /// The values of a collection that cannot be sent, in one snapshot.

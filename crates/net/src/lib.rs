@@ -51,7 +51,7 @@ pub use limits::Limits;
 pub use pem_file::PemFile;
 pub use scheduler::{Class, Overloaded, Permit, Scheduler, Urgent};
 pub use security::{Security, SecurityArgs};
-pub use server::{Service, serve, serve_stream};
+pub use server::{Responding, Service, serve, serve_stream};
 pub use socket::Io;
 pub use steering::Steering;
 pub use upgrade::Upgrade;

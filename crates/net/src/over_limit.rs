@@ -7,14 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use futures::TryFutureExt;
-use futures::future::{Either, ready};
+use futures::future::ready;
 use http::Request;
-use http_body_util::Either as EitherBody;
 use parking_lot::Mutex;
 
 use crate::capacity::{CAPACITY, Slot};
-use crate::{BoxError, Peer, Service, refusal};
+use crate::server::FromFn;
+use crate::{Peer, Responding, Service, refusal};
 
 /// The start of the paths that members call on each other.
 const RAFT_SERVICE: &str = "/tidemark.consensus.";
@@ -57,7 +56,7 @@ impl OverLimit {
 
     /// Serves a member for good, and a probe or a scrape once. All others are told to try again.
     pub fn screen(self, service: impl Service, has_credentials: bool) -> impl Service {
-        tower::service_fn(move |request: Request<Body>| {
+        FromFn(move |request: Request<Body>| -> Responding {
             let peer: &Peer = (request.extensions().get()).expect("every request has a peer");
             let path = request.uri().path();
             // Without TLS everybody has a member's rights, so only the path can tell.
@@ -71,12 +70,11 @@ impl OverLimit {
                 || path == LIVENESS_PATH
                 || (has_credentials && MONITORING_PATHS.contains(&path))
             {
-                let responding = service.clone().respond(request);
-                return Either::Left(responding.map_ok(|response| response.map(EitherBody::Left)));
+                return service.respond(request);
             }
             // Clients are told different delays, so that they do not all return together.
             let refusal = refusal::too_many_connections(&request, 1 + peer.address.port() % 5);
-            Either::Right(ready(Ok::<_, BoxError>(refusal.map(EitherBody::Right))))
+            Box::pin(ready(Ok(refusal.map(Body::new))))
         })
     }
 }

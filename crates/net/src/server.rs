@@ -1,6 +1,7 @@
 //! Serves one port: the handshake, the choice of protocol, its limits, and the drain.
 
-use std::future::poll_fn;
+use std::future::{poll_fn, ready};
+use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -11,8 +12,8 @@ use anyhow::Context;
 use axum::body::Body;
 use bytes::Bytes;
 use futures::TryFutureExt;
+use futures::future::BoxFuture;
 use http::{Method, Request, Response, Version};
-use http_body_util::{Either, Full};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
@@ -45,16 +46,13 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: &[u8] =
     b"HTTP/1.1 408 Request Timeout\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
 
+/// The response to one request, once it is ready.
+pub type Responding = BoxFuture<'static, Result<Response<Body>, BoxError>>;
+
 /// What [`serve`] can serve: an axum `Router`, tonic's `Routes`, or any tower service like them.
 pub trait Service: Clone + Send + Sync + 'static {
-    /// The body of a response.
-    type Body: http_body::Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static;
-
     /// Answers one request.
-    fn respond(
-        self,
-        request: Request<Body>,
-    ) -> impl Future<Output = Result<Response<Self::Body>, BoxError>> + Send + 'static;
+    fn respond(&self, request: Request<Body>) -> Responding;
 }
 
 impl<S, B> Service for S
@@ -66,10 +64,19 @@ where
         + 'static,
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
 {
-    type Body = B;
+    fn respond(&self, request: Request<Body>) -> Responding {
+        let responding = self.clone().oneshot(request).map_err(Into::into);
+        Box::pin(responding.map_ok(|response| response.map(Body::new)))
+    }
+}
 
-    async fn respond(self, request: Request<Body>) -> Result<Response<B>, BoxError> {
-        self.oneshot(request).await.map_err(Into::into)
+/// A function as a service. Unlike tower's, it is not cloned for each request.
+#[derive(Clone)]
+pub(crate) struct FromFn<F>(pub F);
+
+impl<F: Fn(Request<Body>) -> Responding + Clone + Send + Sync + 'static> Service for FromFn<F> {
+    fn respond(&self, request: Request<Body>) -> Responding {
+        self.0(request)
     }
 }
 
@@ -223,8 +230,7 @@ impl<S: Service> Port<S> {
             return speak(io, is_http2, service, peer, self.clock, self.limits).await;
         };
         assert_eq!(peer.caller, Caller::unauthenticated(), "despite {lack:?}");
-        let checks =
-            tower::service_fn(move |request| health_checks_only(service.clone(), request, lack));
+        let checks = FromFn(move |request| health_checks_only(&service, request, lack));
         Box::pin(timeout(
             self.limits.greeting,
             speak(io, is_http2, checks, peer, self.clock, self.limits),
@@ -250,17 +256,15 @@ impl<S: Service> Port<S> {
 }
 
 /// Serves a client without credentials, such as a kubelet's probe or a balancer's check.
-async fn health_checks_only<S: Service>(
-    service: S,
-    request: Request<Body>,
-    lack: Lack,
-) -> Result<Response<Either<S::Body, Full<Bytes>>>, BoxError> {
+fn health_checks_only(service: &impl Service, request: Request<Body>, lack: Lack) -> Responding {
     let peer: &Peer = (request.extensions().get()).expect("every request has a peer");
     peer.connection.close_gracefully();
     if HEALTH_PATHS.contains(&request.uri().path()) {
-        Ok(service.respond(request).await?.map(Either::Left))
+        service.respond(request)
     } else {
-        Ok(refusal::unauthenticated(&request, lack).map(Either::Right))
+        Box::pin(ready(Ok(
+            refusal::unauthenticated(&request, lack).map(Body::new)
+        )))
     }
 }
 
@@ -275,10 +279,7 @@ async fn speak<S: Service>(
     if !is_http2 {
         return Box::pin(speak_http1(io, service, peer, clock, limits)).await;
     }
-    let respond: Respond = Box::new(move |request| {
-        let responding = service.clone().respond(request);
-        Box::pin(responding.map_ok(|response| response.map(Body::new)))
-    });
+    let respond: Respond = Box::new(move |request| service.respond(request));
     let mut serving = std::pin::pin!(http2::serve(io.into_rest(), peer, respond, limits));
     match limits.gathers_answers {
         true => last_in_line(serving).await,
@@ -298,11 +299,12 @@ async fn speak_http1<S: Service>(
     let service = hyper::service::service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(peer.clone());
         let may_stream = request.method() == Method::GET && request.version() == Version::HTTP_11;
-        let (inspector, responding) = (
-            inspector.clone(),
-            service.clone().respond(request.map(Body::new)),
-        );
-        responding.map_ok(move |response| inspector.inspect(response, may_stream))
+        let (inspector, responding) = (inspector.clone(), service.respond(request.map(Body::new)));
+        async move {
+            Ok::<_, io::Error>(
+                inspector.inspect(responding.await.map_err(io::Error::other)?, may_stream),
+            )
+        }
     });
     let io = TokioIo::new(Lent {
         io,

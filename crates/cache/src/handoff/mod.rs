@@ -7,7 +7,7 @@
 mod policy;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -27,6 +27,8 @@ pub struct HandOff {
     window_lost: watch::Receiver<Option<Instant>>,
     policy: Mutex<Policy>,
     keeps_watchers: AtomicBool,
+    /// No watch is moved to even out the load before it is this old.
+    shortest_stay_seconds: AtomicU64,
 }
 
 impl HandOff {
@@ -37,16 +39,25 @@ impl HandOff {
             shown_kinds,
             policy: Mutex::default(),
             keeps_watchers: AtomicBool::new(false),
+            shortest_stay_seconds: u64::MAX.into(),
         }
     }
 
     /// Whether to serve a watch that resumes from `revision`, or to send it on.
     pub fn resume(&self, revision: Revision) -> Resume {
-        self.condition().resume(revision)
+        match self.is_untroubled() {
+            true => Resume::Serve,
+            false => self.condition().resume(revision),
+        }
     }
 
     /// Why this watch should leave now, if it should.
     pub fn reason_to_leave(&self, stay: &Stay) -> Option<Reason> {
+        if self.is_untroubled()
+            && stay.began.elapsed() < Duration::from_secs(self.shortest_stay_seconds.load(Relaxed))
+        {
+            return None;
+        }
         let condition = self.condition();
         self.policy.lock().reason_to_leave(&condition, stay)
     }
@@ -81,11 +92,20 @@ impl HandOff {
     /// Call once in each tick.
     pub fn tick(&self) {
         let watchers = self.watchers();
-        self.policy.lock().tick(watchers);
+        let mut policy = self.policy.lock();
+        policy.tick(watchers);
+        let shortest_stay = policy.round().map_or(u64::MAX, |round| round.as_secs() / 2);
+        self.shortest_stay_seconds.store(shortest_stay, Relaxed);
     }
 
     fn watchers(&self) -> usize {
         self.shown_kinds.watchers(self.mirror.history().cursors())
+    }
+
+    /// Whether it has never lost its window and is not cut off. Every resume and bookmark asks, so
+    /// unlike the whole [`Condition`] this takes no lock.
+    fn is_untroubled(&self) -> bool {
+        self.window_lost.has_changed().is_ok_and(|it| !it) && !self.mirror.is_cut_off()
     }
 
     fn condition(&self) -> Condition {

@@ -145,7 +145,7 @@ impl Policy {
     }
 
     /// The longest that a watcher should stay now, if there has been a surge.
-    fn round(&self) -> Option<Duration> {
+    pub fn round(&self) -> Option<Duration> {
         let ticks = (self.since_surge? / 2).max(SHORTEST_REBALANCE_ROUND);
         Some(TICK.mul_f64(ticks as f64))
     }

@@ -113,7 +113,7 @@ fn at_once(
         std::mem::replace(&mut framing, Framing::Item).write(&mut body, &mut renderer, record);
     }
     body.extend_from_slice(renderer.list_tail());
-    call.api.metrics.sent_bytes.inc_by(body.len() as u64);
+    call.api.metrics.tallies.count_sent(body.len());
     Ok(response(renderer.format().encoding.content_type(), body))
 }
 

@@ -20,20 +20,20 @@ mod websocket;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::body::Body;
 use http::header::{CONTENT_TYPE, WARNING};
 use http::{HeaderName, HeaderValue, Response};
-use parking_lot::Mutex;
-use rand::RngExt;
-use rand::rngs::SmallRng;
 use tidemark_history::Revision;
+use tidemark_kube::Catalog;
 use tidemark_mirror::selection::unreadable;
 use tidemark_mirror::ticks::Ticks;
 use tidemark_mirror::{Mirror, Record};
 use tidemark_net::{CoarseClock, Scheduler};
 use tokio::runtime::Handle;
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::advance::Advancer;
 use self::blocks::SharedBlocks;
@@ -55,6 +55,7 @@ const MIN_SNAPSHOT_ALLOWANCE: usize = 64 << 20;
 pub struct HttpApi {
     settings: Settings,
     mirror: Arc<Mirror>,
+    catalog: Arc<Catalog>,
     hand_off: Arc<HandOff>,
     transfers: Transfers,
     pub(crate) scheduler: Arc<Scheduler>,
@@ -64,7 +65,8 @@ pub struct HttpApi {
     full_caches: FullCaches,
     passed_on: full_caches::Load,
     clock: CoarseClock,
-    random: Mutex<SmallRng>,
+    /// Each random number is the hash of the next of these, which takes no lock.
+    draws: AtomicU64,
     pub(crate) metrics: Metrics,
 }
 
@@ -74,10 +76,11 @@ impl HttpApi {
         mirror: Arc<Mirror>,
         hand_off: Arc<HandOff>,
         full_caches: FullCaches,
-        random: SmallRng,
+        seed: u64,
     ) -> Self {
         Self {
             transfers: Transfers::new(&settings, mirror.metrics().replaced_bytes.clone()),
+            catalog: mirror.catalog(),
             settings,
             mirror,
             hand_off,
@@ -88,7 +91,7 @@ impl HttpApi {
             advancer: Advancer::default(),
             full_caches,
             passed_on: full_caches::Load::default(),
-            random: Mutex::new(random),
+            draws: seed.into(),
             metrics: Metrics::default(),
         }
     }
@@ -122,7 +125,8 @@ impl HttpApi {
 
     /// At least zero, and less than one.
     fn random_share(&self) -> f64 {
-        self.random.lock().random()
+        let bits = xxh3_64(&self.draws.fetch_add(1, Relaxed).to_le_bytes()) as u32;
+        f64::from(bits) / (f64::from(u32::MAX) + 1.0)
     }
 }
 

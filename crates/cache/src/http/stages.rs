@@ -7,7 +7,7 @@ use http::header::{ACCEPT, CONNECTION, RETRY_AFTER, USER_AGENT};
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Response, StatusCode, Version};
 use tidemark_kube::{Catalog, Encoding, Read, Request, Status, Verb, WatchStart};
-use tidemark_net::{Peer, Scheduler, State};
+use tidemark_net::{Peer, State};
 use tokio::time::Instant;
 
 use super::full_caches::{PassedOn, WideRead};
@@ -30,7 +30,7 @@ impl HttpApi {
         if let Some(declined) = passed_on.as_ref().and_then(PassedOn::declined) {
             return declined;
         }
-        let outcome = match self.classify(&self.mirror.catalog(), request) {
+        let outcome = match self.classify(&self.catalog, request) {
             Ok(Request::Document(document)) => {
                 Ok(response(Encoding::Json.content_type(), document))
             }
@@ -108,7 +108,7 @@ impl HttpApi {
             uri.query().unwrap_or(""),
             header(request, ACCEPT),
         )
-        .inspect_err(|refusal| self.metrics.count_response("", String::new(), refusal.code))
+        .inspect_err(|refusal| self.metrics.tallies.count_response("", None, refusal.code))
     }
 
     /// Hands a read to its verb, unless `rights` is a refusal, and counts the outcome.
@@ -124,7 +124,7 @@ impl HttpApi {
         let (verb, collection) = (verb_name(read.verb), read.collection().clone());
         let outcome = match rights {
             Ok(rights) => {
-                self.metrics.requests.get_or_create(&[("verb", verb)]).inc();
+                self.metrics.tallies.count_request(verb);
                 let may_gzip = self.may_gzip(peer, &read, request);
                 let call = Call {
                     api: self.clone(),
@@ -137,7 +137,7 @@ impl HttpApi {
                     withdrawn: request.extensions.get().cloned(),
                 };
                 let wide = WideRead::of(&call, peer, request);
-                match dispatch(call, &self.scheduler, request).await {
+                match dispatch(call, self, request).await {
                     Err(too_wide) if too_wide.code == StatusCode::MISDIRECTED_REQUEST => {
                         // Boxed, because few reads get here and all would pay for its size.
                         Box::pin(self.serve_elsewhere(wide, too_wide)).await
@@ -155,7 +155,8 @@ impl HttpApi {
             Err(refusal) => refusal.code,
         };
         self.metrics
-            .count_response(verb, collection.resource(), code);
+            .tallies
+            .count_response(verb, Some(&collection), code);
         outcome
     }
 
@@ -200,23 +201,24 @@ impl HttpApi {
 
 async fn dispatch(
     mut call: Call,
-    scheduler: &Scheduler,
+    api: &HttpApi,
     request: &Parts,
 ) -> Result<Response<Body>, Status> {
     let is_urgent = call.read.selector.is_narrow() && !matches!(call.read.verb, Verb::Get(_));
-    let _urgent = is_urgent.then(|| scheduler.urgent());
+    let _urgent = is_urgent.then(|| api.scheduler.urgent());
     call.rule_out_misplaced().await?;
     match call.read.verb {
-        Verb::Get(freshness) => list::get(&call, freshness).await,
+        // Each verb is boxed apart, so that a resume does not carry the size of a list.
+        Verb::Get(freshness) => Box::pin(list::get(&call, freshness)).await,
         Verb::List {
             freshness,
             limit,
             identity,
-        } => list::list(call, freshness, limit, identity).await,
+        } => Box::pin(list::list(call, freshness, limit, identity)).await,
         Verb::Watch { start, bookmarks } => {
             let websocket = Handshake::of(request)?;
             call.may_gzip &= websocket.is_none();
-            let mut response = watch::watch(call, start, bookmarks).await?;
+            let mut response = watch::watch(api, call, start, bookmarks).await?;
             response.extensions_mut().insert(Watching { websocket });
             Ok(response)
         }

@@ -230,7 +230,7 @@ impl OpenTransfer {
         }
         transfer.connection.spend(class, bytes);
         transfer.standing.lock().blocked_since = api.transfers.now.load(Relaxed);
-        api.metrics.sent_bytes.inc_by(bytes as u64);
+        api.metrics.tallies.count_sent(bytes);
         Poll::Ready(())
     }
 }

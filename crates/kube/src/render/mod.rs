@@ -3,8 +3,11 @@
 //! This file finds each object's bytes in the wanted encoding. All framing is in one file for each
 //! encoding, so callers only ever join the bytes that they are given.
 
+mod bookmarks;
 mod json;
 mod protobuf;
+
+pub(crate) use self::bookmarks::Bookmarks;
 
 use std::sync::Arc;
 
@@ -72,6 +75,9 @@ pub struct Renderer {
     has_fallback: bool,
     columns_sent: bool,
 }
+
+/// Most bookmarks fit in this much.
+const BOOKMARK_BYTES: usize = 256;
 
 impl Renderer {
     /// A renderer at the start of a response. Only built-in kinds can be whole objects in protobuf.
@@ -218,6 +224,7 @@ impl Renderer {
     }
 
     fn write_bookmark(&self, out: &mut Vec<u8>, revision: Revision, ends_state: bool) {
+        out.reserve(BOOKMARK_BYTES);
         match self.format.encoding {
             Encoding::Json => self.json().bookmark(out, revision, ends_state),
             Encoding::Protobuf => self.protobuf().bookmark(out, revision, ends_state),

@@ -57,7 +57,12 @@ impl Framer<'_> {
     }
 
     pub fn bookmark(&self, out: &mut Vec<u8>, revision: Revision, ends_state: bool) {
-        let mut text = Vec::with_capacity(256);
+        let make = |revision| self.make_bookmark(revision, ends_state);
+        (self.collection.bookmarks).write(out, [self.is_whole, ends_state], revision, make);
+    }
+
+    fn make_bookmark(&self, revision: Revision, ends_state: bool) -> Vec<u8> {
+        let (mut text, mut out) = (Vec::new(), Vec::new());
         json::write_bookmark(
             &mut text,
             self.collection,
@@ -66,8 +71,9 @@ impl Framer<'_> {
             ends_state,
         );
         let object = encode(self.collection.message_of(self.is_whole), &text);
-        open_event(out, "BOOKMARK", self.item_type(), object.len());
-        self.item_type().wrap(out, &object);
+        open_event(&mut out, "BOOKMARK", self.item_type(), object.len());
+        self.item_type().wrap(&mut out, &object);
+        out
     }
 
     fn length(&self, layout: &Layout, stored: Stored) -> usize {

@@ -3,6 +3,7 @@
 mod accept;
 mod options;
 
+use std::cell::OnceCell;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +19,9 @@ use crate::format::{Encoding, Format};
 use crate::render::Renderer;
 use crate::selector::Selector;
 use crate::status::Status;
+
+/// The longest path that names anything has this many.
+const USUAL_SEGMENTS: usize = 8;
 
 /// A valid request.
 #[derive(Clone, Debug)]
@@ -126,13 +130,20 @@ impl Request {
                 "{method} is not supported: this API only reads, and writes go to the store over etcd v3"
             )));
         }
-        let segments = path
-            .split_terminator('/')
-            .skip(1)
-            .map(|segment| percent_decode_str(segment).decode_utf8())
-            .collect::<Result<Vec<_>, _>>()
-            .map_err(|_| Status::bad_request("the path is not valid UTF-8"))?;
-        let segments: Vec<&str> = segments.iter().map(AsRef::as_ref).collect();
+        let (mut segments, decoded) = (Vec::with_capacity(USUAL_SEGMENTS), OnceCell::new());
+        segments.extend(path.split_terminator('/').skip(1));
+        if path.contains('%') {
+            let all = segments
+                .iter()
+                .map(|it| percent_decode_str(it).decode_utf8());
+            let all: Vec<_> = (all.collect::<Result<_, _>>())
+                .map_err(|_| Status::bad_request("the path is not valid UTF-8"))?;
+            segments = decoded
+                .get_or_init(|| all)
+                .iter()
+                .map(AsRef::as_ref)
+                .collect();
+        }
         if segments.contains(&"") {
             return Err(Status::unknown_path());
         }

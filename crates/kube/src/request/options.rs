@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
+use percent_encoding::percent_decode_str;
 use tidemark_history::{KeyRange, Revision};
 
 use super::{Freshness, Verb, WatchStart};
@@ -33,39 +34,62 @@ const KNOWN: [&str; 14] = [
 /// Longer timeouts are cut to this, so that adding one to a clock cannot overflow.
 const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 
-/// Known options, each at most once.
-pub(super) struct Options<'a>(Vec<(Cow<'a, str>, Cow<'a, str>)>);
+/// The value of each of [`KNOWN`] that was given.
+pub(super) struct Options<'a>([Option<Cow<'a, str>>; KNOWN.len()]);
+
+/// Inlined, so that it costs nothing for a name that is a constant.
+#[inline(always)]
+fn place_of(name: &str) -> Option<usize> {
+    KNOWN.iter().position(|known| *known == name)
+}
+
+/// A name or a value of a query. Most need no decoding, which is quick to see.
+fn unescaped(text: &str) -> Cow<'_, str> {
+    if memchr::memchr2(b'%', b'+', text.as_bytes()).is_none() {
+        return text.into();
+    }
+    let mut bytes = Vec::with_capacity(text.len());
+    for (nth, word) in text.split('+').enumerate() {
+        bytes.extend((nth > 0).then_some(b' '));
+        bytes.extend(percent_decode_str(word));
+    }
+    String::from_utf8(bytes)
+        .unwrap_or_else(|bad| String::from_utf8_lossy(bad.as_bytes()).into())
+        .into()
+}
 
 impl<'a> Options<'a> {
     pub fn parse(query: &'a str) -> Result<Self, Status> {
-        let mut options = Self(Vec::new());
-        for (name, value) in form_urlencoded::parse(query.as_bytes()) {
-            if !KNOWN.contains(&&*name) {
+        let mut options = Self(Default::default());
+        for pair in query.split('&').filter(|pair| !pair.is_empty()) {
+            let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
+            let Some(place) = place_of(name).or_else(|| place_of(&unescaped(name))) else {
                 return Err(Status::bad_request(format!(
-                    "the option {name:?} is not supported"
+                    "the option {:?} is not supported",
+                    unescaped(name)
                 )));
-            }
-            match options.find(&name) {
-                None => options.0.push((name, value)),
-                Some(earlier) if earlier == value => {}
-                Some(_) => {
+            };
+            let value = unescaped(value);
+            match &options.0[place] {
+                Some(earlier) if *earlier != value => {
                     return Err(Status::bad_request(format!(
-                        "the option {name:?} is given twice"
+                        "the option {:?} is given twice",
+                        KNOWN[place]
                     )));
                 }
+                _ => options.0[place] = Some(value),
             }
         }
         Ok(options)
     }
 
+    #[inline(always)]
     fn find(&self, name: &str) -> Option<&str> {
-        self.0
-            .iter()
-            .find(|(given, _)| given == name)
-            .map(|(_, value)| &**value)
+        self.0[place_of(name)?].as_deref()
     }
 
     /// An option's text; empty if it is absent.
+    #[inline(always)]
     pub fn get(&self, name: &str) -> &str {
         self.find(name).unwrap_or_default()
     }

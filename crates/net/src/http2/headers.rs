@@ -75,8 +75,9 @@ impl Fields {
                 .or_else(escaped)
                 .ok()?,
         );
-        if let Some(authority) = self.authority.filter(|it| !it.is_empty()) {
-            uri.authority = Some(Authority::from_maybe_shared(authority).ok()?);
+        // gRPC's clients put all sorts of text there, such as a socket's path, and Go takes it.
+        uri.authority = (self.authority).and_then(|text| Authority::from_maybe_shared(text).ok());
+        if uri.authority.is_some() {
             uri.scheme = Some(Scheme::try_from(&scheme[..]).ok()?);
         }
         let mut request = Request::new(None);

@@ -48,11 +48,12 @@ pub fn decode(coded: &[u8]) -> Option<Vec<u8>> {
     // The top `count` bits of `unread` are input.
     let (mut unread, mut count) = (0_u64, 0);
     loop {
-        while count <= 56
-            && let Some(&byte) = rest.next()
-        {
-            unread |= u64::from(byte) << (56 - count);
-            count += 8;
+        // No code is longer than 30 bits.
+        if count < 32 {
+            for &byte in rest.by_ref().take(4) {
+                unread |= u64::from(byte) << (56 - count);
+                count += 8;
+            }
         }
         let code = match short[(unread >> (64 - SHORT_BITS)) as usize] {
             Code { bits: 0, .. } => find(all, (unread >> 32) as u32),

@@ -13,9 +13,9 @@ use tokio::time::Instant;
 use super::frame::{self, Frame};
 use super::headers::{Fields, Unacceptable};
 use super::hpack::Decoder;
-use super::stream::{Responding, Sender, Stream};
+use super::stream::{Sender, Stream};
 use super::upload::{FIRST_WINDOW_BYTES, Unread, Upload};
-use crate::Peer;
+use crate::{Peer, Responding};
 
 const MAX_STREAMS: usize = 10_000;
 /// How far a client may send ahead of the connection. Each stream has a smaller window of its own.

@@ -7,14 +7,13 @@ use std::task::{Context, Poll, Waker};
 
 use axum::body::Body;
 use bytes::Bytes;
-use futures::future::BoxFuture;
 use h2::Reason;
-use http::{Response, response};
+use http::response;
 use http_body::Body as _;
 
 use super::upload::Upload;
 use super::{frame, headers, hpack};
-use crate::BoxError;
+use crate::Responding;
 use crate::outbox::Outbox;
 use crate::task::{StreamWaker, Wishes};
 
@@ -22,8 +21,6 @@ use crate::task::{StreamWaker, Wishes};
 pub const WRITE_BYTES: usize = 256 << 10;
 /// Data up to this length does not queue behind the large answers of its connection.
 const SMALL_BYTES: usize = 16 << 10;
-
-pub type Responding = BoxFuture<'static, Result<Response<Body>, BoxError>>;
 
 pub struct Stream {
     answer: Answer,

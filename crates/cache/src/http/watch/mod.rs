@@ -26,22 +26,23 @@ use self::output::Output;
 use super::objects::{Framing, Objects, stored, unix_time};
 use super::resume_point::FIRST_REVISION;
 use super::transfers::OpenTransfer;
-use super::{Call, describe, encoding, prepare, response};
+use super::{Call, HttpApi, describe, encoding, prepare, response};
 use crate::handoff::Resume;
 use crate::timing::MIN_SILENT_LIFETIME;
 
 pub async fn watch(
+    api: &HttpApi,
     call: Call,
     start: WatchStart,
     bookmarks: bool,
 ) -> Result<Response<Body>, Status> {
-    let (api, renderer) = (call.api.clone(), call.read.renderer());
+    let renderer = call.read.renderer();
     let outcome = match start {
         WatchStart::State {
             not_older_than,
             end_bookmark,
-        } => with_state(call, not_older_than, end_bookmark, bookmarks).await,
-        WatchStart::Now => from_now(call, bookmarks).await,
+        } => Box::pin(with_state(call, not_older_than, end_bookmark, bookmarks)).await,
+        WatchStart::Now => Box::pin(from_now(call, bookmarks)).await,
         WatchStart::After(revision) => resume(call, revision, bookmarks).await,
     };
     match outcome {
@@ -115,7 +116,9 @@ async fn from_now(call: Call, bookmarks: bool) -> Result<Response<Body>, Status>
 async fn resume(call: Call, revision: Revision, bookmarks: bool) -> Result<Response<Body>, Status> {
     match call.api.hand_off.resume(revision) {
         Resume::Serve => {}
-        Resume::SendOn(pause) => return Ok(send_on(call, revision, bookmarks, pause).await),
+        Resume::SendOn(pause) => {
+            return Ok(Box::pin(send_on(call, revision, bookmarks, pause)).await);
+        }
         Resume::Refuse => {
             call.transfer.connection.close_gracefully();
             return Err(call.retry_later(Unproven::Stale));
@@ -137,7 +140,9 @@ async fn resume(call: Call, revision: Revision, bookmarks: bool) -> Result<Respo
     }
     // Either this cache lags, or the revision is from another history, and waiting for it would
     // skip every change until then. The barrier tells which. Only a 410 makes all clients list again.
-    if view.revision() < revision && call.fresh_view(Need::Changes).await?.revision() < revision {
+    if view.revision() < revision
+        && Box::pin(call.fresh_view(Need::Changes)).await?.revision() < revision
+    {
         return Err(Status::expired(format!(
             "too old resource version: the store has not reached {revision}, so it is from another history"
         )));
