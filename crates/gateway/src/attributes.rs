@@ -164,6 +164,12 @@ impl Attributes {
         terms.any(|term| term.split(['=', '!']).next() == Some(field))
     }
 
+    /// Whether it asks for more objects than those of one name or one node.
+    pub fn is_wide(&self) -> bool {
+        let is_for_one_node = self.required("spec.nodeName").any(|node| !node.is_empty());
+        self.lists_objects && self.name.is_empty() && !is_for_one_node
+    }
+
     pub fn resource(&self) -> String {
         resource_name(&self.group, &self.plural)
     }

@@ -47,19 +47,13 @@ impl Default for Fallback {
 impl Fallback {
     /// The right to pass one read on. Hold it until kube-apiserver has sent the objects.
     pub async fn turn(&self, taker: Taker, read: &Attributes) -> Option<Turn> {
-        let turns = if is_wide(read) {
+        let turns = if read.is_wide() {
             &self.wide
         } else {
             &self.narrow
         };
         turns.take(taker, TURN_PATIENCE).await
     }
-}
-
-/// Whether it asks for more objects than those of one name or one node.
-pub fn is_wide(read: &Attributes) -> bool {
-    let is_for_one_node = read.required("spec.nodeName").any(|node| !node.is_empty());
-    read.lists_objects && read.name.is_empty() && !is_for_one_node
 }
 
 /// Whether it asks for one object as it is now, as a leader does for its lease. Nobody waits like

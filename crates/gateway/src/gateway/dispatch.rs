@@ -15,7 +15,7 @@ use crate::apiservers::OUR_MARK;
 use crate::attributes::{Attributes, Verb, continue_token, option};
 use crate::body::Followed;
 use crate::caller::Credential;
-use crate::fallback::{URGENT_PATIENCE, as_consistent_read, is_urgent, is_wide, wait_for_return};
+use crate::fallback::{URGENT_PATIENCE, as_consistent_read, is_urgent, wait_for_return};
 use crate::form;
 use crate::forward::Errand;
 use crate::kinds::{Route, Way};
@@ -254,7 +254,7 @@ impl Gateway {
         caller: &Credential,
         read: &Attributes,
     ) -> Result<Outcome, Refusal> {
-        match is_wide(read) && self.memory.state().is_none() {
+        match read.is_wide() && self.memory.state().is_none() {
             true => Err(Refusal::RetryLater(
                 "the cache is filling, or has lost touch with the store".into(),
             )),
@@ -288,9 +288,15 @@ impl Gateway {
         let Some(user) = &visit.user else {
             return Ok(Outcome::pass_on("not authenticated"));
         };
-        let (until, warnings) = match self.routes.find(read).await? {
+        let route = tokio::select! {
+            biased;
+            route = self.routes.find(read) => route?,
+            never = self.rights.prepare(user) => match never {},
+        };
+        let (until, warnings) = match route {
             Route::Memory { until, warnings } => (until, warnings),
             Route::PassOn { until } => return Ok(Outcome::pass_on_kind(until)),
+            Route::Unlisted => return self.wait_for_turn("not listed yet", caller, read).await,
             Route::Undecided => return self.without_route(caller, read).await,
         };
         let watch = (read.verb == Verb::Watch).then(|| {

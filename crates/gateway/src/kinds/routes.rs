@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use http::HeaderValue;
@@ -23,6 +23,8 @@ use crate::{Kind, KindName};
 
 /// How long a read is held before it is told to come back.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// Even in a fleet that resumes, a few nodes list again. More than this many are a fleet that lists.
+const MAX_UNLISTED_READS: usize = 100;
 /// How often a read that waits for a survey looks whether it is done.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -78,6 +80,8 @@ pub enum Route {
     },
     /// The cache keeps failing to find out, so the read should wait no longer.
     Undecided,
+    /// The first list of its large kind is being put off, and this read alone is not worth it.
+    Unlisted,
 }
 
 struct Entry {
@@ -92,6 +96,8 @@ struct Entry {
     conduct: Conduct,
     /// Cancelled once the kind's first list may begin.
     list_delay: CancellationToken,
+    /// How many lists of one name or one node have come before then.
+    unlisted_reads: AtomicUsize,
     served: CancellationToken,
     passed_on: CancellationToken,
 }
@@ -125,7 +131,7 @@ impl Routes {
 
     /// Waits until the way of this read is known. It puts the kind in use.
     pub async fn find(&self, read: &Attributes) -> Result<Route, Refusal> {
-        if let Some(route) = self.find_now(read) {
+        if let Some(route) = self.find_and_count(read) {
             return Ok(route);
         }
         let name = read.kind();
@@ -137,7 +143,7 @@ impl Routes {
                 }
                 let changes = entry.map(|entry| entry.subscribe());
                 let changes = changes.filter(|entry| entry.borrow().reason == Reason::Checking);
-                match (self.find_now(read), changes) {
+                match (self.find_and_count(read), changes) {
                     (Some(route), _) => return route,
                     (None, Some(mut changes)) => _ = changes.changed().await,
                     (None, None) => sleep(POLL_INTERVAL).await,
@@ -150,6 +156,19 @@ impl Routes {
                 name.0
             ))
         })
+    }
+
+    /// As [`Routes::find_now`], but has a kind listed once too many reads have needed that.
+    fn find_and_count(&self, read: &Attributes) -> Option<Route> {
+        let route = self.find_now(read)?;
+        if let Route::Unlisted = route
+            && let Some(entry) = self.entry(&read.kind())
+            && entry.borrow().unlisted_reads.fetch_add(1, SeqCst) >= MAX_UNLISTED_READS
+        {
+            entry.borrow().list_delay.cancel();
+            return self.find_now(read);
+        }
+        Some(route)
     }
 
     /// Waits until it is known whether kube-apiserver keeps a built-in kind where the cache looks.
@@ -198,14 +217,15 @@ impl Routes {
         if needs_webhook || !read.fits_scope(entry.namespaced) {
             return NEVER_OURS;
         }
-        if read.lists_objects {
+        if read.is_wide() {
             entry.list_delay.cancel();
-        } else if read.verb == Verb::Get
-            && entry.conduct.is_large
-            && !entry.list_delay.is_cancelled()
-        {
-            // Kubelets get their pods all the time, and each get costs kube-apiserver little.
-            return NEVER_OURS;
+        } else if entry.conduct.is_large && !entry.list_delay.is_cancelled() {
+            match read.verb {
+                // Kubelets get their pods all the time, and each get costs kube-apiserver little.
+                Verb::Get => return NEVER_OURS,
+                _ if read.lists_objects => return Some(Route::Unlisted),
+                _ => {}
+            }
         }
         match &entry.reason {
             Reason::Shown => {}
@@ -271,6 +291,7 @@ impl Routes {
                 located_at: 0,
                 conduct: Conduct::default(),
                 list_delay: CancellationToken::new(),
+                unlisted_reads: 0.into(),
                 served: CancellationToken::new(),
                 passed_on: CancellationToken::new(),
             }))

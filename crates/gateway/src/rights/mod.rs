@@ -12,6 +12,7 @@ mod reviews;
 mod rounds;
 mod service_accounts;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -107,6 +108,13 @@ impl Rights {
         }
         let state = self.memory.state()?;
         Some(user.bound_to.iter().all(|object| object.is_in(&*state)))
+    }
+
+    /// Puts the kinds in use that this user's rules need, so that a starting cache looks for them
+    /// beside the kind that is read, and not after it. It never ends.
+    pub async fn prepare(&self, user: &User) -> Infallible {
+        Box::pin(self.rules_for(user)).await;
+        std::future::pending().await
     }
 
     /// Runs `answering` and gives its response, unless `user` may not make this read.

@@ -61,6 +61,24 @@ async fn neither_a_resume_nor_a_get_has_a_large_kind_listed() {
 }
 
 #[tokio::test]
+async fn a_large_kind_is_listed_for_a_fleet_of_nodes_but_not_for_a_few() {
+    let world = World::new(1);
+    world.script.lock().more_pods = 150_000;
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    let own_pods = "/api/v1/pods?fieldSelector=spec.nodeName=n";
+    assert_eq!(
+        source(&get(&gateway, &ann, own_pods, &[]).await),
+        world.servers[0].url
+    );
+    assert_eq!(world.script.lock().own_lists, 0);
+    for _ in 0..150 {
+        get(&gateway, &ann, own_pods, &[]).await;
+    }
+    assert!(world.seen(own_pods).len() <= 100);
+    eventually("it is listed", || world.script.lock().own_lists == 1).await;
+}
+
+#[tokio::test]
 async fn a_kind_is_listed_once_at_its_first_read() {
     let world = World::new(1);
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
