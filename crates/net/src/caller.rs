@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use x509_parser::prelude::{FromDer, X509Certificate};
 
-use crate::Subject;
+use crate::Chain;
 
 pub(crate) const NODE_PREFIX: &str = "system:node:";
 /// What Kubernetes calls a client without credentials.
@@ -92,10 +92,13 @@ impl Caller {
     }
 
     /// A certificate with no common name goes by its whole subject.
-    pub(crate) fn from_certificate(der: &[u8]) -> anyhow::Result<Self> {
-        let subject = Subject::of(der).map_err(rustls::Error::from)?;
+    pub(crate) fn from_certificate(chain: &Chain) -> anyhow::Result<Self> {
+        let subject = chain.subject().map_err(rustls::Error::from)?;
         let name = match subject.common_name.is_empty() {
-            true => X509Certificate::from_der(der)?.1.subject().to_string(),
+            true => X509Certificate::from_der(chain.leaf())?
+                .1
+                .subject()
+                .to_string(),
             false => subject.common_name,
         };
         let granted = |role: &Role| {

@@ -111,7 +111,7 @@ pub(crate) async fn accept(
     });
     let is_trusted = trusted.is_some();
     let caller = match trusted {
-        Some(chain) => Caller::from_certificate(chain.leaf())?,
+        Some(chain) => Caller::from_certificate(chain)?,
         None => Caller::unauthenticated(),
     };
     let lack = (!is_trusted && !is_open).then_some(Lack::Certificate);

@@ -1,9 +1,14 @@
 //! What the verifier needs from one certificate. Whatever Go would not parse is refused here.
 
+use std::cell::RefCell;
 use std::collections::HashSet;
 use std::ops::Range;
+use std::rc::Rc;
+use std::sync::OnceLock;
 
+use aws_lc_rs::signature::{ParsedPublicKey, RSA_PKCS1_2048_8192_SHA256};
 use rustls::CertificateError::{self, BadEncoding};
+use rustls::pki_types::alg_id::{RSA_ENCRYPTION, RSA_PKCS1_SHA256};
 use x509_parser::asn1_rs::{Oid, ToDer, oid};
 use x509_parser::extensions::{ParsedExtension, X509Extension};
 use x509_parser::prelude::{AlgorithmIdentifier, X509Certificate, X509Version};
@@ -27,6 +32,10 @@ pub struct Parsed {
     signature_algorithm: Vec<u8>,
     pub key: Vec<u8>,
     key_algorithm: Vec<u8>,
+    /// The key together with its algorithm, in DER.
+    pub key_info: Vec<u8>,
+    /// Kept once it has verified a certificate, because setting it up costs half as much as using it.
+    rsa_key: OnceLock<Option<ParsedPublicKey>>,
     pub raw_issuer: Vec<u8>,
     pub raw_subject: Vec<u8>,
     pub subject: Subject,
@@ -55,6 +64,20 @@ impl Parsed {
         }
     }
 
+    /// The same, for a peer's own certificate. rustls shows that to one hook after another, with no
+    /// place to keep anything between them, so each thread remembers the last one.
+    pub fn leaf(der: &[u8]) -> Result<Rc<Self>, CertificateError> {
+        thread_local!(static LAST: RefCell<Option<(Vec<u8>, Rc<Parsed>)>> = const { RefCell::new(None) });
+        LAST.with_borrow_mut(|last| match last {
+            Some((known, parsed)) if known == der => Ok(parsed.clone()),
+            _ => {
+                let parsed = Rc::new(Self::new(der)?);
+                *last = Some((der.to_vec(), parsed.clone()));
+                Ok(parsed)
+            }
+        })
+    }
+
     fn read(certificate: &X509Certificate) -> Option<Self> {
         let signature_algorithm = contents(&certificate.signature_algorithm)?;
         let is_sound = certificate.version().0 <= X509Version::V3.0
@@ -69,6 +92,7 @@ impl Parsed {
             signature_algorithm,
             key: key.subject_public_key.data.to_vec(),
             key_algorithm: contents(&key.algorithm)?,
+            key_info: key.raw.to_vec(),
             raw_issuer: certificate.issuer().as_raw().to_vec(),
             raw_subject: certificate.subject().as_raw().to_vec(),
             subject: Subject::decode(certificate.subject())?,
@@ -128,6 +152,14 @@ impl Parsed {
     }
 
     pub fn is_signed_by(&self, issuer: &Self) -> bool {
+        // This is how kubeadm's authority signs every node's certificate.
+        if *self.signature_algorithm == *RSA_PKCS1_SHA256
+            && *issuer.key_algorithm == *RSA_ENCRYPTION
+        {
+            let set_up = || ParsedPublicKey::new(&RSA_PKCS1_2048_8192_SHA256, &issuer.key).ok();
+            let key = issuer.rsa_key.get_or_init(set_up).as_ref();
+            return key.is_some_and(|key| key.verify_sig(&self.signed, &self.signature).is_ok());
+        }
         let fitting = ALGORITHMS.all.iter().find(|algorithm| {
             *algorithm.signature_alg_id() == *self.signature_algorithm
                 && *algorithm.public_key_alg_id() == *issuer.key_algorithm

@@ -10,7 +10,7 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 use x509_parser::prelude::X509Certificate;
 
-use super::{Authorities, Purpose};
+use super::{Authorities, Parsed, Purpose};
 
 pub static ALGORITHMS: LazyLock<WebPkiSupportedAlgorithms> =
     LazyLock::new(|| crypto::aws_lc_rs::default_provider().signature_verification_algorithms);
@@ -70,7 +70,12 @@ impl ClientCertVerifier for ClientVerifier {
         leaf: &CertificateDer,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        let key = parse(leaf)?.tbs_certificate.subject_pki.raw.into();
+        // A client whose certificate Go would not parse may still finish, and is told why later.
+        let parsed = Parsed::leaf(leaf);
+        let key = match &parsed {
+            Ok(parsed) => parsed.key_info.as_slice().into(),
+            Err(_) => parse(leaf)?.tbs_certificate.subject_pki.raw.into(),
+        };
         crypto::verify_tls13_signature_with_raw_key(message, &key, signed, &ALGORITHMS)
     }
 

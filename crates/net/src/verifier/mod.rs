@@ -69,6 +69,11 @@ impl Chain {
     pub fn leaf(&self) -> &CertificateDer<'static> {
         &self.certificates[0]
     }
+
+    /// The subject of that certificate.
+    pub(crate) fn subject(&self) -> Result<Subject, CertificateError> {
+        Ok(Parsed::leaf(self.leaf())?.subject.clone())
+    }
 }
 
 impl Authorities {
@@ -109,9 +114,14 @@ impl Authorities {
         now: UnixTime,
         outcome: Result<(), CertificateError>,
     ) {
-        let shown = Vec::from_iter(chain.certificates.iter().flat_map(|der| Parsed::new(der)));
-        let changes = (shown.iter().chain(&self.roots))
-            .flat_map(|certificate| [certificate.validity.start, certificate.validity.end]);
+        let leaf = Parsed::leaf(chain.leaf()).ok();
+        let intermediates = chain.certificates[1..].iter();
+        let intermediates = Vec::from_iter(intermediates.flat_map(|der| Parsed::new(der)));
+        let changes = (intermediates
+            .iter()
+            .chain(leaf.as_deref())
+            .chain(&self.roots))
+        .flat_map(|certificate| [certificate.validity.start, certificate.validity.end]);
         let (past, future): (Vec<_>, Vec<_>) = changes.partition(|time| *time <= seconds(now));
         let (start, end) = (past.into_iter().max(), future.into_iter().min());
         let mut verdicts = chain.verdicts.lock();
@@ -132,7 +142,7 @@ impl Authorities {
         purpose: Purpose,
         now: UnixTime,
     ) -> Result<(), CertificateError> {
-        let leaf = Parsed::new(leaf)?;
+        let leaf = Parsed::leaf(leaf)?;
         let intermediates = intermediates.iter().map(|der| Parsed::new(der));
         let intermediates: Vec<_> = intermediates.collect::<Result<_, _>>()?;
         if purpose == Purpose::Client {

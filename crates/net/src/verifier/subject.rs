@@ -9,7 +9,7 @@ use x509_parser::x509::X509Name;
 const KUBERNETES_UID: Oid = oid!(1.3.6.1.4.1.57683.2);
 
 /// What Kubernetes reads from a certificate's subject.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Subject {
     /// The last one, if there are several. Empty if there is none.
     pub common_name: String,
