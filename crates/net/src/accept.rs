@@ -15,7 +15,7 @@ use tokio::net::{TcpListener, TcpStream, UnixListener};
 use crate::capacity::{CAPACITY, Slot};
 use crate::monitoring::COUNTERS;
 use crate::tls::Tls;
-use crate::{Limits, Steering};
+use crate::{Limits, Steering, socket};
 
 const QUEUES: usize = 8;
 const ACCEPT_ERROR_PAUSE: Duration = Duration::from_millis(100);
@@ -49,8 +49,9 @@ impl Queue {
         }
     }
 
-    /// Hands it to the runtime.
-    pub fn register(self) -> io::Result<RegisteredQueue> {
+    /// Hands the port's `nth` queue to the runtime.
+    pub fn register(self, nth: usize, limits: &Limits) -> io::Result<RegisteredQueue> {
+        socket::set_options(&self.socket(), nth, limits)?;
         self.socket().set_nonblocking(true)?;
         Ok(match self {
             Self::Tcp(socket) => Queue::Tcp(socket.try_into()?),
@@ -163,6 +164,29 @@ pub(crate) async fn next(queue: &RegisteredQueue) -> Accepted {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(ACCEPT_ERROR_PAUSE).await;
             }
+        }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use crate::socket::Socket;
+
+    #[tokio::test]
+    async fn a_connection_has_its_options_whether_it_came_before_the_listeners_or_after() {
+        let listener = listen(([127, 0, 0, 1], 0).into(), false).unwrap();
+        let address = listener.local_addr().unwrap();
+        let _early = TcpStream::connect(address).await.unwrap();
+        let queue = Queue::Tcp(listener).register(0, &Limits::OWN).unwrap();
+        let _late = TcpStream::connect(address).await.unwrap();
+        for _ in 0..2 {
+            let (stream, _) = queue.accept().await.unwrap();
+            let options = SockRef::from(&stream).try_clone().unwrap();
+            let _socket = Socket::new(stream, 0, &Limits::OWN).unwrap();
+            assert!(options.tcp_nodelay().unwrap() && options.keepalive().unwrap());
+            assert_eq!(options.tcp_keepalive_time().unwrap().as_secs(), 3);
+            assert!(options.tcp_user_timeout().unwrap().is_some());
         }
     }
 }

@@ -104,8 +104,8 @@ pub async fn serve(
         steering: steering.clone(),
     });
 
-    for queue in listener.queues.into_iter().chain(further) {
-        let queue = queue.register()?;
+    for (nth, queue) in listener.queues.into_iter().chain(further).enumerate() {
+        let queue = queue.register(nth, listener.limits)?;
         let (port, tracker) = (port.clone(), connections.clone());
         connections.spawn(stop.clone().run_until_cancelled_owned(async move {
             loop {

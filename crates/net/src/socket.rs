@@ -68,17 +68,13 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    /// `port` is the client's, and serves only to give connections different timers. A fleet connects
-    /// all at once, so its keepalives would otherwise leave in bursts that overflow the network queue.
+    /// `port` is the client's, and serves only to give connections different timers.
     pub fn new(stream: TcpStream, port: u16, limits: &Limits) -> io::Result<Self> {
-        let idle = Duration::from_secs(3 + u64::from(port / 2 % 5));
-        let keepalive = TcpKeepalive::new()
-            .with_time(idle)
-            .with_interval(Duration::from_secs(1));
         let options = SockRef::from(&stream);
-        where_supported(options.set_tcp_nodelay(true))?;
-        where_supported(options.set_tcp_keepalive(&keepalive))?;
-        where_supported(kernel::bound_backlog(&options, limits.allows_pauses))?;
+        // It has inherited its listener's, unless it was dialled, or arrived before those were set.
+        if !kernel::has_options(&options) {
+            set_options(&options, usize::from(port / 2), limits)?;
+        }
         let first_check = CHECK_INTERVAL + Duration::from_millis(u64::from(port % 4000));
         Ok(Self {
             stream,
@@ -128,6 +124,17 @@ impl Socket {
         }
         poll
     }
+}
+
+/// Sets up a connection, or a listener for all its future connections. `number` varies the keepalives:
+/// a fleet connects all at once, so they would otherwise leave in bursts that overflow the network queue.
+pub(crate) fn set_options(socket: &SockRef<'_>, number: usize, limits: &Limits) -> io::Result<()> {
+    let keepalive = TcpKeepalive::new()
+        .with_time(Duration::from_secs(3 + number as u64 % 5))
+        .with_interval(Duration::from_secs(1));
+    where_supported(socket.set_tcp_nodelay(true))?;
+    where_supported(socket.set_tcp_keepalive(&keepalive))?;
+    where_supported(kernel::bound_backlog(socket, limits.allows_pauses))
 }
 
 /// A supervisor may pass a Unix or a multipath socket, which lacks all or some of TCP's options.
@@ -211,8 +218,13 @@ pub(crate) mod kernel {
     const UNANSWERED_LIMIT: u8 = 4;
 
     pub fn bound_backlog(socket: &SockRef<'_>, allows_pauses: bool) -> io::Result<()> {
-        socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
-        socket.set_tcp_user_timeout((!allows_pauses).then_some(STALL_LIMIT))
+        socket.set_tcp_user_timeout((!allows_pauses).then_some(STALL_LIMIT))?;
+        socket.set_tcp_notsent_lowat(UNSENT_BYTES)
+    }
+
+    /// Goes by the option that is set last.
+    pub fn has_options(socket: &SockRef<'_>) -> bool {
+        (socket.tcp_notsent_lowat()).is_ok_and(|bytes| bytes == UNSENT_BYTES)
     }
 
     /// Whether retransmissions or probes have gone unanswered for seconds. A short user timeout
@@ -253,6 +265,10 @@ mod kernel {
 
     pub fn bound_backlog(_: &SockRef<'_>, _: bool) -> io::Result<()> {
         Ok(())
+    }
+
+    pub fn has_options(_: &SockRef<'_>) -> bool {
+        false
     }
 
     pub fn peer_is_silent(_: &TcpStream) -> io::Result<bool> {
