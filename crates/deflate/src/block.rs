@@ -189,7 +189,7 @@ impl<'a> Writer<'a> {
     pub fn new(out: &'a mut Vec<u8>, text_bytes: usize) -> Self {
         let room = text_bytes + text_bytes / 1024 + 64;
         if out.len() < room {
-            *out = vec![0; room];
+            *out = vec![0; room.next_power_of_two()];
         }
         Self {
             out,

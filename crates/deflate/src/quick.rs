@@ -75,7 +75,7 @@ impl Search {
 
     /// Covers `text[start..]` with tokens.
     pub fn run<'a>(&mut self, text: &[u8], start: usize, tokens: &'a mut Tokens) -> &'a [Token] {
-        let mut sink = tokens.begin();
+        let mut sink = tokens.begin(text.len() - start);
         let (mut covered, mut at, mut aligning) = (start, start, start.clamp(1, WINDOW_BYTES));
         while let Some((found, guess)) = self.next_guess(text, at) {
             at = found + 1;

@@ -59,7 +59,7 @@ pub fn search<'a>(
             matches.push((end, step));
         }
     }
-    let (mut sink, mut done) = (tokens.begin(), start);
+    let (mut sink, mut done) = (tokens.begin(text.len() - start), start);
     for &(at, step) in matches.iter().rev() {
         sink.literals(&text[done..], at - done);
         sink.copy(step.length(), step.distance());

@@ -5,7 +5,7 @@
 use wide::u8x16;
 
 /// The most text that one deflate block stands for.
-pub const MAX_BLOCK_BYTES: usize = 256 << 10;
+pub const MAX_BLOCK_BYTES: usize = 128 << 10;
 /// How far back a match can lie.
 pub const WINDOW_BYTES: usize = 32 << 10;
 pub const MIN_MATCH_BYTES: usize = 3;
@@ -59,17 +59,15 @@ pub fn length_symbol(length: usize) -> (usize, u8, u32) {
     (symbol.into(), extra_bits, extra.into())
 }
 
-/// Room for the tokens of one block. Only the pages that have been used take memory.
+/// Room for the tokens of one block.
+#[derive(Default)]
 pub struct Tokens(Vec<Token>);
 
-impl Default for Tokens {
-    fn default() -> Self {
-        Self(vec![0; MAX_BLOCK_BYTES + STRIDE])
-    }
-}
-
 impl Tokens {
-    pub fn begin(&mut self) -> Sink<'_> {
+    pub fn begin(&mut self, text_bytes: usize) -> Sink<'_> {
+        if self.0.len() < text_bytes + STRIDE {
+            self.0 = vec![0; text_bytes.next_power_of_two() + STRIDE];
+        }
         Sink {
             room: &mut self.0,
             used: 0,

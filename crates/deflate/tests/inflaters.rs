@@ -107,7 +107,7 @@ fn matches_of_every_length_and_at_the_edge_of_the_window_come_back() {
 
 #[test]
 fn noise_and_sameness_come_back_at_the_limits_of_blocks() {
-    for length in [65_535, 65_536, 256 << 10, (256 << 10) + 1, 1 << 20] {
+    for length in [65_535, 65_536, 128 << 10, (128 << 10) + 1, 1 << 20] {
         for alphabet in [1, 200, 256] {
             assert_round_trip(&noise(length, alphabet, 3));
         }
@@ -118,7 +118,7 @@ fn noise_and_sameness_come_back_at_the_limits_of_blocks() {
 fn a_code_that_would_be_deeper_than_deflate_allows_is_limited() {
     // Counts that double make the tree as deep as it can be, and the noise leaves few matches.
     let rare = (0..11).flat_map(|rank| vec![200 + rank; 1 << rank]);
-    let mut text = Vec::from_iter(rare.chain(noise(250_000, 100, 4)));
+    let mut text = Vec::from_iter(rare.chain(noise(125_000, 100, 4)));
     text.shuffle(&mut SmallRng::seed_from_u64(5));
     assert_round_trip(&text);
 }

@@ -35,7 +35,7 @@ pub enum Piece {
     Own(Vec<u8>),
     /// A few objects or changes, which somebody is waiting for. They are not worth compressing.
     Live(Vec<u8>),
-    /// A block that other answers use too. It is compressed exactly if this answer is gzipped.
+    /// A block, which other answers may use too. It is compressed exactly if this answer is gzipped.
     Shared(Arc<Block>),
     /// The compressed blocks of small changes, which other watchers use too. They go out together.
     Events(Vec<Arc<Block>>),

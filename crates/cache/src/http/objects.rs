@@ -10,7 +10,7 @@ use tidemark_mirror::selection::{SCAN_STEP, Selection};
 use tidemark_net::{Class, Overloaded, Permit};
 
 use super::Call;
-use super::blocks;
+use super::blocks::{self, Block};
 use super::encoding::Piece;
 
 /// A chunk is sent once it has this length. A socket takes that much in one write, so the chunk's
@@ -19,6 +19,9 @@ pub const CHUNK_BYTES: usize = 60 << 10;
 /// This leaves room for the object that fills a chunk. It is also the largest size that the
 /// allocator serves from its per-thread lists.
 const CHUNK_CAPACITY: usize = 80 << 10;
+/// Text that is compressed in one piece. Each piece starts afresh, which costs about one whole object,
+/// so an agent's answer should be one. It takes half a millisecond, and comes to about [`CHUNK_BYTES`].
+const GZIP_CHUNK_BYTES: usize = 240 << 10;
 /// An answer is made of shared blocks once this many clients have lately read the same.
 const MANY_READERS: usize = 8;
 /// So is a larger one from its first reader on. Few clients read that much, and they come together.
@@ -144,7 +147,12 @@ impl Objects {
             bytes,
             mut permit,
         } = self;
-        let capacity = (bytes * 9 / 8 + tail.len() + 256).min(CHUNK_CAPACITY);
+        let chunk_bytes = match is_gzipped {
+            true => GZIP_CHUNK_BYTES,
+            false => CHUNK_BYTES,
+        };
+        let capacity =
+            (bytes * 9 / 8 + tail.len() + 256).min(chunk_bytes + CHUNK_CAPACITY - CHUNK_BYTES);
         let (api, transfer, format) = (call.api.clone(), call.transfer.clone(), renderer.format());
         async_stream::stream! {
             let mut out = head;
@@ -167,14 +175,19 @@ impl Objects {
                 }
                 loop {
                     out.reserve(capacity.saturating_sub(out.len()));
-                    if out.len() < CHUNK_BYTES {
+                    if out.len() < chunk_bytes {
                         selection.advance(SCAN_STEP, |record| {
                             framing.write(&mut out, &mut renderer, record);
-                            out.len() < CHUNK_BYTES
+                            out.len() < chunk_bytes
                         });
                     }
-                    let is_full = out.len() >= CHUNK_BYTES;
-                    if is_full {
+                    let is_full = out.len() >= chunk_bytes;
+                    if is_full && is_gzipped {
+                        // Only the compressed bytes are kept while the reader takes them.
+                        let block = Block::compress(&std::mem::take(&mut out));
+                        hold(block.bytes.len());
+                        yield Piece::Shared(block.into());
+                    } else if is_full {
                         hold(out.len());
                         yield Piece::Own(std::mem::take(&mut out));
                     }

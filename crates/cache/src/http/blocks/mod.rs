@@ -91,8 +91,9 @@ pub struct SharedBlocks {
     deflated: Mutex<Kept<FutureBlock>>,
     /// Compressed blocks of one small event, which all who want it want at the same moment.
     events: Mutex<Kept<Arc<Slot>>>,
-    /// How many lists and initial states are being sent from plain blocks.
+    /// How many lists and initial states are being sent from plain blocks, and from compressed ones.
     plain_readers: AtomicUsize,
+    deflated_readers: AtomicUsize,
 }
 
 impl Block {

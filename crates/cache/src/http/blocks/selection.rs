@@ -8,13 +8,19 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use futures::{FutureExt, Stream, StreamExt};
 use tidemark_kube::Renderer;
 use tidemark_mirror::selection::{SCAN_STEP, Selection};
+use tidemark_net::threads;
 
 use super::{Block, FutureBlock, ends_block, find_or_make};
 use crate::http::objects::Framing;
 use crate::http::{HttpApi, on_other_cores};
 
-/// Blocks being compressed ahead of the fastest reader, each on its own core.
-const DEFLATED_LOOKAHEAD: usize = 8;
+/// How much is being compressed ahead of a reader, for each core. Blocks differ in length and are
+/// sent in order, so it takes several to keep a core busy.
+const COMPRESSED_AHEAD_PER_CORE: usize = 512 << 10;
+/// The least and the most for one reader. The most keeps up with any one connection.
+const COMPRESSED_AHEAD: (usize, usize) = (1 << 20, 8 << 20);
+/// A reader that stalls keeps what lies ahead of it, so many readers divide this among themselves.
+const COMPRESSED_AHEAD_OF_ALL: usize = 128 << 20;
 /// A reader that finds its block being rendered by another renders a later one, instead of waiting.
 const PLAIN_LOOKAHEAD: usize = 4;
 /// More readers than this share the rendering among themselves, and need no help.
@@ -34,10 +40,7 @@ pub fn of(
 ) -> impl Stream<Item = Arc<Block>> {
     let blocks = cut(api, selection, renderer, framing, is_deflated);
     match is_deflated {
-        true => blocks
-            .map(|(block, _)| block)
-            .buffered(DEFLATED_LOOKAHEAD)
-            .left_stream(),
+        true => compress_ahead(&api.blocks.deflated_readers, blocks).left_stream(),
         false => render_ahead(&api.blocks.plain_readers, blocks)
             .buffered(PLAIN_LOOKAHEAD)
             .right_stream(),
@@ -71,6 +74,32 @@ fn cut(
             } else {
                 tokio::task::yield_now().await;
             }
+        }
+    }
+}
+
+/// Takes blocks well before their turn, which is what starts other cores on them.
+fn compress_ahead(
+    readers: &AtomicUsize,
+    blocks: impl Stream<Item = (FutureBlock, usize)>,
+) -> impl Stream<Item = Arc<Block>> {
+    async_stream::stream! {
+        let _counted = Counted::among(readers);
+        let mut blocks = pin!(blocks.fuse());
+        let (mut ahead, mut ahead_bytes) = (VecDeque::new(), 0);
+        let (least, most) = COMPRESSED_AHEAD;
+        let useful = most.min(threads::cores() * COMPRESSED_AHEAD_PER_CORE);
+        loop {
+            let goal = useful.min(COMPRESSED_AHEAD_OF_ALL / readers.load(Relaxed)).max(least);
+            while ahead_bytes < goal && let Some((block, bytes)) = blocks.next().await {
+                ahead.push_back((block, bytes));
+                ahead_bytes += bytes;
+            }
+            let Some((block, bytes)) = ahead.pop_front() else {
+                return;
+            };
+            ahead_bytes -= bytes;
+            yield block.await;
         }
     }
 }
