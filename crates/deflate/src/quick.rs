@@ -14,7 +14,7 @@ const LEAST_BYTES_IN_SHORT_TEXT: usize = 5;
 /// A match this long is taken to line up two objects, so its distance is likely to fit again.
 const ALIGNING_BYTES: usize = 32;
 /// Within a match, only positions this far apart are remembered, and the first few.
-const STRIDE_BYTES: usize = 32;
+const STRIDE_BYTES: usize = 64;
 
 pub struct Search {
     /// Each entry is a position plus 32 more bits of the hash of its bytes. Subtracting it from a later

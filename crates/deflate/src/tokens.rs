@@ -18,7 +18,7 @@ pub const FIRST_DISTANCE: usize = 512;
 pub const KINDS: usize = 1024;
 
 /// Literals are copied this many at a time, whether or not they are all wanted.
-const STRIDE: usize = 16;
+const STRIDE: usize = 32;
 
 /// A kind in the lower half, and a distance's extra bits in the upper.
 pub type Token = u32;
