@@ -13,11 +13,13 @@ use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpStream, UnixListener};
 
 use crate::capacity::{CAPACITY, Slot};
+use crate::handshake_queue::HandshakeQueue;
 use crate::monitoring::COUNTERS;
 use crate::tls::Tls;
 use crate::{Limits, Steering, socket};
 
 const QUEUES: usize = 8;
+const BACKLOG_PAUSE: Duration = Duration::from_millis(2);
 const ACCEPT_ERROR_PAUSE: Duration = Duration::from_millis(100);
 
 /// A bound port, made by [`Security::bind`](crate::Security::bind).
@@ -141,8 +143,13 @@ fn listen(address: SocketAddr, shared: bool) -> io::Result<std::net::TcpListener
 }
 
 /// Accepts the next connection, and waits for a slot in which to serve it or tell it why not.
-pub(crate) async fn next(queue: &RegisteredQueue) -> Accepted {
+pub(crate) async fn next(queue: &RegisteredQueue, handshakes: &HandshakeQueue) -> Accepted {
     loop {
+        // Most of a storm's connections are spare, and close once their handshakes are done. So it is
+        // better to leave the next ones in the kernel than to refuse them.
+        while handshakes.is_busy() && CAPACITY.open() + QUEUES >= CAPACITY.limit {
+            tokio::time::sleep(BACKLOG_PAUSE).await;
+        }
         match queue.accept().await {
             Ok((stream, address)) => {
                 COUNTERS.accepted.inc();

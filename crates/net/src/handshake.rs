@@ -1,15 +1,19 @@
 //! The server's side of a TLS handshake, and who the client turns out to be.
 
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rustls::pki_types::UnixTime;
 use rustls::server::Acceptor;
 use tokio_rustls::LazyConfigAcceptor;
 
 use crate::Caller;
+use crate::handshake_queue::Turn;
 use crate::monitoring::COUNTERS;
 use crate::read_ahead::ReadAhead;
 use crate::socket::{Io, Socket};
@@ -56,11 +60,13 @@ impl Client {
     }
 }
 
+/// `turn` is awaited only once a hello has come, so a health check in plain text never waits.
 pub(crate) async fn accept(
     tls: &Tls,
     is_open: bool,
     socket: Socket,
     address: SocketAddr,
+    turn: Option<impl Future<Output = Turn>>,
 ) -> anyhow::Result<(Box<dyn Io>, Client)> {
     if socket.peek().await? != Some(TLS_HANDSHAKE_RECORD) {
         let client = Client {
@@ -71,6 +77,9 @@ pub(crate) async fn accept(
         };
         return Ok((Box::new(socket), client));
     }
+    // The hello stays in the kernel meanwhile, so waiting takes no buffer.
+    let turn = OptionFuture::from(turn).await;
+    anyhow::ensure!(!socket.has_peer_closed(), "the client gave up");
     let serving = tls.serving().expect("binding needs a certificate");
     let began = UnixTime::now();
     let accepting = async {
@@ -81,7 +90,15 @@ pub(crate) async fn accept(
         let config = serving.config_for(&start.client_hello(), is_open);
         start.into_stream(config).into_fallible().await
     };
-    let mut stream = match accepting.await {
+    // The first poll answers the hello, which is most of the work.
+    let mut accepting = pin!(accepting);
+    let begun = futures::poll!(&mut accepting);
+    OptionFuture::from(turn.map(Turn::end)).await;
+    let accepted = match begun {
+        Poll::Ready(accepted) => accepted,
+        Poll::Pending => accepting.await,
+    };
+    let mut stream = match accepted {
         Ok(stream) => stream,
         Err((error, mut socket)) => {
             COUNTERS.failed_handshakes.inc();

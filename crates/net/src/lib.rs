@@ -14,6 +14,7 @@ mod coarse;
 mod connection;
 mod dialer;
 mod handshake;
+mod handshake_queue;
 mod http2;
 mod inherited;
 mod limits;

@@ -25,6 +25,7 @@ use tower::ServiceExt;
 
 use crate::accept::{self, Accepted};
 use crate::handshake::{self, Client, Lack};
+use crate::handshake_queue::HandshakeQueue;
 use crate::http2::{self, Respond};
 use crate::monitoring::HEALTH_PATHS;
 use crate::over_limit::{self, OverLimit};
@@ -95,10 +96,12 @@ pub async fn serve(
     // Dropping this future closes the port and the connections too.
     let _guards = (stop.drop_guard_ref(), CutOff(steering.clone()));
     let connections = TaskTracker::new();
+    let threads = tokio::runtime::Handle::current().metrics().num_workers();
     let port = Arc::new(Port {
         service,
         tls: listener.tls.clone(),
         is_open: listener.is_open,
+        handshakes: HandshakeQueue::new(2 * threads),
         clock: CoarseClock::default(),
         limits: listener.limits,
         steering: steering.clone(),
@@ -109,7 +112,10 @@ pub async fn serve(
         let (port, tracker) = (port.clone(), connections.clone());
         connections.spawn(stop.clone().run_until_cancelled_owned(async move {
             loop {
-                tracker.spawn(port.clone().run(accept::next(&queue).await));
+                tracker.spawn(
+                    port.clone()
+                        .run(accept::next(&queue, &port.handshakes).await),
+                );
             }
         }));
     }
@@ -164,6 +170,7 @@ struct Port<S> {
     tls: Option<Arc<Tls>>,
     /// See [`Listener::open_to_all`].
     is_open: bool,
+    handshakes: HandshakeQueue,
     clock: CoarseClock,
     limits: &'static Limits,
     steering: Steering,
@@ -196,7 +203,7 @@ impl<S: Service> Port<S> {
         let greeting = Box::pin(async {
             tokio::select! {
                 biased;
-                greeted = timeout(self.limits.greeting, self.greet(socket, address)) => greeted.ok(),
+                greeted = timeout(self.limits.greeting, self.greet(socket, address, slot.is_over_limit)) => greeted.ok(),
                 () = over_limit::turn_ends(), if slot.is_over_limit => None,
             }
         });
@@ -243,9 +250,12 @@ impl<S: Service> Port<S> {
         &self,
         socket: Socket,
         address: SocketAddr,
+        is_over_limit: bool,
     ) -> anyhow::Result<(Sniffed, bool, Client)> {
+        // A connection over the limit has no time to wait, and may be another member's.
+        let turn = (!is_over_limit).then(|| self.handshakes.turn(address.ip()));
         let (io, client) = match &self.tls {
-            Some(tls) => handshake::accept(tls, self.is_open, socket, address).await?,
+            Some(tls) => handshake::accept(tls, self.is_open, socket, address, turn).await?,
             None => (Box::new(socket) as Box<dyn Io>, Client::on_plain_port()),
         };
         let mut io = Sniffed::new(io);

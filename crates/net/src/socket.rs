@@ -7,9 +7,10 @@ use std::sync::LazyLock;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures::FutureExt;
 use rustix::io::Errno;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep};
 
@@ -98,6 +99,12 @@ impl Socket {
         let mut first = [0];
         let count = self.stream.peek(&mut first).await?;
         Ok((count > 0).then_some(first[0]))
+    }
+
+    /// Whether the peer is known to have closed, even if bytes of it are still unread.
+    pub fn has_peer_closed(&self) -> bool {
+        let ready = self.stream.ready(Interest::READABLE).now_or_never();
+        ready.is_some_and(|ready| ready.is_ok_and(|ready| ready.is_read_closed()))
     }
 
     fn is_check_due(&mut self, cx: &mut Context<'_>) -> bool {
