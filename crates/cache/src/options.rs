@@ -18,6 +18,12 @@ pub struct Options {
     /// balancer [default: the URL that the client used]
     #[arg(long, value_name = "URL,..", value_delimiter = ',', value_parser = tidemark_net::parse_url, requires = "etcd_listen")]
     pub etcd_advertise_urls: Vec<String>,
+    /// Balancers that may name each client of --listen by the proxy protocol, so that every node gets
+    /// its first handshake before any gets a second
+    // That lets a restarted fleet behind a balancer resume sooner (journal/handshakes.md). It is off
+    // because only the operator knows the balancers. Turn it on if they hide the clients' addresses.
+    #[arg(long, value_name = "IP[/BITS],..", value_delimiter = ',')]
+    pub proxy_protocol_from: Vec<tidemark_net::Network>,
     /// A TOML file that declares further collections and indexes
     #[arg(long, value_name = "FILE", conflicts_with = "kubeconfig")]
     pub collections: Option<PathBuf>,

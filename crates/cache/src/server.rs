@@ -38,6 +38,7 @@ pub async fn run(options: Options, told_to_stop: CancellationToken) -> anyhow::R
     let catalog = read_catalog(&options)?;
     // Before anything slow: a client that is held is served sooner than one that is refused.
     let mut listener = security.bind(options.listen.as_str())?;
+    listener.balancers = options.proxy_protocol_from.clone();
     if options.gateway.kubeconfig.is_some() {
         listener = listener.open_to_all();
         listener.limits = &Limits::KUBE_APISERVER;

@@ -16,7 +16,7 @@ use crate::capacity::{CAPACITY, Slot};
 use crate::handshake_queue::HandshakeQueue;
 use crate::monitoring::COUNTERS;
 use crate::tls::Tls;
-use crate::{Limits, Steering, socket};
+use crate::{Limits, Network, Steering, socket};
 
 const QUEUES: usize = 8;
 const BACKLOG_PAUSE: Duration = Duration::from_millis(2);
@@ -31,6 +31,8 @@ pub struct Listener {
     pub(crate) is_open: bool,
     /// What this port takes from its clients.
     pub limits: &'static Limits,
+    /// Who may begin a connection with a header of the proxy protocol.
+    pub balancers: Vec<Network>,
     /// A handle on the connections that this port will have.
     pub steering: Steering,
 }
@@ -95,6 +97,7 @@ impl Listener {
             tls,
             is_open: false,
             limits: &Limits::OWN,
+            balancers: Vec::new(),
             steering: Steering::default(),
         })
     }

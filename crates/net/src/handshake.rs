@@ -68,7 +68,9 @@ pub(crate) async fn accept(
     address: SocketAddr,
     turn: Option<impl Future<Output = Turn>>,
 ) -> anyhow::Result<(Box<dyn Io>, Client)> {
-    if socket.peek().await? != Some(TLS_HANDSHAKE_RECORD) {
+    let mut first = [0];
+    socket.peek(&mut first).await?;
+    if first != [TLS_HANDSHAKE_RECORD] {
         let client = Client {
             caller: Caller::unauthenticated(),
             certificate: None,

@@ -35,8 +35,8 @@ use crate::socket::{Io, Socket};
 use crate::tls::Tls;
 use crate::upgrade::{Lent, Takeover};
 use crate::{
-    BoxError, Caller, CoarseClock, Connection, Limits, Listener, Peer, State, Steering, inherited,
-    refusal,
+    BoxError, Caller, CoarseClock, Connection, Limits, Listener, Network, Peer, State, Steering,
+    inherited, proxy_protocol, refusal,
 };
 
 /// The time that open requests get to finish after a shutdown begins.
@@ -101,6 +101,7 @@ pub async fn serve(
         service,
         tls: listener.tls.clone(),
         is_open: listener.is_open,
+        balancers: listener.balancers,
         handshakes: HandshakeQueue::new(2 * threads),
         clock: CoarseClock::default(),
         limits: listener.limits,
@@ -170,6 +171,7 @@ struct Port<S> {
     tls: Option<Arc<Tls>>,
     /// See [`Listener::open_to_all`].
     is_open: bool,
+    balancers: Vec<Network>,
     handshakes: HandshakeQueue,
     clock: CoarseClock,
     limits: &'static Limits,
@@ -248,12 +250,13 @@ impl<S: Service> Port<S> {
     /// Does the handshake, if any, and finds out whether the client speaks HTTP/2.
     async fn greet(
         &self,
-        socket: Socket,
+        mut socket: Socket,
         address: SocketAddr,
         is_over_limit: bool,
     ) -> anyhow::Result<(Sniffed, bool, Client)> {
+        let source = proxy_protocol::source(&mut socket, address.ip(), &self.balancers).await?;
         // A connection over the limit has no time to wait, and may be another member's.
-        let turn = (!is_over_limit).then(|| self.handshakes.turn(address.ip()));
+        let turn = (!is_over_limit).then(|| self.handshakes.turn(source));
         let (io, client) = match &self.tls {
             Some(tls) => handshake::accept(tls, self.is_open, socket, address, turn).await?,
             None => (Box::new(socket) as Box<dyn Io>, Client::on_plain_port()),

@@ -94,11 +94,9 @@ impl Socket {
         self
     }
 
-    /// The next byte, which stays unread. `None` if the peer has closed.
-    pub async fn peek(&self) -> io::Result<Option<u8>> {
-        let mut first = [0];
-        let count = self.stream.peek(&mut first).await?;
-        Ok((count > 0).then_some(first[0]))
+    /// Copies the next bytes, which stay unread. There are none if the peer has closed.
+    pub async fn peek(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.stream.peek(buffer).await
     }
 
     /// Whether the peer is known to have closed, even if bytes of it are still unread.
