@@ -53,7 +53,7 @@ impl Cache {
     ) -> anyhow::Result<(Arc<Self>, impl Future<Output = anyhow::Error> + Send)> {
         let mut random = SmallRng::seed_from_u64(seed);
         let dialers = dialers.into();
-        let full_caches = FullCaches::new(&settings.full_caches, &dialers.caches)?;
+        let full_caches = FullCaches::new(&settings.full_caches, &dialers.caches, random.random())?;
         let (mirror, following) = Mirror::new(
             settings.mirror.clone(),
             catalog,

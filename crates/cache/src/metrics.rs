@@ -18,6 +18,7 @@ type CounterBy = Family<[(&'static str, &'static str); 1], Counter>;
 pub struct Metrics {
     pub stalled_dropped: Counter,
     pub passed_on: Counter,
+    pub full_cache_failures: Counter,
     pub blocks_made: Counter,
     pub blocks_shared: Counter,
     pub tallies: Tallies,
@@ -111,6 +112,11 @@ impl Collector for Exporter {
                 "passed_on_reads",
                 "Reads that an edge had a full cache answer.",
                 &total.passed_on,
+            ),
+            (
+                "full_cache_failures",
+                "Times that an edge turned from a full cache that was silent or unsuitable",
+                &total.full_cache_failures,
             ),
             (
                 "waiting_reads",

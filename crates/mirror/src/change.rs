@@ -31,6 +31,11 @@ pub struct Change {
 }
 
 impl Change {
+    /// The memory of both versions.
+    pub fn bytes(&self) -> usize {
+        self.record.bytes() + self.previous.as_ref().map_or(0, |it| it.bytes())
+    }
+
     /// Whether it has the version that it replaced, if there was one.
     pub fn is_complete(&self) -> bool {
         self.previous.is_some() || self.record.version == 1

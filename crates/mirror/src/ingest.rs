@@ -1,7 +1,7 @@
 //! The only writer of the mirror's history: carries out the steps of its [`Course`], applies the
 //! feed, and bounds the window.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
 use futures::stream::BoxStream;
@@ -238,9 +238,10 @@ impl<'a> Ingest<'a> {
         let window_bytes = self.history.draft().window_bytes;
         while let Some(Ok(batch)) = next {
             events += batch.changes.len();
-            // An edge sees only some of the events, so it could not compare a replay with them.
-            if !matches!(self.phase, Phase::Edge(_)) {
-                self.upstream.members.witness.lock().extend(&batch);
+            match self.phase {
+                Phase::Edge(_) => self.end_watches_of_dropped_slices(),
+                // An edge sees only some of the events, so it could not compare a replay with them.
+                _ => self.upstream.members.witness.lock().extend(&batch),
             }
             self.change_all(batch.changes);
             self.through = batch.through;
@@ -260,6 +261,15 @@ impl<'a> Ingest<'a> {
             tokio::task::yield_now().await;
         }
         next.transpose().map(drop)
+    }
+
+    fn end_watches_of_dropped_slices(&mut self) {
+        let dropped = HashSet::<_>::from_iter(self.mirror.slices.with(|it| it.take_dropped()));
+        if !dropped.is_empty() {
+            self.history.advance(self.through);
+            self.history.publish();
+            self.history.orphan(|slice| dropped.contains(&slice));
+        }
     }
 
     fn change_all(&mut self, changes: Vec<Change>) {

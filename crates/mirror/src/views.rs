@@ -113,7 +113,9 @@ impl Mirror {
                 && (was_checked || foreign.next().is_none())
                 && lease.as_ref().map_or(!self.is_edge(), Lease::is_followed)
         };
-        let group = Some(group_of(collection));
+        // An edge ends the watchers of a slice together, and a full cache those of a collection.
+        let membership = lease.as_ref().and_then(|it| it.membership.as_ref());
+        let group = Some(membership.map_or(group_of(collection), |it| it.id));
         let window = self
             .history()
             .watch_in_group(group, topic, after, can_follow);

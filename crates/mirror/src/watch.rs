@@ -13,7 +13,7 @@ pub struct Watch {
     past: Option<Box<Replay<Index>>>,
     window: Cursor<Index>,
     /// Keeps an edge following the slice.
-    _lease: Option<Lease>,
+    lease: Option<Lease>,
 }
 
 impl From<Cursor<Index>> for Watch {
@@ -37,12 +37,17 @@ impl Watch {
         Self {
             past: past.map(Box::new),
             window,
-            _lease: lease,
+            lease,
         }
     }
 
     pub fn position(&self) -> Revision {
         (self.past.as_ref()).map_or(self.window.position(), |past| past.position())
+    }
+
+    /// Whether an edge has stopped following its slice. Its client may well be able to resume.
+    pub fn is_dropped(&self) -> bool {
+        self.lease.as_ref().is_some_and(|it| !it.is_followed())
     }
 
     pub fn audience(&self) -> usize {

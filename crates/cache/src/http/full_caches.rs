@@ -16,9 +16,10 @@ use http::header::{ACCEPT, ACCEPT_ENCODING, CONTENT_LENGTH, DATE, USER_AGENT};
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use tidemark_kube::{Read, Status, Verb};
 use tidemark_net::{Caller, Class, Dialer, Peer};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::transport::Channel;
 use tower::ServiceExt;
 
@@ -34,6 +35,14 @@ const ON_BEHALF_OF: HeaderName = HeaderName::from_static("tidemark-on-behalf-of"
 /// In an answer, how many reads of edges the cache is serving. In a request, the most that it may
 /// be serving already if it is to take this one.
 const LOAD: HeaderName = HeaderName::from_static("tidemark-load");
+/// A number that the edge has drawn, by which it knows a read that it has passed on itself.
+const EDGE: HeaderName = HeaderName::from_static("tidemark-edge");
+/// A large answer may take long to begin. So an edge that waits for one asks this often whether the
+/// cache is alive, and turns to another if that takes longer than the timeout.
+const LIVENESS_INTERVAL: Duration = Duration::from_millis(250);
+const LIVENESS_TIMEOUT: Duration = Duration::from_millis(750);
+/// For so long a cache that has failed is asked only after all others.
+const FAILURE_MEMORY: Duration = Duration::from_secs(10);
 /// A full cache's load counts as unknown, and so as none, once it is this old.
 const LOAD_LIFETIME: Duration = Duration::from_secs(1);
 /// How long a read is held while no full cache can be reached, as when all have just been killed.
@@ -44,7 +53,11 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const CONNECTIONS_PER_CACHE: usize = 8;
 
 /// Where an edge passes reads on to.
-pub struct FullCaches(Vec<FullCache>);
+pub struct FullCaches {
+    caches: Vec<FullCache>,
+    /// What this edge sends as [`EDGE`].
+    name: HeaderValue,
+}
 
 struct FullCache {
     url: String,
@@ -52,6 +65,9 @@ struct FullCache {
     channels: Vec<Arc<Channel>>,
     /// What it last said, and when.
     load: Mutex<Option<(usize, Instant)>>,
+    failed_at: Mutex<Option<Instant>>,
+    /// Whether it was alive at the latest check, which all waiting reads share, and when that ended.
+    checked: tokio::sync::Mutex<Option<(bool, Instant)>>,
 }
 
 /// A read that the edge has authorized, and cannot answer.
@@ -72,6 +88,8 @@ enum Failure {
     Unreachable(String),
     /// It is not worth asking again.
     Unsuitable(String),
+    /// It is this very edge.
+    Itself(String),
     /// The client can be given this, if no other does better.
     Overloaded(Box<Answer>),
 }
@@ -79,29 +97,58 @@ enum Failure {
 type Answer = (Response<tonic::body::Body>, Arc<Channel>);
 
 impl FullCaches {
-    pub fn new(urls: &[String], dialer: &Dialer) -> anyhow::Result<Self> {
+    pub fn new(urls: &[String], dialer: &Dialer, name: u64) -> anyhow::Result<Self> {
         let cache = |url: &String| {
             let channels = (0..CONNECTIONS_PER_CACHE).map(|_| dialer.channel(url).map(Arc::new));
             anyhow::Ok(FullCache {
                 url: url.clone(),
                 channels: channels.collect::<Result<_, _>>()?,
                 load: Mutex::default(),
+                failed_at: Mutex::default(),
+                checked: Default::default(),
             })
         };
-        urls.iter().map(cache).collect::<Result<_, _>>().map(Self)
+        Ok(Self {
+            caches: urls.iter().map(cache).collect::<Result<_, _>>()?,
+            name: name.into(),
+        })
     }
 
     /// Asks the caches, the least busy first, until one takes the read. `share` breaks ties.
-    async fn ask(&self, read: &WideRead<'_>, share: f64) -> Result<Answer, Failure> {
-        let mut candidates = Vec::from_iter(&self.0);
-        candidates.rotate_left((share * self.0.len() as f64) as usize);
+    async fn ask(
+        &self,
+        read: &WideRead<'_>,
+        share: f64,
+        failures: &Counter,
+    ) -> Result<Answer, Failure> {
+        let mut candidates = Vec::from_iter(&self.caches);
+        candidates.rotate_left((share * self.caches.len() as f64) as usize);
         let (mut failure, mut declined) = (Failure::Busier, 0);
         while !candidates.is_empty() {
-            candidates.sort_by_cached_key(|cache| cache.load());
+            candidates.sort_by_cached_key(|cache| (cache.has_failed(), cache.load()));
             // Among many reads an eighth more does not matter, and saves asking around.
-            let next_best = candidates.get(1).map(|next| next.load() * 9 / 8);
-            let limit = next_best.filter(|_| declined < 4 * self.0.len());
-            match candidates[0].ask(read, limit).await {
+            let next_best = candidates
+                .get(1)
+                .filter(|next| !next.has_failed())
+                .map(|next| next.load() * 9 / 8);
+            let limit = next_best.filter(|_| declined < 4 * self.caches.len());
+            let cache = candidates[0];
+            let mut is_silent = false;
+            let outcome = tokio::select! {
+                biased;
+                outcome = cache.ask(read.upstream_request(limit, &self.name), read, limit) => outcome,
+                // If all are slow, the last is still better than none.
+                () = cache.falls_silent(), if next_best.is_some() => {
+                    is_silent = true;
+                    Err(Failure::Unreachable(format!("{} does not answer", cache.url)))
+                }
+            };
+            // A refused connection costs nothing to try again, and all do that during a restart.
+            let has_failed =
+                is_silent || matches!(outcome, Err(Failure::Unsuitable(_) | Failure::Itself(_)));
+            failures.inc_by(has_failed.into());
+            *cache.failed_at.lock() = has_failed.then(Instant::now);
+            match outcome {
                 Ok(answer) => return Ok(answer),
                 Err(Failure::Busier) => declined += 1,
                 Err(other) => {
@@ -109,6 +156,10 @@ impl FullCaches {
                     failure = match (failure, other) {
                         (kept @ Failure::Overloaded(_), _)
                         | (kept @ Failure::Unreachable(_), Failure::Unsuitable(_))
+                        | (
+                            kept @ (Failure::Unreachable(_) | Failure::Unsuitable(_)),
+                            Failure::Itself(_),
+                        )
                         | (_, kept) => kept,
                     };
                 }
@@ -124,11 +175,43 @@ impl FullCache {
         known.map_or(0, |(load, _)| load)
     }
 
-    async fn ask(&self, read: &WideRead<'_>, limit: Option<usize>) -> Result<Answer, Failure> {
+    fn has_failed(&self) -> bool {
+        (self.failed_at.lock()).is_some_and(|at| at.elapsed() < FAILURE_MEMORY)
+    }
+
+    /// Completes once it has left a check unanswered.
+    async fn falls_silent(&self) {
+        loop {
+            sleep(LIVENESS_INTERVAL).await;
+            let mut checked = self.checked.lock().await;
+            checked.take_if(|(_, at)| at.elapsed() >= LIVENESS_INTERVAL);
+            if checked.is_none() {
+                let mut request = Request::new(tonic::body::Body::empty());
+                *request.uri_mut() = http::Uri::from_static("/livez");
+                let channel = Channel::clone(&self.least_used_channel());
+                let answer = timeout(LIVENESS_TIMEOUT, channel.oneshot(request)).await;
+                *checked = Some((matches!(answer, Ok(Ok(_))), Instant::now()));
+            }
+            if matches!(*checked, Some((false, _))) {
+                return;
+            }
+        }
+    }
+
+    fn least_used_channel(&self) -> Arc<Channel> {
         let channels = self.channels.iter();
         let channel = channels.min_by_key(|channel| Arc::strong_count(channel));
-        let channel = channel.expect("there are several").clone();
-        let response = Channel::clone(&channel).oneshot(read.upstream_request(limit));
+        channel.expect("there are several").clone()
+    }
+
+    async fn ask(
+        &self,
+        request: Request<tonic::body::Body>,
+        read: &WideRead<'_>,
+        limit: Option<usize>,
+    ) -> Result<Answer, Failure> {
+        let channel = self.least_used_channel();
+        let response = Channel::clone(&channel).oneshot(request);
         let response = response.await.map_err(|why| {
             Failure::Unreachable(format!("{}: {:#}", self.url, anyhow::Error::new(why)))
         })?;
@@ -138,6 +221,7 @@ impl FullCache {
         }
         let unsuitable = |why| Err(Failure::Unsuitable(format!("{} {why}", self.url)));
         match response.status() {
+            StatusCode::LOOP_DETECTED => Err(Failure::Itself(self.url.clone())),
             StatusCode::MISDIRECTED_REQUEST if load > limit && limit.is_some() => {
                 Err(Failure::Busier)
             }
@@ -168,7 +252,11 @@ impl<'a> WideRead<'a> {
     }
 
     /// It is built anew, so that nothing else that the client sent speaks with the edge's rights.
-    fn upstream_request(&self, limit: Option<usize>) -> Request<tonic::body::Body> {
+    fn upstream_request(
+        &self,
+        limit: Option<usize>,
+        edge: &HeaderValue,
+    ) -> Request<tonic::body::Body> {
         let mut request = Request::new(tonic::body::Body::empty());
         *request.uri_mut() = self.request.uri.clone();
         let (headers, given) = (request.headers_mut(), &self.request.headers);
@@ -188,6 +276,7 @@ impl<'a> WideRead<'a> {
         };
         let name = STANDARD.encode(name).try_into().expect("it is base64");
         headers.insert(ON_BEHALF_OF, name);
+        headers.insert(EDGE, edge.clone());
         headers.extend(limit.map(|limit| (LOAD, limit.into())));
         request
     }
@@ -201,6 +290,8 @@ pub struct PassedOn {
     /// How many others there were when it came.
     others: usize,
     limit: Option<usize>,
+    /// Whether this very edge has passed it on.
+    is_own: bool,
 }
 
 /// How many [`PassedOn`]s there are.
@@ -218,6 +309,7 @@ impl PassedOn {
             api: api.clone(),
             others: api.passed_on.fetch_add(1, Relaxed),
             limit: load_in(&request.headers),
+            is_own: request.headers.get(EDGE) == Some(&api.full_caches.name),
         })
     }
 
@@ -237,10 +329,14 @@ impl PassedOn {
         }
     }
 
-    /// The answer, if the edge knows of a cache that is less busy.
+    /// The answer, if the edge knows of a cache that is less busy, or is this very process.
     pub fn declined(&self) -> Option<Response<Body>> {
-        self.limit.filter(|&limit| self.others > limit)?;
         let mut response = Response::new(Body::empty());
+        if self.is_own {
+            *response.status_mut() = StatusCode::LOOP_DETECTED;
+            return Some(response);
+        }
+        self.limit.filter(|&limit| self.others > limit)?;
         *response.status_mut() = StatusCode::MISDIRECTED_REQUEST;
         response.headers_mut().insert(LOAD, self.others.into());
         Some(response)
@@ -269,7 +365,7 @@ impl HttpApi {
         too_wide: Status,
     ) -> Result<Response<Body>, Status> {
         // An edge that was taken for a full cache must not send the read round in circles.
-        if self.full_caches.0.is_empty() || read.request.headers.contains_key(ON_BEHALF_OF) {
+        if self.full_caches.caches.is_empty() || read.request.headers.contains_key(ON_BEHALF_OF) {
             return Err(too_wide);
         }
         let retry_later =
@@ -280,9 +376,21 @@ impl HttpApi {
         }
         let arrived = Instant::now();
         let answer = loop {
-            match self.full_caches.ask(&read, self.random_share()).await {
+            match self
+                .full_caches
+                .ask(
+                    &read,
+                    self.random_share(),
+                    &self.metrics.full_cache_failures,
+                )
+                .await
+            {
                 Ok(answer) => break answer,
                 Err(Failure::Overloaded(answer)) => break *answer,
+                Err(Failure::Itself(url)) => {
+                    let why = format!("--full-caches names {url}, which leads back to this edge");
+                    return Err(retry_later(why));
+                }
                 Err(Failure::Unreachable(why) | Failure::Unsuitable(why))
                     if arrived.elapsed() >= PATIENCE =>
                 {

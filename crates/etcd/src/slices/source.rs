@@ -71,7 +71,10 @@ impl<I: Indexes> Source<I> {
 
     /// Begins to index `collection`, in place of one that no slice needs if there are too many.
     pub fn index(&mut self, collection: Arc<Collection>, noted: Noted<I::Note>) {
-        let is_unused = |index: &Index<_>| !self.audience.filters(&index.collection);
+        // Somebody waits for one that is still being built. Two that took each other's place would
+        // never be finished.
+        let is_unused =
+            |it: &Index<_>| it.is_built(self.floor) && !self.audience.filters(&it.collection);
         if self.indexes.len() == MAX_INDEXES {
             let Some(latest) = self.indexes.iter().rposition(is_unused) else {
                 return;

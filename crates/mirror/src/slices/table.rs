@@ -79,6 +79,8 @@ struct Entry {
     oldest: Revision,
     /// It was too large with the events of the latest revision, which may have been a mass delete.
     spares_latest: bool,
+    /// A lane's member has no index for it yet, while the feed's has.
+    avoids_lanes: bool,
     membership: Option<Arc<Membership>>,
     /// Whether anybody has read it since its last review.
     is_used: bool,
@@ -104,6 +106,8 @@ pub struct Table {
     /// The entries with contents, oldest first.
     evictable: BTreeMap<u64, Arc<Slice>>,
     leaves: Vec<SliceId>,
+    /// The slices that the feed has stopped following while they may have had watchers.
+    dropped: Vec<SliceId>,
     bytes: Arc<AtomicUsize>,
     max_bytes: usize,
     serial: u64,
@@ -165,6 +169,7 @@ impl Table {
             reviews: VecDeque::new(),
             evictable: BTreeMap::new(),
             leaves: Vec::new(),
+            dropped: Vec::new(),
             bytes: Arc::default(),
             max_bytes: usize::MAX,
             serial: 0,
@@ -309,6 +314,17 @@ impl Table {
         }
     }
 
+    /// The member cannot cut `ask` yet. On an edge, what was asked of a lane goes to the feed, whose
+    /// member follows the slice already.
+    pub fn not_yet(&mut self, ask: &Ask, route: Route) {
+        let has_feed = self.is_edge && route != Route::Feed;
+        match self.asked(ask).filter(|_| has_feed) {
+            Some(entry) => entry.avoids_lanes = true,
+            None => return self.refuse(ask, Refusal::NotYet),
+        }
+        self.put_back(ask);
+    }
+
     /// Refuses those who wait for `ask`, and remembers nothing.
     pub fn refuse(&mut self, ask: &Ask, why: Refusal) {
         if let Some(entry) = self.asked(ask) {
@@ -335,6 +351,30 @@ impl Table {
             Some((membership.id, slice.clone()))
         };
         slices.filter_map(followed).collect()
+    }
+
+    /// Forgets the followed slices that the feed no longer brings every event of. Whoever waits for
+    /// one has it joined anew.
+    pub fn drop_followed(&mut self, is_dropped: impl Fn(SliceId, &Slice) -> bool) {
+        let leaves = std::mem::take(&mut self.leaves);
+        let followed = self.followed().into_iter();
+        self.leaves = leaves;
+        for (id, slice) in followed.filter(|(id, slice)| is_dropped(*id, slice)) {
+            let entry = self.entries.get_mut(&slice).expect("it is followed");
+            entry.membership.take().inspect(|it| it.lose());
+            entry.contents = Default::default();
+            if let Turn::Queued(route, place) = std::mem::take(&mut entry.turn) {
+                self.queues[route as usize].remove(&place);
+            }
+            self.leaves.push(id);
+            self.dropped.push(id);
+            self.settle(&slice);
+        }
+    }
+
+    /// The slices whose watchers have to end before the window moves on.
+    pub fn take_dropped(&mut self) -> Vec<SliceId> {
+        std::mem::take(&mut self.dropped)
     }
 
     /// The mirror has its copy, which serves all who need a state.
@@ -479,7 +519,8 @@ impl Table {
         let (key, entry) = self.entries.get_key_value(slice).expect("it is held");
         let turn = match (entry.turn, entry.waiting.is_empty()) {
             (Turn::Idle, false) => {
-                let is_bulk = entry.membership.is_some() && slice.filter.is_some();
+                let is_bulk =
+                    entry.membership.is_some() && slice.filter.is_some() && !entry.avoids_lanes;
                 let route = match self.is_edge && !is_bulk {
                     true => Route::Feed,
                     false => Route::Lane,

@@ -297,3 +297,121 @@ async fn no_agent_waits_for_a_member_that_is_alive_and_cut_off_from_the_others()
         join_all((100 * wave..100 * (wave + 1)).map(agent)).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revision_too_large_for_an_edge_moves_only_its_own_watchers_and_loses_no_event() {
+    let cluster = start(Cluster::builder(), 1, &["--window-bytes=1MiB"]).await;
+    let (store, edge) = (cluster.stores[0].etcd(), &cluster.caches[1]);
+    let mut bystander = edge.http().stream(ON_N1).await;
+    bystander.initial_state().await;
+    let doomed = "/api/v1/namespaces/doomed/pods?watch=true";
+    let (mut watch, mut seen) = (edge.http().watch(doomed).await, 0);
+    for nth in 0..40 {
+        let value = serde_json::json!({"padding": "x".repeat(50_000)}).to_string();
+        let key = format!("/registry/pods/doomed/p{nth}");
+        seen = store.put(&key, value).await;
+        assert_eq!(watch.next_change().await["type"], "ADDED");
+    }
+    let deletion = cluster.cli(&["delete", "--prefix", "/registry/pods/doomed/"]);
+    deletion.await.success();
+    assert_eq!(watch.try_next().await.unwrap(), None);
+    let resume = format!("{doomed}&resourceVersion={seen}");
+    let mut watch = edge.http().watch(&resume).await;
+    for _ in 0..40 {
+        assert_eq!(watch.next_change().await["type"], "DELETED");
+    }
+    let written = store.put_pod("b", "n1").await;
+    let event = bystander.next_change().await;
+    assert_eq!(summary(&event), ("ADDED", "b".into(), written));
+}
+
+/// Lays out an edge on `upstream` that knows 17 kinds with an owner, one more than a member indexes.
+fn add_edge_of_many_kinds(cluster: &mut Cluster, upstream: &str) {
+    let kind = |nth| {
+        format!(
+            "[[collection]]\ngroup='e.com'\nversion='v1'\nkind='K{nth}'\nplural='k{nth}s'\nowner='host'\n"
+        )
+    };
+    let file = cluster.path().join("kinds.toml");
+    std::fs::write(&file, String::from_iter((0..17).map(kind))).unwrap();
+    let edge = cluster.add_edge(0, &["--collections", file.to_str().unwrap()]);
+    let mut arguments = edge.arguments.lock();
+    let flag = arguments.iter().position(|it| it == "--upstream").unwrap();
+    arguments[flag + 1] = upstream.into();
+}
+
+fn own_of_kind(nth: usize) -> String {
+    format!("/apis/e.com/v1/k{nth}s?fieldSelector=host=n1")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn neither_a_new_index_nor_a_refused_slice_disturbs_an_edges_other_readers() {
+    let mut cluster = Cluster::builder().stores(3).caches(0).start().await;
+    let [first, second] = [0, 1].map(|nth| cluster.stores[nth].proxied_url.clone());
+    add_edge_of_many_kinds(&mut cluster, &second);
+    add_edge_of_many_kinds(&mut cluster, &format!("{first},{second}"));
+    let (other, edge) = (&cluster.caches[0], &cluster.caches[1]);
+    other.start();
+    other.ready().await;
+    let mut using_all_indexes = Vec::new();
+    for nth in 1..17 {
+        let path = own_of_kind(nth) + "&watch=true";
+        using_all_indexes.push(other.http().watch(&path).await);
+    }
+    assert_eq!(other.metric("tidemark_cache_feed_moves_total").await, 0.0);
+
+    cluster.stores[1].pause();
+    edge.start();
+    edge.ready().await;
+    let mut refused = edge.http().stream(&own_of_kind(0)).await;
+    refused.initial_state().await;
+    let by_name = "/api/v1/namespaces/default/pods?fieldSelector=metadata.name=a";
+    let mut bystander = edge.http().stream(by_name).await;
+    bystander.initial_state().await;
+    cluster.stores[1].resume();
+    cluster.stores[1].ready().await;
+    cluster.stores[0].kill();
+    let (store, value) = (cluster.stores[2].etcd(), pod("a", "n1").to_string());
+    store.put_eventually(&pod_key("a"), value).await;
+    assert_eq!(bystander.next_change().await["type"], "ADDED");
+    while let Some(event) = refused.try_next().await.unwrap() {
+        assert_eq!(event["type"], "BOOKMARK");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edge_turns_from_a_frozen_full_cache_and_does_not_ask_it_again() {
+    let cluster = start(Cluster::builder().caches(2), 1, &[]).await;
+    let (frozen, edge) = (&cluster.caches[0], &cluster.caches[2]);
+    let wide = format!("{PODS}?limit=1");
+    // The other cache is the busier one, so the frozen one is the first choice.
+    let on_behalf = cluster.caches[1]
+        .http()
+        .header("tidemark-on-behalf-of", "cg==");
+    let _load = join_all((0..8).map(|_| on_behalf.stream(ON_N1))).await;
+    frozen.pause();
+    for _ in 0..10 {
+        assert_eq!(edge.http().get(&wide).await.status, 200);
+    }
+    assert_eq!(
+        edge.metric("tidemark_cache_full_cache_failures_total")
+            .await,
+        1.0
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edge_that_is_its_own_full_cache_says_so() {
+    let mut cluster = start(Cluster::builder().caches(0), 0, &[]).await;
+    let edge = cluster.add_edge(0, &[LITTLE_MEMORY]);
+    (edge.arguments.lock()).push(format!("--full-caches={}", edge.url));
+    edge.start();
+    edge.ready().await;
+    let refused = edge.http().get(PODS).await;
+    assert_eq!(refused.status, 429);
+    assert!(
+        refused.text().contains("leads back to this edge"),
+        "{}",
+        refused.text()
+    );
+}

@@ -84,6 +84,11 @@ impl Follower {
         self.cursor.poll_ready(cx)
     }
 
+    /// See [`Watch::is_dropped`].
+    pub fn is_dropped(&self) -> bool {
+        self.cursor.is_dropped()
+    }
+
     /// How many watchers shared this one's topic at its latest event.
     pub fn audience(&self) -> usize {
         self.cursor.audience()

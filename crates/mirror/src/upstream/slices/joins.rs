@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use tidemark_history::Revision;
-use tidemark_kv::slices::{Join, Piece, Request, SliceId, State};
+use tidemark_kv::slices::{Join, Piece, Request, Slice, SliceId, State};
 
 use crate::change::Change;
 use crate::index::Record;
@@ -149,6 +149,19 @@ impl Joins {
         self.refuse(carrier, leaves)
     }
 
+    /// Ends the asks for these slices whose events the stream has begun to bring, and adds their
+    /// joins to `leaves`.
+    pub fn cancel_followed(
+        &mut self,
+        is_ended: impl Fn(&Slice) -> bool,
+        leaves: &mut Vec<SliceId>,
+    ) -> Vec<Ask> {
+        let ended = (self.0).extract_if(.., |_, it| it.since.is_some() && is_ended(&it.ask.slice));
+        let asks = Vec::from_iter(ended.map(|(_, pending)| pending.ask));
+        leaves.extend(asks.iter().flat_map(|ask| [ask.id, ask.id + 1]));
+        asks
+    }
+
     /// The asks that have had no answer.
     pub fn drain(&mut self) -> impl Iterator<Item = Ask> + use<> {
         std::mem::take(&mut self.0).into_values().map(|it| it.ask)
@@ -185,7 +198,7 @@ fn slices_that_outgrow_the_limit_together_are_given_up_largest_first() {
         let (state, after) = (true, None);
         let ask = Ask {
             id,
-            slice: tidemark_kv::slices::Slice { keys, filter }.into(),
+            slice: Slice { keys, filter }.into(),
             want: crate::slices::Want { state, after },
             with_state: true,
             follows: true,

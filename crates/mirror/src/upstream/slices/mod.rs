@@ -3,6 +3,7 @@
 //! An edge's feed is one such stream. Where the feed brings a slice's events already, its state or
 //! past may come over any of several *lanes*, which leave it as soon as it has arrived.
 
+mod assembly;
 mod joins;
 mod lanes;
 mod rejoin;

@@ -1,6 +1,6 @@
 //! One slice stream to one member: sends what the table asks for, and hands it the answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use tonic::Streaming;
 use tonic::transport::Channel;
 
+use super::assembly::Assembly;
 use super::joins::Joins;
 use super::{Decline, rejoin};
 use crate::barrier::Probed;
@@ -33,6 +34,7 @@ const JOIN_BYTES: usize = 64;
 /// How much may be arriving in pieces, counted unpacked, as a multiple of the memory for all slices.
 /// It is more than the largest slice.
 const ARRIVING_PER_ROOM: usize = 3;
+const MAX_REVISION_BYTES: usize = 64 << 20;
 
 pub struct SliceStream {
     upstream: Arc<Upstream>,
@@ -52,10 +54,7 @@ pub struct SliceStream {
     reach: Revision,
     /// The source's position, and how many heartbeats in a row have shown it there, short of `reach`.
     stuck: (Revision, usize),
-    /// Every event of the followed slices up to here has been returned, or is in `ready`.
-    through: Revision,
-    /// The events of later revisions, which further messages may add to.
-    unfinished: Vec<Change>,
+    assembly: Assembly,
     ready: Option<Batch>,
     messages: usize,
     total_asks: usize,
@@ -93,8 +92,11 @@ impl SliceStream {
             leaves: Vec::new(),
             reach: Revision(0),
             stuck: (Revision(0), 0),
-            through: after,
-            unfinished: Vec::new(),
+            assembly: Assembly::new(
+                upstream.catalog.clone(),
+                max_revision_bytes(upstream),
+                after,
+            ),
             ready: None,
             messages: 0,
             total_asks: 0,
@@ -102,11 +104,12 @@ impl SliceStream {
     }
 
     /// Joins the slices that an earlier stream followed, and fetches what they have missed since.
+    /// Those that this member refuses are dropped, and the others go on.
     pub async fn rejoin(
         &mut self,
         patience: &mut Patience,
     ) -> anyhow::Result<Result<(), Compacted>> {
-        let (after, mut pasts) = (self.through, BTreeMap::new());
+        let (after, mut pasts) = (self.assembly.through, BTreeMap::new());
         let max_bytes = self.upstream.window_limit(&self.blank);
         let (mut request, mut bytes) = (self.request(after), 0);
         for (id, slice) in self.slices.with(|table| table.followed()) {
@@ -126,6 +129,7 @@ impl SliceStream {
         }
         self.send(request);
         let (mut runs, mut changes, mut position) = (Vec::new(), Vec::new(), after);
+        let (mut refused, mut room) = (BTreeSet::new(), max_bytes);
         while !pasts.is_empty() {
             let message = patience.wait(self.responses.message()).await?;
             for update in self.read(message)? {
@@ -136,18 +140,29 @@ impl SliceStream {
                         continue;
                     }
                     Update::Joined { piece, .. } | Update::More(piece) => piece,
-                    Update::Refused(_, slices::Refusal::TooOld(_) | slices::Refusal::TooLarge) => {
-                        return Ok(Err(Compacted));
+                    Update::Refused(_, slices::Refusal::TooOld(_)) => return Ok(Err(Compacted)),
+                    Update::Refused(_, slices::Refusal::NotYet) if self.gives_way() => {
+                        bail!(Decline::NotYet)
                     }
-                    Update::Refused(..) => bail!(Decline::NotYet),
+                    Update::Refused(id, _) => {
+                        refused.extend(pasts.remove(&id).map(|_| id));
+                        continue;
+                    }
                 };
                 let past = pasts.get_mut(&piece.id).context("it sent another slice")?;
-                past.extend(piece.past.into_iter().map(Change::from));
+                for change in piece.past.into_iter().map(Change::from) {
+                    let Some(left) = room.checked_sub(change.bytes()) else {
+                        return Ok(Err(Compacted));
+                    };
+                    room = left;
+                    past.push(change);
+                }
                 if piece.is_last {
                     runs.extend(pasts.remove(&piece.id).filter(|past| !past.is_empty()));
                 }
             }
         }
+        (self.slices).with(|table| table.drop_followed(|id, _| refused.contains(&id)));
         self.take_changes(rejoin::merge(runs.into_iter().chain([changes])), position)?;
         Ok(Ok(()))
     }
@@ -217,7 +232,8 @@ impl SliceStream {
             let probed = Some(self.upstream.proof.latest()).filter(|it| it.era == self.start.era);
             let latest = head.max(probed.unwrap_or(self.start).revision);
             let since = asks.iter().filter_map(|ask| ask.since);
-            let mut request = self.request(since.fold(latest.max(self.through), Revision::max));
+            let mut request =
+                self.request(since.fold(latest.max(self.assembly.through), Revision::max));
             self.total_asks += asks.len();
             for ask in asks {
                 let max_bytes = max_bytes(&ask.slice, self.upstream.settings.slice_limit(0));
@@ -311,7 +327,6 @@ impl SliceStream {
     }
 
     fn refused(&self, ask: &Ask, why: slices::Refusal) -> anyhow::Result<()> {
-        let now = Instant::now();
         match why {
             slices::Refusal::TooLarge => self.slices.with(|table| table.too_large(ask)),
             slices::Refusal::TooOld(oldest) => self.slices.with(|it| it.too_old(ask, oldest)),
@@ -319,16 +334,25 @@ impl SliceStream {
                 self.slices.with(|table| table.not_cut(ask));
             }
             slices::Refusal::NotYet => {
-                let mut sources = self.upstream.members.sources.lock();
-                sources.note(self.member, Decline::NotYet, now);
-                if sources.choose(self.member, now).is_ok() {
+                // The feed stays for the sake of its other slices. And a member begins to index a
+                // custom kind only when it is asked, so the next one would be no further.
+                let collection = self.upstream.catalog.collection_of(&ask.slice.keys.start);
+                let is_custom = collection.is_some_and(|it| !it.has_protobuf());
+                if self.route == Route::Lane && !is_custom && self.gives_way() {
                     self.slices.with(|table| table.put_back(ask));
                     bail!(Decline::NotYet);
                 }
-                self.slices.with(|it| it.refuse(ask, Refusal::NotYet));
+                self.slices.with(|it| it.not_yet(ask, self.route));
             }
         }
         Ok(())
+    }
+
+    /// Notes that the member cannot cut a slice yet, and says whether another is worth asking.
+    fn gives_way(&self) -> bool {
+        let (mut sources, now) = (self.upstream.members.sources.lock(), Instant::now());
+        sources.note(self.member, Decline::NotYet, now);
+        sources.choose(self.member, now).is_ok()
     }
 
     fn take_changes(
@@ -338,25 +362,28 @@ impl SliceStream {
     ) -> anyhow::Result<()> {
         // An event without its previous version concerns only joins that are about to be left.
         for change in events.into_iter().filter(Change::is_complete) {
-            let held = self.unfinished.last().map(|it| it.record.mod_revision);
-            let (revision, lowest) = (change.record.mod_revision, held.unwrap_or(self.through + 1));
-            ensure!(
-                revision >= lowest,
-                "revision {revision} arrived when {lowest} or later was due"
-            );
-            self.unfinished.push(change);
+            self.assembly.push(change)?;
         }
-        if through > self.through {
-            self.through = through;
-            let whole = (self.unfinished).partition_point(|it| it.record.mod_revision <= through);
-            let later = self.unfinished.split_off(whole);
-            self.ready = Some(Batch {
-                changes: std::mem::replace(&mut self.unfinished, later),
-                through,
+        let Some((batch, discarded)) = self.assembly.finish(through) else {
+            return Ok(());
+        };
+        if !discarded.is_empty() {
+            let begun = self
+                .joins
+                .cancel_followed(|it| discarded.concerns(it), &mut self.leaves);
+            self.slices.with(|table| {
+                begun.iter().for_each(|ask| table.put_back(ask));
+                table.drop_followed(|_, slice| discarded.concerns(slice));
             });
         }
+        self.ready = Some(batch);
         Ok(())
     }
+}
+
+/// The feed may hold several revisions that the window has yet to take.
+fn max_revision_bytes(upstream: &Upstream) -> usize {
+    (upstream.settings.window_limit(0) / 4).min(MAX_REVISION_BYTES)
 }
 
 impl Drop for SliceStream {
