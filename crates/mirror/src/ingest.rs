@@ -16,7 +16,7 @@ use crate::change::Change;
 use crate::index::{Index, group_of};
 use crate::phase::{Course, Input, Phase, Step};
 use crate::refill::Refill;
-use crate::timing::{REFILL_DELAY, TRIM_INTERVAL};
+use crate::timing::{MAX_BACKFILL_REST, REFILL_DELAY, TRIM_INTERVAL};
 use crate::trimmed::Trimmed;
 use crate::upstream::{
     Backfill, Batch, Compacted, Copy, Found, Past, Upstream, Witness, fetch_slices, intake,
@@ -160,7 +160,15 @@ impl<'a> Ingest<'a> {
             if let (Some(backfill), Some(wanted)) =
                 (&mut self.backfill, reach.borrow_and_update().wanted)
             {
-                backfill.reach_for(wanted);
+                // The next trim brings it back here.
+                let do_nodes_wait = self
+                    .upstream
+                    .congestion
+                    .lock()
+                    .do_nodes_wait(Instant::now());
+                if !do_nodes_wait || self.began.elapsed() > MAX_BACKFILL_REST {
+                    backfill.reach_for(wanted);
+                }
             }
             tokio::select! {
                 biased;

@@ -18,6 +18,8 @@ use crate::timing::{LULL, MAX_REFILL_REST, THROTTLE_INTERVAL, TOLERATED_PROBE_DE
 pub struct Congestion {
     /// When clients last had to queue for the store.
     backlog: Option<Instant>,
+    /// When nodes last had to, for their own objects.
+    nodes_backlog: Option<Instant>,
     probe_sent: Option<Instant>,
     last_round_trip: Duration,
     least_round_trip: Option<Duration>,
@@ -26,6 +28,15 @@ pub struct Congestion {
 impl Congestion {
     pub fn note_backlog(&mut self, now: Instant) {
         self.backlog = Some(now);
+    }
+
+    pub fn note_nodes_backlog(&mut self, now: Instant) {
+        self.nodes_backlog = Some(now);
+    }
+
+    /// Whether nodes are queueing for their own objects, so that wider reads should give way.
+    pub fn do_nodes_wait(&self, now: Instant) -> bool {
+        self.nodes_backlog.is_some_and(|last| now - last < LULL)
     }
 
     pub fn note_probe_sent(&mut self, now: Instant) {

@@ -61,6 +61,8 @@ pub const LULL: Duration = Duration::from_millis(50);
 pub const TOLERATED_PROBE_DELAY: Duration = Duration::from_millis(15);
 /// The longest that a refill stands still for that. After it, the refill runs at least half the time.
 pub const MAX_REFILL_REST: Duration = Duration::from_secs(4);
+/// For so long after a start, the past of all keys gives way to nodes that wait for their own.
+pub const MAX_BACKFILL_REST: Duration = Duration::from_secs(2);
 /// How often a long refill sends a probe, and changes its pace.
 pub const THROTTLE_INTERVAL: Duration = Duration::from_millis(10);
 /// A refill from the same revision would probably fail as the last did, so the next one waits this

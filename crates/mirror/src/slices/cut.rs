@@ -49,6 +49,14 @@ pub fn is_narrow(slice: &Slice) -> bool {
     }
 }
 
+/// Whether it is what a node reads for itself: its own objects, or one by name.
+pub fn is_of_one_node(slice: &Slice) -> bool {
+    match &slice.filter {
+        Some(filter) => matches!(filter.part, Part::Owner(_)),
+        None => slice.keys.single_key().is_some(),
+    }
+}
+
 /// Topics that every change to `slice`, which is that of `read`, is on.
 pub fn topics(slice: &Slice, read: &Read) -> Vec<Topic> {
     let collection = read.collection();
@@ -94,6 +102,8 @@ pub fn max_bytes(slice: &Slice, room: usize) -> usize {
     match slice.filter.as_ref().map(|filter| &filter.part) {
         // A fleet has few shards, and the whole copy that would serve one is many times as large.
         Some(Part::Shard(_)) => room.saturating_mul(2),
-        _ => room / 16,
+        // A busy node's past can be long, and the past of all nodes is far longer.
+        Some(Part::Owner(_)) => room / 2,
+        None => room / 16,
     }
 }

@@ -47,7 +47,7 @@ pub type Outcome = Result<Lease, Refusal>;
 pub struct Slices {
     table: Mutex<Table>,
     /// One for each [`Route`].
-    has_news: [Notify; 2],
+    has_news: [Notify; Route::ALL.len()],
 }
 
 impl Slices {
@@ -62,7 +62,7 @@ impl Slices {
     pub fn with<T>(&self, change: impl FnOnce(&mut Table) -> T) -> T {
         let mut table = self.table.lock();
         let outcome = change(&mut table);
-        for route in [Route::Feed, Route::Lane] {
+        for route in Route::ALL {
             if table.has_asks(route) || (route == Route::Feed && table.has_leaves()) {
                 self.has_news[route as usize].notify_one();
             }

@@ -52,11 +52,18 @@ pub struct Ask {
 pub enum Route {
     /// An edge's feed, the only one that can follow a slice.
     Feed,
-    /// Any of the streams that fetch side by side.
+    /// Any of the streams that fetch one owner's objects, or one key, side by side.
     Lane,
+    /// Any of those that fetch all other slices, so that no node waits behind one of these.
+    WideLane,
 }
 
-/// A place in a queue. Wide slices come first, since they are few and have the most readers.
+impl Route {
+    pub const ALL: [Self; 3] = [Self::Feed, Self::Lane, Self::WideLane];
+}
+
+/// A place in a queue. On the feed wide slices come first, since they are few and have the most
+/// readers. On a lane resumes do, since they are small.
 type Place = (bool, SliceId);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -99,7 +106,7 @@ pub struct Table {
     has_copy: bool,
     entries: HashMap<Arc<Slice>, Entry>,
     /// One for each [`Route`].
-    queues: [BTreeMap<Place, Arc<Slice>>; 2],
+    queues: [BTreeMap<Place, Arc<Slice>>; Route::ALL.len()],
     /// Every entry that a source has answered for, once: when it is due, and the revision at which
     /// it was put here. Any other entry goes with its last reader.
     reviews: VecDeque<(Ticks, Revision, Arc<Slice>)>,
@@ -521,11 +528,13 @@ impl Table {
             (Turn::Idle, false) => {
                 let is_bulk =
                     entry.membership.is_some() && slice.filter.is_some() && !entry.avoids_lanes;
-                let route = match self.is_edge && !is_bulk {
-                    true => Route::Feed,
-                    false => Route::Lane,
+                let wants_state = entry.waiting.values().all(|(want, _)| want.state);
+                let (route, is_later) = match self.is_edge && !is_bulk {
+                    true => (Route::Feed, cut::is_narrow(slice)),
+                    false if cut::is_of_one_node(slice) => (Route::Lane, wants_state),
+                    false => (Route::WideLane, wants_state),
                 };
-                let place = (cut::is_narrow(slice), id);
+                let place = (is_later, id);
                 self.queues[route as usize].insert(place, key.clone());
                 Turn::Queued(route, place)
             }

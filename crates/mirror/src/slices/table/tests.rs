@@ -52,7 +52,7 @@ impl Rig {
     }
 
     fn ask(&mut self) -> Option<Ask> {
-        let mut routes = [Route::Feed, Route::Lane].into_iter();
+        let mut routes = Route::ALL.into_iter();
         routes.find_map(|route| self.table.take_ask(route, Probed::default()))
     }
 
@@ -224,4 +224,21 @@ fn a_slice_that_the_feed_cannot_follow_is_refused_to_those_who_want_its_state() 
     }
     assert_eq!(refusal(&mut reader), Some(Some(Refusal::NeedsCopy)));
     assert_eq!(rig.ask(), None);
+}
+
+#[test]
+fn a_resume_goes_before_a_state_and_neither_waits_behind_a_wide_slice() {
+    let mut rig = Rig::new(false);
+    let keys = KeyRange::prefix(b"/registry/pods/a/");
+    let namespace = Arc::new(Slice { keys, filter: None });
+    let reads = [
+        (namespace, STATE),
+        (key("listed"), STATE),
+        (key("resumed"), past(90)),
+    ];
+    let _readers = reads.each_ref().map(|(slice, want)| rig.read(slice, *want));
+    let mut next = |route| Some(rig.table.take_ask(route, Probed::default())?.slice);
+    let taken = [Route::Lane, Route::Lane, Route::Lane, Route::WideLane].map(&mut next);
+    let slice = |nth: usize| Some(reads[nth].0.clone());
+    assert_eq!(taken, [slice(2), slice(1), None, slice(0)]);
 }

@@ -1,6 +1,7 @@
 //! The streams that fetch slices side by side, whose later events the feed brings.
 
 use std::convert::Infallible;
+use std::iter::repeat_n;
 use std::sync::Arc;
 
 use futures::future::select_all;
@@ -16,6 +17,7 @@ use crate::upstream::retry::{Failures, Patience};
 
 /// One core decodes about 1 GB/s. Edges are many and small, so they have only one for each core.
 const LANES: usize = 9;
+const WIDE_LANES: usize = 3;
 
 /// Runs until it is dropped.
 pub async fn fetch_slices(
@@ -28,8 +30,10 @@ pub async fn fetch_slices(
         true => threads::cores().min(LANES),
         false => LANES,
     };
-    let lanes =
-        (first..first + count).map(|turn| Box::pin(keep_lane(&upstream, &slices, start, turn)));
+    let routes =
+        repeat_n(Route::Lane, count).chain(repeat_n(Route::WideLane, count.min(WIDE_LANES)));
+    let lanes = (routes.zip(first..))
+        .map(|(route, turn)| Box::pin(keep_lane(&upstream, &slices, start, route, turn)));
     select_all(lanes).await.0
 }
 
@@ -38,19 +42,20 @@ async fn keep_lane(
     upstream: &Arc<Upstream>,
     slices: &Arc<Slices>,
     start: Probed,
+    route: Route,
     mut turn: usize,
 ) -> Infallible {
     let (mut failures, mut patience) = (Failures::default(), Patience(BULK_SILENCE));
     loop {
-        while !slices.with(|table| table.has_asks(Route::Lane)) {
-            slices.news(Route::Lane).await;
+        while !slices.with(|table| table.has_asks(route)) {
+            slices.news(route).await;
         }
         let chosen = upstream.members.sources.lock().choose(turn, Instant::now());
         let member = match chosen {
             Ok(member) => member,
             Err(why) => {
                 slices.with(|table| {
-                    while let Some(ask) = table.take_ask(Route::Lane, start) {
+                    while let Some(ask) = table.take_ask(route, start) {
                         table.refuse(&ask, why);
                     }
                 });
@@ -62,7 +67,7 @@ async fn keep_lane(
         let outcome;
         (outcome, patience) = threads::run_alone(async move {
             (
-                serve(&shared.0, &shared.1, start, member, &mut patience).await,
+                serve(&shared.0, &shared.1, start, route, member, &mut patience).await,
                 patience,
             )
         })
@@ -90,12 +95,13 @@ async fn serve(
     upstream: &Arc<Upstream>,
     slices: &Arc<Slices>,
     start: Probed,
+    route: Route,
     member: usize,
     patience: &mut Patience,
 ) -> anyhow::Result<()> {
     let connecting = upstream.connect(upstream.members.at(member), start.era, patience);
     let source = (member, connecting.await?);
-    let opening = SliceStream::open(upstream, slices, start, source, start.revision, Route::Lane);
+    let opening = SliceStream::open(upstream, slices, start, source, start.revision, route);
     let mut stream = patience.wait(opening).await?;
     let (mut heard, mut needed) = (Instant::now(), (0, Instant::now()));
     loop {
@@ -114,6 +120,9 @@ async fn serve(
         }
         if stream.asks() > 1 {
             upstream.note_backlog();
+            if route == Route::Lane {
+                upstream.congestion.lock().note_nodes_backlog(now);
+            }
         }
     }
 }

@@ -213,7 +213,7 @@ impl SliceStream {
 
     /// Sends what the table asks for, as far as there is room.
     fn ask(&mut self) {
-        let room = self.max_asks() - self.joins.len();
+        let room = self.max_asks().saturating_sub(self.joins.len());
         let (mut asks, mut bytes) = (Vec::new(), 0);
         self.slices.with(|table| {
             if self.route == Route::Feed {
@@ -254,6 +254,16 @@ impl SliceStream {
         match self.route {
             Route::Feed => 512,
             Route::Lane => 64,
+            Route::WideLane
+                if self
+                    .upstream
+                    .congestion
+                    .lock()
+                    .do_nodes_wait(Instant::now()) =>
+            {
+                1
+            }
+            Route::WideLane => 16,
         }
     }
 
@@ -338,7 +348,7 @@ impl SliceStream {
                 // custom kind only when it is asked, so the next one would be no further.
                 let collection = self.upstream.catalog.collection_of(&ask.slice.keys.start);
                 let is_custom = collection.is_some_and(|it| !it.has_protobuf());
-                if self.route == Route::Lane && !is_custom && self.gives_way() {
+                if self.route != Route::Feed && !is_custom && self.gives_way() {
                     self.slices.with(|table| table.put_back(ask));
                     bail!(Decline::NotYet);
                 }
