@@ -66,6 +66,11 @@ pub fn foreign_topic(collection: &Collection) -> Topic {
     kind_topic(collection, 4).and(b"foreign")
 }
 
+/// The topic of a collection's objects that have more than [`MAX_POSTED_LABELS`].
+pub fn many_labels_topic(collection: &Collection) -> Topic {
+    kind_topic(collection, 5).and(b"many labels")
+}
+
 /// The group that the cursors of a collection's watchers are in.
 pub fn group_of(collection: &Collection) -> u64 {
     kind_topic(collection, 0).0
@@ -81,6 +86,10 @@ struct Posting {
     topic: Topic,
     key: Key,
 }
+
+/// Each posting costs the ingest a few microseconds, and all readers wait for that. So an object with
+/// more labels than this has one posting for all of them, and is a candidate for any label's selector.
+const MAX_POSTED_LABELS: usize = 32;
 
 /// Topics are spread over this many trees, which a refill builds side by side.
 const SHARDS: usize = 64;
@@ -103,7 +112,7 @@ impl Default for IndexPart {
 impl IndexPart {
     /// Adds a record whose key is above those before it.
     pub fn push(&mut self, catalog: &Catalog, record: &Record) {
-        for topic in topics_of(catalog, record) {
+        for topic in postings_of(catalog, record) {
             self.0[shard_of(topic)].push(Posting {
                 topic,
                 key: record.key.clone(),
@@ -190,7 +199,7 @@ impl Index {
         let key = &record.key;
         let posted = |version: &Record| match version.note {
             Some(Decoded::Object(_)) if !self.has_terms => Vec::new(),
-            _ => topics_of(&self.catalog, version),
+            _ => postings_of(&self.catalog, version),
         };
         let (before, after) = (previous.map(posted).unwrap_or_default(), posted(record));
         for &topic in before
@@ -258,7 +267,12 @@ impl Postings {
 
     /// The keys at some of those positions.
     pub fn keys(&self, positions: Range<usize>) -> impl Iterator<Item = &[u8]> {
-        self.shard.slice(positions).map(|posting| &*posting.key)
+        self.shared_keys(positions).map(|key| &**key)
+    }
+
+    /// The same, in the form that can be kept.
+    pub fn shared_keys(&self, positions: Range<usize>) -> impl Iterator<Item = &Key> {
+        self.shard.slice(positions).map(|posting| &posting.key)
     }
 }
 
@@ -266,8 +280,13 @@ fn position(shard: &Tree<Posting>, topic: Topic, key: &[u8]) -> usize {
     shard.partition_point(|posting| (posting.topic, &*posting.key) < (topic, key))
 }
 
-/// Sorted, with no repeats.
-fn topics_of(catalog: &Catalog, record: &Record) -> Vec<Topic> {
+/// The topics under which the index holds a record's key.
+fn postings_of(catalog: &Catalog, record: &Record) -> Vec<Topic> {
+    topics_of(catalog, record, false)
+}
+
+/// Sorted, with no repeats. Those of too many labels come only `with_all_labels`.
+fn topics_of(catalog: &Catalog, record: &Record, with_all_labels: bool) -> Vec<Topic> {
     let Some(decoded) = &record.note else {
         return Vec::new();
     };
@@ -278,8 +297,16 @@ fn topics_of(catalog: &Catalog, record: &Record) -> Vec<Topic> {
         Decoded::Malformed(_) => Some(malformed_topic(collection)),
         Decoded::Foreign(_) => Some(foreign_topic(collection)),
     });
-    let terms = decoded.terms(collection, &record.key);
-    topics.extend(terms.filter_map(|term| term_topic(collection, term)));
+    let mut labels = 0;
+    for term in decoded.terms(collection, &record.key) {
+        labels += usize::from(term.kind == TermKind::Label);
+        topics.extend(term_topic(collection, term));
+    }
+    if labels > MAX_POSTED_LABELS {
+        // The labels are the last of the terms.
+        topics.truncate(topics.len() - if with_all_labels { 0 } else { labels });
+        topics.push(many_labels_topic(collection));
+    }
     topics.sort_unstable();
     topics.dedup();
     topics
@@ -329,7 +356,9 @@ impl Indexes for Index {
         if record.note.as_ref().is_some_and(Decoded::could_be_anybodys) {
             found(Topic::EVERY);
         }
-        topics_of(&self.catalog, record).into_iter().for_each(found);
+        topics_of(&self.catalog, record, true)
+            .into_iter()
+            .for_each(found);
     }
 }
 
@@ -338,6 +367,26 @@ mod tests {
     use tidemark_history::{History, HistoryId, ValueRef};
 
     use super::*;
+
+    #[test]
+    fn an_object_with_very_many_labels_has_few_postings_and_wakes_the_watchers_of_each() {
+        let catalog = Arc::new(Catalog::new("/registry/", "").unwrap());
+        let labels = Vec::from_iter((0..100).map(|nth| format!(r#""l{nth}":"x""#)));
+        let value = format!(r#"{{"metadata":{{"labels":{{{}}}}}}}"#, labels.join(","));
+        let pair = tidemark_proto::mvccpb::KeyValue {
+            key: "/registry/pods/default/a".into(),
+            value: value.into(),
+            version: 1,
+            ..Default::default()
+        };
+        let record = admit(&catalog, (&pair).into());
+        let mut index = Index::assemble(catalog, Vec::new());
+        index.change(None, &record);
+        assert_eq!(index.shards.iter().map(Tree::len).sum::<usize>(), 2);
+        let mut topics = 0;
+        index.topics(&record, |_| topics += 1);
+        assert_eq!(topics, 102);
+    }
 
     #[test]
     fn a_mass_delete_leaves_exactly_the_postings_of_the_other_keys() {

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use tidemark_history::{Key, KeyRange, Revision, Topic};
 use tidemark_kube::{Decoded, Read, Selector, Status, Term, TermKind};
 
-use crate::index::{Postings, Record, Snapshot, View, foreign_topic, malformed_topic, term_topic};
+use crate::index::{
+    Postings, Record, Snapshot, View, foreign_topic, malformed_topic, many_labels_topic, term_topic,
+};
 use crate::slices::Lease;
 
 /// Looking a key up costs about as much as testing this many neighbours in a scan.
@@ -41,8 +43,8 @@ impl Selection {
         let positions = snapshot.positions(&read.keys);
         let is_cheaper = |count| is_by_owner(read) || count * LOOKUP_COST < positions.len();
         let indexed = narrowest_term(view, read)
-            .filter(|&(count, _)| view.indexes.has_terms && is_cheaper(count))
-            .map(|(_, topic)| candidates(view, snapshot.revision, topic, read));
+            .filter(|&(count, ..)| view.indexes.has_terms && is_cheaper(count))
+            .map(|(_, kind, topic)| candidates(view, snapshot.revision, kind, topic, read));
         Self {
             filter: (!read.selector.takes_whole_range()).then(|| read.selector.clone()),
             rest: indexed
@@ -237,8 +239,8 @@ pub fn watch_topic(view: &View, read: &Read, after: Revision) -> Topic {
         Some(owner) => term_topic(read.collection(), owner),
         None if range.single_key().is_some() => None,
         None => narrowest_term(view, read)
-            .filter(|&(count, _)| count <= view.head.positions(range).len())
-            .map(|(_, topic)| topic),
+            .filter(|&(count, ..)| count <= view.head.positions(range).len())
+            .map(|(.., topic)| topic),
     };
     by_term.unwrap_or_else(|| Topic::of_range(range))
 }
@@ -316,21 +318,39 @@ fn is_by_owner(read: &Read) -> bool {
     read.selector.owner().is_some()
 }
 
-fn narrowest_term(view: &View, read: &Read) -> Option<(usize, Topic)> {
+fn narrowest_term(view: &View, read: &Read) -> Option<(usize, TermKind, Topic)> {
     let (keys, owner) = (read.key_bounds(), read.selector.owner());
     let terms = (read.selector.terms()).filter(|term| owner.is_none_or(|owner| owner == *term));
     // Without a state every count is zero, and the kind of term decides.
     let ranked = terms.filter_map(|term| {
         let topic = term_topic(read.collection(), term)?;
-        Some((view.indexes.count(topic, keys.clone()), term.kind, topic))
+        let count = |topic| view.indexes.count(topic, keys.clone());
+        let unposted = unposted_topic(read, term.kind).map_or(0, count);
+        Some((count(topic) + unposted * LOOKUP_COST, term.kind, topic))
     });
-    ranked.min().map(|(count, _, topic)| (count, topic))
+    ranked.min()
+}
+
+/// The topic of the objects that may have a term of this kind although the index does not say so.
+fn unposted_topic(read: &Read, kind: TermKind) -> Option<Topic> {
+    (kind == TermKind::Label).then(|| many_labels_topic(read.collection()))
 }
 
 /// Includes every key of the request's range that was on `topic` at `revision`.
-fn candidates(view: &View, revision: Revision, topic: Topic, read: &Read) -> Postings {
+fn candidates(
+    view: &View,
+    revision: Revision,
+    kind: TermKind,
+    topic: Topic,
+    read: &Read,
+) -> Postings {
     let mut postings = view.indexes.postings(topic);
+    let unposted = unposted_topic(read, kind).map(|it| view.indexes.postings(it));
+    let unposted = unposted
+        .iter()
+        .flat_map(|it| it.shared_keys(it.positions(read.key_bounds())));
     changed_in(view, revision..view.revision(), topic)
+        .chain(unposted)
         .filter(|key| read.keys.contains(key))
         .for_each(|key| postings.include(key));
     postings

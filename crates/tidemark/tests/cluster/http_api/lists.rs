@@ -194,3 +194,32 @@ async fn a_bad_request_gets_a_status_that_names_the_cause() {
         406,
     );
 }
+
+#[tokio::test]
+async fn a_label_selector_finds_objects_with_very_many_labels_now_and_in_the_past() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    // With this many others, the index is cheaper than a scan.
+    for nth in 0..300 {
+        put_labelled(&store, &format!("other-{nth}"), "n1", "other").await;
+    }
+    let put_crowded = async |name, app| {
+        let mut pod = pod(name, "n1");
+        let labels = (0..100).map(|nth| (format!("l{nth}"), json!("x")));
+        pod["metadata"]["labels"] = labels.chain([("app".into(), json!(app))]).collect();
+        store.put(&pod_key(name), pod.to_string()).await
+    };
+    put_labelled(&store, "a", "n1", "web").await;
+    put_crowded("b", "web").await;
+    let before = put_crowded("c", "db").await;
+    let web = format!("{PODS}?labelSelector=app=web");
+    assert_eq!(cache.http().names(&web).await, ["a", "b"]);
+    put_labelled(&store, "b", "n1", "db").await;
+    put_crowded("c", "web").await;
+    let exact = format!("{web}&resourceVersion={before}&resourceVersionMatch=Exact");
+    for _ in ["as it followed", "as it refilled"] {
+        assert_eq!(cache.http().names(&web).await, ["a", "c"]);
+        assert_eq!(cache.http().names(&exact).await, ["a", "b"]);
+        cache.restart().await;
+    }
+}
