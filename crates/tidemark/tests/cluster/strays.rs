@@ -5,8 +5,12 @@ use crate::harness::*;
 const PODS: &str = "/api/v1/pods";
 const STRAYS: &str = "tidemark_cache_stray_members";
 
-/// Empties `store`, and starts it as a cluster of its own.
-async fn start_alone(store: &Node) {
+/// Takes `store` out of the cluster of `other`, empties it, and starts it as a cluster of its own.
+async fn split_off(store: &Node, other: &Node) {
+    store.kill();
+    let remove = ["member", "remove", &store.name, "--endpoints", &other.url];
+    other.etcd().put_eventually("/has-a-leader", "").await;
+    tidemark(remove).await.success();
     store.wipe();
     {
         let mut arguments = store.arguments.lock();
@@ -31,11 +35,7 @@ async fn a_member_that_comes_back_empty_and_alone_replaces_nothing() {
     cluster.stores[1].etcd().put_pod("a", "n1").await;
     assert_eq!(cluster.caches[0].http().names(PODS).await, ["a"]);
     let (stray, good) = cluster.stores.split_first().unwrap();
-    stray.kill();
-    let remove = ["member", "remove", &stray.name, "--endpoints", &good[0].url];
-    good[0].etcd().put_eventually("/has-a-leader", "").await;
-    tidemark(remove).await.success();
-    start_alone(stray).await;
+    split_off(stray, &good[0]).await;
     let (cache, mut expected) = (&cluster.caches[0], vec!["a"]);
     for name in ["while-running", "while-starting"] {
         cluster.separate(cache, good, Link::Cut);
@@ -57,6 +57,20 @@ async fn a_member_that_comes_back_empty_and_alone_replaces_nothing() {
         cache.ready().await;
         assert_eq!(cache.metric("tidemark_cache_refills_total").await, 1.0);
     }
+}
+
+#[tokio::test]
+async fn a_member_that_is_named_twice_has_one_vote() {
+    let mut cluster = Cluster::start(3, 0).await;
+    let (stray, good) = cluster.stores.split_first().unwrap();
+    good[0].etcd().put_pod("a", "n1").await;
+    split_off(stray, &good[0]).await;
+    let twice = [&*stray.url, &stray.proxied_url, &good[0].proxied_url].join(",");
+    let cache = cluster.add_cache(&twice, &[]);
+    cache.start();
+    cache.listening().await;
+    let list = cache.http().get(PODS).await;
+    assert_eq!(list.status, 429, "{}", list.text());
 }
 
 #[tokio::test]

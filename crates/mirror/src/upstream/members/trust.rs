@@ -117,6 +117,7 @@ impl Members {
                 predecessors: connection.predecessors.lock().clone(),
             },
             revision: answer.revision,
+            member_id: answer.member_id,
             roster: connection.roster.lock().clone(),
         });
         Ok(Reply {

@@ -28,6 +28,8 @@ pub struct Voter<'a> {
 pub struct Vote {
     pub lineage: Lineage,
     pub revision: Revision,
+    /// The member that answered. A cache gives zero.
+    pub member_id: u64,
     pub roster: Option<Roster>,
 }
 
@@ -39,6 +41,10 @@ impl Vote {
         self.lineage.identity == other.lineage.identity
             && rosters.is_none_or(|(own, other)| own.continues(other) && other.continues(own))
     }
+
+    fn is_by_same_member(&self, other: &Self) -> bool {
+        self.member_id != 0 && self.member_id == other.member_id && self.agrees_with(other)
+    }
 }
 
 /// The position of the voter whose answer replaces the `held` history, if there is one.
@@ -46,7 +52,14 @@ pub fn winner(held: Option<&Lineage>, voters: &[Voter]) -> Option<usize> {
     // A cache only repeats what members say, so it counts only where there are none.
     let only_caches = (voters.iter()).all(|voter| voter.is_cache || voter.vote.is_none());
     let counts = |voter: &&Voter| only_caches || !voter.is_cache;
-    let electorate = Vec::from_iter(voters.iter().filter(counts));
+    let mut electorate = Vec::<&Voter>::new();
+    for voter in voters.iter().filter(counts) {
+        // Two addresses may lead to one member, which still has only one vote.
+        let mut earlier = electorate.iter().filter_map(|it| it.vote.zip(voter.vote));
+        if !earlier.any(|(other, own)| own.is_by_same_member(other)) {
+            electorate.push(voter);
+        }
+    }
     let succeeds_held =
         |vote: &Vote| held.is_some_and(|it| vote.lineage.predecessors.contains(&it.identity));
     let wins = |vote: &Vote| {
@@ -91,6 +104,7 @@ mod tests {
         Some(Vote {
             lineage,
             revision: Revision(1),
+            member_id: 0,
             roster: Some(Roster::of(members)),
         })
     }
