@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use tidemark_history::KeyRange;
 use tidemark_net::parse_endpoint;
 
 /// What a mirror copies, from where, and how much of the past it keeps.
@@ -36,6 +37,12 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// The keys to cache. Collections lie one slash below the prefix, however many it ends in.
+    pub(crate) fn keys(&self) -> KeyRange {
+        let stem = self.prefix.trim_end_matches('/').len();
+        KeyRange::prefix(&self.prefix.as_bytes()[..self.prefix.len().min(stem + 1)])
+    }
+
     /// What the keys of all collections start with.
     pub fn root(&self) -> &str {
         match self.prefix.as_str() {

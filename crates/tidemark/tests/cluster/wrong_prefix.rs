@@ -47,6 +47,35 @@ async fn a_mistyped_prefix_is_refused_by_name_until_its_first_key() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_prefix_that_ends_in_two_slashes_is_taken_as_it_was_meant() {
+    let cluster = store_with_caches(&["--prefix=/registry//"]).await;
+    cluster.stores[0].etcd().put_pod("a", "n1").await;
+    cluster.caches.iter().for_each(Node::start);
+    cluster.ready().await;
+    for cache in &cluster.caches {
+        assert_eq!(cache.http().names(ON_N1).await, ["a"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn objects_under_another_root_are_found_behind_thousands_of_custom_ones() {
+    let cluster = store_with_caches(&[]).await;
+    let store = cluster.stores[0].etcd();
+    let custom = (0..9000).map(|nth| (format!("/k8s/acme.io/things/{nth}/t"), String::new()));
+    for some in Vec::from_iter(custom).chunks(100) {
+        store.put_all(some.to_vec()).await;
+    }
+    let key = "/k8s/pods/default/a";
+    store.put(key, pod("a", "n1").to_string()).await;
+    for cache in &cluster.caches {
+        cache.start();
+        cache.listening().await;
+        assert_eq!(cache.http().get(ON_N1).await.status, 429);
+        until("the key in the log", async || cache.log().contains(key)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_empty_store_is_served_and_no_bookmark_passes_the_first_object_elsewhere() {
     let cluster = store_with_caches(&["--prefix=/registy", "--window-age=1s"]).await;
     cluster.caches.iter().for_each(Node::start);

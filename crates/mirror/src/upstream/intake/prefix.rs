@@ -25,6 +25,8 @@ const USUAL_ROOT: &[u8] = b"/registry/";
 /// A search for objects reads at most so many pages of keys. Each skips the rest of a directory.
 const SEARCHED_PAGES: usize = 16;
 const PAGE_KEYS: i64 = 500;
+/// After those pages it tries this many of the last key's parents as the root, from the top.
+const ROOT_DEPTHS: usize = 4;
 
 pub struct PrefixCheck {
     source: Source,
@@ -109,13 +111,10 @@ impl PrefixCheck {
         let upstream = self.source.upstream.clone();
         let (catalog, root) = (&upstream.catalog, upstream.settings.root());
         let below_root = root.trim_end_matches('/').len();
+        let directories = || (catalog.collections().iter()).map(|it| &it.prefix[below_root..]);
         let is_object = |key: &&Bytes| {
             let text = String::from_utf8_lossy(key);
-            let mut directories = catalog
-                .collections()
-                .iter()
-                .map(|it| &it.prefix[below_root..]);
-            directories.any(|it| text.contains(it)) && catalog.collection_of(key).is_none()
+            directories().any(|it| text.contains(it)) && catalog.collection_of(key).is_none()
         };
         for _ in 0..SEARCHED_PAGES {
             let page = self.keys(&range, PAGE_KEYS).await?;
@@ -127,6 +126,16 @@ impl PrefixCheck {
             let directory = slash.filter(|&at| at > 0).map(|at| &last[..=at]);
             let beyond = directory.and_then(|it| KeyRange::prefix(it).end);
             range.start = beyond.unwrap_or_else(|| KeyRange::successor(last));
+        }
+        // The pages went on one large kind. The other kinds lie beside it, under one of its parents.
+        let slashes = (0..range.start.len()).filter(|&at| range.start[at] == b'/');
+        for parent in slashes.take(ROOT_DEPTHS).map(|at| &range.start[..at]) {
+            for directory in directories() {
+                let keys = KeyRange::prefix(&[parent, directory.as_bytes()].concat());
+                if let Some(key) = self.keys(&keys, 1).await?.iter().find(is_object) {
+                    return Ok(Some(key.clone()));
+                }
+            }
         }
         Ok(None)
     }

@@ -77,7 +77,7 @@ impl Members {
             history,
             witness: Mutex::default(),
             sources: Mutex::new(Sources::new(urls.len())),
-            keys: KeyRange::prefix(settings.prefix.as_bytes()),
+            keys: settings.keys(),
         })
     }
 
