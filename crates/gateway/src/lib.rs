@@ -19,7 +19,7 @@ mod metrics;
 mod options;
 mod pages;
 mod passed_watch;
-mod protobuf;
+pub mod protobuf;
 mod refusal;
 mod replay;
 mod rights;

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use rayon::prelude::*;
+use tidemark_gateway::protobuf;
 use tidemark_gateway::{List, Version};
 use tidemark_history::{Key, Revision, Value, ValueRef};
 use tidemark_kube::{
@@ -15,7 +16,7 @@ use tidemark_mirror::{Event, Index, IndexPart, Record, Snapshot};
 const RUN: usize = 1024;
 
 /// The kinds whose labels and selectable fields kube-apiserver derives from nothing but those same
-/// stored values. A job, for one, can take its labels from its template.
+/// stored values, [`TWINS`] aside. A job, for one, can take its labels from its template.
 const SELECTED_AS_STORED: [(&str, &str); 6] = [
     ("", "configmaps"),
     ("", "nodes"),
@@ -24,6 +25,32 @@ const SELECTED_AS_STORED: [(&str, &str); 6] = [
     ("coordination.k8s.io", "leases"),
     ("discovery.k8s.io", "endpointslices"),
 ];
+
+/// A pod's selectable fields that kube-apiserver fills from a twin if they are empty. Each is given
+/// by its pointer in JSON and its numbers in protobuf.
+const TWINS: [[(&str, &[u32]); 2]; 2] = [
+    [
+        ("/spec/serviceAccountName", &[2, 8]),
+        ("/spec/serviceAccount", &[2, 9]),
+    ],
+    [
+        ("/status/podIP", &[3, 6]),
+        ("/status/podIPs/0/ip", &[3, 12, 1]),
+    ],
+];
+
+/// kube-apiserver stores both twins, but a program that writes to the store itself may not.
+fn has_field_only_in_twin(pod: &[u8]) -> bool {
+    let message = protobuf::unwrap_envelope(pod);
+    let json = (message.is_none()).then(|| serde_json::from_slice::<serde_json::Value>(pod));
+    let is_set = |(pointer, numbers)| match &json {
+        None => !protobuf::bytes(message.unwrap_or_default(), numbers).is_empty(),
+        Some(json) => (json.as_ref().ok())
+            .and_then(|json| json.pointer(pointer)?.as_str())
+            .is_some_and(|text| !text.is_empty()),
+    };
+    (TWINS.into_iter()).any(|[field, twin]| !is_set(field) && is_set(twin))
+}
 
 #[derive(Clone)]
 pub struct Admitter {
@@ -56,6 +83,8 @@ impl Admitter {
             .zip(event.previous.as_ref().and_then(|it| it.note.as_ref()));
         SELECTED_AS_STORED.contains(&(&collection.group, &collection.plural))
             && notes.is_some_and(|(new, old)| new.is_selected_like(old))
+            && !(collection.plural == "pods"
+                && (event.versions()).any(|pod| has_field_only_in_twin(&pod.value.read())))
     }
 
     /// The record of the version that is stored as `stored`, and was shown as `object`.

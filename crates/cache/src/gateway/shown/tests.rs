@@ -58,12 +58,13 @@ impl Cluster {
     /// Writes a value that the mirror can decode.
     fn put_labelled(&mut self, name: &str, label: &str) -> Revision {
         let value = format!(r#"{{"metadata":{{"name":"{name}","labels":{{"app":"{label}"}}}}}}"#);
+        self.put_decoded(name, value.as_bytes())
+    }
+
+    fn put_decoded(&mut self, name: &str, value: &[u8]) -> Revision {
         self.write(Record {
-            note: Some(tidemark_kube::decode(
-                self.admitter.collection(),
-                value.as_bytes(),
-            )),
-            value: Value::from(value.as_bytes()),
+            note: Some(tidemark_kube::decode(self.admitter.collection(), value)),
+            value: Value::from(value),
             version: 1,
             ..Record::tombstone(key(name), self.head() + 1)
         })
@@ -294,6 +295,34 @@ fn a_replaced_version_is_fetched_only_if_a_selector_could_tell_it_from_the_new_o
     assert_eq!(cluster.step(&mut matcher), Ok(14));
     assert!(matcher.draft().snapshot_at(before).is_err());
     cluster.check(&matcher);
+}
+
+#[test]
+fn a_replaced_pod_is_fetched_if_kube_apiserver_fills_a_selectable_field_from_another() {
+    let in_json = |text: &str| text.as_bytes().to_vec();
+    let envelope = b"k8s\0\x0a\x09\x0a\x02v1\x12\x03Pod\x12";
+    let in_protobuf = |pod: &[u8]| [envelope, &[pod.len() as u8][..], pod].concat();
+    for (value, is_fetched) in [
+        (in_json(r#"{"spec":{"serviceAccount":"a"}}"#), true),
+        (in_json(r#"{"status":{"podIPs":[{"ip":"a"}]}}"#), true),
+        (
+            in_json(r#"{"status":{"podIP":"a","podIPs":[{"ip":"a"}]}}"#),
+            false,
+        ),
+        (in_protobuf(b"\x12\x05\x42\x00\x4a\x01a"), true),
+        (in_protobuf(b"\x1a\x05\x62\x03\x0a\x01a"), true),
+        (in_protobuf(b"\x12\x06\x42\x01a\x4a\x01a"), false),
+        (in_protobuf(b"\x12\x04\x42\x00\x4a\x00"), false),
+    ] {
+        let mut cluster = Cluster::new();
+        cluster.put_decoded("p", &value);
+        let mut matcher = cluster.follow();
+        matcher.want_window();
+        let revision = cluster.put_decoded("p", &value);
+        matcher.take_event(cluster.event(revision).unwrap());
+        let fetched = cluster.fetch_all(&mut matcher);
+        assert_eq!(fetched == ["p@11"], is_fetched, "{}", value.escape_ascii());
+    }
 }
 
 #[test]
