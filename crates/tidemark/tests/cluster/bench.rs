@@ -180,13 +180,16 @@ async fn clients_that_resume_among_transactions_miss_nothing() {
 #[tokio::test]
 async fn writers_in_other_processes_share_the_load_and_account_for_a_lost_leader() {
     let results = run(&["failover", TWO_CONTROLLERS, "--writers=3"]).await;
+    // By when they were due, which does not depend on how fast the machine is.
+    let offered = results.figure("sync", "writes", "offered_per_s");
     results
         .promises_kept()
-        // By when they were due, which does not depend on how fast the machine is.
         .expect("sync.writes.offered_per_s", |rate| {
             (70.0..130.0).contains(&rate)
         })
-        .expect("sync.writes.committed_percent", |share| share >= 70.0)
+        .expect("sync.writes.committed_percent", |percent| {
+            offered * percent / 100.0 >= 70.0
+        })
         .expect("sync.controllers.received_mb", |mb| mb > 1.9 * DATA_MB)
         .expect("sync.writer-3.peak_mb", |mb| mb > 0.0);
     assert!(

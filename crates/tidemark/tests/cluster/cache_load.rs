@@ -172,12 +172,15 @@ async fn stalled_watchers_share_a_huge_revision_and_can_finish_it_after_it_left_
     for watch in &mut stalled {
         watch.next_change().await;
     }
-    // The newest revision never leaves. The cache writes a later one too, unless that takes a second.
-    store.put("/elsewhere", "").await;
+    // The newest revision never leaves. The cache has written a later one, unless that took a second.
+    if store.revision().await == deleted {
+        store.put("/elsewhere", "").await;
+    }
     until("the revision to leave the window", async || {
         cache.metric("tidemark_cache_window_events").await == 0.0
     })
     .await;
+    let head = store.revision().await;
     // A list of the events for each would be 840 MB.
     let peak = cache.peak_memory_bytes();
     assert!(peak < 500 << 20, "{peak} bytes");
@@ -192,7 +195,7 @@ async fn stalled_watchers_share_a_huge_revision_and_can_finish_it_after_it_left_
         }
         let bookmark = watch.next().await;
         assert_eq!(bookmark["type"], "BOOKMARK");
-        assert!((deleted + 1..=deleted + 2).contains(&revision_of(&bookmark["object"])));
+        assert_eq!(revision_of(&bookmark["object"]), head);
     }
 }
 
