@@ -28,8 +28,8 @@ pub struct Config {
     pub election_timeout: Duration,
     /// How long a proposal or read barrier waits for its outcome.
     pub request_timeout: Duration,
-    /// While many write at once, the leader starts its rounds of appends up to this far apart.
-    pub round_interval: Duration,
+    /// How long the leader may hold commands back while it waits for the last ones to be committed.
+    pub commit_delay: Duration,
     /// A snapshot is taken once the log has grown by this much, or by the size of the last snapshot
     /// if that is more. A command counts for at least 1 KiB and a quarter of its length.
     ///
@@ -52,7 +52,7 @@ impl Config {
             seed,
             election_timeout: Duration::from_millis(840),
             request_timeout: Duration::from_secs(5),
-            round_interval: Duration::from_millis(2),
+            commit_delay: Duration::from_millis(2),
             snapshot_log_bytes: 256 << 20,
             first_command: None,
             version: 0,

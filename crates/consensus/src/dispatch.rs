@@ -14,8 +14,7 @@ use crate::apply::commands_of;
 use crate::machine::Machine;
 
 /// The most that the engine applies itself in a turn: about a quarter of a millisecond of work.
-static QUICK_COMMANDS: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| std::env::var("QUICK").map_or(8, |it| it.parse().unwrap()));
+const QUICK_COMMANDS: usize = 8;
 const QUICK_BYTES: usize = 64 << 10;
 
 /// The engine's end. Jobs run in the order in which they were submitted.
@@ -84,7 +83,7 @@ impl<R: Send + 'static> Dispatcher<R> {
             } => {
                 let commands = unpacked.insert(commands_of(entry).collect());
                 count += commands.len();
-                count <= *QUICK_COMMANDS && commands.iter().all(|(it, _)| applier_here.is_quick(it))
+                count <= QUICK_COMMANDS && commands.iter().all(|(it, _)| applier_here.is_quick(it))
             }
             _ => true,
         });
@@ -109,7 +108,7 @@ impl<R: Send + 'static> Dispatcher<R> {
             _ => None,
         };
         self.common.unfinished.load(Ordering::Acquire) == 0
-            && jobs.len() <= *QUICK_COMMANDS
+            && jobs.len() <= QUICK_COMMANDS
             && (jobs.iter().map(bytes).sum::<Option<usize>>()).is_some_and(|it| it <= QUICK_BYTES)
     }
 

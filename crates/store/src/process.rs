@@ -39,10 +39,10 @@ pub struct Options {
     /// The least silence from a leader before an election [default: 840ms]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     election_timeout: Option<Duration>,
-    /// While many clients write, commit their writes together, up to this far apart. Longer saves processor time [default: 2ms]
+    /// While a commit is under way, gather later writes for up to this long. 0 is a little quicker, and takes more processor time [default: 2ms]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
-    commit_interval: Option<Duration>,
-    /// Threads for connections, small requests and Raft. More slow writes down, by waking each other
+    commit_delay: Option<Duration>,
+    /// Threads for connections and small requests, used while one, which they share with Raft, is not enough
     #[arg(long, value_name = "COUNT", default_value = "3")]
     pub threads: NonZeroUsize,
     #[command(flatten)]
@@ -134,7 +134,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     let mut config = options.member.config(Some(own_url))?;
     config.snapshot_log_bytes = options.snapshot_log_bytes.as_u64();
     config.election_timeout = options.election_timeout.unwrap_or(config.election_timeout);
-    config.round_interval = options.commit_interval.unwrap_or(config.round_interval);
+    config.commit_delay = options.commit_delay.unwrap_or(config.commit_delay);
     config.first_command = options.first_revision.command()?;
     let limits = Limits {
         history_age: options.history_age,

@@ -24,10 +24,7 @@ use crate::{Error, Patience, commands};
 /// An entry grows to this size, or to that of a single command.
 const ENTRY_BYTES: usize = 256 << 10;
 /// With this many entries under way, the next waits for one of them to be committed.
-static ENTRIES_UNDER_WAY: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| std::env::var("UW").map_or(4, |it| it.parse().unwrap()));
-static RIDE: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("RIDE").is_ok_and(|it| it == "1"));
+const ENTRIES_UNDER_WAY: usize = 4;
 /// But it waits no longer than this after the last, since the others may be slow or lost.
 const GATHERING: Duration = Duration::from_millis(2);
 /// About ten minutes with the default election timeout. There has to be a limit, because an entry
@@ -55,9 +52,6 @@ pub struct Proposals<R> {
     /// order.
     sent: BTreeMap<u64, Sent<R>>,
     next_sequence: u64,
-    last_sent_at: Option<Instant>,
-    /// Whether a sync has ended in this turn.
-    pub has_acknowledged: bool,
     /// Set while commands gather. The engine must take a turn then.
     pub wake_at: Option<Instant>,
     /// On the leader: entries to append, which wait for the next round.
@@ -78,8 +72,6 @@ impl<R> Default for Proposals<R> {
             unsent: VecDeque::new(),
             sent: BTreeMap::new(),
             next_sequence: 0,
-            last_sent_at: None,
-            has_acknowledged: false,
             wake_at: None,
             offered: VecDeque::new(),
             rounds: Rounds::default(),
@@ -104,13 +96,10 @@ impl<R> Proposals<R> {
     }
 
     /// When the commands that are gathering have to be sent, unless that time has come.
-    ///
-    /// A follower that `will_acknowledge` entries sends its commands in the same packet. The leader
-    /// is waiting for that answer, and would hold them until it came.
-    fn gathering_until(&self, will_acknowledge: bool) -> Option<Instant> {
-        let is_gathering =
-            !self.unsent.is_empty() && (will_acknowledge || self.sent.len() >= *ENTRIES_UNDER_WAY);
-        Some(self.last_sent_at? + GATHERING).filter(|until| is_gathering && *until > Instant::now())
+    fn gathering_until(&self) -> Option<Instant> {
+        let (_, last) = self.sent.last_key_value()?;
+        let is_gathering = !self.unsent.is_empty() && self.sent.len() >= ENTRIES_UNDER_WAY;
+        Some(last.at + GATHERING).filter(|until| is_gathering && *until > Instant::now())
     }
 
     fn next_entry(&mut self) -> Vec<Proposal<R>> {
@@ -174,8 +163,8 @@ impl<R: Send + 'static> Engine<R> {
             offered, rounds, ..
         } = &mut self.proposals;
         let commands = own_commands + offered.iter().map(|it| it.commands).sum::<usize>();
-        let interval = self.shared.config.round_interval;
-        (commands > 0).then(|| rounds.wait_until(commands, interval, Instant::now()))?
+        let longest = self.shared.config.commit_delay;
+        (commands > 0).then(|| rounds.wait_until(commands, longest, Instant::now()))?
     }
 
     fn append_offered(&mut self) {
@@ -186,13 +175,12 @@ impl<R: Send + 'static> Engine<R> {
         if offered.is_empty() {
             return;
         }
-        let commands = offered.iter().map(|offered| offered.commands).sum();
         let mut entries = Vec::from_iter(offered.drain(..).map(|offered| offered.entry.into()));
         assert!(
             self.raft.append_entry(&mut entries),
             "the library has no limit set"
         );
-        rounds.begin(commands, self.raft.raft_log.last_index(), Instant::now());
+        rounds.begin(self.raft.raft_log.last_index(), Instant::now());
     }
 
     pub(super) fn handle_forwarded(&mut self, entry: Entry) {
@@ -217,10 +205,7 @@ impl<R: Send + 'static> Engine<R> {
             true => (self.proposals.rounds).note_committed(self.raft.raft_log.committed),
             false => self.proposals.rounds = Rounds::default(),
         }
-        let has_acknowledged = std::mem::take(&mut self.proposals.has_acknowledged);
-        let will_acknowledge =
-            *RIDE && !self.is_leader() && !self.writes.is_idle() && !has_acknowledged;
-        self.proposals.wake_at = self.proposals.gathering_until(will_acknowledge);
+        self.proposals.wake_at = self.proposals.gathering_until();
         let own_commands = match self.proposals.wake_at {
             Some(_) => 0,
             None => self.proposals.unsent.len(),
@@ -238,7 +223,6 @@ impl<R: Send + 'static> Engine<R> {
             let proposals = self.proposals.next_entry();
             let sequence = self.proposals.next_sequence;
             self.proposals.next_sequence += 1;
-            self.proposals.last_sent_at = Some(Instant::now());
             let commands = proposals
                 .iter()
                 .map(|proposal| proposal.command.clone())

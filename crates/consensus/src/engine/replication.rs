@@ -299,7 +299,6 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     pub(super) fn handle_synced(&mut self, batches: usize) {
-        self.proposals.has_acknowledged = true;
         let mut held: Vec<Message> = Vec::new();
         for batch in self.writes.unsynced.drain(..batches) {
             self.writes.unsynced_bytes -= batch.bytes;
