@@ -13,6 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::Connection;
 use crate::connection::State;
 use crate::scheduler::Flow;
+use crate::threads::overflow::when_overloaded;
 
 /// What others have for a connection's task, and what its answers ask of it.
 #[derive(Default)]
@@ -155,13 +156,16 @@ impl Connection {
             conversation: Box::pin(conversation),
             timer: None,
         };
-        let here = poll_fn(|cx| match task.connection.shared.destination.get() {
-            Some(threads) => Poll::Ready(Err(threads.clone())),
-            None => task.poll(cx).map(Ok),
+        let here = when_overloaded(async move {
+            let here = poll_fn(|cx| match task.connection.shared.destination.get() {
+                Some(threads) => Poll::Ready(Err(threads.clone())),
+                None => task.poll(cx).map(Ok),
+            });
+            here.await.map_err(|threads| (threads, task))
         });
         match here.await {
             Ok(outcome) => outcome,
-            Err(threads) => {
+            Err((threads, mut task)) => {
                 AbortOnDropHandle::new(threads.spawn(poll_fn(move |cx| task.poll(cx)))).await?
             }
         }

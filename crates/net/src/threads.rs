@@ -2,6 +2,8 @@
 //!
 //! A single-threaded runtime, such as a simulation's, keeps all of it to itself.
 
+pub mod overflow;
+
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 

@@ -61,12 +61,13 @@ fn start(cli: Cli) -> anyhow::Result<()> {
     }
     tidemark_net::inherit_sockets()?;
     tidemark_net::raise_open_file_limit().context("cannot raise the limit on open files")?;
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    if let Command::Store(options) = &cli.command {
-        runtime.worker_threads(options.threads.get());
-        keep_freed_memory();
-    }
-    let runtime = runtime.enable_all().build()?;
+    let runtime = match &cli.command {
+        Command::Store(options) => {
+            keep_freed_memory();
+            tidemark_net::threads::overflow::runtime(options.threads.get())?
+        }
+        _ => tokio::runtime::Runtime::new()?,
+    };
     let outcome = runtime.block_on(run(cli));
     // Freeing gigabytes object by object would only delay the restart.
     std::mem::forget(runtime);

@@ -23,6 +23,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidemark_history::Indexes;
 use tidemark_kv::validate::MAX_KEY_BYTES;
+use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{WatchRequest, WatchResponse};
 use tokio::time::{Instant, MissedTickBehavior};
@@ -52,11 +53,11 @@ pub async fn watch<B: Backend>(
     call.front.backend.ready_to_watch().await?;
     let requests = call.requests();
     let (writer, mut response) = call.begin_response(CHUNK_BYTES);
-    let mut runtime = tokio::runtime::Handle::current();
+    let mut apart = None;
     if call.accepts_zstd {
         grpc::announce_zstd(&mut response);
         // Not the pool, where its events would wait behind the copies of other caches.
-        runtime = call.leave_write_path(tidemark_net::threads::apart);
+        apart = Some(call.leave_write_path(threads::apart));
     }
     let mut stream = WatchStream {
         call,
@@ -70,13 +71,17 @@ pub async fn watch<B: Backend>(
         old_starts,
         relay_channel: None,
     };
-    runtime.spawn(async move {
+    let serving = async move {
         let Err(status) = stream.serve(requests).await;
         while let Some(&id) = stream.watches.keys().next() {
             stream.remove(id);
         }
         stream.writer.finish(Err(status)).await;
-    });
+    };
+    match apart {
+        Some(threads) => threads.spawn(serving),
+        None => tokio::spawn(threads::overflow::when_overloaded(serving)),
+    };
     Ok(response)
 }
 
