@@ -60,6 +60,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [store-restart](store-restart.md) | Restoring a snapshot that includes history |
 | [compaction](compaction.md) | Freeing history, and what a full store refuses |
 | [write-path](write-path.md) | Where a write's milliseconds go |
+| [write-cost](write-cost.md) | Fewer rounds and fewer wake-ups for each write |
 | [large-store](large-store.md) | 25 GB at 50,000 writes a second |
 | [shared-feeds](shared-feeds.md) | Encoding a feed once for all caches |
 | [slice-source](slice-source.md) | Serving slices to hundreds of edges |

@@ -1,5 +1,7 @@
 # Where a write's milliseconds go
 
+[write-cost](write-cost.md) supersedes the choice of three threads, and what is said here of grouping.
+
 **Problem.** At 3,000 writes of 5 KB a second, p99 was 12 to 21 ms, and a store spent a core.
 
 **Method.** Profiles by thread, a log line for each sync or apply over 4 ms, and one binary with a

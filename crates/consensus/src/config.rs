@@ -29,6 +29,7 @@ pub struct Config {
     /// How long a proposal or read barrier waits for its outcome.
     pub request_timeout: Duration,
     /// How long the leader may hold commands back while it waits for the last ones to be committed.
+    /// Zero makes writes a little quicker and dearer: see journal/write-cost.md.
     pub commit_delay: Duration,
     /// A snapshot is taken once the log has grown by this much, or by the size of the last snapshot
     /// if that is more. A command counts for at least 1 KiB and a quarter of its length.
