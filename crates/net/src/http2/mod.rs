@@ -29,9 +29,9 @@ pub(crate) use self::frame::MAX_PAYLOAD_BYTES;
 use self::liveness::{Liveness, Verdict};
 pub(crate) use self::session::Respond;
 use self::session::{Session, Stage};
-use self::stream::{Pause, Stream, WRITE_BYTES};
+use self::stream::{Pause, WRITE_BYTES};
 use crate::task::Wishes;
-use crate::{Io, Limits, Peer, State};
+use crate::{Class, Io, Limits, Peer, State};
 
 const READ_BYTES: usize = 64 << 10;
 const READS_PER_TURN: usize = 4;
@@ -162,11 +162,14 @@ impl Driver {
                 session.reset(id, Reason::INTERNAL_ERROR);
             }
         }
-        if news.granted != 0 {
-            let has_turn =
-                |(_, stream): &(_, &mut Stream)| stream.wishes.classes & news.granted != 0;
-            for (&id, stream) in session.streams.iter_mut().filter(has_turn) {
-                stream.wake(id, &mut session.woken);
+        for class in (Class::ALL.into_iter()).filter(|class| news.granted & class.bit() != 0) {
+            let first = session.peer.connection.last_writer(class) + 1;
+            for ids in [first..u32::MAX, 0..first] {
+                for (&id, stream) in session.streams.range_mut(ids) {
+                    if stream.wishes.classes & class.bit() != 0 {
+                        stream.wake(id, &mut session.woken);
+                    }
+                }
             }
         }
         let now = self.earliest.map(|earliest| (earliest, Instant::now()));
@@ -285,6 +288,10 @@ impl Driver {
             Pause::NoRoom if !stream.is_waiting => {
                 stream.is_waiting = true;
                 sender.waiting.push_back(id);
+                // A client that gives no room could otherwise open and cancel streams without end.
+                if sender.waiting.len() > 2 * streams.len() {
+                    sender.waiting.retain(|id| streams.contains_key(id));
+                }
             }
             Pause::NoRoom | Pause::Idle => {}
             Pause::Finished if stream.upload.is_none() => drop(streams.remove(&id)),

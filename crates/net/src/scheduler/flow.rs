@@ -19,6 +19,8 @@ const QUIET: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Flow {
     stages: [Stage; Class::ALL.len()],
+    /// For each class, the stream that wrote last.
+    last_writers: [u32; Class::ALL.len()],
     /// Set by the first turn that has to be given back.
     scheduler: Option<Arc<Scheduler>>,
     /// When its crowds last wrote, or are going to.
@@ -68,8 +70,19 @@ impl Flow {
         (self.stages.iter()).any(|stage| matches!(stage, Stage::Held { .. }))
     }
 
-    fn has_room(&self, class: Class) -> bool {
-        matches!(self.stages[class as usize], Stage::Held { turn, bytes, .. } if bytes < turn.bytes())
+    /// A turn that is used up before every answer has been heard is followed by another.
+    fn claim_room(&mut self, class: Class) -> bool {
+        let Stage::Held {
+            turn,
+            bytes,
+            wants_another,
+        } = &mut self.stages[class as usize]
+        else {
+            return false;
+        };
+        let has_room = *bytes < turn.bytes();
+        *wants_another |= !has_room;
+        has_room
     }
 
     /// Notes the wish for a further turn. Says whether the scheduler has yet to hear of it.
@@ -103,17 +116,24 @@ impl Connection {
     pub fn has_turn(&self, class: Class) -> bool {
         let mut mailbox = self.shared.mailbox.lock();
         mailbox.wishes.classes |= class.bit();
-        mailbox.flow.has_room(class)
+        mailbox.flow.claim_room(class)
     }
 
     /// Counts `spent` bytes against the turn that it has.
     pub fn spend(&self, class: Class, spent: usize) {
-        if !self.is_free(class)
-            && let Stage::Held { bytes, .. } =
-                &mut self.shared.mailbox.lock().flow.stages[class as usize]
-        {
-            *bytes += spent;
+        if self.is_free(class) {
+            return;
         }
+        let flow = &mut self.shared.mailbox.lock().flow;
+        if let Stage::Held { bytes, .. } = &mut flow.stages[class as usize] {
+            *bytes += spent;
+            flow.last_writers[class as usize] = self.stream;
+        }
+    }
+
+    /// The next turn of `class` begins after this stream, or busy streams could starve later ones.
+    pub(crate) fn last_writer(&self, class: Class) -> u32 {
+        self.shared.mailbox.lock().flow.last_writers[class as usize]
     }
 
     /// The waker for a watcher in a crowd. It brings the connection a turn at its next beat, so an

@@ -206,7 +206,10 @@ fn a_full_queue_refuses_at_once_and_keeps_room_for_another_client() {
         let mut places = Places::new(class.rules());
         let queued = std::iter::from_fn(|| places.arrive(1, 1, ())).count();
         assert_eq!(queued, class.rules().waiting);
-        assert!(places.is_flooded() && places.arrive(2, 1, ()).is_some());
+        assert!(places.is_flooded());
+        assert_eq!(std::iter::from_fn(|| places.arrive(2, 1, ())).count(), 32);
+        let others = (3..).map_while(|client| places.arrive(client, 1, ()));
+        assert_eq!(32 + others.count(), class.rules().waiting);
     }
 }
 
@@ -309,4 +312,107 @@ async fn a_quiet_crowd_writes_at_once_and_a_busy_one_is_spread_over_its_period()
             .all(|(wait, count)| *wait <= PERIOD && *count < 130),
         "{busy:?}"
     );
+}
+
+/// Opens 300 watchers of one crowd on one connection from another machine. Each has `events` events
+/// of 4 KB to send. Returns how long it took until every one had sent its first.
+async fn time_until_all_watchers_are_served(events: usize) -> Duration {
+    let scheduler = Scheduler::new(1);
+    tokio::spawn(scheduler.clone().run());
+    let watch = move |request: http::Request<axum::body::Body>| {
+        let peer: &crate::Peer = request.extensions().get().unwrap();
+        let (connection, mut left) = (peer.connection.clone(), events);
+        let waker = connection.crowd_waker(&scheduler, Duration::from_millis(50));
+        let events = futures::stream::poll_fn(move |_| {
+            if connection.has_turn(Class::Crowd) && left > 0 {
+                left -= 1;
+                connection.spend(Class::Crowd, 4000);
+                return Poll::Ready(Some(Ok::<_, crate::BoxError>(vec![0; 4000])));
+            }
+            if left > 0 {
+                waker.wake_by_ref();
+            }
+            Poll::Pending
+        });
+        let response = http::Response::new(axum::body::Body::from_stream(events));
+        std::future::ready(Ok::<_, crate::BoxError>(response))
+    };
+    let peer = crate::Peer {
+        connection: Connection::new(Some((Ipv4Addr::new(192, 0, 2, 1), 1).into())),
+        ..crate::Peer::detached(crate::Caller::anonymous())
+    };
+    let (io, server) = tokio::io::duplex(1 << 20);
+    tokio::spawn(crate::serve_stream(server, tower::service_fn(watch), peer));
+    let mut settings = h2::client::Builder::new();
+    settings.initial_window_size(1 << 30);
+    settings.initial_connection_window_size(1 << 30);
+    let (mut client, conversation) = settings.handshake::<_, &[u8]>(io).await.unwrap();
+    tokio::spawn(conversation);
+    let began = Instant::now();
+    let firsts = (0..300).map(|_| {
+        let request = http::Request::get("http://cache/").body(()).unwrap();
+        let (response, _) = client.send_request(request, true).unwrap();
+        async {
+            let mut body = response.await.unwrap().into_body();
+            body.data().await.unwrap().unwrap();
+            body
+        }
+    });
+    join_all(firsts).await;
+    began.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connections_watchers_all_go_in_one_beat_even_if_that_takes_several_turns() {
+    let took = time_until_all_watchers_are_served(1).await;
+    assert!(took < 20 * MILLISECOND, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watcher_with_a_backlog_does_not_keep_the_later_streams_of_its_connection_waiting() {
+    // A turn each is 34 MB, and all the backlogs are 600 MB.
+    let took = time_until_all_watchers_are_served(500).await;
+    assert!(took < 200 * MILLISECOND, "{took:?}");
+}
+
+/// How many turns of `class` nine connections are given at once.
+fn turns_at_once(scheduler: &Arc<Scheduler>, class: Class) -> usize {
+    let connections = [(); 9].map(|()| local_connection());
+    connections.iter().for_each(|it| scheduler.ask(class, it));
+    let has_turn = |it: &&Connection| it.take_news(&mut VecDeque::new()).granted != 0;
+    let count = connections.iter().filter(has_turn).count();
+    connections.iter().for_each(|it| it.give_back_turns(true));
+    count
+}
+
+#[tokio::test]
+async fn only_a_flood_of_bulk_answers_is_kept_to_one_core_and_only_while_it_lasts() {
+    let scheduler = Scheduler::new(9);
+    let _held = [1, 2].map(|client| admit_all(&scheduler, Class::Bulk, client, 0));
+    let wait = |_| {
+        let admit = tokio::task::unconstrained(scheduler.admit(Class::Bulk, 3, 0));
+        let mut waiting = Box::pin(admit);
+        assert!(waiting.as_mut().now_or_never().is_none());
+        waiting
+    };
+    let _queue = Vec::from_iter((0..Class::Bulk.rules().places).map(wait));
+    assert_eq!(turns_at_once(&scheduler, Class::Bulk), 8);
+    let one_too_many = wait(0);
+    assert_eq!(turns_at_once(&scheduler, Class::Bulk), 1);
+    assert_eq!(turns_at_once(&scheduler, Class::Shared), 8);
+    drop(one_too_many);
+    assert_eq!(turns_at_once(&scheduler, Class::Bulk), 8);
+}
+
+#[tokio::test]
+async fn large_answers_give_way_to_urgent_reads_but_never_stop() {
+    let scheduler = Scheduler::new(9);
+    let turns =
+        || [Class::Medium, Class::Shared, Class::Bulk].map(|it| turns_at_once(&scheduler, it));
+    let few = [(); 3].map(|()| scheduler.urgent());
+    assert_eq!(turns(), [8, 5, 5]);
+    let many = [(); 100].map(|()| scheduler.urgent());
+    assert_eq!(turns(), [8, 1, 1]);
+    drop((few, many));
+    assert_eq!(turns(), [8, 8, 8]);
 }
