@@ -1,5 +1,6 @@
 //! HTTP/2 frame by frame: one stream costs only itself, and a client that breaks the rules is told so.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,6 +52,11 @@ async fn respond(request: Request<Body>) -> Result<Response<Body>, Infallible> {
 impl Client {
     /// It gives its connection a large window, and each stream the default of 65,535 bytes.
     async fn connect() -> Self {
+        Self::with_window(1 << 30).await
+    }
+
+    /// It adds `bytes` to its connection's first window.
+    async fn with_window(bytes: u32) -> Self {
         let ((io, server), seen) = (tokio::io::duplex(1 << 26), Arc::<Mutex<Vec<_>>>::default());
         let noted = seen.clone();
         let service = tower::service_fn(move |request: Request<Body>| {
@@ -70,9 +76,9 @@ impl Client {
             .await
             .unwrap();
         client.send(SETTINGS, 0, 0, &[]).await;
-        client
-            .send(WINDOW_UPDATE, 0, 0, &(1_u32 << 30).to_be_bytes())
-            .await;
+        if bytes > 0 {
+            client.send(WINDOW_UPDATE, 0, 0, &bytes.to_be_bytes()).await;
+        }
         client.frames().await;
         client
     }
@@ -208,4 +214,162 @@ async fn a_graceful_close_serves_the_requests_that_were_on_their_way_and_no_late
     client.send(DATA, END_STREAM, 1, b"abc").await;
     assert_eq!(client.body_of(1).await, "3");
     assert_eq!(client.io.read(&mut [0]).await.unwrap(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_on_a_stream_that_is_past_ends_the_connection_and_late_trailers_do_not() {
+    let mut client = Client::connect().await;
+    client.request(5, "/early", 0, &[]).await;
+    assert_eq!(client.body_of(5).await, "/early");
+    let flags = END_HEADERS | END_STREAM;
+    client.send(HEADERS, flags, 5, b"\x00\x01a\x01b").await;
+    assert_eq!(client.frames().await, []);
+    client.request(3, "/", END_STREAM, &[]).await;
+    let protocol_error = (GOAWAY, 0, 0, vec![0, 0, 0, 5, 0, 0, 0, 1]);
+    assert_eq!(client.frames().await, [protocol_error]);
+}
+
+/// A small generator, so that a seed replays.
+struct Random(u64);
+
+impl Random {
+    fn below(&mut self, end: u32) -> u32 {
+        self.0 = self
+            .0
+            .wrapping_mul(6_364_136_223_846_793_005)
+            .wrapping_add(1);
+        (self.0 >> 33) as u32 % end
+    }
+
+    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.below(choices.len() as u32) as usize]
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_any_damaged_frames_the_server_still_answers_or_has_said_why_it_closes() {
+    let mut outcomes = [0; 2];
+    for seed in 0..3000 {
+        let (mut client, random) = (Client::connect().await, &mut Random(seed));
+        let mut last = 1;
+        client.request(last, "/count", 0, &[]).await;
+        for _ in 0..random.below(40) {
+            let number = random.pick(&[0, 1, 100, 16_384, 65_535, u32::MAX >> 1]);
+            let (number, open) = (number.to_be_bytes(), 1 + 2 * random.below(last / 2 + 1));
+            let (mut kind, mut flags, mut stream, mut payload) = match random.below(8) {
+                0..3 => {
+                    last += 2;
+                    let path = random.pick(&["/count", "/ignore", "/other"]).as_bytes();
+                    // A field that enters the table with a value in Huffman's code, and a use of it.
+                    let more = b"\x40\x01a\x81\x1f\xbe";
+                    let block = [&[0x83, 0x86, 4, path.len() as u8], path, more].concat();
+                    (HEADERS, END_HEADERS | random.below(2) as u8, last, block)
+                }
+                3 | 4 => (
+                    DATA,
+                    random.below(2) as u8,
+                    open,
+                    vec![3; random.below(99) as usize],
+                ),
+                5 => (RST_STREAM, 0, open, number.into()),
+                6 => (WINDOW_UPDATE, 0, open, 1000_u32.to_be_bytes().into()),
+                _ => (
+                    SETTINGS,
+                    0,
+                    0,
+                    [&[0, random.pick(&[1, 3, 4, 6])], &number[..]].concat(),
+                ),
+            };
+            let place = random.below(payload.len() as u32 + 1) as usize;
+            match random.below(40) {
+                0 => kind = random.below(11) as u8,
+                1 => flags ^= random.pick(&[1, 4, 8, 0x20]),
+                2 => stream = random.pick(&[0, 2, open, last + 2, u32::MAX]),
+                3 => payload.truncate(place),
+                4..7 => payload.insert(place, random.below(256) as u8),
+                _ => {}
+            }
+            client.send(kind, flags, stream, &payload).await;
+            if random.below(8) == 0 {
+                tokio::task::yield_now().await;
+            }
+        }
+        client.send(PING, 0, 0, b"is it up").await;
+        let frames = client.frames().await;
+        let is_up = frames.contains(&(PING, 1, 0, b"is it up".into()));
+        let has_closed = frames
+            .last()
+            .is_some_and(|it| it.0 == GOAWAY && it.3[7] != 0);
+        assert!(is_up != has_closed, "seed {seed}: {frames:?}");
+        outcomes[usize::from(is_up)] += 1;
+    }
+    assert!(outcomes.iter().all(|count| *count > 500), "{outcomes:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn endless_answers_use_exactly_the_room_that_the_client_gives_however_it_changes() {
+    for seed in 0..100 {
+        let (mut client, random) = (Client::with_window(0).await, &mut Random(seed));
+        let (mut shared, mut first, mut next) = (65_535_i64, 65_535, 1);
+        let mut own = BTreeMap::<u32, i64>::new();
+        for _ in 0..60 {
+            for _ in 0..=random.below(3) {
+                let bytes: u32 = random.pick(&[1, 100, 9000, 70_000, 900_000]);
+                let stream = 1 + 2 * random.below(next / 2 + 1);
+                match (random.below(8), own.get_mut(&stream)) {
+                    (0, _) => {
+                        let setting = [&[0, 4], &bytes.to_be_bytes()[..]].concat();
+                        client.send(SETTINGS, 0, 0, &setting).await;
+                        let growth = i64::from(bytes) - std::mem::replace(&mut first, bytes.into());
+                        own.values_mut().for_each(|window| *window += growth);
+                    }
+                    (1 | 2, _) => {
+                        client.send(WINDOW_UPDATE, 0, 0, &bytes.to_be_bytes()).await;
+                        shared += i64::from(bytes);
+                    }
+                    (3, Some(_)) => {
+                        client.send(RST_STREAM, 0, stream, &[0, 0, 0, 8]).await;
+                        own.remove(&stream);
+                    }
+                    (_, Some(window)) => {
+                        client
+                            .send(WINDOW_UPDATE, 0, stream, &bytes.to_be_bytes())
+                            .await;
+                        *window += i64::from(bytes);
+                    }
+                    (_, None) => {
+                        client.request(next, "/endless", END_STREAM, &[]).await;
+                        own.insert(next, first);
+                        next += 2;
+                    }
+                }
+            }
+            for (kind, _, stream, payload) in client.frames().await {
+                assert!(kind != GOAWAY && kind != RST_STREAM, "seed {seed}");
+                if kind == DATA {
+                    let window = own.get_mut(&stream).expect("it is open");
+                    *window -= payload.len() as i64;
+                    shared -= payload.len() as i64;
+                    assert!(
+                        *window >= 0 && shared >= 0 && payload.len() <= 16_384,
+                        "seed {seed}"
+                    );
+                }
+            }
+            let is_full = shared == 0 || own.values().all(|window| *window <= 0);
+            assert!(is_full, "seed {seed}: {shared} and {own:?} are unused");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_is_being_read_may_send_a_burst_after_its_first_message() {
+    let mut client = Client::connect().await;
+    client.request(1, "/count", 0, &[]).await;
+    client.send(DATA, 0, 1, b"first").await;
+    let widened = (((4_u32 << 20) - (256 << 10)) + 5).to_be_bytes();
+    assert_eq!(
+        client.frames().await,
+        [(WINDOW_UPDATE, 0, 1, widened.into())]
+    );
 }

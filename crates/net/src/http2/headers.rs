@@ -57,6 +57,11 @@ impl Fields {
             place.replace(field.value.clone()).is_some() || !self.headers.is_empty();
     }
 
+    /// Whether they begin a request, and so are no trailers.
+    pub fn has_method(&self) -> bool {
+        self.method.is_some()
+    }
+
     /// The request's head, with the length that it announces for its body.
     pub fn into_request(self, max_bytes: usize) -> Result<Request<Option<u64>>, Unacceptable> {
         if self.bytes > max_bytes {

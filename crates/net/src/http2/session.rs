@@ -40,6 +40,8 @@ pub struct Session {
     has_settings: bool,
     /// The highest stream that the client has opened.
     last_stream: u32,
+    /// The highest stream that we have reset. Up to it, the client may not know that a stream is over.
+    last_reset: u32,
     /// How much more data the client may send.
     window: usize,
     unread: Unread,
@@ -92,6 +94,7 @@ impl Session {
             continued: None,
             has_settings: false,
             last_stream: 0,
+            last_reset: 0,
             window: frame::DEFAULT_WINDOW as usize,
             unread: Unread::default(),
             stage: Stage::Open,
@@ -219,8 +222,10 @@ impl Session {
     fn handle_data(&mut self, frame: &Frame) -> Result<(), Reason> {
         let (data, bytes) = (frame.content()?, frame.payload.len());
         self.window = (self.window.checked_sub(bytes)).ok_or(Reason::FLOW_CONTROL_ERROR)?;
-        // The client may not have heard yet that we have ended the stream.
         let Some(stream) = self.streams.get_mut(&frame.stream) else {
+            if frame.stream > self.last_reset {
+                self.reset(frame.stream, Reason::STREAM_CLOSED);
+            }
             return Ok(());
         };
         let received = (stream.upload.as_mut())
@@ -279,6 +284,9 @@ impl Session {
                 (Some(_), _) => Err(Reason::PROTOCOL_ERROR),
                 (None, _) => Err(Reason::STREAM_CLOSED),
             }
+        } else if fields.has_method() {
+            // The client would wait for ever for an answer on a stream that is past.
+            return Err(Reason::PROTOCOL_ERROR);
         } else {
             Ok(())
         };
@@ -322,6 +330,7 @@ impl Session {
     pub fn reset(&mut self, id: u32, reason: Reason) {
         self.streams.remove(&id);
         self.sender.put_reset(id, reason);
+        self.last_reset = self.last_reset.max(id);
     }
 
     /// Gives the client room for as much as it has sent, unless too much of that is still unread.

@@ -68,7 +68,8 @@ impl Upload {
             data: Vec::new(),
             trailers: None,
             end: None,
-            consumed: 0,
+            // The first byte that is read opens the wider window.
+            consumed: STEP_BYTES - 1,
             reader: None,
             has_reader: true,
             unread,
