@@ -176,6 +176,12 @@ impl Actor {
             // So a shard holds what a label selects, and objects move between shards.
             object["metadata"]["uid"] = format!("a{app}").into();
         }
+        if self.scenario.emphasis == Emphasis::BadValues {
+            // Long enough to be packed, so that it travels with an outline.
+            object["notes"] = format!("{:x} and so on; ", self.random.random::<u128>())
+                .repeat(25)
+                .into();
+        }
         if flaw == Some(Flaw::Misnamed) {
             object["metadata"]["name"] = "o2".into();
         }
