@@ -15,6 +15,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [mvcc-watch-and-progress](mvcc-watch-and-progress.md) | What a watch and a progress notification prove, and what they do not |
 | [history-structure](history-structure.md) | One structure for the keys, past states and watchers of both servers |
 | [bad-values](bad-values.md) | Whom a damaged value concerns, and how the store notes that |
+| [records](records.md) | Sending a value as it is held, with its outline, so that no cache decodes it |
 | [packed-values](packed-values.md) | Holding values in a third of their size, so that a restart touches less memory |
 | [large-reads](large-reads.md) | Sending gigabytes over gRPC in little memory |
 | [connection-limit](connection-limit.md) | Hearing members and probes at a full server, and choosing a key exchange |

@@ -25,7 +25,7 @@ slices to all twelve streams, so they all fault on the same page. The kernel cle
 keeps the first. A cache therefore grew by one huge page at a time, however many cores it had.
 
 Now the streams stop every 250 MB, and all cores touch that much free memory in pieces of 8 MiB
-(`history/src/runway.rs`).
+(`history/src/runway.rs`, since removed).
 
 | | Without | With |
 | --- | --- | --- |

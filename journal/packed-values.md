@@ -1,5 +1,7 @@
 # Holding values packed
 
+[Records](records.md) has since replaced LZ4 with a code of our own. The rest stands.
+
 ## The problem
 
 A cache took 3.2 GB for 2.1 GB of objects, against a goal of about 2.9, and tuning the allocator had
