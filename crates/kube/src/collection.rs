@@ -183,9 +183,10 @@ impl Collection {
         }
     }
 
-    /// Whether [`rule_out_misplaced`](Self::rule_out_misplaced) can fail at all.
-    pub fn may_be_misplaced(&self) -> bool {
-        self.former_prefix.is_some()
+    /// The keys that [`rule_out_misplaced`](Self::rule_out_misplaced) can fail for, if any.
+    pub fn former_keys(&self) -> Option<KeyRange> {
+        let (_, former) = self.former_prefix.as_ref()?;
+        Some(KeyRange::prefix(former.as_bytes()))
     }
 
     /// Fails if the collection has no keys, while there are some where version 0.1 looked for it.

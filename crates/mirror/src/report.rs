@@ -28,12 +28,9 @@ pub struct Report {
     pub window_bytes: usize,
     pub watchers: usize,
     pub waiting_reads: usize,
-    // A cache of version 0.1.0 reports neither of these.
-    #[serde(default)]
     pub malformed_values: usize,
-    #[serde(default)]
     pub foreign_values: usize,
-    // Nor does a cache without slices report these.
+    // A cache from before 0.3.0 does not report these.
     #[serde(default)]
     pub edge: bool,
     #[serde(default)]

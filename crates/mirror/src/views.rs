@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::{FutureExt, TryFutureExt};
 use tidemark_history::Revision;
 use tidemark_kube::Read;
+use tidemark_kv::slices::Slice;
 use tokio::time::{Instant, sleep};
 
 use crate::barrier::{Unproven, Wants};
@@ -40,7 +41,7 @@ impl Mirror {
         need: Need<'_>,
         revision: Revision,
     ) -> Result<Arc<View>, Unproven> {
-        let (state, after) = (need.has_state(), Some(revision));
+        let state = need.has_state();
         let own = self.own_view(Wants::Window, Age::Any).await?;
         let (has_state, is_late) = (own.has_state, own.floor > revision);
         drop(own);
@@ -50,7 +51,7 @@ impl Mirror {
         };
         let refusal = match need.read().filter(|_| tries_slice) {
             Some(read) => match self
-                .slice_view(read, Want { state, after }, Age::Any)
+                .slice_view(read, need, Some(revision), Age::Any)
                 .await?
             {
                 Ok(view) => return Ok(view),
@@ -132,10 +133,10 @@ impl Mirror {
     }
 
     async fn view(&self, need: Need<'_>, age: Age) -> Result<Arc<View>, Unproven> {
-        let (state, after) = (need.has_state(), None);
+        let state = need.has_state();
         let is_lacking = self.is_edge() || (state && !self.history().view().has_state);
         let refusal = match need.read().filter(|_| is_lacking) {
-            Some(read) => match self.slice_view(read, Want { state, after }, age).await? {
+            Some(read) => match self.slice_view(read, need, None, age).await? {
                 Ok(view) => return Ok(view),
                 Err(refusal) => refusal,
             },
@@ -145,7 +146,9 @@ impl Mirror {
             Need::Changes => self.own_view(Wants::Window, age).await,
             _ if self.is_edge() => Err(on_edge(refusal)),
             Need::EventsOf(_) => self.own_view(Wants::Window, age).await,
-            Need::ObjectsOf(_) | Need::Everything => self.own_view(Wants::State, age).await,
+            Need::ObjectsOf(_) | Need::KeysIn(..) | Need::Everything => {
+                self.own_view(Wants::State, age).await
+            }
         }
     }
 
@@ -200,15 +203,27 @@ impl Mirror {
     fn slice_view<'a>(
         &'a self,
         read: &'a Read,
-        want: Want,
+        need: Need<'a>,
+        after: Option<Revision>,
         age: Age,
     ) -> impl Future<Output = Result<Result<Arc<View>, Refusal>, Unproven>> + 'a {
+        let want = Want {
+            state: need.has_state(),
+            after,
+            spares_previous: read.selector.owner().is_some() && read.selector.reads_only_owner(),
+        };
         let too_old = move || {
             let oldest = self.oldest();
             (want.after.is_some_and(|after| after < oldest)).then_some(Refusal::TooOld(oldest))
         };
         Box::pin(self.while_in_touch(async move {
-            let slice = Arc::new(slice_of(read));
+            let slice = Arc::new(match need {
+                Need::KeysIn(_, keys) => Slice {
+                    keys: keys.clone(),
+                    filter: None,
+                },
+                _ => slice_of(read),
+            });
             loop {
                 if let Some(refusal) = too_old() {
                     return Ok(Err(refusal));

@@ -129,7 +129,10 @@ impl Call {
     /// The refusal of a read that got no view.
     pub fn unproven(&self, why: Unproven) -> Status {
         // The client's next attempt should get the chance of another cache.
-        if matches!(why, Unproven::Stale | Unproven::Full) {
+        if matches!(
+            why,
+            Unproven::Stale | Unproven::Full | Unproven::WrongPrefix
+        ) {
             self.transfer.connection.close_gracefully();
         }
         match why {
@@ -203,15 +206,21 @@ impl Call {
     /// Fails if the collection is empty only because its keys lie under an earlier default prefix.
     pub async fn rule_out_misplaced(&self) -> Result<(), Status> {
         let collection = self.read.collection();
-        if !collection.may_be_misplaced() || self.shown.is_some() {
+        let Some(former) = collection.former_keys().filter(|_| self.shown.is_none()) else {
+            return Ok(());
+        };
+        let has_keys = |view: &View, range: &KeyRange| !view.head.positions(range).is_empty();
+        // Nearly always there are none, which an edge or a starting cache can tell from a slice.
+        let need = Need::KeysIn(&self.read, &former);
+        let first = match self.read.verb.is_consistent() {
+            true => self.fresh_view(need).await?,
+            false => self.any_view(need).await?,
+        };
+        if !has_keys(&first, &former) {
             return Ok(());
         }
-        let has_keys = |view: &View, range: &KeyRange| !view.head.positions(range).is_empty();
-        let mut view = self.any_view(Need::Everything).await?;
-        let own_keys = KeyRange::prefix(collection.prefix.as_bytes());
-        if self.read.verb.is_consistent() && !has_keys(&view, &own_keys) {
-            view = self.fresh_view(Need::Everything).await?;
-        }
+        drop(first);
+        let view = self.any_view(Need::Everything).await?;
         collection.rule_out_misplaced(|range| has_keys(&view, range))
     }
 

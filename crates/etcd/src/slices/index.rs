@@ -270,6 +270,7 @@ impl<N> Index<N> {
         slice: &Slice,
         part: &Part,
         after: Revision,
+        spares_previous: bool,
     ) -> (Vec<Event<N>>, Revision) {
         let concerns = |(event, places): &&(Event<N>, Places)| {
             let key = &event.record.key;
@@ -300,6 +301,13 @@ impl<N> Index<N> {
         serials.sort_unstable();
         serials.dedup();
         let past = serials.into_iter().map(logged).filter(concerns);
-        (past.map(|(event, _)| event.clone()).collect(), quiet_from)
+        let own = group_of(&self.collection, owner);
+        let sent = |(event, places): &(Event<N>, Places)| {
+            let stays = places.iter().all(|it| it.is_some_and(|it| it.group == own));
+            let mut event = event.clone();
+            event.previous.take_if(|_| spares_previous && stays);
+            event
+        };
+        (past.map(sent).collect(), quiet_from)
     }
 }

@@ -199,7 +199,8 @@ impl<I: Indexes> Source<I> {
         let (collection, found) = match &slice.filter {
             Some(filter) => {
                 let index = self.index_for(&slice.keys, filter, join.after)?;
-                let (past, quiet_from) = index.past_of(&slice, &filter.part, after);
+                let (past, quiet_from) =
+                    index.past_of(&slice, &filter.part, after, join.spares_previous);
                 searched = match filter.part {
                     Part::Owner(_) => past.len(),
                     Part::Shard(_) => index.events_after(after),

@@ -182,6 +182,14 @@ impl Selector {
                 .is_some_and(|owner| self.pinned(owner).any(|value| value == node))
     }
 
+    /// Whether an object's key and owner alone decide if it matches.
+    pub fn reads_only_owner(&self) -> bool {
+        let is_known = |it: &FieldRequirement| {
+            !matches!(it.field, FieldId::Declared(_)) || Some(it.field) == self.collection.owner
+        };
+        self.shards.is_none() && self.labels.is_empty() && self.fields.iter().all(is_known)
+    }
+
     /// The namespace and name that narrow the key range. A name does so only in a known namespace.
     fn place(&self) -> (Option<&str>, Option<&str>) {
         let segment = |field| {

@@ -36,6 +36,9 @@ pub struct Join {
     pub after: Option<Revision>,
     /// It is refused if its state and past would hold more, as counted by `Record::bytes`.
     pub max_bytes: usize,
+    /// In an owner's past, an event that leaves an object with that owner need not bring the version
+    /// that it replaced. That halves a node's resume. Sources before 0.4.0 send it all the same.
+    pub spares_previous: bool,
 }
 
 /// What the holder knows of a slice's state.
@@ -89,6 +92,7 @@ impl From<Join> for SliceJoin {
             state: state.into(),
             after: join.after.map(|after| after.0),
             max_bytes: join.max_bytes as u64,
+            spares_previous: join.spares_previous,
         }
     }
 }
@@ -151,6 +155,7 @@ impl TryFrom<SliceJoin> for Join {
             },
             after: join.after.map(Revision),
             max_bytes: usize::try_from(join.max_bytes).unwrap_or(usize::MAX),
+            spares_previous: join.spares_previous,
         })
     }
 }

@@ -9,7 +9,7 @@ use tidemark_history::{History, Revision, ValueRef};
 use tidemark_kube::Read;
 use tidemark_kv::slices::{Slice, SliceId};
 
-use super::cut;
+use super::{Want, cut};
 use crate::change::Change;
 use crate::index::{Event, Index, Record, Snapshot, View};
 
@@ -25,12 +25,17 @@ pub struct Delivered {
     /// The past is every event of the slice after this revision.
     pub floor: Revision,
     pub past: Vec<Change>,
+    /// Whether an event's new version may stand in for the one that it replaced, if both have the
+    /// slice's owner.
+    pub spares_previous: bool,
 }
 
 /// A slice's events from some revision on, and its state if that was asked for. It catches up from
 /// the mirror's window when it is read, so a write costs nothing for the slices that nobody reads.
 pub struct Contents {
     history: Mutex<History<Index>>,
+    /// See [`Delivered::spares_previous`].
+    spares_previous: bool,
     /// How much less its state took as it arrived, packed, than [`Record::bytes`] says.
     packed_away: usize,
     /// Its part of `total`, which it pays for as long as anybody holds it.
@@ -77,6 +82,7 @@ impl Contents {
         history.prepend_events(delivered.floor, past.into_iter().map(Event::apart));
         let contents = Self {
             history: Mutex::new(history),
+            spares_previous: delivered.spares_previous,
             packed_away,
             bytes: 0.into(),
             total,
@@ -85,11 +91,13 @@ impl Contents {
         contents
     }
 
-    /// Whether `window` leads on from it, and it has the events after `after`.
-    pub fn serves(&self, window: &View, after: Option<Revision>) -> bool {
+    /// Whether `window` leads on from it, and it has the events that `want` needs.
+    pub fn serves(&self, window: &View, want: Want) -> bool {
         let history = self.history.lock();
         let own = history.draft();
-        leads_on(window, own) && after.is_none_or(|after| own.floor <= after)
+        leads_on(window, own)
+            && (want.spares_previous || !self.spares_previous)
+            && want.after.is_none_or(|after| own.floor <= after)
     }
 
     /// Drops its events up to `floor`.

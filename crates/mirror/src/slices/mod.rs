@@ -26,6 +26,8 @@ pub struct Want {
     pub state: bool,
     /// Its events after this revision. With `None`, any recent start will do.
     pub after: Option<Revision>,
+    /// Of a version that an event replaced, it needs to know no more than the owner.
+    pub spares_previous: bool,
 }
 
 /// Why a reader gets no slice, and so what it should do next.

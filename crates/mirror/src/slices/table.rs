@@ -137,7 +137,7 @@ impl Entry {
             return lease(None);
         }
         let mut held = self.contents[usize::from(want.state)..].iter().flatten();
-        let found = held.find(|contents| contents.serves(window, want.after));
+        let found = held.find(|contents| contents.serves(window, want));
         if found.is_some() {
             return lease(found.cloned());
         }
@@ -240,11 +240,16 @@ impl Table {
         // slices, so that they hold up no event and are decoded on several cores.
         let defers_state = follows && is_narrow && slice.filter.is_some();
         let state = wants().next().expect("somebody waits").state && !defers_state;
-        let alike = wants().filter(|want| want.state == state);
-        let after = alike.filter_map(|want| want.after).min();
+        let mut alike = wants().filter(|want| want.state == state);
+        let after = alike.clone().filter_map(|want| want.after).min();
+        let spares_previous = !state && after.is_some() && alike.all(|want| want.spares_previous);
         Some(Ask {
             id,
-            want: Want { state, after },
+            want: Want {
+                state,
+                after,
+                spares_previous,
+            },
             with_state: state || (follows && !is_narrow),
             follows,
             oldest: entry.oldest,

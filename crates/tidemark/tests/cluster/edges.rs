@@ -415,3 +415,44 @@ async fn an_edge_that_is_its_own_full_cache_says_so() {
         refused.text()
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_resume_by_owner_alone_does_not_mislead_one_that_also_selects_by_label() {
+    let cluster = start(Cluster::builder().caches(0), 1, &[]).await;
+    let (store, edge) = (cluster.stores[0].etcd(), cluster.caches[0].http());
+    let put = async |node, app| {
+        let mut pod = pod("b", node);
+        pod["metadata"]["labels"] = serde_json::json!({"app": app});
+        store.put(&pod_key("b"), pod.to_string()).await
+    };
+    let from = put("n1", "web").await;
+    for (node, app) in [("n1", "db"), ("n1", "web"), ("n2", "web"), ("n1", "web")] {
+        put(node, app).await;
+    }
+    for (labels, expected) in [
+        ("", ["MODIFIED", "MODIFIED", "DELETED", "ADDED"]),
+        ("app=web", ["DELETED", "ADDED", "DELETED", "ADDED"]),
+    ] {
+        let path = format!("{ON_N1}&labelSelector={labels}&watch=true&resourceVersion={from}");
+        let mut watch = edge.watch(&path).await;
+        for kind in expected {
+            assert_eq!(watch.next_change().await["type"], kind, "{labels}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edge_rules_out_misplaced_keys_without_a_full_cache() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let file = cluster.path().join("kinds.toml");
+    let kind = "[[collection]]\ngroup='e.k8s.io'\nversion='v1'\nkind='Task'\nplural='tasks'";
+    std::fs::write(&file, kind).unwrap();
+    let edge = cluster.add_edge(0, &["--collections", file.to_str().unwrap()]);
+    edge.start();
+    edge.ready().await;
+    let (edge, tasks) = (edge.http(), "/apis/e.k8s.io/v1/tasks");
+    assert_eq!(edge.get(tasks).await.status, 200);
+    let store = cluster.stores[0].etcd();
+    store.put("/registry/tasks/default/a", "{}").await;
+    assert_eq!(edge.get(tasks).await.status, 421);
+}

@@ -59,6 +59,7 @@ fn owner(node: &str) -> Slice {
 
 fn join(id: u64, slice: Slice, after: Option<i64>) -> Join {
     Join {
+        spares_previous: false,
         id,
         slice,
         state: State::Wanted,

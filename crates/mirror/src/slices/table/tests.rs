@@ -22,12 +22,17 @@ fn key(name: &str) -> Arc<Slice> {
 fn past(after: i64) -> Want {
     let after = Some(Revision(after));
     let state = false;
-    Want { state, after }
+    Want {
+        state,
+        after,
+        spares_previous: false,
+    }
 }
 
 const STATE: Want = Want {
     state: true,
     after: None,
+    spares_previous: false,
 };
 
 /// `None` while the reader still waits.
@@ -64,6 +69,7 @@ impl Rig {
             state: ask.with_state.then(Vec::new),
             floor: ask.want.after.unwrap_or(Revision(HEAD - 1)),
             past: Vec::new(),
+            spares_previous: ask.want.spares_previous,
         };
         let contents = Contents::new(self.window.draft(), delivered, self.table.meter());
         let since = ask.follows.then_some(Revision(HEAD));

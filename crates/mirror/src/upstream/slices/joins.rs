@@ -54,6 +54,7 @@ impl Joins {
             state,
             after,
             max_bytes,
+            spares_previous: ask.want.spares_previous,
         };
         let (carrier, state) = match ask.with_state {
             true => (ask.id + 1, State::Wanted),
@@ -93,6 +94,7 @@ impl Joins {
                 state: pending.ask.with_state.then(Vec::new),
                 floor: quiet_from,
                 past: Vec::new(),
+                spares_previous: pending.ask.want.spares_previous,
             });
         }
         Ok(())
@@ -115,9 +117,12 @@ impl Joins {
         if let Some(state) = &mut delivered.state {
             state.extend(piece.state);
         }
-        delivered
-            .past
-            .extend(piece.past.into_iter().map(Change::from));
+        for mut change in piece.past.into_iter().map(Change::from) {
+            if delivered.spares_previous && !change.is_complete() && !change.record.is_tombstone() {
+                change.previous = Some(change.record.clone());
+            }
+            delivered.past.push(change);
+        }
         if !piece.is_last {
             return Ok(None);
         }
@@ -199,7 +204,11 @@ fn slices_that_outgrow_the_limit_together_are_given_up_largest_first() {
         let ask = Ask {
             id,
             slice: Slice { keys, filter }.into(),
-            want: crate::slices::Want { state, after },
+            want: crate::slices::Want {
+                state,
+                after,
+                spares_previous: false,
+            },
             with_state: true,
             follows: true,
             oldest: Revision(0),

@@ -121,6 +121,7 @@ impl SliceStream {
                 state: State::Unneeded,
                 after: Some(after),
                 max_bytes,
+                spares_previous: false,
             });
             if bytes >= MAX_REQUEST_BYTES || request.joins.len() == MAX_JOINS {
                 self.send(std::mem::take(&mut request));
