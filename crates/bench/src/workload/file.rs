@@ -45,6 +45,8 @@ const BUILT_IN: &[(&str, &str)] = workloads![
     "nodes",
     "nodes-timed",
     "nodes-outage",
+    "resume-beside-add-ons",
+    "resume-large-objects",
     "nodes-rollout",
     "nodes-varied",
     "nodes-slow",
