@@ -74,6 +74,8 @@ pub const OLD_STATE_REST_FACTOR: u32 = 4;
 pub const OLD_STATE_LIFETIME: Duration = Duration::from_secs(60);
 /// After a check of its prefix that settles nothing, it does so for this many times as long.
 pub const PREFIX_REST_FACTOR: u32 = 4;
+/// But for no longer than this, since the feed and all reads wait for the next check.
+pub const MAX_PREFIX_REST: Duration = Duration::from_millis(100);
 /// And for this much longer if the prefix was wrong.
 pub const MISPLACED_PAUSE: Duration = Duration::from_millis(500);
 

@@ -16,7 +16,7 @@ use tonic::{Code, Status};
 
 use crate::barrier::Probed;
 use crate::proof::Prefix;
-use crate::timing::{MISPLACED_PAUSE, PREFIX_REST_FACTOR};
+use crate::timing::{MAX_PREFIX_REST, MISPLACED_PAUSE, PREFIX_REST_FACTOR};
 use crate::upstream::source::Source;
 use crate::upstream::{Upstream, revision_in};
 
@@ -61,7 +61,7 @@ impl PrefixCheck {
                     continue;
                 }
             };
-            self.next = Instant::now() + began.elapsed() * PREFIX_REST_FACTOR;
+            self.next = Instant::now() + MAX_PREFIX_REST.min(began.elapsed() * PREFIX_REST_FACTOR);
             let Err(key) = found.map(|prefix| upstream.proof.prefix.send_replace(prefix)) else {
                 return;
             };
