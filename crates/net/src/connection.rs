@@ -28,11 +28,16 @@ pub struct Peer {
 impl Peer {
     /// A peer with no socket behind it, for calling a service directly.
     pub fn detached(caller: Caller) -> Self {
+        Self::detached_at(caller, ([127, 0, 0, 1], 0).into())
+    }
+
+    /// The same, as if it had connected from `address`. Its port decides its phase.
+    pub fn detached_at(caller: Caller, address: SocketAddr) -> Self {
         Self {
             caller,
             certificate: None,
-            address: SocketAddr::from(([127, 0, 0, 1], 0)),
-            connection: Connection::new(None),
+            address,
+            connection: Connection::numbered(Some(address), |_| address.port().into()),
         }
     }
 
@@ -85,13 +90,18 @@ pub enum State {
 impl Connection {
     /// `address` is the peer's, if there is a socket.
     pub(crate) fn new(address: Option<SocketAddr>) -> Self {
+        Self::numbered(address, |id| address.map_or(0, |_| id as u32))
+    }
+
+    /// `number` decides its phase, given its ID.
+    fn numbered(address: Option<SocketAddr>, number: impl FnOnce(u64) -> u32) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
         let is_remote = |address: &SocketAddr| !address.ip().to_canonical().is_loopback();
         let shared = Arc::new(Shared {
             id,
             // The golden ratio spreads any run of consecutive numbers evenly.
-            phase: address.map_or(0, |_| (id as u32).wrapping_mul(0x9e37_79b9)),
+            phase: number(id).wrapping_mul(0x9e37_79b9),
             state: AtomicU8::new(State::Open as u8),
             state_changed: Notify::new(),
             mailbox: Mutex::default(),
@@ -113,8 +123,8 @@ impl Connection {
         self.shared.id
     }
 
-    /// A number for spreading the timers of connections. It is 0 for all that have no socket, so that a
-    /// simulation replays.
+    /// A number for spreading the timers of connections. Without a socket it does not depend on the
+    /// connection's ID, so that a simulation replays.
     pub fn phase(&self) -> u32 {
         self.shared.phase
     }

@@ -55,6 +55,8 @@ pub enum Emphasis {
     Edges,
     /// Writers damage pods, or give them another's name, while caches restart and edges serve.
     BadValues,
+    /// Clients are on other machines and take gzip, and enough watch all pods to be a crowd.
+    Crowds,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -19,6 +19,7 @@ const DEFAULT_SEEDS: Range<u64> = 0..300;
 const STARTING_SEEDS: Range<u64> = 1000..1200;
 const EDGE_SEEDS: Range<u64> = 2000..2200;
 const BAD_VALUE_SEEDS: Range<u64> = 4000..4100;
+const CROWD_SEEDS: Range<u64> = 5000..5040;
 const REPLAYED_SEEDS: Range<u64> = 0..48;
 
 #[test]
@@ -41,6 +42,12 @@ fn the_promises_hold_on_edges() {
 fn the_promises_hold_beside_bad_values() {
     let test = "the_promises_hold_beside_bad_values";
     check_seeds(test, Emphasis::BadValues, BAD_VALUE_SEEDS);
+}
+
+#[test]
+fn the_promises_hold_for_remote_crowds() {
+    let test = "the_promises_hold_for_remote_crowds";
+    check_seeds(test, Emphasis::Crowds, CROWD_SEEDS);
 }
 
 fn check_seeds(test: &str, emphasis: Emphasis, default_seeds: Range<u64>) {

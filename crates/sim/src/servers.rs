@@ -33,7 +33,7 @@ use tower::ServiceExt;
 
 use crate::ledger;
 use crate::network::{Host, Network, url};
-use crate::scenario::{Forgetting, Scenario, spread};
+use crate::scenario::{Emphasis, Forgetting, Scenario, spread};
 
 pub const ETCD_PORT: u16 = 2379;
 pub const HTTP_PORT: u16 = 8080;
@@ -183,9 +183,15 @@ impl Boot {
                 response
             });
         let mut listener = self.network.listen(self.host, port);
-        let connections = TaskTracker::new();
+        let (connections, mut client_port) = (TaskTracker::new(), 0_u16);
         while let Some(Some(stream)) = shutdown.run_until_cancelled(listener.recv()).await {
-            let peer = Peer::detached(Caller::anonymous());
+            client_port = client_port.wrapping_add(1);
+            let peer = match self.scenario.emphasis {
+                Emphasis::Crowds => {
+                    Peer::detached_at(Caller::anonymous(), ([10, 0, 0, 1], client_port).into())
+                }
+                _ => Peer::detached(Caller::anonymous()),
+            };
             let (connection, shutdown) = (peer.connection.clone(), shutdown.clone());
             let conversation = serve_stream(stream, service.clone(), peer);
             connections.spawn(async move {

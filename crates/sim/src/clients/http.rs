@@ -1,6 +1,10 @@
 //! One HTTP request on a connection of its own.
 
+use std::io::Write;
+
 use bytes::{Bytes, BytesMut};
+use flate2::write::GzDecoder;
+use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, USER_AGENT};
 use http::{Request, Response, StatusCode};
 use http_body_util::{BodyExt, Empty};
 use hyper::body::Incoming;
@@ -13,6 +17,7 @@ use super::{Actor, SLOW_WINDOW_BYTES, Setback};
 use crate::faults::Fault;
 use crate::network::{Window, url};
 use crate::process::now;
+use crate::scenario::Emphasis;
 use crate::servers::HTTP_PORT;
 
 /// A response's body, read line by line.
@@ -20,6 +25,8 @@ pub struct Lines {
     body: Incoming,
     unread: BytesMut,
     is_slow: bool,
+    /// Only if the body is gzipped.
+    inflater: Option<GzDecoder<Vec<u8>>>,
 }
 
 impl From<std::io::Error> for Setback {
@@ -31,6 +38,21 @@ impl From<std::io::Error> for Setback {
 impl From<hyper::Error> for Setback {
     fn from(_: hyper::Error) -> Self {
         Self::Retry
+    }
+}
+
+impl Lines {
+    /// What the body's next `data` stands for. At its end, the checksum must be right.
+    fn inflate(&mut self, data: Option<Bytes>) -> std::io::Result<Option<Bytes>> {
+        let Some(inflater) = &mut self.inflater else {
+            return Ok(data);
+        };
+        let Some(data) = data else {
+            return inflater.try_finish().map(|()| None);
+        };
+        inflater.write_all(&data)?;
+        inflater.flush()?;
+        Ok(Some(std::mem::take(inflater.get_mut()).into()))
     }
 }
 
@@ -56,7 +78,12 @@ impl Actor {
                 watched,
             )
             .await?;
-        let request = Request::get(format!("{server}{target}")).body(Empty::<Bytes>::new());
+        let mut request = Request::get(format!("{server}{target}"));
+        if self.scenario.emphasis == Emphasis::Crowds && self.random.random_bool(0.8) {
+            request =
+                (request.header(ACCEPT_ENCODING, "gzip")).header(USER_AGENT, "Go-http-client/2.0");
+        }
+        let request = request.body(Empty::<Bytes>::new());
         let request = request.expect("the target is well formed");
         let response = if self.random.random_bool(0.7) {
             let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
@@ -75,7 +102,9 @@ impl Actor {
         if response.status() == StatusCode::REQUEST_TIMEOUT && may_meet_a_jump {
             return Err(Setback::Retry);
         }
+        let is_gzipped = response.headers().contains_key(CONTENT_ENCODING);
         Ok(response.map(|body| Lines {
+            inflater: is_gzipped.then(|| GzDecoder::new(Vec::new())),
             body,
             unread: BytesMut::new(),
             is_slow,
@@ -91,10 +120,11 @@ impl Actor {
             if lines.is_slow {
                 self.dawdle().await;
             }
-            match lines.body.frame().await.transpose()? {
-                Some(frame) => lines
-                    .unread
-                    .extend_from_slice(&frame.into_data().unwrap_or_default()),
+            let frame = lines.body.frame().await.transpose()?;
+            let data = frame.map(|frame| frame.into_data().unwrap_or_default());
+            let inflated = lines.inflate(data);
+            match inflated.map_err(|error| Setback::Unexpected(format!("bad gzip: {error}")))? {
+                Some(data) => lines.unread.extend_from_slice(&data),
                 None if lines.unread.is_empty() => return Ok(None),
                 None => break lines.unread.split(),
             }

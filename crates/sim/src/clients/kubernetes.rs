@@ -78,6 +78,9 @@ impl Actor {
         if self.scenario.emphasis == Emphasis::Edges && self.random.random_bool(0.4) {
             return self.name_or_shard(prefix, query, target);
         }
+        if self.scenario.emphasis == Emphasis::Crowds && self.random.random_bool(0.9) {
+            return Selection { query, target };
+        }
         if self.random.random_bool(0.3) {
             let namespace = self.namespace();
             query = Query::prefix(Protocol::Http, &format!("{prefix}{namespace}/"));

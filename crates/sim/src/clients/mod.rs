@@ -19,7 +19,7 @@ use tonic::transport::Channel;
 
 use crate::check::{Client, Count, Demand, Log, Revision};
 use crate::network::{Host, Network, Window, url};
-use crate::scenario::{Membership, Scenario, spread};
+use crate::scenario::{Emphasis, Membership, Scenario, spread};
 use crate::servers::ETCD_PORT;
 pub use writer::read_ledger;
 
@@ -100,7 +100,9 @@ pub async fn run(stage: Stage, seed: u64) {
     for cache in scenario.caches.clone() {
         tokio::spawn(actor("HTTP reader").read_http(cache));
     }
-    for _ in 0..HTTP_WATCHERS {
+    // Each cache needs 32 watchers of the same to have a crowd.
+    let crowds = usize::from(scenario.emphasis == Emphasis::Crowds) * 45 * scenario.caches.len();
+    for _ in 0..HTTP_WATCHERS + crowds {
         tokio::spawn(actor("HTTP watcher").watch_http());
     }
     for _ in 0..ETCD_WATCHERS {
