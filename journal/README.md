@@ -51,6 +51,8 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [bulk-transfer](bulk-transfer.md) | Rendering and compressing a large answer once for all its readers |
 | [fan-out](fan-out.md) | Waking a watcher for each event, or in batches |
 | [whole-nodes](whole-nodes.md) | Sharing what every node copies, and keeping small watchers on time |
+| [own-http2](own-http2.md) | A watch as a row of its connection, in an HTTP/2 server of our own |
+| [scheduler](scheduler.md) | One place that shares the cores, the link and the memory |
 | [object-decoding](object-decoding.md) | Reading each object's JSON once, and splicing in its revision |
 | [hot-paths](hot-paths.md) | Where a restarted cache's time and memory go: page faults, key lookups, JSON on bitmaps |
 | [split-revisions](split-revisions.md) | Why a watch from a revision of several events is too old |

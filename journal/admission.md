@@ -1,5 +1,7 @@
 # Who goes first
 
+The lanes and pauses that were chosen here are superseded by [the scheduler](scheduler.md).
+
 Admission has a lane for each size of answer, so a small one never queues behind a large one. They still
 share the processor and the memory.
 

@@ -1,5 +1,7 @@
 # Whole nodes: work done once, and small watchers on time
 
+The lane, the pacer and the connection's task are superseded by [the scheduler](scheduler.md) and [our own HTTP/2](own-http2.md). The rest stands.
+
 A real node holds about 16 watches, and three of them are on collections that every node copies. With such nodes, a relist at
 Tidewater's size took 25 s instead of 1, and between machines the fleet never settled.
 
