@@ -190,13 +190,13 @@ impl Machine {
 /// Notes beside a damaged value [what it replaced](Value::replaced), which compaction would take away.
 fn noting_replaced(value: Value, old: &Record) -> Value {
     // A secret must not outlive its replacement.
-    if SECRETS.contains(&old.key) || !is_damaged(&value.read()) {
+    if SECRETS.contains(&old.key) || !is_damaged(&old.key, &value.read()) {
         return value;
     }
     let before = old.value.read();
     value.replacing(match old.value.replaced() {
         Some(earlier) => Some(earlier.clone()),
-        None if !is_damaged(&before) => Some((*before).into()),
+        None if !is_damaged(&old.key, &before) => Some((*before).into()),
         None => (old.version == 1).then(Arc::default),
     })
 }

@@ -41,6 +41,13 @@ pub enum Defect {
     /// There is nowhere to put its `resourceVersion`.
     #[error("its metadata is not a JSON object")]
     Metadata,
+    /// It is a pod in JSON whose node or labels cannot be told.
+    #[error("its spec, spec.nodeName or metadata.labels has the wrong type")]
+    PodShape,
+    /// It lies among the pods, and is JSON of another kind with no labels and none of their fields,
+    /// such as a `List` or a `Status`.
+    #[error("its kind is not Pod")]
+    NotAPod,
     /// It starts like Kubernetes' protobuf, but is cut short or does not fit its kind.
     #[error("it is not valid protobuf for its kind")]
     Protobuf,

@@ -18,6 +18,7 @@ pub(crate) fn decode(
         found,
         layout,
         needs_repair,
+        is_misshapen,
         ..
     } = match Pass::over(collection, value) {
         Err(Defect::Unicode(_)) => return decode_instead(collection, key, mend_unicode(value)),
@@ -35,6 +36,16 @@ pub(crate) fn decode(
         .is_some_and(|metadata| !metadata.of(value).starts_with(b"{"))
     {
         return Err(Defect::Metadata);
+    }
+    // Kubernetes decodes no pod from these. If they counted as one with no node, the node of the pod
+    // that they replaced would stop it.
+    if collection.kind == "Pod" && collection.group.is_empty() {
+        let says_nothing = || found.labels.is_empty() && found.fields.iter().all(Option::is_none);
+        if is_misshapen {
+            return Err(Defect::PodShape);
+        } else if !matches!(&*found.kind, b"" | b"Pod") && says_nothing() {
+            return Err(Defect::NotAPod);
+        }
     }
     found.require_identity(collection, key)?;
     Ok(found.into_object(collection, decoded::Layout::Json(layout)))
@@ -54,6 +65,7 @@ struct Pass<'a> {
     /// One bit for each node of the path tree that has been met.
     seen: u128,
     needs_repair: bool,
+    is_misshapen: bool,
 }
 
 impl<'a> Pass<'a> {
@@ -74,6 +86,7 @@ impl<'a> Pass<'a> {
             layout: Layout::default(),
             seen: 0,
             needs_repair: false,
+            is_misshapen: false,
         };
         let start = scanner.at;
         scanner.multiline = false;
@@ -111,6 +124,7 @@ impl<'a> Pass<'a> {
         let span = Span::from(start..scanner.at);
         let raw = span.of(scanner.bytes);
         self.needs_repair |= self.seen & 1 << node.id != 0 || node.is_blank(raw);
+        self.is_misshapen |= node.is_misshapen(raw);
         self.seen |= 1 << node.id;
         match node.role {
             Role::Metadata => self.layout.metadata = Some(span),

@@ -105,6 +105,17 @@ impl PathTree {
             .find(|child| child.name.as_bytes() == name)
     }
 
+    /// Whether, in a pod, this member hides its node or its labels when it is written as `raw`.
+    pub(super) fn is_misshapen(&self, raw: &[u8]) -> bool {
+        match raw {
+            [b'{' | b'[', ..] if self.name == "nodeName" => true,
+            b"null" | [b'{', ..] => false,
+            // Some libraries write an empty map as an empty list.
+            [b'[', inside @ .., b']'] if inside.trim_ascii().is_empty() => false,
+            _ => self.role == Role::Labels || self.name == "spec",
+        }
+    }
+
     /// Whether this member counts as absent when it is written as `raw`.
     pub(super) fn is_blank(&self, raw: &[u8]) -> bool {
         match self.role {

@@ -126,6 +126,12 @@ fn as_served(mut object: Value) -> Option<Value> {
     if !object.is_object() || !(object["metadata"].is_object() || object["metadata"].is_null()) {
         return None;
     }
+    let is_map = |it: &Value| it.is_object() || it.is_null() || *it == json!([]);
+    let node = &object["spec"]["nodeName"];
+    let has_maps = is_map(&object["spec"]) && is_map(&object["metadata"]["labels"]);
+    if !has_maps || node.is_array() || node.is_object() {
+        return None;
+    }
     let fill = |member: &mut Value, text: &str| {
         if member.is_null() || *member == "" {
             *member = json!(text);

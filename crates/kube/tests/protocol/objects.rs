@@ -92,7 +92,46 @@ fn an_object_that_names_another_than_its_key_is_malformed_but_not_damaged() {
         let shown = value.escape_ascii();
         let defect = defect_of(&value).map(|it| matches!(it, Defect::OtherObject(_)));
         assert_eq!(defect, is_other.then_some(true), "{shown}");
-        assert!(!is_damaged(&value), "{shown}");
+        assert!(!is_damaged(POD_KEY, &value), "{shown}");
+    }
+}
+
+#[test]
+fn a_spec_or_labels_of_the_wrong_type_damage_only_a_pod() {
+    for (value, is_misshapen) in [
+        (r#"{"spec":"{}"}"#, true),
+        (r#"{"spec":[{}]}"#, true),
+        (r#"{"spec":{"nodeName":["n1"]}}"#, true),
+        (r#"{"spec":{"nodeName":{}}}"#, true),
+        (r#"{"metadata":{"labels":["a=b"]}}"#, true),
+        (r#"{"metadata":{"labels":[]},"spec":null}"#, false),
+        (r#"{"spec":{"nodeName":7}}"#, false),
+        (r#"{"spec":1,"spec":{}}"#, false),
+    ] {
+        let defect = is_misshapen.then_some(Defect::PodShape);
+        assert_eq!(defect_of(value.as_bytes()), defect, "{value}");
+        assert_eq!(is_damaged(POD_KEY, value.as_bytes()), is_misshapen);
+        assert!(!is_damaged(b"/registry/tasks/a/b", value.as_bytes()));
+    }
+}
+
+#[test]
+fn another_kind_in_a_pods_place_is_damaged_unless_it_has_labels_or_a_pods_fields() {
+    for (value, says_nothing) in [
+        (
+            r#"{"kind":"List","items":[{"spec":{"nodeName":"n1"}}]}"#,
+            true,
+        ),
+        (
+            r#"{"kind":"Status","metadata":{},"status":"Failure"}"#,
+            true,
+        ),
+        (r#"{"kind":"Task","spec":{"nodeName":"n1"}}"#, false),
+        (r#"{"kind":"Task","metadata":{"labels":{"a":"b"}}}"#, false),
+    ] {
+        let defect = defect_of(value.as_bytes()).unwrap();
+        assert_eq!(defect == Defect::NotAPod, says_nothing, "{value}");
+        assert_eq!(is_damaged(POD_KEY, value.as_bytes()), says_nothing);
     }
 }
 
@@ -140,7 +179,7 @@ fn a_bad_value_fails_with_its_key_and_the_cause() {
         (b"\xd9\xd9\xf7\xa0", Err(ForeignEncoding::Cbor), "CBOR"),
     ];
     for (value, decoded, cause) in cases {
-        assert_eq!(is_damaged(value), decoded.is_ok());
+        assert_eq!(is_damaged(POD_KEY, value), decoded.is_ok());
         match decoded {
             Ok(defect) => assert_eq!(defect_of(value), Some(defect)),
             Err(encoding) => assert_eq!(decode(pods(), value), Decoded::Foreign(encoding)),

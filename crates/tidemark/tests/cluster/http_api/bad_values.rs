@@ -113,6 +113,22 @@ async fn assert_only_its_readers_fail(cache: &Node) {
 }
 
 #[tokio::test]
+async fn valid_json_that_is_no_pod_stays_with_the_readers_of_the_pod_that_it_replaced() {
+    let cluster = Cluster::start(1, 1).await;
+    let store = cluster.stores[0].etcd();
+    damage_a_pod(&store).await;
+    let encoded_twice = r#"{"spec": "{\"nodeName\": \"n1\"}"}"#;
+    let from_kubectl = r#"{"kind": "List", "items": [{"spec": {"nodeName": "n1"}}]}"#;
+    for value in [encoded_twice, from_kubectl] {
+        let written = store.put(&pod_key("bad"), value).await;
+        store.compact(written).await;
+        assert_only_its_readers_fail(&cluster.caches[0]).await;
+        cluster.caches[0].restart().await;
+        assert_only_its_readers_fail(&cluster.caches[0]).await;
+    }
+}
+
+#[tokio::test]
 async fn a_damaged_value_stays_with_its_readers_through_compaction_and_restore() {
     let mut cluster = Cluster::start(1, 1).await;
     let store = cluster.stores[0].etcd();
