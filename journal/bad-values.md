@@ -16,7 +16,7 @@ watchers that the original was gone.
 | Refusing damaged values | etcd accepts them, and the store must be right without understanding a value. Rejected |
 | **The whole last good value, only beside a damaged one** | Costs one check of each overwriting value, and memory only while a key is damaged |
 
-The store's test for damage needs no collection. If a cache cannot decode a value that the store let pass, it finds no note and searches the
+The store's test for damage needs no collection, and knows only pods by their keys. If a cache cannot decode a value that the store let pass, it finds no note and searches the
 history as it does on etcd. If that fails too, the value matches every selector. So a disagreement gives an error, never a short list.
 The note is in no digest, because members of 0.3.0 make none.
 
