@@ -1,7 +1,10 @@
 //! One read, and its waits for a view that is fresh enough, or old enough, to answer it from.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -10,6 +13,7 @@ use tidemark_history::{KeyRange, Revision};
 use tidemark_kube::{Decoded, Freshness, Read, Status, Verb};
 use tidemark_mirror::selection::unreadable;
 use tidemark_mirror::{Need, Record, Snapshot, View};
+use tidemark_net::State;
 use tokio::time::{Instant, timeout};
 
 use super::rights::Rights;
@@ -33,21 +37,6 @@ pub struct Call {
     pub rights: Rights,
     /// Cancelled when a gateway no longer lets memory answer this watch.
     pub withdrawn: Option<Withdrawn>,
-}
-
-impl Clone for Call {
-    fn clone(&self) -> Self {
-        Self {
-            api: self.api.clone(),
-            read: self.read.clone(),
-            shown: self.shown.clone(),
-            transfer: self.transfer.clone(),
-            viewed: Mutex::new(*self.viewed.lock()),
-            may_gzip: self.may_gzip,
-            rights: self.rights.clone(),
-            withdrawn: self.withdrawn.clone(),
-        }
-    }
 }
 
 impl Call {
@@ -84,22 +73,28 @@ impl Call {
         }
     }
 
-    /// Waits for `step`, unless the connection is told to close first.
+    /// Waits for `step`, unless the connection is told to close first. One that is only being
+    /// rebalanced should still get its prompt answers, so there is a grace.
     pub async fn hold<T, E: ToString>(
         &self,
         step: impl Future<Output = Result<T, E>>,
     ) -> Result<T, Status> {
-        tokio::select! {
-            biased;
-            outcome = step => outcome.map_err(|why| self.retry_later(why)),
-            () = self.drained() => Err(self.retry_later("the cache is closing this connection")),
-        }
-    }
-
-    /// A connection that is only being rebalanced should still get its prompt answers.
-    async fn drained(&self) {
-        self.transfer.connection.closing().await;
-        tokio::time::sleep(CLOSING_GRACE).await;
+        let mut step = pin!(step);
+        let (connection, mut gives_up) = (&self.transfer.connection, None);
+        // The connection polls this when its state changes, so a waiting read needs no waker or timer.
+        poll_fn(|cx| {
+            let outcome = step.as_mut().poll(cx).map_err(|why| self.retry_later(why));
+            if outcome.is_ready() || connection.state() < State::Closing {
+                return outcome;
+            }
+            let gives_up = *gives_up.get_or_insert_with(|| Instant::now() + CLOSING_GRACE);
+            connection.wake_at(gives_up);
+            match gives_up <= Instant::now() {
+                true => Poll::Ready(Err(self.retry_later("the cache is closing this connection"))),
+                false => Poll::Pending,
+            }
+        })
+        .await
     }
 
     pub async fn fresh_view(&self, need: Need<'_>) -> Result<Arc<View>, Status> {

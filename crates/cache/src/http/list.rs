@@ -59,7 +59,7 @@ pub async fn get(call: &Call, freshness: Freshness) -> Result<Response<Body>, St
 
 /// `continued` is the history that the first page came from, if this is a later one.
 pub async fn list(
-    call: Call,
+    call: &Call,
     freshness: Freshness,
     limit: Option<u64>,
     continued: Option<HistoryId>,
@@ -84,8 +84,8 @@ pub async fn list(
     };
     let tiny = selection.if_tiny();
     let mut response = match tiny.filter(|all| all.len() <= limit && bad.selected.is_none()) {
-        Some(records) => at_once(&call, meta, &records)?,
-        None => in_turn(&call, identity, meta, selection, limit, bad.selected).await?,
+        Some(records) => at_once(call, meta, &records)?,
+        None => in_turn(call, identity, meta, selection, limit, bad.selected).await?,
     };
     describe(
         &mut response,

@@ -5,7 +5,6 @@ use tidemark_mirror::selection::sole_owner;
 use tidemark_net::Caller;
 
 /// What is left to check, or to hide, while an authorized read is answered.
-#[derive(Clone)]
 pub enum Rights {
     /// The caller may read every object of the collection.
     Collection,

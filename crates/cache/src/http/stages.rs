@@ -23,6 +23,12 @@ struct Watching {
     websocket: Option<Handshake>,
 }
 
+/// A request that may be answered.
+enum Authorized {
+    Document(Vec<u8>),
+    Call(Arc<Call>),
+}
+
 impl HttpApi {
     /// Answers one request, with the rights that the peer's certificate gives it.
     pub async fn respond(self: &Arc<Self>, peer: &Peer, request: &Parts) -> Response<Body> {
@@ -30,20 +36,11 @@ impl HttpApi {
         if let Some(declined) = passed_on.as_ref().and_then(PassedOn::declined) {
             return declined;
         }
-        let outcome = match self.classify(&self.catalog, request) {
-            Ok(Request::Document(document)) => {
+        let outcome = match self.authorize(peer, passed_on.as_ref(), request) {
+            Ok(Authorized::Document(document)) => {
                 Ok(response(Encoding::Json.content_type(), document))
             }
-            Ok(Request::Read(read)) => {
-                // The TLS handshake has authenticated the peer already.
-                let mut client = Client::of(peer, header(request, USER_AGENT));
-                let mut rights = authorize(&peer.caller, &read);
-                if let Some(passed_on) = &passed_on {
-                    client = passed_on.client(peer);
-                    rights = rights.and_then(|rights| passed_on.narrow(rights, &read));
-                }
-                self.serve(peer, client, rights, read, None, request).await
-            }
+            Ok(Authorized::Call(call)) => self.serve(peer, call, request).await,
             Err(refusal) => Err(refusal),
         };
         let response = self.deliver(peer, request, outcome);
@@ -51,6 +48,29 @@ impl HttpApi {
             Some(passed_on) => passed_on.answered_by(response),
             None => response,
         }
+    }
+
+    fn authorize(
+        self: &Arc<Self>,
+        peer: &Peer,
+        passed_on: Option<&PassedOn>,
+        request: &Parts,
+    ) -> Result<Authorized, Status> {
+        let read = match self.classify(&self.catalog, request)? {
+            Request::Document(document) => return Ok(Authorized::Document(document)),
+            Request::Read(read) => read,
+        };
+        // The TLS handshake has authenticated the peer already.
+        let mut client = Client::of(peer, header(request, USER_AGENT));
+        let mut rights = authorize(&peer.caller, &read);
+        if let Some(passed_on) = passed_on {
+            client = passed_on.client(peer);
+            rights = rights.and_then(|rights| passed_on.narrow(rights, &read));
+        }
+        let rights = rights.inspect_err(|refusal| self.count_response(&read, refusal.code))?;
+        Ok(Authorized::Call(
+            self.call(peer, client, rights, read, None, request),
+        ))
     }
 
     /// Answers a get, list or watch that somebody else has authenticated as `user`'s, and has
@@ -68,9 +88,15 @@ impl HttpApi {
         // kube-apiserver can give the client its first choice.
         read.takes_both_encodings = false;
         // The right may be to one namespace or one name, and no more.
-        let (client, rights) = (Client::named(user), Ok(Rights::Selection));
-        self.serve(peer, client, rights, read, Some(shown), request)
-            .await
+        let call = self.call(
+            peer,
+            Client::named(user),
+            Rights::Selection,
+            read,
+            Some(shown),
+            request,
+        );
+        self.serve(peer, call, request).await
     }
 
     /// The last stage: writes out a refusal, and fits the response to the connection.
@@ -111,41 +137,46 @@ impl HttpApi {
         .inspect_err(|refusal| self.metrics.tallies.count_response("", None, refusal.code))
     }
 
-    /// Hands a read to its verb, unless `rights` is a refusal, and counts the outcome.
-    async fn serve(
+    /// A whole fleet's reads may wait at once, so each keeps its particulars once, here, and not in
+    /// every future that it passes through.
+    fn call(
         self: &Arc<Self>,
         peer: &Peer,
         client: Client,
-        rights: Result<Rights, Status>,
+        rights: Rights,
         read: Read,
         shown: Option<Arc<dyn ShownKind>>,
         request: &Parts,
+    ) -> Arc<Call> {
+        self.metrics.tallies.count_request(verb_name(read.verb));
+        let is_websocket = matches!(read.verb, Verb::Watch { .. })
+            && matches!(Handshake::of(request), Ok(Some(_)));
+        Arc::new(Call {
+            api: self.clone(),
+            may_gzip: !is_websocket && self.may_gzip(peer, &read, request),
+            read,
+            shown,
+            rights,
+            transfer: Transfer::new(client, peer.connection.clone()),
+            viewed: Instant::now().into(),
+            withdrawn: request.extensions.get().cloned(),
+        })
+    }
+
+    /// Hands a read to its verb, and counts the outcome.
+    async fn serve(
+        self: &Arc<Self>,
+        peer: &Peer,
+        call: Arc<Call>,
+        request: &Parts,
     ) -> Result<Response<Body>, Status> {
-        let (verb, collection) = (verb_name(read.verb), read.collection().clone());
-        let outcome = match rights {
-            Ok(rights) => {
-                self.metrics.tallies.count_request(verb);
-                let may_gzip = self.may_gzip(peer, &read, request);
-                let call = Call {
-                    api: self.clone(),
-                    read,
-                    shown,
-                    rights,
-                    transfer: Transfer::new(client, peer.connection.clone()),
-                    viewed: Instant::now().into(),
-                    may_gzip,
-                    withdrawn: request.extensions.get().cloned(),
-                };
-                let wide = WideRead::of(&call, peer, request);
-                match dispatch(call, self, request).await {
-                    Err(too_wide) if too_wide.code == StatusCode::MISDIRECTED_REQUEST => {
-                        // Boxed, because few reads get here and all would pay for its size.
-                        Box::pin(self.serve_elsewhere(wide, too_wide)).await
-                    }
-                    outcome => outcome,
-                }
+        let outcome = dispatch(&call, request).await;
+        let outcome = match outcome {
+            Err(too_wide) if too_wide.code == StatusCode::MISDIRECTED_REQUEST => {
+                // Boxed, because few reads get here and all would pay for its size.
+                Box::pin(self.serve_elsewhere(WideRead::of(&call, peer, request), too_wide)).await
             }
-            Err(refusal) => Err(refusal),
+            outcome => outcome,
         };
         let code = match &outcome {
             Ok(response) => match response.extensions().get::<Status>() {
@@ -154,22 +185,23 @@ impl HttpApi {
             },
             Err(refusal) => refusal.code,
         };
-        self.metrics
-            .tallies
-            .count_response(verb, Some(&collection), code);
+        self.count_response(&call.read, code);
         outcome
+    }
+
+    fn count_response(&self, read: &Read, code: u16) {
+        (self.metrics.tallies).count_response(verb_name(read.verb), Some(read.collection()), code);
     }
 
     async fn serve_elsewhere(
         self: &Arc<Self>,
-        mut read: WideRead<'_>,
+        read: WideRead<'_>,
         too_wide: Status,
     ) -> Result<Response<Body>, Status> {
         if !read.is_watch {
             return self.pass_on(read, too_wide).await;
         }
         let websocket = Handshake::of(read.request)?;
-        read.may_gzip &= websocket.is_none();
         let mut response = self.pass_on(read, too_wide).await?;
         if response.status().is_success() {
             response.extensions_mut().insert(Watching { websocket });
@@ -199,17 +231,13 @@ impl HttpApi {
     }
 }
 
-async fn dispatch(
-    mut call: Call,
-    api: &HttpApi,
-    request: &Parts,
-) -> Result<Response<Body>, Status> {
+async fn dispatch(call: &Arc<Call>, request: &Parts) -> Result<Response<Body>, Status> {
     let is_urgent = call.read.selector.is_narrow() && !matches!(call.read.verb, Verb::Get(_));
-    let _urgent = is_urgent.then(|| api.scheduler.urgent());
+    let _urgent = is_urgent.then(|| call.api.scheduler.urgent());
     call.rule_out_misplaced().await?;
     match call.read.verb {
         // Each verb is boxed apart, so that a resume does not carry the size of a list.
-        Verb::Get(freshness) => Box::pin(list::get(&call, freshness)).await,
+        Verb::Get(freshness) => Box::pin(list::get(call, freshness)).await,
         Verb::List {
             freshness,
             limit,
@@ -217,8 +245,7 @@ async fn dispatch(
         } => Box::pin(list::list(call, freshness, limit, identity)).await,
         Verb::Watch { start, bookmarks } => {
             let websocket = Handshake::of(request)?;
-            call.may_gzip &= websocket.is_none();
-            let mut response = watch::watch(api, call, start, bookmarks).await?;
+            let mut response = watch::watch(call, start, bookmarks).await?;
             response.extensions_mut().insert(Watching { websocket });
             Ok(response)
         }

@@ -147,7 +147,7 @@ impl Watcher {
     }
 
     fn search(&self, split: Revision) -> BoxFuture<'static, Option<Revision>> {
-        let call = self.call().clone();
+        let call = self.follower.output.call.clone();
         async move { call.resume_point_from(split).await }.boxed()
     }
 

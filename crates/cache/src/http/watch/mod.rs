@@ -6,16 +6,18 @@ mod lifecycle;
 mod live;
 mod output;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use http::Response;
 use tidemark_history::Revision;
 use tidemark_kube::WatchStart;
 use tidemark_kube::{EventType, Renderer, Status};
 use tidemark_mirror::selection::{Selection, Unreadable, watch_topic};
-use tidemark_mirror::{Need, Unproven, View};
+use tidemark_mirror::{Need, Record, Unproven, View};
 use tokio::time::sleep;
 
 use self::change::Change;
@@ -23,20 +25,19 @@ pub use self::change::concerns;
 use self::follower::{Follower, Start};
 use self::live::Watcher;
 use self::output::Output;
+use super::encoding::Piece;
 use super::objects::{Framing, Objects, stored, unix_time};
 use super::resume_point::FIRST_REVISION;
 use super::transfers::OpenTransfer;
-use super::{Call, HttpApi, describe, encoding, prepare, response};
+use super::{Call, describe, encoding, prepare, response};
 use crate::handoff::Resume;
 use crate::timing::MIN_SILENT_LIFETIME;
 
 pub async fn watch(
-    api: &HttpApi,
-    call: Call,
+    call: &Arc<Call>,
     start: WatchStart,
     bookmarks: bool,
 ) -> Result<Response<Body>, Status> {
-    let renderer = call.read.renderer();
     let outcome = match start {
         WatchStart::State {
             not_older_than,
@@ -48,8 +49,8 @@ pub async fn watch(
     match outcome {
         // Clients act on these only as events: kube-rs retries an HTTP 410 for ever.
         Err(status) if matches!(status.code, 410 | 504) => {
-            api.metrics.count_refusal(&status);
-            let mut event = Vec::new();
+            call.api.metrics.count_refusal(&status);
+            let (renderer, mut event) = (call.read.renderer(), Vec::new());
             renderer.error(&mut event, &status);
             let mut response = response(content_type(&renderer), event);
             response.extensions_mut().insert(status);
@@ -61,7 +62,7 @@ pub async fn watch(
 
 /// A consistent state as ADDED events, and then the changes after it.
 async fn with_state(
-    call: Call,
+    call: &Arc<Call>,
     not_older_than: Revision,
     end_bookmark: bool,
     bookmarks: bool,
@@ -70,20 +71,60 @@ async fn with_state(
     let view = call.fresh_view(need).await?;
     let view = call.view_from(view, not_older_than, need).await?;
     let (view, state) = call.resumable_state(view).await;
-    let (transfer, revision) = (open_transfer(&call)?, state.revision);
+    let (transfer, revision) = (open_transfer(call)?, state.revision);
     let bad = Unreadable::find(&view, &state, &call.read).map_err(|bad| call.unreadable(&bad))?;
     if let Some(record) = bad.selected {
         return Err(call.unreadable(&record));
     }
-    let start = start_at(&call, &view, revision);
+    let start = start_at(call, &view, revision);
     let cursor = call.cursor(&view, revision);
     let selection = Selection::new(&view, state, &call.read);
     drop(view);
 
-    let mut objects = Objects::admit(&call, selection, usize::MAX).await?;
-    let mut renderer = call.read.renderer();
-    prepare::all(&objects.selection, &mut renderer).await?;
+    let (mut renderer, end) = (call.read.renderer(), end_bookmark.then_some(revision));
+    let (state, is_gzipped) = match selection
+        .if_tiny()
+        .filter(|_| call.read.selector.is_narrow())
+    {
+        Some(records) => (tiny_state(&records, &mut renderer, end)?, false),
+        // Boxed, because most of a fleet's states are tiny, and all would pay for its size.
+        None => Box::pin(large_state(call, selection, &mut renderer, end)).await?,
+    };
     let content_type = content_type(&renderer);
+    let passed_over = bad.passed_over.filter(|_| call.may_name_others());
+    let output = Output::new(call.clone(), renderer, is_gzipped);
+    let follower = Follower::new(cursor, output, revision, start);
+    let pieces = Watcher::new(Some(state), follower, bookmarks);
+    let mut response = encoding::streamed(transfer, content_type, is_gzipped, pieces);
+    describe(&mut response, revision, passed_over.as_deref());
+    Ok(response)
+}
+
+/// A few objects as ADDED events, and a bookmark if they are to `end` with one.
+fn tiny_state(
+    records: &[Arc<Record>],
+    renderer: &mut Renderer,
+    end: Option<Revision>,
+) -> Result<BoxStream<'static, Piece>, Status> {
+    prepare::few(records, renderer)?;
+    let lengths = records.iter().map(|record| record.value.len() + 128);
+    let mut events = Vec::with_capacity(384 + lengths.sum::<usize>());
+    (records.iter()).for_each(|record| Framing::Event.write(&mut events, renderer, record));
+    if let Some(revision) = end {
+        renderer.initial_events_end(&mut events, revision);
+    }
+    Ok(stream::iter([Piece::Live(events)]).boxed())
+}
+
+/// The same for any selection, once it has been admitted. Also says whether it is to be gzipped.
+async fn large_state(
+    call: &Call,
+    selection: Selection,
+    renderer: &mut Renderer,
+    end: Option<Revision>,
+) -> Result<(BoxStream<'static, Piece>, bool), Status> {
+    let mut objects = Objects::admit(call, selection, usize::MAX).await?;
+    prepare::all(&objects.selection, renderer).await?;
     let (mut head, mut tail) = (Vec::new(), Vec::new());
     // The first event of a table names the columns, so the live renderer must be the one to write it.
     if call.read.format.is_table()
@@ -92,28 +133,25 @@ async fn with_state(
         let first = stored(&first, first.mod_revision);
         renderer.event(&mut head, EventType::Added, first, unix_time())?;
     }
-    if end_bookmark {
+    if let Some(revision) = end {
         renderer.initial_events_end(&mut tail, revision);
     }
     let is_gzipped = objects.is_gzipped;
-    // Boxed, so that its memory is freed for the long life of the watch.
-    let state = objects.pieces(&call, renderer.clone(), Framing::Event, head, tail);
-    let passed_over = bad.passed_over.filter(|_| call.may_name_others());
-    let output = Output::new(call, renderer, is_gzipped);
-    let follower = Follower::new(cursor, output, revision, start);
-    let pieces = Watcher::new(Some(state.boxed()), follower, bookmarks);
-    let mut response = encoding::streamed(transfer, content_type, is_gzipped, pieces);
-    describe(&mut response, revision, passed_over.as_deref());
-    Ok(response)
+    let state = objects.pieces(call, renderer.clone(), Framing::Event, head, tail);
+    Ok((state.boxed(), is_gzipped))
 }
 
-async fn from_now(call: Call, bookmarks: bool) -> Result<Response<Body>, Status> {
+async fn from_now(call: &Arc<Call>, bookmarks: bool) -> Result<Response<Body>, Status> {
     let view = call.fresh_view(Need::EventsOf(&call.read)).await?;
-    let start = start_at(&call, &view, view.revision());
+    let start = start_at(call, &view, view.revision());
     changes_after(call, &view, view.revision(), start, bookmarks)
 }
 
-async fn resume(call: Call, revision: Revision, bookmarks: bool) -> Result<Response<Body>, Status> {
+async fn resume(
+    call: &Arc<Call>,
+    revision: Revision,
+    bookmarks: bool,
+) -> Result<Response<Body>, Status> {
     match call.api.hand_off.resume(revision) {
         Resume::Serve => {}
         Resume::SendOn(pause) => {
@@ -152,7 +190,7 @@ async fn resume(call: Call, revision: Revision, bookmarks: bool) -> Result<Respo
 }
 
 fn changes_after(
-    call: Call,
+    call: &Arc<Call>,
     view: &View,
     revision: Revision,
     start: Start,
@@ -162,7 +200,7 @@ fn changes_after(
         Start::Unverified => call.cursor(view, revision - 1),
         Start::Resumable | Start::Split => call.cursor(view, revision),
     };
-    let transfer = open_transfer(&call)?;
+    let transfer = open_transfer(call)?;
     // A slice's past may come without a state, although the mirror has one.
     let latest = (!view.has_state).then(|| call.history().view());
     let state = latest.as_deref().filter(|it| it.has_state).unwrap_or(view);
@@ -173,7 +211,7 @@ fn changes_after(
     let content_type = content_type(&renderer);
     // A watch of one node's objects or of one name never gets busy enough to be compressed.
     let is_gzipped = call.may_gzip && !call.read.selector.is_narrow();
-    let output = Output::new(call, renderer, is_gzipped);
+    let output = Output::new(call.clone(), renderer, is_gzipped);
     if output.call.shown.is_some() {
         prepare_first_revision(&output, view, revision)?;
     }
@@ -202,7 +240,7 @@ fn prepare_first_revision(output: &Output, view: &View, after: Revision) -> Resu
 
 /// Ends a watch before it began, and closes its connection. After a 429 client-go would back off
 /// for seconds, but after this it asks again at once.
-async fn send_on(call: Call, after: Revision, bookmarks: bool, pause: Duration) -> Response<Body> {
+async fn send_on(call: &Call, after: Revision, bookmarks: bool, pause: Duration) -> Response<Body> {
     let (renderer, mut body) = (call.read.renderer(), Vec::new());
     if bookmarks {
         // It only repeats the client's own revision, which the next cache will judge.

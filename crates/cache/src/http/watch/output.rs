@@ -24,7 +24,7 @@ const BUSY_BYTES_PER_SECOND: f64 = 1e6;
 const BACKLOG_BYTES: usize = 1 << 20;
 
 pub struct Output {
-    pub call: Call,
+    pub call: Arc<Call>,
     renderer: Renderer,
     /// Rendered, and not sent yet.
     bytes: Vec<u8>,
@@ -71,7 +71,7 @@ pub enum Unsent {
 }
 
 impl Output {
-    pub fn new(call: Call, renderer: Renderer, is_gzipped: bool) -> Self {
+    pub fn new(call: Arc<Call>, renderer: Renderer, is_gzipped: bool) -> Self {
         let load = || Load {
             is_crowd: false,
             // A resume begins with a backlog, and usually with the same as the rest of its fleet.
