@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use tidemark_mirror::ticks::{TICK, Ticks, seconds};
+use tidemark_mirror::ticks::{Ticks, seconds};
 
 // What clients and probers do, which the times below have to fit.
 
@@ -68,11 +68,15 @@ pub const EVACUATION_PERIOD: Duration = Duration::from_secs(3);
 /// Keeps a client that is sent on, and brought straight back, from spinning.
 pub const MIN_SEND_ON_PAUSE: Duration = Duration::from_millis(25);
 /// Right after a surge of resumes, every watcher reconnects within this time.
-pub const SHORTEST_REBALANCE_ROUND: Ticks = seconds(20);
-/// Clients that resume this soon after a cache's start are taken to be its own, coming back.
-pub const STARTUP: Ticks = seconds(15);
-/// The first round after such a return. The caches may have started unevenly, but none is missing.
-pub const ROUND_AFTER_STARTUP: Ticks = seconds(180);
+pub const SHORTEST_REBALANCE_ROUND: Duration = Duration::from_secs(20);
+/// The clients of a cache that has failed arrive within this time.
+pub const SURGE_SECONDS: usize = 10;
+/// A number of watchers that has held for at least this long is the cache's usual one.
+pub const STEADY_SECONDS: usize = 4;
+/// By this age a surge's rounds are as long as the routine ones.
+pub const LONGEST_SURGE: Duration = Duration::from_secs(600);
+/// The one round of a fleet that has returned to a new cache. It is slow, so that the fleet recovers first.
+pub const ROUND_AFTER_STARTUP: Duration = Duration::from_secs(180);
 /// Watchers that all left at once would queue at the next cache, or overflow its port.
 pub const DEPARTURE_GAP: Duration = Duration::from_micros(250);
 /// However many watchers there are, all have been told to leave after this long.
@@ -91,10 +95,6 @@ const fn millis(time: Duration) -> u128 {
     time.as_millis()
 }
 
-const fn tick_millis(ticks: Ticks) -> u128 {
-    millis(TICK) * ticks as u128
-}
-
 const _: () = {
     assert!(millis(MIN_SILENT_LIFETIME) > millis(CLIENT_GO_SHORT_WATCH));
     assert!(millis(READINESS_TIMEOUT) < millis(PROBER_TIMEOUT));
@@ -105,7 +105,7 @@ const _: () = {
     // Nearly all of the time is left for the write itself.
     assert!(10 * millis(ADVANCE_GRACE) < millis(ADVANCE_TIMEOUT));
     // A watcher learns of a round only when its bookmark is due, and leaves in the round's second half.
-    assert!(2 * millis(BOOKMARK_INTERVAL) < tick_millis(SHORTEST_REBALANCE_ROUND));
+    assert!(2 * millis(BOOKMARK_INTERVAL) < millis(SHORTEST_REBALANCE_ROUND));
     // A client without bookmarks is held for the silent lifetime, and still gets a second try.
     assert!(2 * millis(MIN_SILENT_LIFETIME) < millis(EVACUATION_PERIOD));
 };

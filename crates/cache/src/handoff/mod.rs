@@ -5,6 +5,7 @@
 //! plain facts. This module gathers those facts from the mirror and the clock.
 
 mod policy;
+mod surge;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -79,9 +80,8 @@ impl HandOff {
     }
 
     /// Call for each resume that is served, before its watch is opened.
-    pub fn note_resume(&self) {
-        let is_empty = || self.watchers() == 0;
-        self.policy.lock().note_resume(is_empty);
+    pub fn note_resume(&self, connection: u64) {
+        self.policy.lock().surges.note_resume(connection);
     }
 
     /// While the store is known to be down for everybody, no other cache has more for a watcher.
@@ -93,8 +93,10 @@ impl HandOff {
     pub fn tick(&self) {
         let watchers = self.watchers();
         let mut policy = self.policy.lock();
-        policy.tick(watchers);
-        let shortest_stay = policy.round().map_or(u64::MAX, |round| round.as_secs() / 2);
+        let now = Instant::now();
+        policy.tick(now, watchers);
+        let round = policy.surges.round(now);
+        let shortest_stay = round.map_or(u64::MAX, |round| round.length.as_secs() / 2);
         self.shortest_stay_seconds.store(shortest_stay, Relaxed);
     }
 

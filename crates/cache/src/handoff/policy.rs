@@ -6,16 +6,10 @@
 use std::time::Duration;
 
 use tidemark_history::Revision;
-use tidemark_mirror::ticks::{TICK, Ticks};
 use tokio::time::Instant;
 
-use crate::timing::{
-    DEPARTURE_GAP, EVACUATION_PERIOD, LONGEST_DRAIN, MIN_SEND_ON_PAUSE, ROUND_AFTER_STARTUP,
-    SHORTEST_REBALANCE_ROUND, STARTUP,
-};
-
-/// Fewer additional watchers than this are chance, and no burden.
-const MIN_SURGE: usize = 50;
+use super::surge::Surges;
+use crate::timing::{DEPARTURE_GAP, EVACUATION_PERIOD, LONGEST_DRAIN, MIN_SEND_ON_PAUSE};
 
 /// The facts about a cache that the decisions rest on.
 #[derive(Clone, Copy)]
@@ -61,24 +55,11 @@ pub struct Stay {
     pub share_of_round: Option<f32>,
 }
 
-/// Notices a surge of resumes, which shows that some other cache has lost its clients.
-///
-/// One round of reconnects after that cache is back spreads the fleet evenly. Nobody knows when
-/// that is, so rounds come quickly at first and then ever more rarely. An outage is thus evened out
-/// within half as long as it lasted.
-///
-/// A surge that fills a cache which has just started shows nothing about the others. It starts only
-/// slow rounds, so that a fleet whose caches all restarted is not moved again while it recovers.
+/// What the decisions remember.
 #[derive(Default)]
 pub struct Policy {
-    age: Ticks,
-    /// Whether the cache had no watcher yet when the first client resumed. `None` before that.
-    began_with_resume: Option<bool>,
     watchers: usize,
-    resumes_in_this_tick: usize,
-    /// The watchers gained through resumes since the last surge, less those lost.
-    gained: usize,
-    since_surge: Option<Ticks>,
+    pub surges: Surges,
 }
 
 impl Condition {
@@ -104,8 +85,8 @@ impl Condition {
 
 impl Policy {
     pub fn reason_to_leave(&self, condition: &Condition, stay: &Stay) -> Option<Reason> {
-        let has_had_its_turn = (self.round().zip(stay.share_of_round))
-            .is_some_and(|(round, share)| condition.now - stay.began >= round.mul_f32(share));
+        let has_had_its_turn = (self.surges.round(condition.now).zip(stay.share_of_round))
+            .is_some_and(|(round, share)| round.is_over_for(stay.began, share, condition.now));
         if condition.window_lost >= Some(stay.began) {
             Some(Reason::Evacuation)
         } else if condition.is_cut_off {
@@ -119,41 +100,15 @@ impl Policy {
         (DEPARTURE_GAP * self.watchers as u32).min(LONGEST_DRAIN)
     }
 
-    /// `is_empty` says whether the cache has no watcher. It is asked only once.
-    pub fn note_resume(&mut self, is_empty: impl FnOnce() -> bool) {
-        self.began_with_resume.get_or_insert_with(is_empty);
-        self.resumes_in_this_tick += 1;
-    }
-
-    pub fn tick(&mut self, watchers: usize) {
-        let growth = watchers as isize - self.watchers as isize;
-        let resumes = std::mem::take(&mut self.resumes_in_this_tick) as isize;
-        self.gained = self.gained.saturating_add_signed(growth.min(resumes));
+    pub fn tick(&mut self, now: Instant, watchers: usize) {
         self.watchers = watchers;
-        self.since_surge = self.since_surge.map(|ticks| ticks + 1);
-        self.age += 1;
-        if self.gained >= MIN_SURGE.max(watchers / 5) {
-            let is_return = self.age <= STARTUP && self.began_with_resume == Some(true);
-            // A round lasts half as long as the surge is old.
-            let head_start = if is_return {
-                2 * ROUND_AFTER_STARTUP
-            } else {
-                0
-            };
-            (self.gained, self.since_surge) = (0, Some(head_start));
-        }
-    }
-
-    /// The longest that a watcher should stay now, if there has been a surge.
-    pub fn round(&self) -> Option<Duration> {
-        let ticks = (self.since_surge? / 2).max(SHORTEST_REBALANCE_ROUND);
-        Some(TICK.mul_f64(ticks as f64))
+        self.surges.tick(now, watchers);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidemark_mirror::ticks::seconds;
+    use tidemark_mirror::ticks::TICK;
 
     use super::*;
 
@@ -165,12 +120,6 @@ mod tests {
             store_revision: Revision(200),
             is_cut_off: false,
         }
-    }
-
-    fn tick(policy: &mut Policy, resumes: usize, watchers: usize) {
-        let is_empty = policy.watchers == 0;
-        (0..resumes).for_each(|_| policy.note_resume(|| is_empty));
-        policy.tick(watchers);
     }
 
     #[test]
@@ -214,46 +163,30 @@ mod tests {
     }
 
     #[test]
-    fn neither_new_clients_nor_routine_reconnects_are_a_surge() {
-        let mut policy = Policy::default();
-        tick(&mut policy, 0, 3000);
-        for step in 0..1000 {
-            tick(&mut policy, 100, 2950 + step % 2 * 100);
-        }
-        assert_eq!(policy.round(), None);
-    }
-
-    #[test]
-    fn a_fleet_that_returns_to_a_restarted_cache_is_not_moved_soon_but_a_later_surge_is() {
-        let mut policy = Policy::default();
-        (0..seconds(2)).for_each(|_| tick(&mut policy, 0, 0));
-        (1..=30).for_each(|step| tick(&mut policy, 100, step * 100));
-        assert_eq!(policy.round().unwrap().as_secs(), 180);
-        (0..STARTUP).for_each(|_| tick(&mut policy, 0, 3000));
-        tick(&mut policy, 1500, 4500);
-        assert_eq!(policy.round(), Some(Duration::from_secs(20)));
-    }
-
-    #[test]
-    fn displaced_clients_start_rounds_that_grow_longer() {
-        let mut policy = Policy::default();
-        tick(&mut policy, 0, 3000);
-        (1..=10).for_each(|step| tick(&mut policy, 150, 3000 + step * 150));
-        assert_eq!(policy.round(), Some(Duration::from_secs(20)));
-
-        let mut condition = healthy();
+    fn a_surge_moves_the_watches_that_take_bookmarks_each_after_its_share_of_a_round() {
+        let (mut policy, mut condition) = (Policy::default(), healthy());
         let began = condition.now;
-        condition.now += Duration::from_secs(15);
-        let reasons = [Some(0.5), Some(1.0), None].map(|share_of_round| {
-            let stay = Stay {
-                began,
-                share_of_round,
-            };
-            policy.reason_to_leave(&condition, &stay)
-        });
-        assert_eq!(reasons, [Some(Reason::Rebalance), None, None]);
+        let mut pass = |seconds, resumes, watchers| {
+            for _ in 0..seconds {
+                condition.now += Duration::from_secs(1);
+                (0..resumes).for_each(|connection| policy.surges.note_resume(connection));
+                policy.tick(condition.now, watchers);
+            }
+            [Some(0.5), Some(1.0), None].map(|share_of_round| {
+                let stay = Stay {
+                    began,
+                    share_of_round,
+                };
+                policy.reason_to_leave(&condition, &stay)
+            })
+        };
+        // Neither new clients nor routine reconnects are a surge.
+        pass(60, 0, 2000);
+        assert_eq!(pass(60, 0, 3000), [None; 3]);
+        assert_eq!(pass(600, 100, 3000), [None; 3]);
 
-        (0..seconds(200)).for_each(|_| tick(&mut policy, 30, 4500));
-        assert_eq!(policy.round().unwrap().as_secs(), 100);
+        assert_eq!(pass(1, 1500, 4500), [None; 3]);
+        assert_eq!(pass(15, 0, 4500), [Some(Reason::Rebalance), None, None]);
+        assert_eq!(pass(1, 0, 3100), [None; 3]);
     }
 }

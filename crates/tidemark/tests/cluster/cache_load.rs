@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use tidemark_proto::etcdserverpb::DeleteRangeRequest;
 
 use crate::harness::*;
@@ -324,18 +326,22 @@ async fn watchers_that_all_began_on_one_cache_spread_out_and_miss_nothing() {
 
 /// Their usual life is five minutes or more, far beyond the test's patience.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_surge_of_resumes_makes_every_watcher_choose_a_cache_again() {
+async fn a_surge_of_resumes_makes_watchers_choose_a_cache_again() {
     let cluster = Cluster::start(1, 1).await;
     let http = cluster.caches[0].http();
-    let mut resident = http.stream(PODS).await;
-    let (_, start) = resident.initial_state().await;
+    let mut watches = join_all((0..200).map(|_| http.stream(PODS))).await;
+    let (_, start) = watches[0].initial_state().await;
+    // These take long enough for the cache to learn its usual number.
+    for _ in 0..5 {
+        watches[0].try_next().await.unwrap().expect("a bookmark");
+    }
     let path = format!("{PODS}?watch=true&allowWatchBookmarks=true&resourceVersion={start}");
-    let mut watches = join_all((0..300).map(|_| http.watch(&path))).await;
-    watches.push(resident);
+    watches.extend(join_all((0..100).map(|_| http.watch(&path))).await);
     let endings = watches.iter_mut().map(async |watch| {
         while let Some(event) = watch.try_next().await.unwrap() {
             assert_eq!(event["type"], "BOOKMARK");
         }
     });
-    patiently("every watch to end", join_all(endings)).await;
+    let endings = FuturesUnordered::from_iter(endings).take(80).count();
+    patiently("the cache to be near its usual number", endings).await;
 }

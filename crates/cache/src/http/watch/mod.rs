@@ -173,7 +173,7 @@ async fn resume(
     if view.floor > oldest_needed {
         let point = call.same_point_in_window(&view, revision);
         let point = point.ok_or_else(|| Status::too_old(revision, view.floor + 1))?;
-        call.api.hand_off.note_resume();
+        call.api.hand_off.note_resume(call.transfer.connection.id());
         return changes_after(call, &view, point, Start::Resumable, bookmarks);
     }
     // Either this cache lags, or the revision is from another history, and waiting for it would
@@ -185,7 +185,7 @@ async fn resume(
             "too old resource version: the store has not reached {revision}, so it is from another history"
         )));
     }
-    call.api.hand_off.note_resume();
+    call.api.hand_off.note_resume(call.transfer.connection.id());
     changes_after(call, &view, revision, start, bookmarks)
 }
 
