@@ -40,7 +40,7 @@ func TestGatewayRunsAsItsStaticPodSaysAndExportsWhatItsAlertsRead(t *testing.T) 
 		"https://10.0.0.1:2379,https://10.0.0.2:2379,https://10.0.0.3:2379", plane.Store.Endpoints()[0],
 		"/etc/kubernetes/tidemark.conf", harness.WriteFile(t, strings.ReplaceAll(deployed("kubernetes/tidemark.conf"), files, plane.File("")+"/")),
 		files+"etcd/ca.crt", plane.Store.CA, files+"apiserver-etcd-client.crt", plane.Store.Cert, files+"apiserver-etcd-client.key", plane.Store.Key,
-		files+"apiserver.", plane.File("server."), files, plane.File("")+"/")
+		files+"tidemark-serving.", plane.File("server."), files, plane.File("")+"/")
 	cache.Argv = cache.Argv[:1]
 	for _, argument := range container.Args {
 		cache.Argv = append(cache.Argv, here.Replace(argument))

@@ -19,8 +19,9 @@ spec:
         - cache
         - --listen=0.0.0.0:7443
         - --ca=/etc/kubernetes/pki/ca.crt
-        - --cert=/etc/kubernetes/pki/apiserver.crt
-        - --key=/etc/kubernetes/pki/apiserver.key
+        # From tidemark-certs.timer. apiserver.crt and apiserver.key work too, with slower handshakes.
+        - --cert=/etc/kubernetes/pki/tidemark-serving.crt
+        - --key=/etc/kubernetes/pki/tidemark-serving.key
         - --kubeconfig=/etc/kubernetes/tidemark.conf
         - --apiservers=https://10.0.0.1:6443,https://10.0.0.2:6443,https://10.0.0.3:6443
         - --proxy-client-cert=/etc/kubernetes/pki/front-proxy-client.crt

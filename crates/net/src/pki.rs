@@ -32,6 +32,8 @@ pub struct Subject {
     pub roles: Vec<Role>,
     /// The names and addresses that it may serve as. A client has none, so cannot pose as a server.
     pub hosts: Vec<String>,
+    /// Whether it may also be shown to servers.
+    pub is_client: bool,
     /// How long it lasts.
     pub valid_days: u32,
 }
@@ -68,10 +70,8 @@ impl Subject {
             "{file} has the groups {:?}, not {groups:?}",
             old.organizations
         );
-        let (_, certificate) = x509_parser::parse_x509_certificate(&der)?;
-        let names = certificate.subject_alternative_name()?;
-        for name in names.iter().flat_map(|names| &names.value.general_names) {
-            let old = host_in(name);
+        // One that only serves has its hosts from another certificate, and follows that.
+        for old in hosts_in(&der)?.into_iter().filter(|_| self.is_client) {
             let is_same = |host: &String| match host.parse::<IpAddr>() {
                 Ok(address) => address.to_string() == old,
                 Err(_) => host.eq_ignore_ascii_case(&old),
@@ -90,6 +90,7 @@ impl Subject {
             name: name.to_owned(),
             roles: roles.to_vec(),
             hosts: Vec::new(),
+            is_client: true,
             valid_days: 365,
         }
     }
@@ -110,6 +111,31 @@ impl Subject {
         }
     }
 
+    /// A server with no rights, for the same hosts as the certificate in `model`. The authority in
+    /// `directory` must have issued that, since clients would not trust it otherwise.
+    pub fn serving_like(name: &str, model: &Path, directory: &Path) -> anyhow::Result<Self> {
+        let ca = directory.join("ca.crt");
+        let first_in = |file| anyhow::Ok(PemFile::read(file)?.certificates()?.swap_remove(0));
+        let (der, authority) = (first_in(model)?, first_in(&ca)?);
+        let (_, certificate) = x509_parser::parse_x509_certificate(&der)?;
+        let (_, authority) = x509_parser::parse_x509_certificate(&authority)?;
+        let (model, hosts) = (model.display(), hosts_in(&der)?);
+        ensure!(
+            certificate.issuer() == authority.subject(),
+            "{model} is not from the authority in {}: give --dir the directory of its own",
+            ca.display()
+        );
+        ensure!(
+            !hosts.is_empty(),
+            "{model} names no host, so it is no server's certificate"
+        );
+        Ok(Self {
+            hosts,
+            is_client: false,
+            ..Self::client(name, &[])
+        })
+    }
+
     /// A cache, which copies every key and passes on its clients' writes.
     pub fn cache(name: &str, hosts: &[String]) -> Self {
         Self {
@@ -119,7 +145,7 @@ impl Subject {
     }
 }
 
-/// The authority in `ca.crt` and `ca.key` of one directory. Its keys are ECDSA P-256.
+/// The authority in `ca.crt` and `ca.key` of one directory. The keys that it makes are ECDSA P-256.
 pub struct Authority {
     directory: PathBuf,
     issuer: Issuer<'static, KeyPair>,
@@ -193,7 +219,9 @@ impl Authority {
         params.is_ca = IsCa::ExplicitNoCa;
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        if subject.is_client {
+            params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        }
         if !subject.hosts.is_empty() {
             params
                 .extended_key_usages
@@ -209,6 +237,13 @@ impl Authority {
             ..SecurityArgs::default()
         })
     }
+}
+
+fn hosts_in(der: &[u8]) -> anyhow::Result<Vec<String>> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(der)?;
+    let names = certificate.subject_alternative_name()?;
+    let names = names.iter().flat_map(|names| &names.value.general_names);
+    Ok(names.map(host_in).collect())
 }
 
 fn host_in(name: &GeneralName) -> String {

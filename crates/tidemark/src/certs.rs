@@ -7,6 +7,8 @@ use anyhow::{Context, anyhow, bail, ensure};
 use tidemark_net::Role;
 use tidemark_net::pki::{Authority, Subject};
 
+const SERVING_NAME: &str = "tidemark-serving";
+
 #[derive(clap::Args)]
 pub struct Options {
     /// Directory of the authority (ca.crt, ca.key) and of what it issues (NAME.crt, NAME.key)
@@ -18,6 +20,10 @@ pub struct Options {
     /// A cache, and the names or addresses that it is reached at, the balancer's included
     #[arg(long, value_name = "NAME=HOST,..", value_parser = server)]
     cache: Vec<Server>,
+    /// Issue tidemark-serving.crt, which can only serve, for the hosts in this certificate, such as
+    /// kubeadm's apiserver.crt. Its P-256 key makes a handshake cheaper than an RSA key does
+    #[arg(long, value_name = "FILE")]
+    serving_like: Option<PathBuf>,
     /// A client that may do everything
     #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = name)]
     admin: Vec<String>,
@@ -85,7 +91,12 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         };
         move |name: &String| Subject::client(name, &roles)
     };
-    let subjects = std::iter::empty()
+    let serving = options.serving_like.as_ref().map(|model| {
+        // A bare name may mean a file beside the authority.
+        let beside = Some(options.dir.join(model)).filter(|it| !model.exists() && it.exists());
+        Subject::serving_like(SERVING_NAME, beside.as_ref().unwrap_or(model), &options.dir)
+    });
+    let subjects = (serving.transpose()?.into_iter())
         .chain(
             options
                 .store

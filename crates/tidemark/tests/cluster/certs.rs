@@ -4,6 +4,12 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
+use rustls::CertificateError;
+use rustls::client::verify_server_name;
+use rustls::pki_types::UnixTime;
+use rustls::server::ParsedCertificate;
+use tidemark_net::{Chain, PemFile};
+
 use crate::harness::*;
 
 fn certs(directory: &Path, flags: &[&str]) -> Command {
@@ -108,4 +114,30 @@ async fn a_file_that_is_no_earlier_certificate_of_that_name_is_kept() {
         assert!(output.failure().contains(file));
         assert!(fs::read(pki.path().join(file)).unwrap() == before);
     }
+}
+
+#[tokio::test]
+async fn a_serving_certificate_follows_the_hosts_of_its_model_and_is_no_clients() {
+    let (pki, other) = (authority().await, authority().await);
+    let read = |name| PemFile::read(&pki.path().join(name)).unwrap();
+    for (hosts, has_name) in [("kubernetes,10.0.0.1", true), ("10.0.0.1", false)] {
+        let model = ["--overwrite", &format!("--cache=apiserver={hosts}")];
+        Output::of(certs(pki.path(), &model)).await.success();
+        let serving = certs(pki.path(), &["--serving-like=apiserver.crt"]);
+        Output::of(serving).await.success();
+
+        let issued = read("tidemark-serving.crt").certificates().unwrap();
+        let parsed = ParsedCertificate::try_from(&issued[0]).unwrap();
+        let serves = |host: &str| verify_server_name(&parsed, &host.try_into().unwrap()).is_ok();
+        assert_eq!((serves("10.0.0.1"), serves("kubernetes")), (true, has_name));
+        let authorities = read("ca.crt").authorities().unwrap();
+        let verdict = authorities.vouch_for(&Chain::new(&issued).unwrap(), UnixTime::now());
+        assert_eq!(verdict, Err(CertificateError::InvalidPurpose));
+    }
+
+    // It makes no authority, which no client would trust.
+    let (model, empty) = (pki.path().join("apiserver.crt"), other.path().join("empty"));
+    let flags = ["--serving-like", model.to_str().unwrap()];
+    let error = Output::of(certs(&empty, &flags)).await.failure();
+    assert!(error.contains("ca.crt") && !empty.exists(), "{error}");
 }
