@@ -112,10 +112,6 @@ impl Errand<'_> {
             Some(_) => None,
         };
         let sent = request.send(servers, body).await;
-        if let Err(Refusal::Unreachable(_)) = sent {
-            // The client's next attempt should get the chance of another cache.
-            self.peer.connection.close_gracefully();
-        }
         sent.map(|(response, stream)| (self.relay(response), stream))
     }
 
@@ -194,7 +190,7 @@ impl Errand<'_> {
             match watch {
                 Some(watch) => {
                     watch
-                        .relay_websocket(caller, server, connection.closing())
+                        .relay_websocket(caller, server, connection.reaches(watch.leaves_at))
                         .await
                 }
                 // Either end may hang up in any way, and the other learns of it by being closed.

@@ -20,6 +20,7 @@ mod options;
 mod pages;
 mod passed_watch;
 pub mod protobuf;
+mod redirects;
 mod refusal;
 mod replay;
 mod rights;

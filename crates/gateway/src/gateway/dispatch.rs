@@ -154,7 +154,11 @@ impl Gateway {
         };
         let taker = Taker::of(caller);
         let forwarding = errand.forward(&self.servers, body);
-        let (mut response, stream) = self.cancellations.pace(taker, forwarding).await?;
+        let forwarded = self.cancellations.pace(taker, forwarding).await;
+        if let Err(Refusal::Unreachable(_)) = forwarded {
+            self.redirects.send_elsewhere(peer, request);
+        }
+        let (mut response, stream) = forwarded?;
         self.metrics
             .count_request(request, &response, Way::PassedOn.as_str(), why);
         if let Some(watch) = watch {
@@ -173,7 +177,7 @@ impl Gateway {
             response = watch.relay(response, turn.take(), async move {
                 tokio::select! {
                     () = is_memory_better => {}
-                    () = connection.closing() => {}
+                    () = connection.reaches(watch.leaves_at) => {}
                 }
             });
         }

@@ -27,6 +27,7 @@ use crate::forward::Cancellations;
 use crate::kinds::{KindReport, Routes};
 use crate::memory::SharedMemory;
 use crate::metrics::{Exporter, Metrics};
+use crate::redirects::Redirects;
 use crate::refusal::Refusal;
 use crate::rights::Rights;
 use crate::visit::Visit;
@@ -46,6 +47,7 @@ pub struct Gateway {
     rights: Arc<Rights>,
     fallback: Fallback,
     cancellations: Cancellations,
+    redirects: Redirects,
     audit: AuditLog,
     is_store_down: AtomicBool,
     /// Dropping it stops the checks of kube-apiserver and of the kinds.
@@ -115,6 +117,7 @@ impl Gateway {
             rights: rights.into(),
             fallback: Fallback::default(),
             cancellations: Cancellations::default(),
+            redirects: Redirects::default(),
             audit,
             is_store_down: AtomicBool::new(false),
             _upkeep: upkeep,
@@ -193,8 +196,7 @@ impl Gateway {
             is_allowed: false,
         };
         if self.reach() == Reach::Gone {
-            // The client's next request should get the chance of another cache.
-            peer.connection.close_gracefully();
+            self.redirects.send_elsewhere(peer, &request);
         }
         let answer = self.try_respond(&mut visit, body).await;
         answer.unwrap_or_else(|refusal| {

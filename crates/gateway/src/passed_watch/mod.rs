@@ -18,7 +18,7 @@ use futures::{Stream, StreamExt};
 use http::header::{ACCEPT, CONTENT_ENCODING, CONTENT_TYPE};
 use http::request::Parts;
 use http::{Response, StatusCode};
-use tidemark_net::Io;
+use tidemark_net::{Io, State};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::io::ReaderStream;
@@ -44,6 +44,9 @@ pub struct PassedWatch {
     pub begins_with_state: bool,
     /// Only a bookmark marks the end of a state, so we ask for those that the client does not want.
     pub adds_bookmarks: bool,
+    /// The state of its connection at which it ends. A client that takes no bookmarks may not expect
+    /// to resume, so it is not moved only to even out the load.
+    pub leaves_at: State,
 }
 
 impl PassedWatch {
@@ -65,6 +68,10 @@ impl PassedWatch {
                 && flag("allowWatchBookmarks") != Some(true)
                 && !wants_table(request)
                 && !accept.is_some_and(|accept| accept.contains("cbor")),
+            leaves_at: match flag("allowWatchBookmarks") {
+                Some(true) => State::Closing,
+                _ => State::Dismissed,
+            },
         })
     }
 
