@@ -24,6 +24,12 @@ pub struct Options {
     // because only the operator knows the balancers. Turn it on if they hide the clients' addresses.
     #[arg(long, value_name = "IP[/BITS],..", value_delimiter = ',')]
     pub proxy_protocol_from: Vec<tidemark_net::Network>,
+    /// The time over which a stopping cache sends its clients away, so that they do not all arrive
+    /// at the other caches at once. With 0s it sends 4,000 watchers a second, and takes at most 2s
+    // It is off because it lengthens every restart. Turn it on if the caches that remain cannot take
+    // a whole cache's handshakes in seconds (journal/moving-watchers.md).
+    #[arg(long, default_value = "0s", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub shutdown_watch_termination_grace_period: Duration,
     /// A TOML file that declares further collections and indexes
     #[arg(long, value_name = "FILE", conflicts_with = "kubeconfig")]
     pub collections: Option<PathBuf>,

@@ -90,6 +90,10 @@ pub async fn run(options: Options, told_to_stop: CancellationToken) -> anyhow::R
         if gateway.is_some() {
             tokio::time::sleep(options.gateway.shutdown_delay_duration).await;
         }
+        let grace = options.shutdown_watch_termination_grace_period;
+        if !grace.is_zero() {
+            steering.send_clients_away_over(grace).await;
+        }
         shutdown.cancel();
     };
     let following = async {
@@ -162,9 +166,10 @@ impl Service for HttpRoutes {
         let Some(api) = self.reads.as_ref().filter(is_read).cloned() else {
             return self.router.respond(request);
         };
-        let (request, _) = request.into_parts();
+        let (request, body) = request.into_parts();
         Box::pin(async move {
             let peer = request.extensions.get().expect("the server adds it");
+            HttpApi::heed_stopping_edge(peer, &request, body);
             Ok(api.respond(peer, &request).await)
         })
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use slab::Slab;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
@@ -43,6 +43,18 @@ impl Steering {
         self.advance_all(State::Dismissed);
     }
 
+    /// The same, but one after another, evenly over `period`.
+    pub async fn send_clients_away_over(&self, period: Duration) {
+        let (all, began) = (self.all(), Instant::now());
+        for (nth, connection) in all.iter().enumerate() {
+            let due = began + period.mul_f64(nth as f64 / all.len() as f64);
+            if due > Instant::now() {
+                sleep_until(due).await;
+            }
+            connection.dismiss();
+        }
+    }
+
     /// Brings every connection to `state`, including any that is being accepted just now.
     pub(crate) fn stop(&self, state: State) {
         self.open.lock().state = state;
@@ -50,15 +62,12 @@ impl Steering {
     }
 
     fn advance_all(&self, state: State) {
-        let all = Vec::from_iter(
-            self.open
-                .lock()
-                .connections
-                .iter()
-                .map(|(_, it)| it.clone()),
-        );
-        all.iter()
-            .for_each(|connection| connection.advance_to(state));
+        self.all().iter().for_each(|it| it.advance_to(state));
+    }
+
+    fn all(&self) -> Vec<Connection> {
+        let open = self.open.lock();
+        open.connections.iter().map(|(_, it)| it.clone()).collect()
     }
 
     pub(crate) fn register(&self, connection: &Connection) -> Registered {
@@ -81,5 +90,25 @@ impl Steering {
         let had_some = !self.unfinished.is_empty();
         _ = timeout(FINISH_TIMEOUT, self.unfinished.wait()).await;
         had_some
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn clients_can_be_sent_away_one_after_another() {
+        let (steering, began) = (Steering::default(), Instant::now());
+        let connections = [(); 4].map(|()| Connection::new(None));
+        let _registered = connections.each_ref().map(|it| steering.register(it));
+        let departures = join_all(connections.iter().map(async |connection| {
+            connection.reaches(State::Dismissed).await;
+            began.elapsed().as_secs()
+        }));
+        let sending = steering.send_clients_away_over(Duration::from_secs(20));
+        assert_eq!(tokio::join!(departures, sending).0, [0, 5, 10, 15]);
     }
 }

@@ -3,7 +3,11 @@
 //! Twenty controllers may arrive at twenty edges at the same moment, so no edge can spread them by
 //! itself. Instead it tells a full cache how busy the next best one is, and a busier one declines
 //! at once and says how busy it is.
+//!
+//! Only the full cache knows where a watch can end cleanly. So the edge keeps a watch's request open, and
+//! when it stops, it writes to that request's body. The full cache then ends the connection's watches.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -11,6 +15,7 @@ use std::time::Duration;
 use axum::body::Body;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
 use futures::StreamExt;
 use http::header::{ACCEPT, ACCEPT_ENCODING, CONTENT_LENGTH, DATE, USER_AGENT};
 use http::request::Parts;
@@ -18,8 +23,9 @@ use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tidemark_kube::{Read, Status, Verb};
-use tidemark_net::{Caller, Class, Dialer, Peer};
+use tidemark_net::{Caller, Class, Dialer, Peer, State};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::transport::Channel;
 use tower::ServiceExt;
 
@@ -79,6 +85,8 @@ pub struct WideRead<'a> {
     pub is_watch: bool,
     /// Whether the caller may be told the names of objects that it has not selected.
     may_name_others: bool,
+    /// Cancelled once the read is over. A request whose body is open would keep its stream alive.
+    ended: CancellationToken,
 }
 
 /// Why one full cache gave no answer to pass back.
@@ -248,7 +256,21 @@ impl<'a> WideRead<'a> {
             may_gzip: call.may_gzip,
             is_watch: matches!(call.read.verb, Verb::Watch { .. }),
             may_name_others: call.may_name_others(),
+            ended: CancellationToken::new(),
         }
+    }
+
+    fn upstream_body(&self) -> tonic::body::Body {
+        if !self.is_watch {
+            return tonic::body::Body::empty();
+        }
+        let (connection, ended) = (self.peer.connection.clone(), self.ended.clone());
+        tonic::body::Body::new(Body::from_stream(async_stream::stream! {
+            let dismissal = connection.reaches(State::Dismissed);
+            if ended.run_until_cancelled(dismissal).await.is_some() {
+                yield Ok::<_, Infallible>(Bytes::from_static(b"stopping"));
+            }
+        }))
     }
 
     /// It is built anew, so that nothing else that the client sent speaks with the edge's rights.
@@ -257,7 +279,7 @@ impl<'a> WideRead<'a> {
         limit: Option<usize>,
         edge: &HeaderValue,
     ) -> Request<tonic::body::Body> {
-        let mut request = Request::new(tonic::body::Body::empty());
+        let mut request = Request::new(self.upstream_body());
         *request.uri_mut() = self.request.uri.clone();
         let (headers, given) = (request.headers_mut(), &self.request.headers);
         headers.extend(given.get(ACCEPT).map(|accept| (ACCEPT, accept.clone())));
@@ -358,6 +380,19 @@ impl Drop for PassedOn {
 }
 
 impl HttpApi {
+    /// If `request` is an edge's, dismisses its connection once that edge says that it is stopping.
+    pub(crate) fn heed_stopping_edge(peer: &Peer, request: &Parts, body: Body) {
+        if peer.caller.may_read() && request.headers.contains_key(ON_BEHALF_OF) {
+            let connection = peer.connection.clone();
+            tokio::spawn(async move {
+                let first = body.into_data_stream().next().await;
+                if first.is_some_and(|first| first.is_ok_and(|bytes| !bytes.is_empty())) {
+                    connection.dismiss();
+                }
+            });
+        }
+    }
+
     /// Has a full cache answer `read`. `too_wide` is the answer if there is none to ask.
     pub(super) async fn pass_on(
         self: &Arc<Self>,
@@ -374,7 +409,7 @@ impl HttpApi {
             let why = "too many watches are open; the limit is set by --max-watches";
             return Err(retry_later(why.into()));
         }
-        let arrived = Instant::now();
+        let (arrived, under_way) = (Instant::now(), read.ended.clone().drop_guard());
         let answer = loop {
             match self
                 .full_caches
@@ -400,7 +435,7 @@ impl HttpApi {
             }
         };
         self.metrics.passed_on.inc();
-        Ok(self.pass_back(answer, read.transfer, arrived))
+        Ok(self.pass_back(answer, read.transfer, arrived, under_way))
     }
 
     /// The answer ends cleanly only if the full cache's did, since only that knows whether the
@@ -411,6 +446,7 @@ impl HttpApi {
         (response, channel): Answer,
         transfer: Arc<Transfer>,
         arrived: Instant,
+        under_way: DropGuard,
     ) -> Response<Body> {
         let (mut head, body) = response.into_parts();
         for own in [LOAD, DATE, CONTENT_LENGTH] {
@@ -418,7 +454,7 @@ impl HttpApi {
         }
         let connection = transfer.connection.clone();
         let chunks = async_stream::stream! {
-            let _in_use = channel;
+            let _in_use = (channel, under_way);
             for await chunk in Body::new(body).into_data_stream() {
                 let Ok(chunk) = chunk else {
                     sleep_until(arrived + MIN_SILENT_LIFETIME).await;

@@ -209,6 +209,24 @@ async fn a_passed_on_watch_ends_cleanly_only_if_its_full_cache_ended_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_stopping_edge_has_its_passed_on_watches_ended_cleanly() {
+    let cluster = start(Cluster::builder().caches(1), 1, &[]).await;
+    let edge = &cluster.caches[1];
+    let mut watches = Vec::new();
+    for http in [edge.http(), edge.http().http2()] {
+        let mut watch = http.stream(PODS).await;
+        watch.initial_state().await;
+        watches.push(watch);
+    }
+    let endings = watches.iter_mut().map(async |watch| {
+        while let Some(event) = watch.try_next().await.expect("a clean end") {
+            assert_eq!(event["type"], "BOOKMARK");
+        }
+    });
+    tokio::join!(join_all(endings), edge.stop());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_wide_watch_works_over_a_websocket() {
     let cluster = start(Cluster::builder(), 1, &[]).await;
     let edge = &cluster.caches[1];
