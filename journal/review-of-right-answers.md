@@ -20,7 +20,7 @@ All ran on loopback with debug builds, on 32 cores at a load of 70 to 200, again
 | Kind | Cases |
 | --- | --- |
 | Strays | An empty etcd, `--force-new-cluster`, our store and that of 0.3.0, each written to until it was ahead. Caches and edges with two to four addresses ran beside it, restarted, and restarted while the good members were frozen |
-| Prefixes | Eleven spellings on etcd and our store, on edges, behind a right and a wrong cache, and in front of kube-apiserver. A typo that starts on an empty store |
+| Prefixes | Thirteen spellings on etcd and our store, on edges, behind a right and a wrong cache, and in front of kube-apiserver. A typo that starts on an empty store |
 | Bad values, copies, replaced histories | 29 runs of random writes in both encodings, each with 400 to 600 lists, pages, exact lists and resumes judged by a model. They went to running, starting and chained caches and edges, after compaction, and after a restore, an import, an overrule, a restore of etcd or an upgrade. Thirteen more sorts of damage under open watches. A damaged pod behind kube-apiserver |
 | Imitations | etcd's gRPC proxy and etcd 3.4.16 are refused by name |
 | gzip | Seven user agents and four watches, on a cache, an edge, and an edge in front of 0.3.0 |
