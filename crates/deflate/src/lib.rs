@@ -21,9 +21,9 @@ use self::tokens::{MAX_BLOCK_BYTES, Tokens};
 /// How hard to look for matches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Effort {
-    /// A few percent smaller than zlib's level 2, in a quarter of its time.
+    /// A few percent smaller than zlib's level 2, in under a third of its time.
     Quick,
-    /// A tenth smaller again, in twenty times as long. It pays for bytes that are sent many times.
+    /// Up to a tenth smaller again, in about twelve times as long. It pays for bytes that are sent many times.
     Thorough,
 }
 
