@@ -35,6 +35,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [old-revisions](old-revisions.md) | Idle collections, and pages from before the window |
 | [protobuf](protobuf.md) | Storing, serving and converting Kubernetes' protobuf |
 | [large-answers](large-answers.md) | Shards, rendering ahead, and compressing a live stream once |
+| [gzip](gzip.md) | A deflate encoder of our own, and one reader on many cores |
 | [equal-kinds](equal-kinds.md) | Comparing each kind with kube-apiserver's, which sampling could not keep true |
 | [shown-versions](shown-versions.md) | Serving only the versions that kube-apiserver has shown |
 | [local-rules](local-rules.md) | When the cache applies Node and RBAC itself |
