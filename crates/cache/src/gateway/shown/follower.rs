@@ -43,6 +43,8 @@ struct Follower {
     looking_back: Option<BoxFuture<'static, Past>>,
     /// With the revision of the last event that is expected from it.
     replay: Option<(BoxStream<'static, Replayed>, Revision)>,
+    /// The revision of the latest version that it has brought.
+    replayed_through: Option<i64>,
     is_shown_by_watches: bool,
     /// kube-apiserver remembers nothing from below this revision.
     forgotten_below: Revision,
@@ -100,6 +102,7 @@ pub async fn follow(
         admitting: None,
         looking_back: None,
         replay: None,
+        replayed_through: None,
         is_shown_by_watches,
         // Revisions of a replaced history would mean something else to kube-apiserver.
         forgotten_below: Revision(if mirror.era() > Era::FIRST {
@@ -212,6 +215,7 @@ impl Follower {
                         .as_ref()
                         .map_or(last.revision, |(_, last)| *last);
                     self.replay = Some((self.archive.replay(floor.0), last));
+                    self.replayed_through = None;
                     self.matcher.replay_after(Some(floor));
                 }
                 self.matcher.name_past(floor, events);
@@ -231,8 +235,17 @@ impl Follower {
         let is_over = match replayed {
             Some(Replayed::Version(version)) => {
                 let is_last = Some(version.revision) >= last;
+                self.replayed_through = Some(version.revision);
                 self.matcher.take_version(version);
                 is_last
+            }
+            // Its time ran out at a busy kube-apiserver, and going on costs far less than fetches.
+            None | Some(Replayed::Through(_))
+                if let Some(((stream, _), after)) =
+                    self.replay.as_mut().zip(self.replayed_through.take()) =>
+            {
+                *stream = self.archive.replay(after);
+                false
             }
             _ => true,
         };

@@ -17,7 +17,8 @@ use tidemark_mirror::{Event, Index, Record, Snapshot, View};
 use super::admit::{Admitter, Listed};
 use super::quiet::Quiet;
 
-/// An event that the watch has not shown after this many ticks is fetched by itself.
+/// An event that the watch has not shown after this many ticks is fetched by itself, unless the
+/// watch is still bringing earlier ones. Fetches would only slow a busy kube-apiserver further.
 pub const OVERDUE_TICKS: usize = 4;
 /// How long a working kube-apiserver may fail to show one event, before the history starts over
 /// or its past ends there.
@@ -68,6 +69,8 @@ pub struct Matcher {
     claims: VecDeque<Revision>,
     /// The watch will show every event after this revision.
     watched_after: Option<Revision>,
+    /// The revision of the watch's latest event, and the ticks since, until it is overdue itself.
+    last_watched: Option<(Revision, usize)>,
     /// A replay will show every event of `past` after this revision.
     replayed_after: Option<Revision>,
     /// While a list is awaited, a revision that it will not be older than.
@@ -114,6 +117,7 @@ impl Matcher {
             shown: BTreeMap::new(),
             claims: VecDeque::new(),
             watched_after: None,
+            last_watched: None,
             replayed_after: None,
             list_from: Some(start),
             listed: None,
@@ -246,6 +250,7 @@ impl Matcher {
     /// Takes an event of the watch.
     pub fn take_event(&mut self, version: Version) {
         self.claims.push_back(Revision(version.revision));
+        self.last_watched = Some((Revision(version.revision), 0));
         self.take_version(version);
     }
 
@@ -480,6 +485,7 @@ impl Matcher {
 
     fn want_of(&self, event: &Event, is_for_past: bool) -> Option<Want> {
         let overdue = (self.named_at_ticks.len() > OVERDUE_TICKS).then(|| self.named_at_ticks[0]);
+        let overdue = overdue.map(|it| self.last_watched.map_or(it, |(last, _)| it.min(last)));
         let coming_after = match is_for_past {
             true => self.replayed_after,
             false => self
@@ -515,6 +521,9 @@ impl Matcher {
             self.named_at_ticks.pop_front();
         }
         self.searched = (0, 0);
+        self.last_watched = (self.last_watched)
+            .map(|(revision, ticks)| (revision, ticks + 1))
+            .filter(|(_, ticks)| *ticks <= OVERDUE_TICKS);
         self.stalled_ticks = match self.is_supplied && !self.pending.is_empty() {
             true => self.stalled_ticks + 1,
             false => 0,

@@ -258,6 +258,22 @@ fn a_version_that_the_watch_is_late_with_is_fetched() {
 }
 
 #[test]
+fn a_watch_that_is_behind_but_moving_is_waited_for_except_for_what_it_skipped() {
+    let mut cluster = Cluster::new();
+    let mut matcher = cluster.follow_with_state();
+    let revisions = Vec::from_iter((0..3 * OVERDUE_TICKS).map(|_| cluster.put("x")));
+    let mut fetched = Vec::new();
+    for revision in revisions.into_iter().filter(|it| it.0 != 18) {
+        fetched.extend(cluster.fetch_all(&mut matcher));
+        matcher.take_event(cluster.event(revision).unwrap());
+        matcher.tick().unwrap();
+    }
+    assert_eq!(fetched, ["x@18"]);
+    assert_eq!(cluster.step(&mut matcher), Ok(cluster.head().0));
+    cluster.check(&matcher);
+}
+
+#[test]
 fn a_resume_waits_for_no_list_and_costs_one_fetch_for_each_key() {
     let mut cluster = Cluster::new();
     cluster.put("gone");
