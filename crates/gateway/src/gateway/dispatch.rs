@@ -223,7 +223,13 @@ impl Gateway {
             outcome = self.try_memory(visit, caller, read) => outcome,
             Some(turn) = overdue, if is_urgent => return Ok(Outcome::fall_back("late", turn)),
         };
+        let is_resume = read.verb == Verb::Watch && !read.lists_objects;
         let why = match &outcome {
+            // A kube-apiserver that is starting fails reviews for a moment. It also remembers no
+            // past, so it would have the client list again, which a 429 does not.
+            Err(Refusal::NoReview(_)) if is_resume && self.servers.by_version().is_empty() => {
+                return outcome;
+            }
             Err(Refusal::NoReview(_)) => "no review",
             Err(Refusal::RetryLater(_) | Refusal::KindChanged) if is_urgent => "late",
             // One bad object can end a kind's history again and again, and spares other namespaces.

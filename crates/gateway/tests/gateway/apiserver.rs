@@ -32,6 +32,7 @@ pub struct Script {
     pub revision_offset: i64,
     pub denies: bool,
     pub reviews_fail: bool,
+    pub is_unready: bool,
     /// These requests are never answered.
     pub stalls: Option<fn(&Seen) -> bool>,
     /// The URL of a server that answers nothing.
@@ -184,6 +185,7 @@ fn document(script: &mut Script, request: &Parts) -> (u16, Value) {
     let (path, query) = (request.uri.path(), request.uri.query().unwrap_or_default());
     match path.rsplit('/').next().unwrap() {
         "version" => (200, json!({"gitVersion": script.release})),
+        "readyz" if script.is_unready => (500, json!({})),
         "readyz" | "api" | "apis" | "customresourcedefinitions" => (200, json!({})),
         "apiservices" => (200, json!({"items": script.api_services})),
         "default" => (200, json!({"metadata": {"resourceVersion": "7"}})),

@@ -74,6 +74,21 @@ async fn a_watch_returns_to_memory_once_reviews_work_again() {
 }
 
 #[tokio::test]
+async fn a_resume_is_not_left_to_a_kube_apiserver_that_is_starting() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    world.script.lock().is_unready = true;
+    world.script.lock().reviews_fail = true;
+    eventually("it is seen to be unready", || {
+        gateway.check_ready().is_err()
+    })
+    .await;
+    let resume = "/api/v1/pods?watch=1&resourceVersion=7";
+    assert_eq!(source(&get(&gateway, &ann, resume, &[]).await), "429");
+}
+
+#[tokio::test]
 async fn a_streamed_list_is_passed_on_as_a_consistent_read_unless_it_names_a_future_revision() {
     let world = World::new(1);
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
