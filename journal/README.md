@@ -41,6 +41,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [local-rules](local-rules.md) | When the cache applies Node and RBAC itself |
 | [new-defaults](new-defaults.md) | When informers must list again after kube-apiserver restarts |
 | [passing-on](passing-on.md) | kube-apiserver's rights, and passing requests on to it |
+| [restart-in-front-of-kubernetes](restart-in-front-of-kubernetes.md) | Resuming a fleet without fetches, token reviews or lists |
 | [asking-as-the-caller](asking-as-the-caller.md) | Reviews in the caller's name, and leaving late reads to kube-apiserver |
 | [safe-defaults](safe-defaults.md) | Six defaults that lost or leaked something |
 | [who-gets-in](who-gets-in.md) | Verifying certificates as Go does, and keeping no review |

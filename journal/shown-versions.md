@@ -24,7 +24,7 @@ An exact list with a selector for one name gives any of these, for one read of e
 lacks, and the same fetch serves a resume after a restart, a late watch, and the two odd kinds.
 
 We considered judging a replaced version by its stored labels, which would spare most fetches of a resume. That is no proof: defaults
-can add labels and selectable fields, and an encrypted value shows neither.
+can add labels and selectable fields, and an encrypted value shows neither. [A narrower form of it](restart-in-front-of-kubernetes.md#replaced-versions) was built later.
 
 ## When to list again
 
