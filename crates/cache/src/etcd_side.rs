@@ -8,7 +8,6 @@ use axum::Router;
 use prometheus_client::registry::Registry;
 use tidemark_etcd::{Authority, Backend, Error, Responder, Upstream};
 use tidemark_history::{KeyRange, Reader, Revision};
-use tidemark_kube::{Catalog, Decoded};
 use tidemark_mirror::{Index, Need};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -139,14 +138,6 @@ impl Backend for EtcdSide {
 
     fn advertised_urls(&self) -> Vec<String> {
         self.advertised_urls.clone()
-    }
-
-    fn catalog(index: &Index) -> Arc<Catalog> {
-        index.catalog.clone()
-    }
-
-    fn decoded(note: &Option<Decoded>) -> Option<&Decoded> {
-        note.as_ref()
     }
 
     fn authority(&self) -> Authority {

@@ -1,14 +1,14 @@
 //! What the front end needs from the process behind it.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use tidemark_history::{Indexes, KeyRange, Reader, Revision};
-use tidemark_kube::{Catalog, Decoded};
+use tidemark_history::{KeyRange, Reader, Revision};
 use tidemark_kv::TxnOutcome;
 use tidemark_proto::etcdserverpb as pb;
+use tidemark_slices::source::Cataloged;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -20,7 +20,7 @@ use tonic::transport::Channel;
 #[async_trait]
 pub trait Backend: Send + Sync + 'static {
     /// What the history keeps beside its keys.
-    type Indexes: Indexes;
+    type Indexes: Cataloged;
 
     /// The history. Its identity is the `cluster_id` of every response, and revisions below its
     /// `compacted` are refused even while the window still holds them.
@@ -98,19 +98,6 @@ pub trait Backend: Send + Sync + 'static {
     /// The identities of the histories that overrules ended on the way to this one.
     fn predecessors(&self) -> Vec<u64> {
         Vec::new()
-    }
-
-    /// The collections that a view with these indexes knows without being told by a holder of slices.
-    fn catalog(_indexes: &Self::Indexes) -> Arc<Catalog> {
-        static BUILT_IN: LazyLock<Arc<Catalog>> = LazyLock::new(|| {
-            Arc::new(Catalog::new("/registry/", "").expect("the built-in kinds are valid"))
-        });
-        BUILT_IN.clone()
-    }
-
-    /// What was decoded of a value under that catalog, if the history keeps it.
-    fn decoded(_note: &<Self::Indexes as Indexes>::Note) -> Option<&Decoded> {
-        None
     }
 
     /// Who decides writes.

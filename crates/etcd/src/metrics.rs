@@ -4,7 +4,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tidemark_kv::slices::Refusal;
+use tidemark_slices::Refusal;
 
 use crate::tally::{Responses, Tally};
 

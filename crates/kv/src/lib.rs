@@ -13,7 +13,6 @@ pub mod protobuf;
 pub mod query;
 pub mod replaced;
 pub mod secrets;
-pub mod slices;
 pub mod validate;
 
 pub use error::Error;

@@ -18,7 +18,7 @@
 use std::cell::RefCell;
 use std::hint::black_box;
 
-use bytes::BufMut;
+use bytes::{BufMut, Bytes};
 use tidemark_history::{Base, Packed, Value, ValueRef};
 
 use crate::block::{self, Entry, MAX_BYTES, Malformed, take_counted, take_number};
@@ -57,6 +57,26 @@ fn with_buffer<T>(work: impl FnOnce(&mut Vec<u8>) -> T) -> T {
         buffer.shrink_to(2 * block::TARGET_BYTES);
         outcome
     })
+}
+
+/// A block's payload as it is sent.
+#[derive(Clone, Default)]
+pub struct Frame {
+    /// Compressed, and followed by the notes.
+    pub payload: Bytes,
+    /// Its length before compression.
+    pub raw_length: usize,
+}
+
+impl Frame {
+    /// Compresses `entries`.
+    pub fn new(entries: &[Entry<'_>], forms: Forms) -> Self {
+        let (payload, raw_length) = compress(entries, forms);
+        Self {
+            payload: payload.into(),
+            raw_length,
+        }
+    }
 }
 
 /// The payload for `entries` as it is sent, compressed and followed by their notes, and its length

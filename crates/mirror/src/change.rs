@@ -7,8 +7,8 @@ use anyhow::{Context, ensure};
 use rayon::prelude::*;
 use tidemark_history::{Key, Revision};
 use tidemark_kube::Catalog;
-use tidemark_kv::slices;
 use tidemark_proto::mvccpb::KeyValue;
+use tidemark_slices as slices;
 
 use crate::index::{Event, Index, Record, admit};
 use crate::upstream::ReplacedVersions;

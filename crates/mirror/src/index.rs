@@ -7,6 +7,7 @@ use rayon::prelude::*;
 use tidemark_history::{Indexes, Key, Revision, Topic, Tree, Value};
 use tidemark_kube::{Catalog, Collection, Decoded, Term, TermKind, decode_stored};
 use tidemark_kv::block::Entry;
+use tidemark_slices::source::Cataloged;
 
 use crate::Era;
 use crate::slices::Lease;
@@ -310,6 +311,16 @@ fn topics_of(catalog: &Catalog, record: &Record, with_all_labels: bool) -> Vec<T
     topics.sort_unstable();
     topics.dedup();
     topics
+}
+
+impl Cataloged for Index {
+    fn catalog(&self) -> Arc<Catalog> {
+        self.catalog.clone()
+    }
+
+    fn decoded(note: &Note) -> Option<&Decoded> {
+        note.as_ref()
+    }
 }
 
 impl Indexes for Index {

@@ -16,11 +16,10 @@ use crate::change::Change;
 use crate::index::{Index, group_of};
 use crate::phase::{Course, Input, Phase, Step};
 use crate::refill::Refill;
+use crate::slices::fetch_slices;
 use crate::timing::{MAX_BACKFILL_REST, REFILL_DELAY, TRIM_INTERVAL};
 use crate::trimmed::Trimmed;
-use crate::upstream::{
-    Backfill, Batch, Compacted, Copy, Found, Past, Upstream, Witness, fetch_slices, intake,
-};
+use crate::upstream::{Backfill, Batch, Compacted, Copy, Found, Past, Upstream, Witness, intake};
 
 /// A mirror that is catching up publishes at least this often, and lets other tasks run.
 const MAX_UNPUBLISHED_EVENTS: usize = 512;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::{FutureExt, TryFutureExt};
 use tidemark_history::Revision;
 use tidemark_kube::Read;
-use tidemark_kv::slices::Slice;
+use tidemark_slices::Slice;
 use tokio::time::{Instant, sleep};
 
 use crate::barrier::{Unproven, Wants};

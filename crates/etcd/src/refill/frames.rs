@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_history::Revision;
 use tidemark_kv::block::{Entry, TARGET_BYTES};
-use tidemark_kv::packed::{self, Forms};
+use tidemark_kv::packed::{Forms, Frame};
 use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -78,23 +78,6 @@ impl SharedFrames {
             *current = Arc::downgrade(&frames);
             frames
         })
-    }
-}
-
-/// A block's payload as it is sent.
-#[derive(Clone, Default)]
-pub struct Frame {
-    pub payload: Bytes,
-    pub raw_length: usize,
-}
-
-impl Frame {
-    pub fn new(entries: &[Entry<'_>], forms: Forms) -> Self {
-        let (payload, raw_length) = packed::compress(entries, forms);
-        Self {
-            payload: payload.into(),
-            raw_length,
-        }
     }
 }
 

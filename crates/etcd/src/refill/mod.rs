@@ -25,8 +25,9 @@ use crate::front::{Front, HistoryKey};
 use crate::grpc::{self, Reply, ResponseWriter};
 use crate::{access, bulk};
 pub use changes::changes;
-pub use frames::{Contents, Frame, Frames, SharedFrames, ends_block};
+pub use frames::{Contents, Frames, SharedFrames, ends_block};
 pub use replaced::replaced;
+pub use tidemark_kv::packed::Frame;
 
 const MAX_PARTS: u32 = 4096;
 /// `Block.payload`.

@@ -1,15 +1,10 @@
-//! Serves the slice stream, whose promises are in [`tidemark_kv::slices`].
+//! Serves the slice stream, whose promises are in [`tidemark_slices`].
 //!
 //! One task follows the history for all streams: it indexes each event, looks up who follows it,
 //! and leaves it in their mailboxes. Each stream has a task that cuts its joins and writes its
 //! messages. All of them run on the threads for heavy work.
 
-mod audience;
-mod cut;
-mod index;
-mod mailbox;
 mod older;
-mod source;
 mod stream;
 
 use std::sync::Arc;
@@ -18,6 +13,7 @@ use std::time::Duration;
 
 use tidemark_history::{Revision, View};
 use tidemark_net::threads;
+use tidemark_slices::source::Source;
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, Notify};
 use tokio::time::timeout;
 
@@ -26,7 +22,6 @@ use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::Reply;
 use crate::refill::SharedFrames;
-use source::Source;
 
 /// Events gather for this long between two rounds, unless a stream asks for progress.
 const ROUND_PAUSE: Duration = Duration::from_millis(1);
@@ -98,10 +93,8 @@ impl<B: Backend> Slices<B> {
             let mut source = Source::new(view.clone(), floor);
             // A member indexes from the start, since all caches may restart at once. A cache waits
             // until it is asked for an owner or a shard, which most never are.
-            for collection in B::catalog(&view.indexes).collections() {
-                if collection.has_owner_in_value() && !self.front.is_cache() {
-                    source.index(collection.clone(), B::decoded);
-                }
+            if !self.front.is_cache() {
+                source.index_own_collections();
             }
             source
         };

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidemark_history::Revision;
-use tidemark_kv::slices::{Join, SliceId};
+use tidemark_slices::{Join, SliceId};
 
 use crate::backend::Backend;
 

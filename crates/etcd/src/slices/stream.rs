@@ -13,24 +13,21 @@ use std::time::Duration;
 use axum::body::Body;
 use futures::FutureExt;
 use tidemark_history::{HistoryId, Indexes, KeyRange, Revision};
-use tidemark_kube::Collection;
 use tidemark_kv::Error;
 use tidemark_kv::block::{Entry, TARGET_BYTES};
 use tidemark_kv::packed::Forms;
-use tidemark_kv::slices::{Join, Part, Refusal, Request, Slice, SliceId, UpdateWriter};
 use tidemark_kv::validate::MAX_REQUEST_BYTES;
 use tidemark_net::{Peer, threads};
 use tidemark_proto::tidemark::v1::{SliceRequest, SliceUpdate};
+use tidemark_slices::source::{
+    Cut, Delivery, Ended, Mailbox, Outgoing, Source, StreamId, Subscriber, change,
+};
+use tidemark_slices::{Join, Part, Refusal, Request, Slice, SliceId, UpdateWriter};
 use tokio::time::{Instant, sleep_until};
 use tonic::Status;
 
 use super::Slices;
-use super::audience::{StreamId, Subscriber};
-use super::cut::{self, Contents, Cut};
-use super::index::Noted;
-use super::mailbox::{Delivery, Ended, Mailbox};
 use super::older::OlderPasts;
-use super::source::Source;
 use crate::backend::Backend;
 use crate::budget::Claim;
 use crate::call::Call;
@@ -86,7 +83,7 @@ struct Stream<B: Backend> {
     /// Those that the source has yet to be told of.
     left: Vec<Subscriber>,
     /// The slices that have pieces to come, in turn, each with when it was cut.
-    unfinished: VecDeque<(Contents<Note<B>>, Instant)>,
+    unfinished: VecDeque<(Outgoing<Note<B>>, Instant)>,
     /// Held while there are any, so that other streams can use their frames.
     frames: Option<Arc<Frames>>,
     forms: Forms,
@@ -329,7 +326,12 @@ impl<B: Backend> Stream<B> {
             // A filter brings the unreadable values of its whole collection.
             match source.indexed(&filter.definition) {
                 Some(keys) => self.check_keys(keys)?,
-                None => self.index(source, &filter.definition)?,
+                None => {
+                    let may_define = self.peer.caller.may_write();
+                    source
+                        .index_defined(&filter.definition, may_define, |it| self.check_keys(it))?;
+                    self.slices.hurry.notify_one();
+                }
             }
         }
         let front = &self.slices.front;
@@ -344,26 +346,6 @@ impl<B: Backend> Stream<B> {
         access::keys(&self.peer.caller, keys).or(Err(Refusal::Forbidden))?;
         let elsewhere = self.slices.front.upstream_for(keys);
         elsewhere.map_or(Ok(()), |_| Err(Refusal::NotHere))
-    }
-
-    /// Has the source index a collection of its own catalog, or else one that only the holder knows.
-    /// Such an index costs something for every write to its keys, so only a writer may ask for one.
-    fn index(&self, source: &mut Source<B::Indexes>, definition: &str) -> Result<(), Refusal> {
-        let catalog = B::catalog(&source.view().indexes);
-        let mut owned = (catalog.collections().iter()).filter(|it| it.has_owner_in_value());
-        let (collection, noted): (_, Noted<_>) =
-            match owned.find(|it| *it.owner_definition() == *definition) {
-                Some(own) => (own.clone(), B::decoded),
-                None if self.peer.caller.may_write() => {
-                    let described = Collection::with_owner_definition(definition);
-                    (described.ok_or(Refusal::NotHere)?.into(), |_| None)
-                }
-                None => return Err(Refusal::NotHere),
-            };
-        self.check_keys(&KeyRange::prefix(collection.prefix.as_bytes()))?;
-        source.index(collection, noted);
-        self.slices.hurry.notify_one();
-        Ok(())
     }
 
     /// Sends the events up to `position`. With `must_tell`, it sends a message even if there are none.
@@ -386,7 +368,7 @@ impl<B: Backend> Stream<B> {
         let lacks_a_state = !self.unfinished.is_empty();
         let mut update = UpdateWriter::default();
         for (event, may_lack) in all.iter().flat_map(|delivery| &delivery.events) {
-            update.change(cut::change(event, *may_lack || lacks_a_state));
+            update.change(change(event, *may_lack || lacks_a_state));
         }
         let (message, entries) = update.finish();
         let events = &self.slices.front.metrics.slice_events;
@@ -553,15 +535,4 @@ fn bytes_of(slice: &Slice) -> usize {
     });
     let end = slice.keys.end.as_ref().map_or(0, |end| end.len());
     SLICE_OVERHEAD_BYTES + slice.keys.start.len() + end + filter
-}
-
-impl From<Ended> for Status {
-    fn from(why: Ended) -> Self {
-        match why {
-            Ended::Restarted => Self::unavailable("tidemark: the slices must be joined again"),
-            Ended::TooSlow => Self::resource_exhausted(
-                "tidemark: the stream was read too slowly, and fell behind the history",
-            ),
-        }
-    }
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use parking_lot::Mutex;
 use tidemark_history::{History, Revision, ValueRef};
 use tidemark_kube::Read;
-use tidemark_kv::slices::{Slice, SliceId};
+use tidemark_slices::{Slice, SliceId};
 
 use super::{Want, cut};
 use crate::change::Change;
@@ -32,7 +32,7 @@ pub struct Delivered {
 
 /// A slice's events from some revision on, and its state if that was asked for. It catches up from
 /// the mirror's window when it is read, so a write costs nothing for the slices that nobody reads.
-pub struct Contents {
+pub struct SliceHistory {
     history: Mutex<History<Index>>,
     /// See [`Delivered::spares_previous`].
     spares_previous: bool,
@@ -56,12 +56,12 @@ pub struct Membership {
 #[derive(Clone)]
 pub struct Lease {
     /// `None` if the window has all that the reader needs.
-    pub contents: Option<Arc<Contents>>,
+    pub contents: Option<Arc<SliceHistory>>,
     /// `None` unless the mirror is an edge. Any other's feed brings every event.
     pub membership: Option<Arc<Membership>>,
 }
 
-impl Contents {
+impl SliceHistory {
     /// `blank` is a view with no state, of the history and the catalog that the slice belongs to.
     pub fn new(blank: &View, delivered: Delivered, total: Arc<AtomicUsize>) -> Self {
         let (identity, at, mut index) = (blank.identity, delivered.at, blank.indexes.clone());
@@ -143,7 +143,7 @@ impl Contents {
     }
 }
 
-impl Drop for Contents {
+impl Drop for SliceHistory {
     fn drop(&mut self) {
         self.total.fetch_sub(*self.bytes.get_mut(), Relaxed);
     }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidemark_history::{KeyRange, Topic};
 use tidemark_kube::{Decoded, Read};
-use tidemark_kv::slices::{Filter, Part, Shard, Slice};
+use tidemark_slices::{Filter, Part, Shard, Slice};
 
 use crate::index::{Record, foreign_topic, malformed_topic, term_topic};
 

@@ -1,22 +1,24 @@
 //! Slices: the parts of the data that a mirror holds for its readers, beyond its own state and window.
 //!
 //! Every read maps to one slice: a key, a range, an owner or a shard. All its readers share the
-//! slice's [`Contents`], a small history that a source cuts once and the mirror's window carries on.
+//! slice's [`SliceHistory`], a small history that a source cuts once and the mirror's window carries on.
 //! A starting mirror serves from slices until its copy is whole, and an edge for good.
 
 mod contents;
 mod cut;
+mod streams;
 mod table;
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_history::{Reader, Revision};
-use tidemark_kv::slices::Slice;
+use tidemark_slices::Slice;
 use tokio::sync::{Notify, oneshot};
 
-pub use self::contents::{Contents, Delivered, Lease, Membership};
+pub use self::contents::{Delivered, Lease, Membership, SliceHistory};
 pub use self::cut::{max_bytes, name_bytes, slice_of};
+pub use self::streams::{Decline, SliceStream, Sources, fetch_slices};
 pub use self::table::{Ask, Route, Table};
 use crate::index::Index;
 

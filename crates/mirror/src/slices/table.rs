@@ -11,10 +11,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tidemark_history::{Reader, Revision};
-use tidemark_kv::slices::{Slice, SliceId};
+use tidemark_slices::{Slice, SliceId};
 use tokio::sync::oneshot;
 
-use super::{Contents, Lease, Membership, Outcome, Refusal, Want, cut};
+use super::{Lease, Membership, Outcome, Refusal, SliceHistory, Want, cut};
 use crate::barrier::Probed;
 use crate::index::{Index, View};
 use crate::ticks::Ticks;
@@ -80,7 +80,7 @@ struct Entry {
     turn: Turn,
     /// Without a state, and with one. They are apart, so that a long past need not come with each
     /// state, nor a state with each longer past.
-    contents: [Option<Arc<Contents>>; 2],
+    contents: [Option<Arc<SliceHistory>>; 2],
     /// For each of those, the latest start from which it is known to be too large.
     too_large: [Option<Revision>; 2],
     oldest: Revision,
@@ -265,7 +265,7 @@ impl Table {
     }
 
     /// Takes the answer to `ask`. `since` is where the feed began to follow it, if it was to.
-    pub fn joined(&mut self, ask: &Ask, contents: Contents, since: Option<Revision>) {
+    pub fn joined(&mut self, ask: &Ask, contents: SliceHistory, since: Option<Revision>) {
         // What is already on its way may go beyond the limit, but only so far.
         let is_overfull = !self.make_room() && self.bytes() / 2 > self.max_bytes;
         let is_needless = ask.with_state && self.has_copy;

@@ -13,10 +13,10 @@ use super::lag::{Lag, Step};
 use super::members::Member;
 use super::replaced::ReplacedVersions;
 use super::retry::{Failures, Patience};
-use super::slices::{Decline, SliceStream};
 use super::watch::{Update, Watch, WatchOptions};
 use crate::barrier::Probed;
 use crate::change::{Change, Changes};
+use crate::slices::{Decline, SliceStream};
 use crate::slices::{Route, Slices};
 use crate::timing::{
     BULK_SILENCE, ETCD_PAST_SILENCE, FEED_SILENCE, HUGE_REVISION_PATIENCE, RETRY_PAUSE,

@@ -12,7 +12,6 @@ mod old_states;
 mod refill;
 mod replaced;
 mod retry;
-mod slices;
 mod source;
 mod unsuitable;
 mod watch;
@@ -24,7 +23,7 @@ pub use members::{Answer, Members, Witness};
 pub use old_states::OldStates;
 pub use refill::{Copy, refill};
 pub use replaced::ReplacedVersions;
-pub use slices::fetch_slices;
+pub use retry::{Failures, Patience};
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -98,13 +97,16 @@ impl Upstream {
     }
 
     /// Notes that clients are queueing for the store, so that the refill should give way.
-    fn note_backlog(&self) {
+    pub fn note_backlog(&self) {
         self.congestion.lock().note_backlog(Instant::now());
     }
 }
 
 /// The revision in a response's header, if it comes from the history that is being followed.
-fn revision_in(header: Option<&ResponseHeader>, identity: HistoryId) -> anyhow::Result<Revision> {
+pub fn revision_in(
+    header: Option<&ResponseHeader>,
+    identity: HistoryId,
+) -> anyhow::Result<Revision> {
     let header = header.context("a response has no header")?;
     ensure!(
         header.cluster_id == identity.0,

@@ -6,11 +6,11 @@ use std::collections::BTreeMap;
 
 use tidemark_history::KeyRange;
 use tidemark_kube::Catalog;
-use tidemark_kv::slices::{
-    Change, Filter, Join, Part, Piece, Refusal, Request, Shard, Slice, State, Update, read_update,
-};
 use tidemark_proto::tidemark::v1::slices_client::SlicesClient;
 use tidemark_proto::tidemark::v1::{SliceRequest, SliceUpdate};
+use tidemark_slices::{
+    Change, Filter, Join, Part, Piece, Refusal, Request, Shard, Slice, State, Update, read_update,
+};
 
 use super::*;
 

@@ -1,6 +1,6 @@
 use tidemark_history::{History, HistoryId, KeyRange};
 use tidemark_kube::Catalog;
-use tidemark_kv::slices::{Filter, Part};
+use tidemark_slices::{Filter, Part};
 use tokio::sync::oneshot::Receiver;
 
 use super::*;
@@ -71,7 +71,7 @@ impl Rig {
             past: Vec::new(),
             spares_previous: ask.want.spares_previous,
         };
-        let contents = Contents::new(self.window.draft(), delivered, self.table.meter());
+        let contents = SliceHistory::new(self.window.draft(), delivered, self.table.meter());
         let since = ask.follows.then_some(Revision(HEAD));
         self.table.joined(&ask, contents, since);
         ask

@@ -23,7 +23,7 @@ pub use self::continuity::Witness;
 use self::member::Connection;
 pub use self::member::{Answer, Member};
 use self::trust::Vouched;
-use super::slices::Sources;
+use crate::slices::Sources;
 use crate::timing::PROBE_TIMEOUT;
 use crate::{Era, Index, Settings};
 

@@ -236,7 +236,7 @@ impl Upstream {
 
     /// A new connection to `member` that leads to the history of `era`. If the history has been
     /// replaced it never completes, and the caller's refill is ended instead.
-    pub(in crate::upstream) async fn connect(
+    pub async fn connect(
         &self,
         member: &Member,
         era: Era,

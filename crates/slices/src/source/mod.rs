@@ -1,19 +1,26 @@
 //! What all slice streams of a process share: one position in the history, the indexes there, and
 //! who follows what. It touches no socket and no clock.
 
-use std::collections::{BTreeMap, HashMap};
-use std::sync::{Arc, OnceLock};
+mod audience;
+mod cut;
+mod index;
+mod mailbox;
 
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, LazyLock, OnceLock};
+
+use crate::{Filter, Join, Part, Refusal, State};
 use tidemark_history::{Event, Forgotten, Indexes, KeyRange, Revision, View};
-use tidemark_kube::Collection;
+use tidemark_kube::{Catalog, Collection, Decoded};
 use tidemark_kv::block::TARGET_BYTES;
-use tidemark_kv::slices::{Filter, Join, Part, Refusal, State};
 use tokio::task::coop::consume_budget;
 
-use super::audience::{Audience, StreamId, Subscriber};
-use super::cut::{Cut, Found};
-use super::index::{Index, Noted};
-use super::mailbox::{Delivery, Ended, Mailbox};
+use self::audience::Audience;
+pub use self::audience::{StreamId, Subscriber};
+use self::cut::Found;
+pub use self::cut::{Cut, Extent, Outgoing, change};
+use self::index::{Index, Noted};
+pub use self::mailbox::{Delivery, Ended, Mailbox};
 
 /// Events are handed to the streams in runs of at most this many, or about a block's bytes.
 const EVENTS_PER_RUN: usize = 1024;
@@ -22,6 +29,30 @@ const MIN_SHARED_BYTES: usize = 16 << 10;
 /// Each refers to every object twice, and decodes every write to its keys.
 const MAX_INDEXES: usize = 16;
 
+/// What a history knows about its values, so that a source need not decode them again.
+pub trait Cataloged: Indexes {
+    /// The collections that it knows without being told by a holder of slices.
+    fn catalog(&self) -> Arc<Catalog>;
+
+    /// What was decoded of a value under that catalog, if the history keeps it.
+    fn decoded(note: &Self::Note) -> Option<&Decoded>;
+}
+
+/// A member of the store decodes nothing, and knows only the built-in kinds.
+impl Cataloged for () {
+    fn catalog(&self) -> Arc<Catalog> {
+        static BUILT_IN: LazyLock<Arc<Catalog>> = LazyLock::new(|| {
+            Arc::new(Catalog::new("/registry/", "").expect("the built-in kinds are valid"))
+        });
+        BUILT_IN.clone()
+    }
+
+    fn decoded((): &()) -> Option<&Decoded> {
+        None
+    }
+}
+
+/// Cuts slices for all the streams of one process, and routes their events.
 pub struct Source<I: Indexes> {
     /// Every stream's mailbox, and every index, is complete up to its revision.
     view: Arc<View<I>>,
@@ -39,7 +70,8 @@ struct Stream<N> {
     picks: Vec<(usize, bool)>,
 }
 
-impl<I: Indexes> Source<I> {
+impl<I: Cataloged> Source<I> {
+    /// It stands at `view`, and serves no past from before `floor`.
     pub fn new(view: Arc<View<I>>, floor: Revision) -> Self {
         Self {
             view,
@@ -51,14 +83,17 @@ impl<I: Indexes> Source<I> {
         }
     }
 
+    /// The view that it has advanced to.
     pub fn view(&self) -> &Arc<View<I>> {
         &self.view
     }
 
+    /// No past is served from before this.
     pub fn floor(&self) -> Revision {
         self.floor
     }
 
+    /// How many streams are open.
     pub fn streams(&self) -> usize {
         self.streams.len()
     }
@@ -69,8 +104,41 @@ impl<I: Indexes> Source<I> {
         index.map(|index| &index.keys)
     }
 
+    /// Begins to index every collection of its own catalog that has an owner.
+    pub fn index_own_collections(&mut self) {
+        for collection in self.view.indexes.catalog().collections() {
+            if collection.has_owner_in_value() {
+                self.index(collection.clone(), I::decoded);
+            }
+        }
+    }
+
+    /// Begins to index a collection of its own catalog, or else one that only the holder knows. Such
+    /// an index costs something for every write to its keys, so the holder needs `may_define`.
+    pub fn index_defined(
+        &mut self,
+        definition: &str,
+        may_define: bool,
+        check_keys: impl FnOnce(&KeyRange) -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
+        let catalog = self.view.indexes.catalog();
+        let mut owned = (catalog.collections().iter()).filter(|it| it.has_owner_in_value());
+        let (collection, noted): (_, Noted<_>) =
+            match owned.find(|it| *it.owner_definition() == *definition) {
+                Some(own) => (own.clone(), I::decoded),
+                None if may_define => {
+                    let described = Collection::with_owner_definition(definition);
+                    (described.ok_or(Refusal::NotHere)?.into(), |_| None)
+                }
+                None => return Err(Refusal::NotHere),
+            };
+        check_keys(&KeyRange::prefix(collection.prefix.as_bytes()))?;
+        self.index(collection, noted);
+        Ok(())
+    }
+
     /// Begins to index `collection`, in place of one that no slice needs if there are too many.
-    pub fn index(&mut self, collection: Arc<Collection>, noted: Noted<I::Note>) {
+    fn index(&mut self, collection: Arc<Collection>, noted: Noted<I::Note>) {
         // Somebody waits for one that is still being built. Two that took each other's place would
         // never be finished.
         let is_unused =
@@ -260,6 +328,7 @@ impl<I: Indexes> Source<I> {
         }
     }
 
+    /// Delivers no more of this slice.
     pub fn leave(&mut self, subscriber: &Subscriber) {
         self.audience.remove(subscriber);
     }

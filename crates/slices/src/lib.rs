@@ -1,10 +1,11 @@
-//! The slice stream's messages, for both of its ends.
+//! Slices: the messages for both ends of a slice stream, and the [`source`] that cuts them.
 //!
 //! A *slice* is a small, complete history: that of one key, a range, an owner or a shard. Its
 //! *holder* joins and leaves slices on one ordered stream from a *source*. The stream has one
 //! *position*, a revision that never falls, and every slice that is joined is exact there.
 
 mod request;
+pub mod source;
 mod update;
 
 use std::ops::RangeInclusive;

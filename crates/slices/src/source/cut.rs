@@ -3,10 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::{Change, Piece, Refusal, Slice, SliceId};
 use tidemark_history::{Event, Indexes, KeyRange, Record, Revision, Snapshot, Topic, Tree, View};
 use tidemark_kube::Collection;
 use tidemark_kv::block::Entry;
-use tidemark_kv::slices::{Change, Piece, Refusal, Slice, SliceId};
 
 use super::index::Placed;
 
@@ -15,15 +15,16 @@ const LOOK_BYTES: usize = 64;
 
 /// A join as its source has just accepted it.
 pub struct Cut<I: Indexes> {
+    /// The join's.
     pub id: SliceId,
-    pub slice: Arc<Slice>,
-    pub wants_state: bool,
+    pub(super) slice: Arc<Slice>,
+    pub(super) wants_state: bool,
     /// The past begins after this. It is the position itself if none was asked for.
-    pub after: Revision,
-    pub max_bytes: usize,
+    pub(super) after: Revision,
+    pub(super) max_bytes: usize,
     /// How many events were looked at to find its past.
-    pub searched: usize,
-    pub found: Found<I>,
+    pub(super) searched: usize,
+    pub(super) found: Found<I>,
 }
 
 /// Where a slice's state and past are. A past comes with the revision after which it is complete.
@@ -45,8 +46,10 @@ pub enum Found<I: Indexes> {
 type Past<N> = Vec<Event<N>>;
 
 /// What is to be sent of a slice.
-pub struct Contents<N> {
+pub struct Outgoing<N> {
+    /// The join's.
     pub id: SliceId,
+    /// Nothing has happened to the slice after this revision except its past.
     pub quiet_from: Revision,
     /// Whether `records` lie side by side in the history, so that other streams may cut alike.
     pub is_range: bool,
@@ -75,7 +78,7 @@ impl<I: Indexes> Cut<I> {
     }
 
     /// Finds its records and events, and checks that they are all there and not too many.
-    pub fn gather(self) -> Result<Contents<I::Note>, Refusal> {
+    pub fn gather(self) -> Result<Outgoing<I::Note>, Refusal> {
         let (keys, is_range) = (&self.slice.keys, self.slice.filter.is_none());
         let mut room = Room(self.max_bytes);
         let everything = |records: Tree<_>| (0..records.len(), records);
@@ -123,7 +126,7 @@ impl<I: Indexes> Cut<I> {
         let positions = if self.wants_state { positions } else { 0..0 };
         let versions = past.iter().flat_map(Event::versions);
         (records.slice(positions.clone()).chain(versions)).try_for_each(|it| room.take(it))?;
-        Ok(Contents {
+        Ok(Outgoing {
             id: self.id,
             quiet_from,
             is_range,
@@ -211,13 +214,14 @@ fn past_in<I: Indexes>(
     Ok((past, quiet_from))
 }
 
-impl<N> Contents<N> {
+impl<N> Outgoing<N> {
     /// The most memory that it keeps beside the history.
     pub fn own_bytes(&self) -> usize {
         let picked = if self.is_range { 0 } else { self.records.len() };
         picked * size_of::<Arc<Record<N>>>() + size_of_val(&self.past[..])
     }
 
+    /// Whether all of it has been taken.
     pub fn is_sent(&self) -> bool {
         self.unsent.records.is_empty() && self.unsent.past.is_empty()
     }

@@ -5,9 +5,9 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tidemark_history::{Event, Revision};
+use tidemark_kv::packed::Frame;
 use tokio::sync::Notify;
-
-use crate::refill::Frame;
+use tonic::Status;
 
 /// Events that are still in the window cost a stream only their entries. It may keep this much of
 /// those that have left it.
@@ -34,13 +34,14 @@ pub enum Ended {
     TooSlow,
 }
 
+/// Where the source leaves one stream's events.
 pub struct Mailbox<N> {
-    contents: Mutex<Contents<N>>,
+    queue: Mutex<Queue<N>>,
     /// Notified when there are events, an end, or progress that was asked for.
     pub news: Notify,
 }
 
-struct Contents<N> {
+struct Queue<N> {
     deliveries: VecDeque<Arc<Delivery<N>>>,
     through: Revision,
     /// All progress is news until this is reached.
@@ -51,9 +52,9 @@ struct Contents<N> {
 }
 
 impl<N> Mailbox<N> {
-    pub fn new(through: Revision) -> Self {
+    pub(super) fn new(through: Revision) -> Self {
         Self {
-            contents: Mutex::new(Contents {
+            queue: Mutex::new(Queue {
                 deliveries: VecDeque::new(),
                 through,
                 reach: through,
@@ -66,14 +67,13 @@ impl<N> Mailbox<N> {
 
     /// Adds all of the stream's events up to `through`, and possibly the first of the next revision.
     pub fn deliver(&self, delivery: Option<Arc<Delivery<N>>>, through: Revision) {
-        let mut contents = self.contents.lock();
-        if contents.ended.is_some() {
+        let mut queue = self.queue.lock();
+        if queue.ended.is_some() {
             return;
         }
-        contents.deliveries.extend(delivery);
-        let is_news =
-            !contents.deliveries.is_empty() || contents.through < contents.reach.min(through);
-        contents.through = through;
+        queue.deliveries.extend(delivery);
+        let is_news = !queue.deliveries.is_empty() || queue.through < queue.reach.min(through);
+        queue.through = through;
         if is_news {
             self.news.notify_one();
         }
@@ -81,9 +81,9 @@ impl<N> Mailbox<N> {
 
     /// Ends the stream if it keeps too much of what has left the window.
     pub fn note_floor(&self, floor: Revision) {
-        let mut contents = self.contents.lock();
-        let (mut count, mut bytes) = contents.behind_window;
-        while let Some(delivery) = contents.deliveries.get(count)
+        let mut queue = self.queue.lock();
+        let (mut count, mut bytes) = queue.behind_window;
+        while let Some(delivery) = queue.deliveries.get(count)
             && delivery.through < floor
         {
             count += 1;
@@ -92,39 +92,40 @@ impl<N> Mailbox<N> {
                 .map(|version| version.bytes())
                 .sum::<usize>();
         }
-        contents.behind_window = (count, bytes);
-        drop(contents);
+        queue.behind_window = (count, bytes);
+        drop(queue);
         if bytes > MAX_BYTES_BEHIND_WINDOW {
             self.end(Ended::TooSlow);
         }
     }
 
+    /// Drops what waits, and tells the stream why.
     pub fn end(&self, why: Ended) {
-        let mut contents = self.contents.lock();
-        contents.ended.get_or_insert(why);
-        contents.deliveries.clear();
+        let mut queue = self.queue.lock();
+        queue.ended.get_or_insert(why);
+        queue.deliveries.clear();
         self.news.notify_one();
     }
 
     /// Asks to hear of all progress up to `revision`. Returns whether any is still to come.
     pub fn reach(&self, revision: Revision) -> bool {
-        let mut contents = self.contents.lock();
-        contents.reach = contents.reach.max(revision);
-        contents.through < revision
+        let mut queue = self.queue.lock();
+        queue.reach = queue.reach.max(revision);
+        queue.through < revision
     }
 
     /// The position after all that it holds.
     pub fn through(&self) -> Revision {
-        self.contents.lock().through
+        self.queue.lock().through
     }
 
     /// Takes the deliveries for one message, of those that lie within `limit`, and gives the position
     /// after it. The message is either one shared delivery, or others of about `bytes` together.
     pub fn take(&self, limit: Revision, bytes: usize) -> Result<Taken<N>, Ended> {
-        let mut contents = self.contents.lock();
-        contents.ended.map_or(Ok(()), Err)?;
+        let mut queue = self.queue.lock();
+        queue.ended.map_or(Ok(()), Err)?;
         let (mut deliveries, mut length) = (Vec::<Arc<Delivery<N>>>::new(), 0);
-        while let Some(next) = contents.deliveries.pop_front_if(|next| {
+        while let Some(next) = queue.deliveries.pop_front_if(|next| {
             let is_alone = |it: &Delivery<N>| it.frame.is_some();
             let fits = |last: &Arc<_>| length < bytes && !is_alone(last) && !is_alone(next);
             next.events[0].0.revision <= limit && deliveries.last().is_none_or(fits)
@@ -132,12 +133,23 @@ impl<N> Mailbox<N> {
             length += next.bytes;
             deliveries.push(next);
         }
-        contents.behind_window = (0, 0);
-        let next = contents.deliveries.front();
-        let through = next.map_or(contents.through, |next| next.events[0].0.revision - 1);
+        queue.behind_window = (0, 0);
+        let next = queue.deliveries.front();
+        let through = next.map_or(queue.through, |next| next.events[0].0.revision - 1);
         Ok((deliveries, through.min(limit)))
     }
 }
 
 /// See [`Mailbox::take`].
 pub type Taken<N> = (Vec<Arc<Delivery<N>>>, Revision);
+
+impl From<Ended> for Status {
+    fn from(why: Ended) -> Self {
+        match why {
+            Ended::Restarted => Self::unavailable("tidemark: the slices must be joined again"),
+            Ended::TooSlow => Self::resource_exhausted(
+                "tidemark: the stream was read too slowly, and fell behind the history",
+            ),
+        }
+    }
+}

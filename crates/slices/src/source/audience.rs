@@ -4,9 +4,9 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
+use crate::{Part, Slice};
 use tidemark_history::{Event, Topic};
 use tidemark_kube::Collection;
-use tidemark_kv::slices::{Part, Slice};
 
 use super::index::{Place, Places, UNREADABLE, group_of};
 
@@ -20,11 +20,12 @@ pub type StreamId = u64;
 /// One joined slice.
 #[derive(Clone)]
 pub struct Subscriber {
-    pub stream: StreamId,
+    pub(super) stream: StreamId,
+    /// What it follows.
     pub slice: Arc<Slice>,
     /// The collection of its filter.
-    pub collection: Option<Arc<Collection>>,
-    pub has_state: bool,
+    pub(super) collection: Option<Arc<Collection>>,
+    pub(super) has_state: bool,
 }
 
 #[derive(Default)]

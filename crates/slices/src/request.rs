@@ -118,7 +118,7 @@ impl TryFrom<SliceJoin> for Join {
     type Error = Status;
 
     fn try_from(join: SliceJoin) -> Result<Self, Status> {
-        crate::validate::key(&join.key)?;
+        tidemark_kv::validate::key(&join.key)?;
         let part = match join.filter {
             None => None,
             Some(slice_join::Filter::Owner(name)) => {

@@ -5,8 +5,8 @@ use tidemark_proto::tidemark::v1::slice_answer::Kind;
 use tidemark_proto::tidemark::v1::{SliceAnswer, SliceUpdate};
 
 use super::SliceId;
-use crate::block::{Entry, Malformed};
-use crate::packed;
+use tidemark_kv::block::{Entry, Malformed};
+use tidemark_kv::packed;
 
 /// One step of the stream. `R` is a version of a key, in the form that its reader keeps.
 #[derive(Clone, Debug, PartialEq, Eq)]

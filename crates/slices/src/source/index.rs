@@ -7,12 +7,12 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
+use crate::{Part, Slice};
 use bytes::Bytes;
 use tidemark_history::{
     Event, Indexes, KeyRange, LastChanges, Record, Revision, Snapshot, Topic, Tree, View,
 };
 use tidemark_kube::{Collection, Decoded, decode_stored};
-use tidemark_kv::slices::{Part, Slice};
 
 /// About 5 ms of decoding, for which every stream waits.
 const VERSIONS_PER_STEP: usize = 1024;

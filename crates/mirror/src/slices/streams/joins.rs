@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use tidemark_history::Revision;
-use tidemark_kv::slices::{Join, Piece, Request, Slice, SliceId, State};
+use tidemark_slices::{Join, Piece, Request, Slice, SliceId, State};
 
 use crate::change::Change;
 use crate::index::Record;

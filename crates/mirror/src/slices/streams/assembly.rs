@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::ensure;
 use tidemark_history::{Revision, Topic};
 use tidemark_kube::Catalog;
-use tidemark_kv::slices::{Part, Slice};
+use tidemark_slices::{Part, Slice};
 
 use crate::change::Change;
 use crate::upstream::Batch;

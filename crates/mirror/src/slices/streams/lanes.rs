@@ -13,7 +13,7 @@ use crate::barrier::Probed;
 use crate::slices::{Route, Slices};
 use crate::timing::{BULK_SILENCE, IDLE_STREAM, RETRY_PAUSE};
 use crate::upstream::Upstream;
-use crate::upstream::retry::{Failures, Patience};
+use crate::upstream::{Failures, Patience};
 
 /// One core decodes about 1 GB/s. Edges are many and small, so they have only one for each core.
 const LANES: usize = 9;

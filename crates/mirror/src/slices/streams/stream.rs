@@ -7,9 +7,11 @@ use std::sync::atomic::AtomicUsize;
 use anyhow::{Context, bail, ensure};
 use futures::channel::mpsc;
 use tidemark_history::{History, Revision};
-use tidemark_kv::slices::{self, Join, MAX_JOINS, Request, SliceId, State, Update, read_update};
 use tidemark_proto::tidemark::v1::slices_client::SlicesClient;
 use tidemark_proto::tidemark::v1::{SliceRequest, SliceUpdate};
+use tidemark_slices::{
+    self as slices, Join, MAX_JOINS, Request, SliceId, State, Update, read_update,
+};
 use tokio::time::Instant;
 use tonic::Streaming;
 use tonic::transport::Channel;
@@ -20,9 +22,9 @@ use super::{Decline, rejoin};
 use crate::barrier::Probed;
 use crate::change::Change;
 use crate::index::{Index, Record, View, admit_as};
-use crate::slices::{Ask, Contents, Refusal, Route, Slices, max_bytes, name_bytes};
+use crate::slices::{Ask, Refusal, Route, SliceHistory, Slices, max_bytes, name_bytes};
+use crate::upstream::Patience;
 use crate::upstream::Upstream;
-use crate::upstream::retry::Patience;
 use crate::upstream::{Batch, Compacted, revision_in};
 
 /// Well below what a source takes in one request.
@@ -329,7 +331,7 @@ impl SliceStream {
             Update::More(piece) => piece,
         };
         if let Some(answered) = self.joins.add(piece, &mut self.leaves)? {
-            let contents = Contents::new(&self.blank, answered.delivered, self.meter.clone());
+            let contents = SliceHistory::new(&self.blank, answered.delivered, self.meter.clone());
             self.upstream.metrics.slice_joins.inc();
             self.upstream.members.sources.lock().forgive(self.member);
             (self.slices).with(|table| table.joined(&answered.ask, contents, answered.since));
