@@ -15,9 +15,8 @@ use crate::timing::{BULK_SILENCE, IDLE_STREAM, RETRY_PAUSE};
 use crate::upstream::Upstream;
 use crate::upstream::{Failures, Patience};
 
-/// One core decodes about 1 GB/s. Edges are many and small, so they have only one for each core.
+/// For each kind of lane. One core decodes about 1 GB/s. Edges are many and small, so they have only one for each core.
 const LANES: usize = 9;
-const WIDE_LANES: usize = 3;
 
 /// Runs until it is dropped.
 pub async fn fetch_slices(
@@ -30,8 +29,7 @@ pub async fn fetch_slices(
         true => threads::cores().min(LANES),
         false => LANES,
     };
-    let routes =
-        repeat_n(Route::Lane, count).chain(repeat_n(Route::WideLane, count.min(WIDE_LANES)));
+    let routes = repeat_n(Route::Lane, count).chain(repeat_n(Route::WideLane, count));
     let lanes = (routes.zip(first..))
         .map(|(route, turn)| Box::pin(keep_lane(&upstream, &slices, start, route, turn)));
     select_all(lanes).await.0

@@ -257,17 +257,16 @@ impl SliceStream {
         match self.route {
             Route::Feed => 512,
             Route::Lane => 64,
-            Route::WideLane
-                if self
-                    .upstream
-                    .congestion
-                    .lock()
-                    .do_nodes_wait(Instant::now()) =>
-            {
-                1
+            // Only the lanes to one member go on meanwhile, with one slice each.
+            Route::WideLane if self.do_nodes_wait() => {
+                usize::from(self.member == self.upstream.members.preferred().position)
             }
             Route::WideLane => 16,
         }
+    }
+
+    fn do_nodes_wait(&self) -> bool {
+        (self.upstream.congestion.lock()).do_nodes_wait(Instant::now())
     }
 
     /// Shards can overlap, so those that are arriving could together be many times all the data.
