@@ -22,3 +22,14 @@ The next page of a list got 410 after a pause of 90 s, although the store keeps 
 The fetch is bounded in three ways. One runs at a time, and is followed by a rest four times as long. Versions that the cache still holds are
 shared, and the others must fit the window's limit. A revision that turned out to be compacted is remembered, so a fleet of expired
 tokens costs one request.
+
+## What a quiet key proves, and to whom
+
+A key's own revision said that it had been quiet since. But a restore, an import and an overrule keep those revisions, so it now counts only from
+where the source began to follow this history (44baca4). We could have stored each history's first revision instead. That would change the format, only to resume
+a watch without bookmarks from before a member's restart and its compaction.
+
+Whether a revision is too old also told a node about other nodes' pods, in four ways: the slice of one name, the last change of the whole collection, topics
+that shared a slot, and the revision at which a watch said that it began. Hiding the number in the 410 would not do, since a client can search for it.
+So a read by owner now goes by that owner's slice, index and last change alone (3ff3b68). The test runs two clusters that differ only in another node's writes,
+and compares all that the first node is told. In front of kube-apiserver a kind's last change still counts, as it does in kube-apiserver.

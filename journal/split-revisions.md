@@ -45,3 +45,34 @@ Only the last was built. The others give wrong answers or cannot work, and a rel
 The reproduction with a real client-go informer ends with the store's contents in all its cases: a cut after 6 KB of a transaction, a
 range deletion and a lease expiry, SIGKILL, SIGTERM during the deletion of 200,000 pods, and a pause of 40 s. Of 300 seeds, 9 catch a
 cache that resumes from such a revision, and 31 catch one that bookmarks it.
+
+## Holding such a revision back
+
+**Result: a watch with bookmarks is now sent such a revision only together with a resume point** (807f7a8, a68ff6b). In 24 restarts, the relists of clients that
+had all of a revision fell from 259 to 18. It adds 9 to 17 ms to the median delay of an event when every write is a transaction.
+
+A watcher used to rest at a split revision until the next one came, and a cache that was killed then cost its client a relist. All controllers see the same
+stream, so they relisted together.
+
+| Option | Outcome |
+| --- | --- |
+| Wait up to 20 ms for a resume point | An earlier trial. It took 170 relists to none on idle cores, but 94 only to 19 on busy ones |
+| Render the events, and hold the bytes | Not built. A chunk fills up within those 20 ms, and must then be sent |
+| Give each such transaction a second, empty revision | Not built. etcd's clients count on one revision for each transaction |
+| **Read only up to the newest resume point, and wait up to a second for one** | Chosen. It needs no memory. While the cache's own write fails, nothing is held back |
+
+The simulator's checker now says where each client stood when it was told "too old". Each row is eight kills of all caches, with 20 controllers and 160 agents,
+and 400 transactions a second. Both builds ran at the same time on 32 cores at a load of about 200.
+
+| Fleet, seed | c3b6403: cut inside; right after; at a resume point | da4c72c: the same | Median delay before and after, ms |
+| --- | --- | --- | --- |
+| Three edges, 1 | 0; 115; 0 | 1; 0; 0 | 17, 25 |
+| Three edges, 2 | 1; 74; 0 | 12; 15; 0 | 55, 72 |
+| Full caches, 3 | 0; 70; 0 | 0; 3; 0 | 14, 23 |
+
+In the second run the machine stalled: the p99 of an event's delay was 0.9 s. We think that clients were then in the middle of a backlog when their cache died.
+Such a stream is cut at an arbitrary byte, and no server can help it. With the usual 2% of transactions, that would hit about one busy controller in 25.
+We did not run the 10 GB workload again.
+
+Our first version never read beyond the window's head. But a slice's past can reach further, and its reader then spun until the feed had caught up.
+The simulation showed it by never ending.
