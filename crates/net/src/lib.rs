@@ -26,6 +26,7 @@ mod pem_file;
 pub mod pki;
 mod preface;
 mod proxy_protocol;
+mod raw_target;
 mod read_ahead;
 mod recheck;
 mod refusal;

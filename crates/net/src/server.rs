@@ -311,6 +311,7 @@ async fn speak_http1<S: Service>(
     let inspector = takeover.clone();
     let service = hyper::service::service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(peer.clone());
+        inspector.note_request(request.body());
         let may_stream = request.method() == Method::GET && request.version() == Version::HTTP_11;
         let (inspector, responding) = (inspector.clone(), service.respond(request.map(Body::new)));
         async move {

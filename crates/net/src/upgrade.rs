@@ -15,8 +15,8 @@ use http_body_util::Either;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
-use crate::Io;
 use crate::chunked::{self, Withheld};
+use crate::{Io, raw_target};
 
 type Conversation = Pin<Box<dyn Future<Output = ()> + Send>>;
 type Speaker = Box<dyn FnOnce(Box<dyn Io>) -> Conversation + Send>;
@@ -55,6 +55,8 @@ struct Successor {
     /// hyper has flushed since `speaker` was set. It encodes a response's head as soon as it has the
     /// response, and flushes only after writing all that it holds, so nothing is left in its buffers.
     is_due: bool,
+    /// The next bytes may not be the start of a request: one has begun, or the last had a body.
+    is_within_request: bool,
 }
 
 impl Takeover {
@@ -77,6 +79,11 @@ impl Takeover {
         response.map(Either::Left)
     }
 
+    /// Call with each request. Only hyper knows where one with a body ends.
+    pub fn note_request(&self, body: &impl Body) {
+        self.0.lock().is_within_request = !body.is_end_stream();
+    }
+
     pub fn is_due(&self) -> bool {
         self.0.lock().is_due
     }
@@ -93,7 +100,8 @@ impl Takeover {
     }
 }
 
-/// The stream that hyper is given. It tells the [`Takeover`] when hyper has flushed.
+/// The stream that hyper is given. It tells the [`Takeover`] when hyper has flushed, and escapes what
+/// hyper would refuse in a URL.
 pub(crate) struct Lent<T> {
     pub io: T,
     pub takeover: Takeover,
@@ -105,7 +113,12 @@ impl<T: Io> AsyncRead for Lent<T> {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.io).poll_read(cx, buffer)
+        let start = buffer.filled().len();
+        ready!(Pin::new(&mut self.io).poll_read(cx, buffer))?;
+        if !std::mem::replace(&mut self.takeover.0.lock().is_within_request, true) {
+            raw_target::escape_request_line(buffer, start);
+        }
+        Poll::Ready(Ok(()))
     }
 }
 

@@ -7,12 +7,9 @@ use bytes::Bytes;
 use http::header::{CONNECTION, CONTENT_LENGTH, DATE, TE, TRANSFER_ENCODING, UPGRADE};
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Uri, Version, response};
-use percent_encoding::{AsciiSet, percent_encode};
 
 use super::hpack::{self, Field, Name};
-
-/// Go's servers take these in a URL as they are, and `http::Uri` does not.
-const NEEDS_ESCAPE: &AsciiSet = &AsciiSet::EMPTY.add(b'<').add(b'>').add(b'"').add(b'`');
+use crate::raw_target;
 
 /// The fields of one header block, as they are decoded.
 #[derive(Default)]
@@ -73,7 +70,7 @@ impl Fields {
     fn request(self) -> Option<Request<Option<u64>>> {
         let method = Method::from_bytes(&self.method.filter(|_| !self.is_malformed)?).ok()?;
         let (scheme, path) = (self.scheme?, self.path.filter(|path| !path.is_empty())?);
-        let escaped = |_| PathAndQuery::try_from(percent_encode(&path, NEEDS_ESCAPE).to_string());
+        let escaped = |_| PathAndQuery::try_from(raw_target::escaped(&path));
         let mut uri = http::uri::Parts::default();
         uri.path_and_query = Some(
             PathAndQuery::from_maybe_shared(path.clone())
