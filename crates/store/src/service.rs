@@ -33,6 +33,10 @@ use crate::member::Member;
 use crate::replica::Reply;
 use crate::substitutes::Substitutes;
 
+/// Caches read the members once a second. The removal of one of two voters waits this long, since
+/// the other may be so new that no cache knows of it yet.
+const TIME_FOR_CACHES_TO_LEARN: Duration = Duration::from_secs(2);
+
 /// The first version of a member that can read [`Command::GuardedRevoke`].
 pub(crate) const GUARDED_REVOKE_VERSION: u32 = 1;
 /// A write takes milliseconds. One that takes longer than this is waiting for a majority that is gone.
@@ -305,6 +309,10 @@ impl Store for Requests {
         &self,
         request: pb::MemberRemoveRequest,
     ) -> Result<pb::MemberRemoveResponse, Status> {
+        let voters = Vec::from_iter(self.members().into_iter().filter(|it| !it.is_learner));
+        if voters.len() == 2 && voters.iter().any(|it| it.id == request.id) {
+            tokio::time::sleep(TIME_FOR_CACHES_TO_LEARN).await;
+        }
         let ((), members) = self
             .changed(self.member.node.remove_member(request.id).await)
             .await?;

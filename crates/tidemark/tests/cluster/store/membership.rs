@@ -209,13 +209,6 @@ async fn caches_follow_a_store_whose_members_have_all_been_replaced() {
     cluster.cli(&add).await.success();
     new.start();
     until_members_are(&cluster, &[(old, "voter"), (new, "voter")]).await;
-    for cache in &cluster.caches {
-        until("the cache to learn of the new member", async || {
-            let status = cache.http().json("/tidemark/status").await;
-            status["members"].to_string().contains(&new.proxied_url)
-        })
-        .await;
-    }
     cluster
         .cli(&["member", "remove", &old.name])
         .await
@@ -231,6 +224,8 @@ async fn caches_follow_a_store_whose_members_have_all_been_replaced() {
         })
         .await;
         assert_eq!(cache.http().names(&on_n1).await, ["a"]);
+        let status = cache.http().json("/tidemark/status").await;
+        assert!(status["members"].to_string().contains(&new.proxied_url));
         let status = [
             "status",
             "--endpoints",
