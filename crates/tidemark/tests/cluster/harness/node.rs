@@ -5,11 +5,12 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustix::process::{Resource, Signal};
 use tidemark_net::Security;
 
-use super::{Etcd, Http, Process, eventually, until};
+use super::{Etcd, Http, PATIENCE, Process, eventually, until};
 
 const LOG_LINES_ON_FAILURE: usize = 40;
 
@@ -171,6 +172,19 @@ impl Node {
     /// An administrator's etcd client, with a connection of its own.
     pub fn etcd(&self) -> Etcd {
         Etcd::new(&self.security, &self.etcd_url)
+    }
+
+    /// The same, but it does not hang up when a busy machine makes the answer to a ping late.
+    pub fn patient_etcd(&self) -> Etcd {
+        let (security, url) = (self.security.clone(), self.etcd_url.clone());
+        let endpoint = tidemark_net::endpoint(&url).unwrap();
+        let connector = tower::service_fn(move |_| {
+            let (security, url) = (security.clone(), url.clone());
+            async move { security.connect_http2(&url).await.map(TokioIo::new) }
+        });
+        let channel =
+            (endpoint.keep_alive_timeout(PATIENCE)).connect_with_connector_lazy(connector);
+        Etcd { channel }
     }
 
     /// An administrator's HTTP/1.1 client.
