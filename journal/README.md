@@ -87,6 +87,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [reviews](reviews.md) | The bugs that reading found after all the fault tests had passed |
 | [review-of-the-mirror](review-of-the-mirror.md), [of rights](review-of-rights.md), [of the store](review-of-the-store.md), [of the front ends](review-of-the-front-ends.md) | The same for 0.2.0 |
 | [review-of-the-gateway](review-of-the-gateway.md), [of slices](review-of-slices.md) | The same for 0.3.0 |
+| [review-of-outages](review-of-outages.md) | New cases of each outage, and a reading of our own HTTP/2 server and its scheduler |
 | [review-of-right-answers](review-of-right-answers.md) | New cases of each wrong answer that 0.4.0 mends, and what they found |
 | [stock-clients](stock-clients.md) | Measuring real informers, and what tests with real servers found |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | The measurements of the first release |
