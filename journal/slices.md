@@ -98,7 +98,7 @@ After a delete of 2 GB it answers in 1.2 s, and peaks at 0.3 GB.
 
 ## Resumes on other shapes of fleet
 
-**Agents among large objects resume in 0.40 to 0.46 of c3b6403's time. Beside add-ons that relist, we measured no gain.** The goal for both was 0.35.
+**Agents among large objects resume in 0.40 to 0.67 of c3b6403's time. Beside add-ons that relist, we measured no clear gain: 0.65 to 1.33.** The goal for both was 0.35, and is missed.
 
 A starting cache had one queue for all slices, with the wide ones first, and its backfill ran beside them. And each event of a past came with the version that it
 replaced. A profile of the first seconds had a quarter of the cache's time in first touches of memory, and most of the rest in unpacking and packing values.
@@ -107,17 +107,21 @@ replaced. A profile of the first seconds had a quarter of the cache's time in fi
 - A watch that selects by owner alone is sent a replaced version only when an object comes or goes.
 - An owner's slice may be eight times as large as before, so a busy node does not fall back on the past of all nodes.
 
-Both builds ran at the same time, at a fifth of the size, on 32 cores at a load of 200 to 280. So only the ratios mean anything. The first fleet had an outage of 10 s and twice
-the writes. The newer build (d22f8e3) had no link-time optimization, and also holds other work on the wire format and the server.
+Both builds ran at the same time, at a fifth of the size (a quarter from seed 8 on), on 32 cores at a load of 200 to 290. So only the ratios mean anything. The first fleet had an outage of 10 s and twice
+the writes. The newer build (d22f8e3, and c301415 from seed 8 on) had no link-time optimization, and also holds other work on the wire format and the server.
 
 | Workload, seed | Agents' p99 on c3b6403, s | Now | The slowest other readers on c3b6403, s | Now |
 | --- | --- | --- | --- | --- |
 | `resume-large-objects`, 4 | 4.4 | 1.8 | 5.8 | 8.4 |
 | The same, 6 † | 11.4 | 5.2 | 16.4 | 16.0 |
+| The same, 9 | 3.3 | 2.2 | 4.9 | 4.5 |
 | `resume-beside-add-ons`, 5 | 1.3 | 1.2 | 12.0 | 12.4 |
 | The same, 7 † | 12.4 | 16.5 | 25.1 | 21.0 |
+| The same, 8 | 1.3 | 1.7 | 7.9 | 7.6 |
+| The same, 10 | 0.89 | 0.58 | 6.2 | 7.4 |
 
 † The write p99 was above a second in both builds, so these runs do not count.
 
 The lanes and the larger limit alone changed nothing in the one pair that we ran (8.7 s both times, at a load of 310), so the gain is probably from the halved past. Add-ons that list
-a namespace took 1.2 to 1.8 times as long with only three wide lanes. There are now nine again once no node waits, which we have not measured.
+a namespace took 1.2 to 1.8 times as long with only three wide lanes. With nine once no node waits, they still took 1.4 times as long.
+The caches used 24 to 35 core-seconds in those runs, against 18. They used 26 before the lanes were changed, so the cause may be the build or other work. It is not traced.
