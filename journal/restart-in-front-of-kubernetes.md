@@ -52,8 +52,9 @@ The few hundred reviews that remain come before the flags have been read.
   Those are now bounded and taken back (0229de7).
 - With seed 75 there were 3,147 fetches after all. Two rules fetch more the slower kube-apiserver is: an event is fetched once its watch is a second late, and a replay
   is given up after 4 s. Both now wait for a stream that still moves. We did not find out which of the two it had been.
-- The comparison under random writes once saw a resume get 410. We think that its review failed at a restarting kube-apiserver, and that it was passed on to that
-  server, which remembers no past. We did not reproduce it. A resume now gets 429 instead for as long as no kube-apiserver is ready.
+- The comparison under random writes once saw a resume of pods get 410, with 17bac49. Fourteen further runs passed, and **the cause is not known.** Either a restarted cache
+  did not reach back far enough, or the resume was passed on to a restarting kube-apiserver, which remembers no past. To narrow the second, a resume with no review now
+  gets 429 for as long as no kube-apiserver is ready.
 
 **What is left.** A node may watch a secret only if one of its pods uses it, so a resume waits for the cache's whole copy of etcd: 1.7 s of the 3.4 s with seed 72.
 The caches' profile is flat, with packing at 5% and nothing else above that.
