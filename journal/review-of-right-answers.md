@@ -15,6 +15,9 @@ All ran on loopback with debug builds, on 32 cores at a load of 70 to 200, again
 | A pod is overwritten with valid JSON that is no pod: a `List`, a `Status`, a `spec` that is a string | It counted as a pod with no node, so its node's list was a 200 without it | It is damaged, and stays with the readers of the pod |
 | A pod is stored with only `status.podIPs` or `spec.serviceAccount`, and that changes while a gateway restarts | kube-apiserver fills the selectable twin from them. The new version stood in for the old, and a watcher missed its DELETED | The old version is fetched |
 
+Kubernetes' own storage tests showed that the check also refused too much. A cache with `--prefix=` or `--prefix /registry/pods/` holds keys that look like
+misplaced objects, and refused them on its etcd port too. It now refuses only reads over HTTP there, and stays ready.
+
 ## Tried, and right
 
 | Kind | Cases |
@@ -48,5 +51,6 @@ All ran on loopback with debug builds, on 32 cores at a load of 70 to 200, again
 - A pod that is overwritten with another object, which has labels or a node of its own or is in protobuf, is selected by what that says.
   Its node's watch gets an error, but the next list lacks the pod.
 - A prefix that has keys and no objects, such as `/registry/roles/`, is served as a new tenant.
+- Where only HTTP is refused, a watch that began on the empty store still gets bookmarks, and a further cache with the same prefix lists nothing.
 - A new edge in front of members of 0.3.0 fails more readers of a damaged value than it must. Once, it sent MODIFIED for ADDED when such a value healed.
 - kine itself was not tried, because it needs a newer Go than the machine had.

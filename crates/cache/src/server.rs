@@ -60,6 +60,7 @@ pub async fn run(options: Options, told_to_stop: CancellationToken) -> anyhow::R
     let mut settings = options.settings.clone();
     // A gateway checks for each kind that kube-apiserver's objects lie under the prefix.
     settings.mirror.allow_empty_prefix |= options.gateway.kubeconfig.is_some();
+    settings.mirror.serves_etcd = options.etcd_listen.is_some();
     let (cache, upkeep) = Cache::new(settings, catalog, dialers, rand::random())?;
     let gateway = gateway::start(&options, &security, &cache)?;
 

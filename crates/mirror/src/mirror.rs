@@ -146,6 +146,12 @@ impl Mirror {
         *self.upstream.proof.prefix.borrow() == Prefix::Wrong
     }
 
+    /// Whether it has keys for etcd's clients, but the objects among them lie in none of its
+    /// collections. Ask after getting a view, which must then not be read by collection.
+    pub fn misses_objects(&self) -> bool {
+        (self.upstream.proof.misses_objects).load(std::sync::atomic::Ordering::Acquire)
+    }
+
     /// Whether its window follows the store's present history, with or without a state.
     pub fn has_window(&self) -> bool {
         self.upstream.proof.holding() != Holding::Nothing

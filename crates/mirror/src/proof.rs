@@ -42,6 +42,8 @@ pub struct Proof {
     /// The opposite of [`Proof::is_cut_off`] as of the last tick, for streams that wait on it.
     in_touch: watch::Sender<bool>,
     pub prefix: watch::Sender<Prefix>,
+    /// See [`crate::Mirror::misses_objects`].
+    pub misses_objects: AtomicBool,
 }
 
 impl Proof {
@@ -55,6 +57,7 @@ impl Proof {
             names_history: false.into(),
             in_touch: watch::Sender::new(true),
             prefix: watch::Sender::new(Prefix::Unchecked),
+            misses_objects: false.into(),
         }
     }
 

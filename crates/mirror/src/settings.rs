@@ -19,6 +19,9 @@ pub struct Settings {
     /// Serve even while no key lies under --prefix and objects lie elsewhere, as for a new tenant
     #[arg(long)]
     pub allow_empty_prefix: bool,
+    /// Whether etcd's clients read it too. They need no collection to hold their keys.
+    #[arg(skip)]
+    pub serves_etcd: bool,
     /// How long changes are kept for watchers that resume or fall behind
     #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub window_age: Duration,

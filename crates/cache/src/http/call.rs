@@ -116,6 +116,7 @@ impl Call {
         viewing: impl Future<Output = Result<Arc<View>, Unproven>>,
     ) -> Result<Arc<View>, Status> {
         match self.hold(viewing.map(Ok::<_, Infallible>)).await? {
+            Ok(_) if self.api.mirror.misses_objects() => Err(self.unproven(Unproven::WrongPrefix)),
             Ok(view) => Ok(self.noted(view)),
             Err(why) => Err(self.unproven(why)),
         }

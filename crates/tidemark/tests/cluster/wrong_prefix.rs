@@ -13,14 +13,18 @@ async fn store_with_caches(arguments: &[&str]) -> Cluster {
     cluster
 }
 
-async fn expect_refusals(cache: &Node) {
+async fn expect_refusal(cache: &Node) {
     cache.listening().await;
     let refusal = cache.http().get(ON_N1).await;
     assert_eq!(refusal.status, 429, "{}", refusal.text());
     assert!(refusal.text().contains("--prefix"), "{}", refusal.text());
+    assert!(cache.log().contains("/registry/pods/default/a"));
+}
+
+async fn expect_refusals(cache: &Node) {
+    expect_refusal(cache).await;
     let readiness = cache.http().get("/readyz").await;
     assert!(readiness.status != 200 && readiness.text().contains("--prefix"));
-    assert!(cache.log().contains("/registry/pods/default/a"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -33,9 +37,12 @@ async fn a_mistyped_prefix_is_refused_by_name_until_its_first_key() {
             store.put_all(some.to_vec()).await;
         }
         store.put_pod("a", "n1").await;
-        for cache in &cluster.caches {
+        for (cache, has_etcd_port) in cluster.caches.iter().zip([true, false]) {
             cache.start();
-            expect_refusals(cache).await;
+            match has_etcd_port && "/registry/".starts_with(prefix) {
+                true => expect_refusal(cache).await,
+                false => expect_refusals(cache).await,
+            }
         }
         let key = format!("{}/pods/default/b", prefix.trim_end_matches('/'));
         store.put(&key, pod("b", "n1").to_string()).await;
@@ -43,6 +50,23 @@ async fn a_mistyped_prefix_is_refused_by_name_until_its_first_key() {
         for cache in &cluster.caches {
             assert_eq!(cache.http().names(ON_N1).await, ["b"]);
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_that_a_cache_holds_are_served_to_etcds_clients_although_no_collection_has_them() {
+    for (prefix, key) in [
+        ("--prefix=", "/pods/default/a"),
+        ("--prefix=/registry/pods/", "/registry/pods/default/a"),
+    ] {
+        let cluster = store_with_caches(&[prefix]).await;
+        let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+        store.put(key, "first").await;
+        cache.start();
+        cache.ready().await;
+        store.put(key, "second").await;
+        assert_eq!(cache.etcd().get(key).await.unwrap(), "second");
+        assert_eq!(cache.http().get(ON_N1).await.status, 429);
     }
 }
 

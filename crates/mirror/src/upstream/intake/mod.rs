@@ -61,6 +61,7 @@ pub fn intake(
                 Ok(batch) if batch.through <= through => {}
                 Ok(batch) => {
                     prefix.pass().await;
+                    prefix.heal_by(&batch);
                     through = batch.through;
                     yield Ok(batch);
                 }

@@ -5,7 +5,7 @@
 //! only after it has looked there for objects under another prefix, and found none.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use bytes::Bytes;
 use tidemark_history::KeyRange;
@@ -18,7 +18,7 @@ use crate::barrier::Probed;
 use crate::proof::Prefix;
 use crate::timing::{MAX_PREFIX_REST, MISPLACED_PAUSE, PREFIX_REST_FACTOR};
 use crate::upstream::source::Source;
-use crate::upstream::{Upstream, revision_in};
+use crate::upstream::{Batch, Upstream, revision_in};
 
 /// Where Kubernetes keeps its objects unless it is told otherwise.
 const USUAL_ROOT: &[u8] = b"/registry/";
@@ -38,7 +38,7 @@ impl PrefixCheck {
     pub fn new(upstream: &Arc<Upstream>, start: Probed) -> Self {
         // What was found empty may have been another history.
         upstream.proof.prefix.send_modify(|prefix| {
-            if *prefix == Prefix::Empty {
+            if *prefix == Prefix::Empty || upstream.proof.misses_objects.load(Relaxed) {
                 *prefix = Prefix::Unchecked;
             }
         });
@@ -62,6 +62,20 @@ impl PrefixCheck {
                 }
             };
             self.next = Instant::now() + MAX_PREFIX_REST.min(began.elapsed() * PREFIX_REST_FACTOR);
+            // The keys that it holds are right for etcd's clients, so the mirror goes on for them.
+            let holds =
+                |key: &Bytes| upstream.settings.serves_etcd && upstream.keys().contains(key);
+            let held = found.as_ref().err().filter(|key| holds(key));
+            (upstream.proof.misses_objects).store(held.is_some(), Release);
+            if let Some(key) = held {
+                tracing::warn!(
+                    prefix = upstream.settings.prefix,
+                    elsewhere = %key.escape_ascii(),
+                    "the objects under --prefix lie in none of its collections, so only the etcd port is served"
+                );
+                upstream.proof.prefix.send_replace(Prefix::Right);
+                return;
+            }
             let Err(key) = found.map(|prefix| upstream.proof.prefix.send_replace(prefix)) else {
                 return;
             };
@@ -74,6 +88,16 @@ impl PrefixCheck {
                 upstream.proof.prefix.send_replace(Prefix::Wrong);
             }
             self.next += MISPLACED_PAUSE;
+        }
+    }
+
+    /// Call before `batch` is applied. The first key of a collection shows the prefix to be right.
+    pub fn heal_by(&self, batch: &Batch) {
+        let Upstream { proof, catalog, .. } = &*self.source.upstream;
+        let mut keys = batch.changes.iter().map(|change| &change.record.key);
+        if proof.misses_objects.load(Relaxed) && keys.any(|it| catalog.collection_of(it).is_some())
+        {
+            proof.misses_objects.store(false, Release);
         }
     }
 
