@@ -4,11 +4,8 @@ use std::cell::RefCell;
 use std::collections::HashSet;
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::OnceLock;
 
-use aws_lc_rs::signature::{ParsedPublicKey, RSA_PKCS1_2048_8192_SHA256};
 use rustls::CertificateError::{self, BadEncoding};
-use rustls::pki_types::alg_id::{RSA_ENCRYPTION, RSA_PKCS1_SHA256};
 use x509_parser::asn1_rs::{Oid, ToDer, oid};
 use x509_parser::extensions::{ParsedExtension, X509Extension};
 use x509_parser::prelude::{AlgorithmIdentifier, X509Certificate, X509Version};
@@ -34,8 +31,6 @@ pub struct Parsed {
     key_algorithm: Vec<u8>,
     /// The key together with its algorithm, in DER.
     pub key_info: Vec<u8>,
-    /// Kept once it has verified a certificate, because setting it up costs half as much as using it.
-    rsa_key: OnceLock<Option<ParsedPublicKey>>,
     pub raw_issuer: Vec<u8>,
     pub raw_subject: Vec<u8>,
     pub subject: Subject,
@@ -152,14 +147,6 @@ impl Parsed {
     }
 
     pub fn is_signed_by(&self, issuer: &Self) -> bool {
-        // This is how kubeadm's authority signs every node's certificate.
-        if *self.signature_algorithm == *RSA_PKCS1_SHA256
-            && *issuer.key_algorithm == *RSA_ENCRYPTION
-        {
-            let set_up = || ParsedPublicKey::new(&RSA_PKCS1_2048_8192_SHA256, &issuer.key).ok();
-            let key = issuer.rsa_key.get_or_init(set_up).as_ref();
-            return key.is_some_and(|key| key.verify_sig(&self.signed, &self.signature).is_ok());
-        }
         let fitting = ALGORITHMS.all.iter().find(|algorithm| {
             *algorithm.signature_alg_id() == *self.signature_algorithm
                 && *algorithm.public_key_alg_id() == *issuer.key_algorithm
