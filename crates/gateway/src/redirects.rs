@@ -40,7 +40,8 @@ impl Redirects {
             return;
         }
         let token = request.headers.get(AUTHORIZATION);
-        let client = (self.hasher).hash_one((&peer.caller, peer.address.ip(), token));
+        let certificate = peer.certificate.as_ref().map(|chain| chain.leaf());
+        let client = (self.hasher).hash_one((&peer.caller, certificate, token, peer.address.ip()));
         let (mut recent, now) = (self.recent.lock(), Instant::now());
         if now - *recent.since.get_or_insert(now) >= MEMORY {
             *recent = Recent::default();
