@@ -84,3 +84,34 @@ of routine reconnects by a starting cache, described above, is gone: a starting 
 After a restart of all caches, each saw a surge and began its rounds. On 50 machines 100,000 agents reconnected 239,000 times in the next 55 s. Now a cache whose first
 watcher is a resume starts with a round of three minutes for any surge in its first 15 s. The price is that caches which started unevenly stay so for up to that long.
 This was not measured again on many machines.
+
+## Coming to rest
+
+This supersedes the rule under [Evening out](#evening-out). A real kubelet got GOAWAY every 14 s for 13 minutes after one restart. Its own
+watches, coming back together, counted as a surge. In a model of a fleet, up to 400 nodes never came to rest either, because one cache's rounds looked
+like a surge to the others.
+
+Since `4e19346` a surge is a sudden gain of a quarter, on at least 50 connections, after a steady time. Its rounds stop when the cache is back at
+its earlier number, or after 10 minutes, and nothing prolongs them. A fleet that returns to new caches moves once, within three minutes.
+
+The model is in `handoff/surge/tests.rs`. These are single runs of 1,500 nodes on three caches, with a random balancer and with one that counts connections.
+
+| Fault | Moves for each node | The fullest cache, against a fair share |
+| --- | --- | --- |
+| One cache is down for a minute | 3.7; 3.1 | 1.06; 1.05, a minute after it returned |
+| All restart, one 7 s late | 1.0; 1.0 | 1.05; 1.00, after three minutes |
+| Rolling, 30 s apart | 2.8; 3.3 | 1.06; 1.04, after two minutes |
+| Rolling, 15 s apart | 1.8; 0.3 | **1.87; 1.49**, until the routine reconnects after 5 to 10 minutes |
+| Any of the first three, with 40 nodes or fewer | 0 | Left to the routine reconnects |
+
+The fast rolling restart is the price: a cache that is still filling has no usual number to return to. With 600 nodes, chance left one cache at 1.25.
+
+What failed: asking for ten steady seconds left even the slower rolling restart at 1.5, so steadiness is now measured against the gain. Giving the slow round to every new
+cache emptied one that the others had just refilled, and took the fullest to 1.4.
+
+## Stopping slowly, and stopping an edge
+
+`--shutdown-watch-termination-grace-period` dismisses connections one after another, and not watches, so that a node moves once and whole.
+
+An edge cannot end a passed-on watch itself, since it relays compressed bytes. A second request to the full cache might travel on another connection than the watch.
+So the watch's own request stays open, and the edge writes to it when it stops.
