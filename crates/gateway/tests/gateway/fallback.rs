@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use http_body_util::BodyExt;
 use tidemark_gateway::Gateway;
@@ -141,6 +142,25 @@ async fn a_watch_that_was_passed_on_while_etcd_was_down_returns_to_memory() {
     gateway.set_store_down(false);
     let end = within_a_minute(watch.into_body().collect()).await;
     end.expect("it ends cleanly");
+}
+
+#[tokio::test]
+async fn a_passed_on_watch_without_bookmarks_stays_until_its_connection_is_dismissed() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    gateway.set_store_down(true);
+    let watch = async |options| {
+        let uri = format!("{PODS}?watch=1&resourceVersion=7{options}");
+        get(&gateway, &ann, &uri, &[]).await.into_body()
+    };
+    let mut plain = watch("").await.collect();
+    let resumable = watch("&allowWatchBookmarks=true").await.collect();
+    ann.connection.close_gracefully();
+    assert!((&mut plain).now_or_never().is_none());
+    within_a_minute(resumable).await.expect("it ends cleanly");
+    assert!((&mut plain).now_or_never().is_none());
+    ann.connection.dismiss();
+    within_a_minute(plain).await.expect("it ends cleanly");
 }
 
 #[tokio::test]
