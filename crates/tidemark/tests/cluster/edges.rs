@@ -324,15 +324,24 @@ async fn a_revision_too_large_for_an_edge_moves_only_its_own_watchers_and_loses_
     bystander.initial_state().await;
     let doomed = "/api/v1/namespaces/doomed/pods?watch=true";
     let (mut watch, mut seen) = (edge.http().watch(doomed).await, 0);
+    let with_bookmarks = format!("{doomed}&allowWatchBookmarks=true");
+    let mut bookmarked = edge.http().watch(&with_bookmarks).await;
     for nth in 0..40 {
         let value = serde_json::json!({"padding": "x".repeat(50_000)}).to_string();
         let key = format!("/registry/pods/doomed/p{nth}");
         seen = store.put(&key, value).await;
         assert_eq!(watch.next_change().await["type"], "ADDED");
+        assert_eq!(bookmarked.next_change().await["type"], "ADDED");
     }
     let deletion = cluster.cli(&["delete", "--prefix", "/registry/pods/doomed/"]);
     deletion.await.success();
     assert_eq!(watch.try_next().await.unwrap(), None);
+    let mut last = None;
+    while let Some(event) = bookmarked.try_next().await.unwrap() {
+        assert_eq!(event["type"], "BOOKMARK");
+        last = Some(event["object"]["metadata"]["resourceVersion"].clone());
+    }
+    assert_eq!(last, Some(seen.to_string().into()));
     let resume = format!("{doomed}&resourceVersion={seen}");
     let mut watch = edge.http().watch(&resume).await;
     for _ in 0..40 {

@@ -166,7 +166,9 @@ impl Watcher {
             Err(Failure::Overtaken(_)) if self.reason_to_leave() == Some(Reason::Evacuation) => {
                 Some(Input::Evacuated(self.follower.position()))
             }
-            Err(Failure::Overtaken(_)) if self.follower.is_dropped() => Some(Input::Withdrawn),
+            Err(Failure::Overtaken(_)) if self.follower.is_dropped() => {
+                Some(Input::Dropped(self.follower.position()))
+            }
             Err(
                 Failure::Overtaken(status) | Failure::Unwritable(status) | Failure::Other(status),
             ) => {

@@ -45,6 +45,8 @@ pub enum Input {
     Read(Progress),
     /// A read found that an evacuation has taken the window away.
     Evacuated(Position),
+    /// A read found that the edge no longer follows the watch's slice.
+    Dropped(Position),
     /// kube-apiserver is to answer the rest of the watch.
     Withdrawn,
     /// The search for a resume point ended, with this outcome.
@@ -155,6 +157,7 @@ impl Lifecycle {
         }
         match (self.state, input) {
             (_, Input::Evacuated(position)) => self.end(now, position, Some(Reason::Evacuation)),
+            (_, Input::Dropped(position)) => self.end(now, position, None),
             (_, Input::Withdrawn) => self.end(now, Position::Unreached, None),
             (_, Input::Read(read)) if read.position == Position::InsideRevision => self.read(),
             (_, Input::Woken) => self.read(),
