@@ -22,10 +22,7 @@ import (
 	. "tidemark/audit/record"
 )
 
-var (
-	plainClients = everyKindOfClient(nil)
-	selectors    = slices.Sorted(maps.Keys(LabelSelectors))
-)
+var selectors = slices.Sorted(maps.Keys(LabelSelectors))
 
 func everyKindOfClient(identity *tls.Config) (clients []*http.Client) {
 	for i := range 4 {

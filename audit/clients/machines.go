@@ -2,7 +2,6 @@ package clients
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -37,7 +36,7 @@ func (r *run) startMachines(watchers *crew) {
 		} else if number < 12 && r.Gateway == nil {
 			filters[1] = Filter{Span: Pods, Shard: Shard{From: math.MaxUint64 / 3 * uint64(number%3), To: math.MaxUint64 / 3 * uint64(number%3+1)}}
 		}
-		var identity *tls.Config
+		identity := r.Reader
 		if r.Gateway != nil {
 			identity = r.Gateway.Certify("system:node:"+node, "system:nodes", machinesGroup)
 		}

@@ -3,6 +3,7 @@ package clients
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -39,6 +40,8 @@ type Options struct {
 	Edges []string
 	// Crowd adds machines with several informers on one connection, and readers of ever new slices.
 	Crowd bool
+	// Reader is the identity of every HTTP client, if CacheHTTP serves TLS on its own.
+	Reader *tls.Config
 	// Gateway is set if the caches stand in front of kube-apiserver.
 	Gateway *ControlPlane
 }
@@ -71,7 +74,7 @@ type position struct {
 // Run loads an empty store for as long as during runs, which must leave the cluster healed. It is given
 // a function to call at the moment at which it kills an edge's source.
 func Run(options Options, during func(strike func(edge string))) (*Record, error) {
-	r := &run{Options: options, began: time.Now(), lastMod: make([]atomic.Int64, Everything.Len()), httpClients: plainClients}
+	r := &run{Options: options, began: time.Now(), lastMod: make([]atomic.Int64, Everything.Len()), httpClients: everyKindOfClient(options.Reader)}
 	r.record = Record{Tally: map[string]int{}, Earlier: r.Earlier, SlowFills: r.BallastMiB > 0, Edges: r.Edges}
 	for i, url := range slices.Concat(options.Stores, options.CacheEtcd) {
 		s, err := connect(url, i >= len(options.Stores))

@@ -4,6 +4,7 @@ package faults
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -40,6 +41,7 @@ type cluster struct {
 	breaches                          []string // Only the lane that has the members adds to them.
 	subnet, directory                 string
 	client                            *http.Client
+	reader                            *tls.Config // If the edges serve TLS.
 }
 
 // must stops the run for a failure of the machine, which says nothing of Tidemark.

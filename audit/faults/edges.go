@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"log"
+	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -14,9 +16,21 @@ import (
 // drops slices all the time and passes on every read of the bulk. The third cannot leave its member, and
 // has room for a node's pods but not for all.
 func (c *cluster) addEdges(ctx context.Context, binary string, s Scenario) {
+	var secure []string
+	if s.EdgeTLS {
+		file := func(name string) string { return filepath.Join(c.directory, name) }
+		ca := newAuthority(file("ca"))
+		save(ca.issue("edge", nil, c.subnet), file("edge"))
+		secure = []string{"--ca", file("ca.crt"), "--cert", file("edge.crt"), "--key", file("edge.key")}
+		c.reader = ca.certify("reader", "tidemark:readers")
+		c.client.Transport.(*http.Transport).TLSClientConfig = c.reader.Clone()
+	}
 	for i, room := range [][]string{nil, {"--slice-bytes", "6MiB"}, {"--slice-bytes", "64MiB"}} {
-		flags := slices.Concat([]string{"--edge", "--full-caches", strings.Join(urls(c.caches, httpProxyPort), ",")}, room, s.CacheFlags)
-		c.addCache(ctx, &c.edges, "edge", binary, [][]*node{c.stores, c.caches, c.stores[:1]}[i], flags)
+		flags := slices.Concat([]string{"--edge", "--full-caches", strings.Join(urls(c.caches, httpProxyPort), ",")}, room, secure, s.CacheFlags)
+		n := c.addCache(ctx, &c.edges, "edge", binary, [][]*node{c.stores, c.caches, c.stores[:1]}[i], flags)
+		if s.EdgeTLS {
+			n.url = "https://" + n.ip + httpPort
+		}
 	}
 }
 

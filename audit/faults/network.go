@@ -31,6 +31,7 @@ type network struct {
 	mutex    sync.Mutex
 	troubles map[route]map[trouble]int // Counted, since faults overlap.
 	carried  map[route]int             // Bytes.
+	diverted sync.Map                  // From a node's address to that of its stand-in.
 }
 
 // impose starts a trouble on every route from one side to the other, and gives the function that ends it.
@@ -50,6 +51,12 @@ func (n *network) impose(t trouble, from, to []*node) (lift func()) {
 	}
 	add(1)
 	return func() { add(-1) }
+}
+
+// divert sends new connections for one address to another, and gives the function that ends that.
+func (n *network) divert(from, to string) (lift func()) {
+	n.diverted.Store(from, to)
+	return func() { n.diverted.Delete(from) }
 }
 
 func (n *network) has(r route, t trouble) bool {
@@ -88,6 +95,9 @@ func (n *network) forward(ctx context.Context, front, back string) error {
 func (n *network) splice(caller net.Conn, back string) {
 	defer caller.Close()
 	there := route{caller.RemoteAddr().(*net.TCPAddr).IP.String(), caller.LocalAddr().(*net.TCPAddr).IP.String()}
+	if other, ok := n.diverted.Load(back); ok {
+		back = other.(string)
+	}
 	callee, err := net.Dial("tcp", back)
 	if err != nil {
 		return

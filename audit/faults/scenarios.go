@@ -27,6 +27,8 @@ type Scenario struct {
 	From                   string // The earlier build that an upgrade starts from.
 	// Edges adds three edges, and Crowd the clients that share connections and keep asking for new slices.
 	Edges, Crowd bool
+	// EdgeTLS has the edges serve TLS. HTTP clients then read from nothing else.
+	EdgeTLS bool
 	// Kubernetes is the release of the kube-apiservers that the caches stand in front of, if any. OnEtcd gives them etcd.
 	Kubernetes string
 	OnEtcd     bool
@@ -78,6 +80,8 @@ var Sets = map[string][]Scenario{
 		{Name: "edges-network", Members: 3, Edges: true, Crowd: true, lanes: [][]fault{slices.Concat(memberFaults, cacheFaults), networkFaults, edgeFaults}},
 		{Name: "edges-everything", Members: 3, Edges: true, Crowd: true, StoreFlags: smallLog, CompactEvery: 3 * time.Second, lanes: append(slices.Clone(allFaults), edgeFaults)},
 		{Name: "tight-edges", Members: 3, Edges: true, Crowd: true, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 300 * time.Millisecond, lanes: [][]fault{{killSourceDuringJoins, killAllMembers, oldDisks, killCaches}, edgeFaults}},
+		{Name: "edges-tls", Members: 3, Edges: true, EdgeTLS: true, Crowd: true, lanes: [][]fault{{killSourceDuringJoins, killMembers, killCaches}, edgeFaults}},
+		{Name: "strays", Members: 3, Edges: true, Crowd: true, lanes: [][]fault{{strayMember}, {killCaches, stopCaches, pauseCaches}, {killEdges, pauseEdges}}},
 		{Name: "gateway-etcd", Members: 3, Kubernetes: "1.34", OnEtcd: true, lanes: [][]fault{planeFaults, gatewayFaults}},
 		{Name: "gateway-store", Members: 3, Kubernetes: "1.37", lanes: [][]fault{planeFaults, gatewayFaults}},
 		{Name: "tight-gateway", Members: 3, Kubernetes: "1.37", OnEtcd: true, CacheFlags: smallWindow, CompactEvery: 3 * time.Second, lanes: [][]fault{planeFaults, gatewayFaults}},
@@ -120,9 +124,12 @@ func (s Scenario) Run(binary, directory string, seed uint64) (*record.Record, er
 		c.start(ctx, cmp.Or(s.From, binary), s)
 		options.CacheEtcd = urls(c.caches, etcdPort)
 	}
-	options.Stores, options.Edges = urls(c.stores, etcdPort), urls(c.edges, httpPort)
+	options.Stores, options.Reader = urls(c.stores, etcdPort), c.reader
+	each(c.edges, func(n *node) { options.Edges = append(options.Edges, n.url) })
 	read := c.caches
-	if s.Edges {
+	if s.EdgeTLS {
+		read = c.edges
+	} else if s.Edges {
 		read = append(slices.Clone(c.edges), c.caches[0])
 	}
 	each(read, func(n *node) { options.CacheHTTP = append(options.CacheHTTP, n.url) })
