@@ -1,10 +1,10 @@
 # Whose handshake goes first, and what a connection and a start cost
 
-In a storm, 99% of nodes now have a connection after 5% of the handshakes, where it took 17 to 39%. **We could not show that this shortens a resume,**
-because the machine was too busy. A process reaches its first handshake in 0.35 of the time of `c3b6403`, against a goal of 0.3. A connection costs about 1.4 times the
+In a storm, 99% of nodes now have a connection after 5% of the handshakes, where it took 17 to 39%. With the proxy protocol, a node's pods resume in 0.7 of the time.
+**Whole nodes are no sooner,** because a node's second program still waits among the spare handshakes. A process reaches its first handshake in 0.35 of the time of `c3b6403`, against a goal of 0.3. A connection costs about 1.4 times the
 floor, against a goal of 1.2.
 
-All figures are from one virtual machine with 32 cores and a load of 130 to 290, and from builds without link-time optimization, except for `c3b6403`.
+Unless noted, figures are from one virtual machine with 32 cores and a load of 130 to 290, and from builds without link-time optimization, except for `c3b6403`.
 
 ## The order
 
@@ -35,6 +35,15 @@ The second program gains little, because nothing in a hello tells it from the fi
 | The same, with a P-256 serving key | 2.3 (1.6 to 4.3) | 2.3 (1.7 to 4.3) |
 
 The P-256 key, which `tidemark certs --serving-like` issues, took the caches' median for those restarts from 10.0 core-seconds to 6.9.
+
+We repeated this with 400 nodes and two HAProxies when the load had fallen to about 40. The caches' median was 8.7 core-seconds with the RSA key, and 6.0 with P-256.
+
+| p99 of a resume, s: median and range | A node's pods | Whole nodes |
+| --- | --- | --- |
+| Before | 0.56 (0.47 to 0.72) | 0.59 (0.47 to 0.79) |
+| The queue, with no proxy protocol | 0.54 (0.40 to 0.64) | 0.58 (0.43 to 0.70) |
+| The queue, with the proxy protocol | 0.40 (0.35 to 0.44) | 0.66 (0.54 to 0.71) |
+| The same, with a P-256 serving key | 0.48 (0.38 to 0.63) | 0.59 (0.38 to 0.74) |
 
 A turn covers only the computing of the server's answer, so a slow client holds none. There are two turns for each thread, and after a handshake that may be spare, all other ready
 work goes first. A waiting hello stays in the kernel. That needs the peek at the first byte, so we kept it.
