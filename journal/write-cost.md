@@ -1,6 +1,6 @@
 # What a write costs
 
-**Result.** At 3,000 writes of 5 KB a second, three members take 2.4 to 2.5 cores where c3b6403 took 4.2 to 4.3: 0.57 of it. The goal was
+**Result.** With `--commit-delay 2ms`, which is not the default, and 3,000 writes of 5 KB a second, three members take 2.4 to 2.5 cores where c3b6403 took 4.2 to 4.3: 0.57 of it. The goal was
 half, with no worse p99, and both parts are missed: p99 is 6.9 to 8.4 ms, against 5.4 to 6.0. In one restart storm it was no worse. This
 supersedes the choice of three threads in [write-path](write-path.md).
 
@@ -24,7 +24,7 @@ Each row adds one change to the row above. Several figures are several runs.
 | The next round gathers while one is under way | 3.06 | 2.7 | 6.6 |
 | **One serving thread**, and a follower's commands sent with its answer, which changes nothing | 2.48, 2.40 | 3.1, 3.1 | 6.9, 8.4 |
 
-| Cores; p99 in ms; writes a second | c3b6403 | Without gathering, on three threads | As chosen |
+| Cores; p99 in ms; writes a second | c3b6403 | Without gathering, on three threads | With gathering, on one thread |
 |---|---|---|---|
 | 15,000 a second | 7.9 to 8.1; 9.5 to 12.5 | 8.0; 9.7 | 6.0, 6.1; 10.8, 12.1 |
 | 1 writer | 1.8 to 2.4; 3.7 to 5.2; 590 to 690 | 2.2; 4.2; 720 | 2.0, 1.7; 4.2, 3.1; 670, 650 |
@@ -34,7 +34,8 @@ Each row adds one change to the row above. Several figures are several runs.
 | The same, while all caches restart | 4.8, 4.6; 30, 39 | | 3.4; 28 |
 
 **Gathering is a trade.** It saves 0.9 cores, adds 0.5 ms to the median, and costs 4 to 16 writers that wait for their answers a fifth of
-their rate. Tidewater's writers are thousands that do not wait for each other, so it is on. `--commit-delay 0` turns it off.
+their rate. It was on at first (7ac6899), since Tidewater's writers are thousands that do not wait for each other. But Tidewater's write to event then had a p99
+of 7.6 to 8.7 ms against 6.4 to 9.4, and nobody should be slower after an upgrade to save a third of a core on each member. So it is off, and `--commit-delay 2ms` turns it on.
 
 **One thread** sleeps 5,700 times a second where three sleep 19,500, because tokio wakes a second worker whenever two tasks are ready or one
 comes from another thread. It wrote as fast as three. But a store that serves readers itself needs more, and Raft must not queue behind them. So

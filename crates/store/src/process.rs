@@ -39,7 +39,7 @@ pub struct Options {
     /// The least silence from a leader before an election [default: 840ms]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     election_timeout: Option<Duration>,
-    /// While a commit is under way, gather later writes for up to this long. 0 is a little quicker, and takes more processor time [default: 2ms]
+    /// While a commit is under way, gather later writes for up to this long. 2ms saves processor time and syncs, and makes writes a little slower [default: 0s]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     commit_delay: Option<Duration>,
     /// Threads for connections and small requests, used while one, which they share with Raft, is not enough
