@@ -20,14 +20,16 @@ pub struct Options {
     pub etcd_advertise_urls: Vec<String>,
     /// Balancers that may name each client of --listen by the proxy protocol, so that every node gets
     /// its first handshake before any gets a second
-    // That lets a restarted fleet behind a balancer resume sooner (journal/handshakes.md). It is off
-    // because only the operator knows the balancers. Turn it on if they hide the clients' addresses.
+    // Behind HAProxy, 400 nodes' pods resumed in 0.40 s with it and 0.54 s without, though whole nodes
+    // were no sooner. It is off because only the operator knows the balancers. Turn it on if they hide
+    // the clients' addresses. See journal/handshakes.md.
     #[arg(long, value_name = "IP[/BITS],..", value_delimiter = ',')]
     pub proxy_protocol_from: Vec<tidemark_net::Network>,
     /// The time over which a stopping cache sends its clients away, so that they do not all arrive
     /// at the other caches at once. With 0s it sends 4,000 watchers a second, and takes at most 2s
-    // It is off because it lengthens every restart. Turn it on if the caches that remain cannot take
-    // a whole cache's handshakes in seconds (journal/moving-watchers.md).
+    // It spreads the handshakes that the other caches must make. That gain has not been measured. It is
+    // off because it lengthens every restart. Turn it on if the caches that remain cannot take a whole
+    // cache's handshakes in seconds. See journal/moving-watchers.md.
     #[arg(long, default_value = "0s", value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub shutdown_watch_termination_grace_period: Duration,
     /// A TOML file that declares further collections and indexes
@@ -78,6 +80,10 @@ pub struct Settings {
     #[command(flatten)]
     pub mirror: tidemark_mirror::Settings,
     /// The HTTP addresses of the full caches to which an edge passes on the reads that are too wide for it
+    // It lets an edge answer a controller without copying the collection: the largest edge took 405 MB,
+    // against 2,021 when it held such reads as slices. It is off because only the operator knows these
+    // addresses, and a wide read then gets 421. Set it on every edge that a controller may reach. See
+    // journal/wide-reads.md.
     #[arg(long, value_name = "URL,..", value_delimiter = ',', value_parser = tidemark_net::parse_endpoint, requires = "edge")]
     pub full_caches: Vec<String>,
     /// The most HTTP watches at once. One authenticated client may hold a tenth of them
@@ -109,6 +115,9 @@ fn positive_duration(text: &str) -> anyhow::Result<Duration> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Gzip {
     /// All of them; use it behind a proxy on the same machine
+    // A live event in protobuf then takes 942 bytes in place of 3,261. It is off because a client on
+    // the same machine saves no network, and its events came later: 7 ms in place of 2 at p99. Turn it
+    // on if a local proxy makes remote clients look local. See journal/large-answers.md.
     Always,
     /// Those on other machines: on loopback, inflating takes longer than copying
     Remote,

@@ -28,6 +28,10 @@ pub struct Options {
     pub apiservers: Vec<String>,
     /// kube-apiserver's flag of this name, for one that does not show it at /flagz and has no other
     /// authorizers. The cache then applies their rules itself, which spares a review for each read
+    // Those reviews limit how fast a fleet returns. It is off because the cache cannot check the
+    // operator's word, and would skip a webhook that denies. Turn it on if kube-apiserver has no
+    // /flagz, as by default before 1.36, and Node and RBAC are its only authorizers. See
+    // journal/local-rules.md.
     #[arg(
         long,
         value_name = "MODE,..",
@@ -35,10 +39,12 @@ pub struct Options {
         ignore_case = true,
         requires = "kubeconfig"
     )]
-    // Off by default, because it would skip a webhook that denies. See journal/local-rules.md.
     pub authorization_mode: Vec<Authorizer>,
     /// The front proxies that may stand before the cache, besides one with the name in
     /// --proxy-client-cert. kube-apiserver's flag of this name must list them too
+    // It lets a balancer that ends TLS name its callers. It is off because such a proxy may speak for
+    // anybody, and kube-apiserver's published list can hold names that it no longer accepts. Turn it on
+    // if that balancer's certificate has another name than the cache's. See journal/who-gets-in.md.
     #[arg(
         long,
         value_name = "NAME,..",

@@ -17,6 +17,9 @@ pub struct Settings {
     #[arg(long, default_value = "/registry/")]
     pub prefix: String,
     /// Serve even while no key lies under --prefix and objects lie elsewhere, as for a new tenant
+    // It lets a tenant's clients start before its first object is written. It is off because a mistyped
+    // prefix looks the same, and its bookmarks would carry informers past changes. Turn it on for a
+    // tenant that starts empty in a shared store. See journal/prefix-check.md.
     #[arg(long)]
     pub allow_empty_prefix: bool,
     /// Whether etcd's clients read it too. They need no collection to hold their keys.
@@ -29,6 +32,11 @@ pub struct Settings {
     #[arg(long, value_name = "SIZE")]
     pub window_bytes: Option<ByteSize>,
     /// Never copy the data, but hold only the slices of it that clients read
+    // An edge's memory follows its own clients, and going from 2 edges to 8 left what the store sends
+    // as it was. It is off because an edge needs Tidemark's store, and a relist on one machine was
+    // slower through edges: 1.5 s for agents, against 0.8. Turn it on when a fleet needs more than a
+    // dozen caches. See journal/slices.md, and for these figures journal/many-machines.md and
+    // journal/wide-reads.md.
     #[arg(long)]
     pub edge: bool,
     /// The most memory that slices may take [default: half the live data, at least 1GiB]

@@ -14,6 +14,9 @@ use crate::operator::{HIGHEST_START, revision_from_clock};
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct FirstRevision {
     /// Revision at which a new cluster starts; 1 counts as etcd does [default: microseconds since 1970]
+    // It gives revisions that a test can name. It is off because a fixed start lets clients of an
+    // earlier cluster mix two histories. Turn it on for tests, or if the clock is wrong and you know a
+    // number above all earlier revisions. See journal/new-history.md.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(i64).range(1..=HIGHEST_START.0))]
     pub first_revision: Option<i64>,
 }

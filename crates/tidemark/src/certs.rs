@@ -22,6 +22,9 @@ pub struct Options {
     cache: Vec<Server>,
     /// Issue tidemark-serving.crt, which can only serve, for the hosts in this certificate, such as
     /// kubeadm's apiserver.crt. Its P-256 key makes a handshake cheaper than an RSA key does
+    // A restart under 400 nodes took the caches 6.0 core-seconds with it, and 8.7 with an RSA key. It
+    // is off because it needs a certificate to copy the hosts from. Use it for caches in front of
+    // kubeadm's kube-apiserver. See journal/handshakes.md.
     #[arg(long, value_name = "FILE")]
     serving_like: Option<PathBuf>,
     /// A client that may do everything
@@ -43,6 +46,8 @@ pub struct Options {
     #[arg(long, help_heading = crate::config::REQUEST)]
     secrets: bool,
     /// Also replace files that the new certificates do not merely renew
+    // It is off because a replaced key is lost for good. Turn it on to change a name's roles or to drop
+    // a host. See journal/safe-defaults.md.
     #[arg(long, help_heading = crate::config::REQUEST)]
     overwrite: bool,
     /// Days until the certificates expire

@@ -20,6 +20,8 @@ pub struct Backup {
     /// Where to write it
     file: PathBuf,
     /// Replace a file of that name, once the new backup is complete
+    // It is off because after a mistaken delete, the older backup is the one that is needed. Turn it on
+    // for a job that reuses one name and keeps copies elsewhere. See journal/safe-defaults.md.
     #[arg(long, help_heading = crate::config::REQUEST)]
     overwrite: bool,
     #[command(flatten)]

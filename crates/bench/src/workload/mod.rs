@@ -193,6 +193,9 @@ pub struct Class {
     pub own_certificate: bool,
     pub gzip: bool,
     /// Inflates and parses only once the blocks of a watch that many readers are sent alike.
+    // In a relist of whole nodes, the readers took 25 to 28 core-seconds with it and 40 to 41 without.
+    // It is off because only readers that are sent the same blocks can gain. Turn it on for a gzipped
+    // collection that every node copies. See journal/simulator-cost.md.
     pub inflate_once: bool,
     /// How long, on average, a follower lasts before one with another selector takes its place.
     /// Zero means for ever.
