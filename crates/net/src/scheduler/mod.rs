@@ -220,8 +220,7 @@ impl Scheduler {
     fn hand_out<'a>(self: &'a Arc<Self>, mut state: MutexGuard<'a, State>) {
         let cores = Cores {
             all: self.cores,
-            large: (self.cores.saturating_sub(self.urgent.load(Relaxed)))
-                .max(self.cores.div_ceil(8)),
+            large: (self.cores.saturating_sub(self.urgent.load(Relaxed))).max(1),
             // No speed would satisfy a fleet that lists everything, so the machine is left to the others.
             bulk: if self.is_bulk_flooded.load(Relaxed) {
                 1
