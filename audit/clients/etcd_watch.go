@@ -87,7 +87,12 @@ func (r *run) watchThroughClient(ctx context.Context, s *server, w *Watch, reach
 	defer cancel()
 	w.Server, w.Call = s.url, r.now()
 	defer func() { keep(r, &r.record.Watches, *w) }()
-	responses := s.Watch(ctx, w.From.String(), rangeOptions(w.Span, clientv3.WithRev(w.After+1), clientv3.WithPrevKV(), clientv3.WithProgressNotify(), clientv3.WithFragment())...)
+	options := rangeOptions(w.Span, clientv3.WithRev(w.After+1), clientv3.WithPrevKV(), clientv3.WithProgressNotify(), clientv3.WithFragment())
+	if w.Witness && r.Gateway != nil {
+		// A cache's record of kube-apiserver's defaults sorts after all of the audit's keys.
+		options = append(options, clientv3.WithRange("\x00"))
+	}
+	responses := s.Watch(ctx, w.From.String(), options...)
 	if !w.Witness {
 		go every(ctx, progressEvery, func() error { return s.RequestProgress(ctx) })
 	}
