@@ -145,6 +145,8 @@ struct Health {
     state: State,
     /// `None` if its metrics cannot be read, or are not Tidemark's.
     version: Option<String>,
+    /// Members and etcd serve `/metrics`, and a cache's etcd port does not.
+    lacks_metrics: bool,
 }
 
 /// One node. Its state is printed after the cells, of which the first names it.
@@ -193,8 +195,7 @@ async fn store_rows(security: &Security, endpoints: &[String]) -> Vec<Row> {
         .map(|answer| answer.members.clone())
         .unwrap_or_default();
     // A cache only passes on what some member says, so that member is asked too.
-    let is_cache =
-        |answer: &Answer| answer.health.state == State::NoReadiness && !members.is_empty();
+    let is_cache = |answer: &Answer| answer.health.lacks_metrics && !members.is_empty();
     answers.retain(|(answer, _)| !answer.as_ref().is_ok_and(is_cache));
     let unseen = members
         .iter()
@@ -340,10 +341,15 @@ async fn health(security: &Security, url: &str) -> Health {
         Ok((_, reason)) => State::NotReady(reason),
         Err(error) => State::Unreachable(error.root_cause().to_string()),
     };
+    let lacks_metrics = matches!(metrics, Ok((StatusCode::NOT_FOUND, _)));
     let version = metrics
         .ok()
         .and_then(|(_, page)| version_in(&page).map(str::to_owned));
-    Health { state, version }
+    Health {
+        state,
+        version,
+        lacks_metrics,
+    }
 }
 
 fn version_in(metrics: &str) -> Option<&str> {
@@ -364,6 +370,7 @@ fn unreachable_row(known: impl IntoIterator<Item = String>, error: &anyhow::Erro
         health: Health {
             state: State::Unreachable(error.root_cause().to_string()),
             version: None,
+            lacks_metrics: false,
         },
     }
 }

@@ -29,6 +29,7 @@ const BOOKMARK: [u8; 100] = [0; _];
 
 /// The server that `tidemark bench roofline` compares a cache with.
 #[derive(clap::Args, Debug)]
+#[command(after_help = "Example:\n  tidemark bench floor ca.crt server.crt server.key")]
 pub struct Options {
     ca: PathBuf,
     cert: PathBuf,
