@@ -1,7 +1,7 @@
 # A watch is a row: our own HTTP/2 server
 
-**Result.** Servers speak HTTP/2 through `net/src/http2`, and a watcher is plain data that its connection polls. A resumed watch, an idle one and a node's
-memory cost about half of what they did at c3b6403, and a crowd's write two thirds. The goals, which are nearer the floor, are mostly missed: see the last section.
+**Result.** Servers speak HTTP/2 through `net/src/http2`, and a watcher is plain data that its connection polls. A resumed watch and an idle one cost about
+0.6 of what they did at c3b6403, and a crowd's write 0.7 to 0.9. The goals, which are nearer the floor, are missed: see the last section.
 This stands, and supersedes point 5 of [whole-nodes](whole-nodes.md).
 
 ## The problem
@@ -39,7 +39,20 @@ HTTP/1.1 and WebSockets run in the same task, which is simply polled as a whole.
 
 ## What each change gains
 
-Not yet measured one by one.
+One cache on four cores with 2,667 nodes, on three idle 8-core machines of the fast kind. Each figure is the median of the three, which differ by up to a fifth.
+**Only c3b6403 was built with link-time optimization,** which counts against the other rows. Each row has the rows above it, and whatever else had landed by then.
+
+| | Resumed watch among others, µs | Alone, µs | List and watch of one name, µs | Idle, cores | Crowds, cores | KB that 18 watches add |
+| --- | --- | --- | --- | --- | --- | --- |
+| c3b6403 | 27.8 | 65 | 49 | 0.29 | 1.56 | 72 to 137 |
+| Our own HTTP/2, under the old watchers (the parent of 3c90040) | 30.5 | 56 | 57 | 0.28 | 1.52 | 58 |
+| Watchers as plain data, and the scheduler (3c90040) | 26.1 | 52 | 57 | 0.24 | 1.31 | 42 to 44, on another machine |
+| No shared locks or counters, a bookmark made once, no router (b0d9765) | 17.8 | 39 | 60 | 0.18 | 1.45 | 33 |
+| A waiting read kept small, and a tiny state written at once (b728b74, measured a little later) | 15.9 | 36 | 35 | 0.19 | 1.39 | 32 |
+| The floor | 3.8 | 18 | 7.2 | 0.09 | 0.70 | 5 |
+
+So the protocol by itself gained little but memory. It is what made the second row possible, and what fixed the three faults. The five changes in the third row were not measured apart.
+In an earlier sitting, b0d9765 took 1.25 and 1.57 cores for the crowds where c3b6403 took 1.94.
 
 ## What went wrong
 
@@ -48,6 +61,8 @@ Not yet measured one by one.
 - **Resetting only the stream hung a test** whose client had stopped reading a whole connection of 1,000 watches. The resets queued behind what it was not reading. A connection that has
   taken nothing for 10 s is now ended as before.
 - **An aborted connection first sent its GOAWAY,** because any change of state did. The client answered the ping, and saw a broken pipe where it needs a reset.
+- **One turn for each beat starved a connection's later watchers.** A remote connection got 112 KB at each beat, and always began at its lowest stream. Loopback takes no such turns,
+  so no run showed it, and a reading found it: [review-of-outages](review-of-outages.md).
 - **We expected the protocol to be most of the cost of a resume.** With it gone the profile was flat, and what stood out was memory that all cores write, and fresh pages.
 
 ## Why the goals are missed

@@ -37,5 +37,8 @@ whose crowds have been quiet for a second writes at once. Nodes' services, at 2.
 
 It landed in one commit with the watcher as plain data (3c90040), so [own-http2](own-http2.md) has the units of both together. The scheduler's own share of those is unmeasured.
 
+At first, shared and bulk answers kept an eighth of the cores however many small reads waited. On one machine with three caches, a relist of the nodes' own pods then took 2.8 to 3.1 s,
+hardly less than c3b6403's 2.9 to 5.4 (b728b74, three alternating runs). They now keep one core (5eec819). [Performance](../docs/performance.md) has the result.
+
 The simulation now has remote crowds that take gzip. Of its 40 seeds, 19 catch a turn that wakes nobody, and 38 an event that is compressed against the wrong bytes.
 Our first planted bug for that was never reached, because within one write a bookmark comes only after the events. The search for the link's speed has only its own model, in `scheduler/tests.rs`.
