@@ -50,12 +50,12 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [who-gets-in](who-gets-in.md) | Verifying certificates as Go does, and keeping no review |
 | [standing-in](standing-in.md) | Ending watches, failing and stopping as kube-apiserver does |
 | [feed](feed.md) | Keeping up with many writes, and leaving a silent member |
-| [admission](admission.md) | Who goes first: agents, controllers and greedy clients |
+| [admission](admission.md) | Who goes first: agents, controllers and greedy clients (superseded by scheduler) |
 | [moving-watchers](moving-watchers.md) | Draining, rebalancing, and a cache that compaction overtook |
 | [balancer](balancer.md) | A balancer that holds connections, and health checks that do not slow a restart |
 | [bulk-transfer](bulk-transfer.md) | Rendering and compressing a large answer once for all its readers |
 | [fan-out](fan-out.md) | Waking a watcher for each event, or in batches |
-| [whole-nodes](whole-nodes.md) | Sharing what every node copies, and keeping small watchers on time |
+| [whole-nodes](whole-nodes.md) | Sharing what every node copies, and keeping small watchers on time (partly superseded by scheduler and own-http2) |
 | [own-http2](own-http2.md) | A watch as a row of its connection, in an HTTP/2 server of our own |
 | [scheduler](scheduler.md) | One place that shares the cores, the link and the memory |
 | [object-decoding](object-decoding.md) | Reading each object's JSON once, and splicing in its revision |
@@ -65,7 +65,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [raft-library](raft-library.md) | Which Raft library, and how much of it |
 | [log-and-snapshots](log-and-snapshots.md) | The log's own format, and telling a torn tail from damage |
 | [recovery](recovery.md) | Starting from a disk that may be old |
-| [store-restart](store-restart.md) | Restoring a snapshot that includes history |
+| [store-restart](store-restart.md) | Restoring a snapshot that includes history (superseded by large-store) |
 | [compaction](compaction.md) | Freeing history, and what a full store refuses |
 | [write-path](write-path.md) | Where a write's milliseconds go |
 | [write-cost](write-cost.md) | Fewer rounds and fewer wake-ups for each write |

@@ -50,22 +50,24 @@ sending answers together can be the whole cause. Runs that switched each off on 
 
 ## What changed
 
-| Change | Why |
-|---|---|
-| Commands wait up to 2 ms while four of a member's entries are under way | An entry held two or three writes. With a limit of two, a member made 38,000 to 51,000 entries where it had made 164,000 to 185,000, and the log shrank from 660 MB to 440 (one run each, shared). There is no timer until the limit is reached, so an idle member waits for nothing |
-| Helpers copy the lowest nodes of a write's path, in the state before it | Copying was about a third of the applier's time. The copy replaces the subtree only if that is still the very same node, so a stale one changes nothing |
-| Positions are corrected for the keys that came and went in between | Each step away from a stale position reads a cold record and its key |
-| The replaced state is freed by a helper | Its nodes are no longer in the applier's cache |
-| A cache's connection moves to other threads after its first call | The work was on other threads already, but its framing, encryption and system calls were not. The socket stays with the first runtime's poller |
-| The threads for heavy work run at a niceness of 5 | A refill can occupy all 8 cores, and an applier that needs 60% of one would get an equal share. Raising the others would need a privilege |
-| A member's connection lets ready tasks run before it writes | A follower made 1.4 writes to sockets for each request. At 20,000 a second on the shared machine they fell from 8,400 a second to 6,700 (one run each) |
+The result above is the sum of these changes. Two were counted one by one, and none was timed by itself on a quiet machine.
+
+| Change | Why | By itself |
+|---|---|---|
+| Commands wait up to 2 ms while four of a member's entries are under way | An entry held two or three writes. There is no timer until the limit is reached, so an idle member waits for nothing | With a limit of two, a member made 38,000 to 51,000 entries where it had made 164,000 to 185,000, and the log shrank from 660 MB to 440 (one run each, shared). The limit of four is unmeasured |
+| Other threads copy the lowest nodes of a write's path, in the state before it | Copying was about a third of the applier's time. The copy replaces the subtree only if that is still the very same node, so a stale one changes nothing | Unmeasured |
+| Positions are corrected for the keys that came and went in between | Each step away from a stale position reads a cold record and its key | Unmeasured |
+| The replaced state is freed on another thread | Its nodes are no longer in the applier's cache | Unmeasured |
+| A cache's connection moves to other threads after its first call | The work was on other threads already, but its framing, encryption and system calls were not. The socket stays with the first runtime's poller | Unmeasured |
+| The threads for heavy work run at a niceness of 5 | A refill can occupy all 8 cores, and an applier that needs 60% of one would get an equal share. Raising the others would need a privilege | Unmeasured |
+| A member's connection lets ready tasks run before it writes | A follower made 1.4 writes to sockets for each request | At 20,000 a second on the shared machine they fell from 8,400 a second to 6,700 (one run each) |
 
 ## Tried and dropped
 
 **Preparing a group on four threads while the applier waits** (`e720f3d`, removed in `dd72497`). It is shorter, and left the applier the least
 to do. But each group waits twice for threads to wake. On the shared machine it committed 40,000 writes a second, with the applier always
 busy and using only 42% of a core. I took that for proof against it, and was wrong to: its successor did no better there, at 45,000, because
-the machine gave any one thread a third of a core. It never ran on the quiet machine. We kept the version that cannot be held up by a helper that has not started.
+the machine gave any one thread a third of a core. It never ran on the quiet machine. We kept the version that cannot be held up by a thread that has not started.
 
 | Considered | Why not |
 |---|---|

@@ -32,20 +32,22 @@ seconds of that run had over 100 ms, and shorter runs had phases from 13 to 130 
 At 50,000 writes a second it took 19 µs a write, so one core was full. About 14 were the tree. Each cold page that it touched cost about
 70 ns even when the reads overlapped, so what counts is how many it touches.
 
-| Change | Why |
-|---|---|
-| Values are packed while a snapshot loads or a log replays | Unpacked, 25 GB and its history do not fit. [This was rejected before](store-restart.md#packing-values-while-a-snapshot-loads) for not being faster |
-| Trimmed history is freed by whoever holds an older view, on another thread | A checkpoint's nodes are all cold |
-| Retention runs apart from Raft's task | It walked the window there |
-| A group's keys are looked up in step (7ee7878, replaced in 756ae45) | Not enough: the applier still made every miss |
-| A second thread decodes commands and finds their positions in the state before them | The applier checks the position, which takes a comparison or two. It does the work itself if it gets there first, so an idle member pays nothing |
-| Nodes of 16 entries, and branches that share their first items between copies | Copying a node touches the reference count of every entry |
-| Checkpoints at least a 128th of the keys apart | Each kept about 2.5 KB of nodes for every write, by arithmetic |
-| Retention keeps a running size | The walk took 0.7 of a core on the leader |
-| No huge pages | The member with them had 50 to 130 applies of 8 to 18 ms in every 10 s, and those without had 0 to 5 |
-| Freed memory is kept | Without huge pages, the applier took 85 to 90% of a core at 30,000 writes a second. It took 58 to 72% on the member that kept its memory |
+Only the last two changes were measured one by one. The result above is the sum of several.
 
-Afterwards the applier took 63 to 84% of a core at 50,000, and its helper 25 to 35%. On the slowest member, four writes in ten then took
+| Change | Why | By itself |
+|---|---|---|
+| Values are packed while a snapshot loads or a log replays | Unpacked, 25 GB and its history do not fit. [This was rejected before](store-restart.md#packing-values-while-a-snapshot-loads) for not being faster | Unmeasured |
+| Trimmed history is freed by whoever holds an older view, on another thread | A checkpoint's nodes are all cold | Unmeasured |
+| Retention runs apart from Raft's task | It walked the window there | Unmeasured |
+| A group's keys are looked up in step (7ee7878, replaced in 756ae45) | Not enough: the applier still made every miss | Unmeasured |
+| A second thread decodes commands and finds their positions in the state before them | The applier checks the position, which takes a comparison or two. It does the work itself if it gets there first, so an idle member pays nothing | Unmeasured |
+| Nodes of 16 entries, and branches that share their first items between copies | Copying a node touches the reference count of every entry | Unmeasured |
+| Checkpoints at least a 128th of the keys apart | Each kept about 2.5 KB of nodes for every write, by arithmetic | Unmeasured |
+| Retention keeps a running size | The walk took 0.7 of a core on the leader | Unmeasured |
+| No huge pages | Their first touch stalls the applier | The member with them had 50 to 130 applies of 8 to 18 ms in every 10 s, and those without had 0 to 5 |
+| Freed memory is kept | Without huge pages, the applier took 85 to 90% of a core at 30,000 writes a second | It took 58 to 72% on the member that kept its memory |
+
+Afterwards the applier took 63 to 84% of a core at 50,000, and the second thread 25 to 35%. On the slowest member, four writes in ten then took
 over 16 ms although their entries were committed sooner, so it still queues there.
 
 | Tried and dropped | Result |

@@ -112,6 +112,7 @@ cache emptied one that the others had just refilled, and took the fullest to 1.4
 ## Stopping slowly, and stopping an edge
 
 `--shutdown-watch-termination-grace-period` dismisses connections one after another, and not watches, so that a node moves once and whole.
+What that gains is unmeasured.
 
 An edge cannot end a passed-on watch itself, since it relays compressed bytes. A second request to the full cache might travel on another connection than the watch.
 So the watch's own request stays open, and the edge writes to it when it stops.

@@ -1,7 +1,7 @@
 # Review of the outages, and of our own HTTP/2 server
 
-**Result.** A reviewer who wrote none of the code found five faults, and all are fixed. The worst starved the later watchers of a connection
-that carries many. All 24 fault scripts for these outages pass. Runs used a debug build, on 32 shared cores at a load of 100 to 240.
+**Result.** A separate reading of the code, with new cases, found five faults, and all are fixed. The worst starved the later watchers of a connection
+that carries many. The 24 scripts that had reproduced these outages all pass; they are not in the repository. Runs used a debug build, on 32 shared cores at a load of 100 to 240.
 
 ## Faults
 

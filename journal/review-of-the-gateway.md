@@ -1,7 +1,7 @@
 # A reading of the gateway against kube-apiserver's source
 
 **Problem.** Most of the gateway had just been rewritten, and each earlier reading had found faults that the tests missed. So it was read whole
-once more, by a reader who wrote none of it, beside Kubernetes 1.37.3. Each suspicion got a test against a real kube-apiserver, which failed first
+once more, apart from the writing of it, beside Kubernetes 1.37.3. Each suspicion got a test against a real kube-apiserver, which failed first
 (`compat/suite/gateway_corners_test.go`), except where the table says otherwise. None of the choices was a matter of speed, so only the chosen option was built.
 
 ## What was found

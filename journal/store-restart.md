@@ -1,5 +1,8 @@
 # Restoring a snapshot that includes history
 
+**Superseded** by [large-store](large-store.md): a member now packs values while it loads them, which the last section here rejects, and it uses no huge pages.
+So none of these figures is current. Rebuilding the history, and not replaying it, still stands.
+
 **Problem.** A snapshot holds the state at the window's floor and every event since, so that watchers
 resume across a restart. The first version bulk-loaded the state and replayed the events. Unpacking
 was already parallel, and I expected replay to cost 3 µs an event. It cost 11: each event searches

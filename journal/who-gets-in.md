@@ -26,6 +26,12 @@ no certificate begins or ends, so a request costs a comparison. The port and the
 connection. Before there were two, and another every 10 s. The gateway takes one `stat` of `--ca` for each request, because
 kube-apiserver hears of a change to its file at once.
 
+## Other front proxies
+
+A balancer that ends TLS got 401 from the cache and 200 from kube-apiserver. Since 4b2c5f3 the cache takes such a proxy's word. Believing the list that kube-apiserver publishes
+would be simplest, but it never takes an authority or a name off that list. So an authority counts only if it also signs the cache's own proxy certificate, and a name only if it is
+the cache's own or is given in `--requestheader-allowed-names`. This is a matter of rights, so nothing was measured.
+
 ## Revoked rights
 
 A yes was kept for 5 s, and local rules used a state up to 2 s old. Both let a revoked user read a secret that was rotated later.

@@ -1,6 +1,7 @@
 # Whole nodes: work done once, and small watchers on time
 
-The lane, the pacer and the connection's task are superseded by [the scheduler](scheduler.md) and [our own HTTP/2](own-http2.md). The rest stands.
+The lane, the pacer and the connection's task are superseded by [the scheduler](scheduler.md) and [our own HTTP/2](own-http2.md), and the levels of gzip by
+[our own encoder](gzip.md). The rest stands.
 
 A real node holds about 16 watches, and three of them are on collections that every node copies. With such nodes, a relist at
 Tidewater's size took 25 s instead of 1, and between machines the fleet never settled.
@@ -53,6 +54,11 @@ Leaving out the connections whose last packet carried data brought that down to 
    wakes none. Events for a crowd are always compressed, each one once, and a watcher joins those that it has into one frame.
 4. **One pacer for the link.** Large writes and crowds' turns draw on one budget, which follows the acknowledgements. Small writes never wait.
 5. **One task and one write for a connection.** Its GET streams run in its own task, and their bookmarks fall due together.
+
+| Change | What it gains by itself |
+| --- | --- |
+| Each of points 1 to 4 | **Unmeasured.** They ran only together, as `76916fb` [below](#what-it-reached) |
+| Point 5 | From `76916fb` to `8ffeef3`, the caches' cores with no fault went from 10.6 in one run to 9.7 and 8.8 in two |
 
 Considered, and not built:
 
