@@ -21,6 +21,10 @@ pub async fn probe<B: Backend>(mut call: Call<B>) -> Reply {
     let answer = match call.front.upstream_for(&keys) {
         _ if request.is_greeting => ProbeResponse {
             is_cache: call.front.is_cache(),
+            era: match call.front.view().identity.0 {
+                0 => 0,
+                _ => call.front.backend.era(),
+            },
             has_same_prefix: call.front.is_cache() && call.front.backend.keys() == keys,
             ..ProbeResponse::default()
         },

@@ -74,6 +74,31 @@ async fn a_member_that_is_named_twice_has_one_vote() {
 }
 
 #[tokio::test]
+async fn a_cache_that_serves_another_history_counts_against_the_only_member() {
+    let mut cluster = Cluster::start(3, 1).await;
+    cluster.stores[1].etcd().put_pod("a", "n1").await;
+    let (first, stray) = (&cluster.caches[0], &cluster.stores[0]);
+    let both = [&*first.proxied_etcd_url, &stray.proxied_url].join(",");
+    cluster.add_cache(&both, &[]).start();
+    cluster.ready().await;
+    // Otherwise another member would stand in for the one that leaves.
+    cluster.separate(&cluster.caches[1], &cluster.stores[1..], Link::Cut);
+    split_off(&cluster.stores[0], &cluster.stores[1]).await;
+    assert_eq!(names_once_served(&cluster.caches[0]).await, ["a"]);
+    let cache = &cluster.caches[1];
+    until("the alert", async || cache.metric(STRAYS).await == 1.0).await;
+    assert_eq!(names_once_served(cache).await, ["a"]);
+
+    cache.kill();
+    cache.start();
+    cache.listening().await;
+    let list = cache.http().get(PODS).await;
+    assert_eq!(list.status, 429, "{}", list.text());
+    cluster.stores[0].kill();
+    assert_eq!(names_once_served(cache).await, ["a"]);
+}
+
+#[tokio::test]
 async fn a_cache_follows_an_overrule_that_only_one_member_serves() {
     let cluster = Cluster::start(3, 1).await;
     let (survivor, cache) = (&cluster.stores[0], &cluster.caches[0]);

@@ -79,6 +79,8 @@ pub struct Member {
     /// Its latest answer was a vote for a history that the mirror does not follow.
     pub(super) is_stray: AtomicBool,
     pub(super) is_cache: AtomicBool,
+    /// It is a cache that had no history when it was greeted.
+    pub(super) was_starting: AtomicBool,
     /// It is a cache that follows exactly the same keys.
     pub has_same_prefix: AtomicBool,
     /// What it has sent that no etcd would. It is never asked again.
@@ -106,6 +108,7 @@ impl Member {
             has_diverged: false.into(),
             is_stray: false.into(),
             is_cache: false.into(),
+            was_starting: false.into(),
             has_same_prefix: false.into(),
             disqualified: OnceLock::new(),
             is_failing: false.into(),
@@ -209,6 +212,8 @@ impl Member {
             // A cache has checked its own upstream. It would pass Status on, perhaps back to here.
             Ok(answer) => {
                 let answer = answer.get_ref();
+                let was_starting = answer.is_cache && Era(answer.era) == Era::NONE;
+                self.was_starting.store(was_starting, Relaxed);
                 self.is_cache.store(answer.is_cache, Relaxed);
                 self.has_same_prefix.store(answer.has_same_prefix, Relaxed);
             }

@@ -38,6 +38,7 @@ impl Members {
         }));
         let mut dissent: Vec<Option<Reply>> = vec![None; self.count()];
         let mut unsuitable = vec![false; self.count()];
+        let mut has_failed = vec![false; self.count()];
         let began = Instant::now();
         // Without this, all mirrors would start on the quickest member and not on their own.
         let mut awaits_home = is_first;
@@ -54,6 +55,7 @@ impl Members {
             if let Ok(Some((member, reply))) = next {
                 awaits_home &= member.position != order[0].position;
                 unsuitable[member.position] = reply.as_ref().is_err_and(|it| it.is::<Unsuitable>());
+                has_failed[member.position] = reply.is_err();
                 dissent[member.position] = match reply {
                     Ok(reply) if reply.vote.is_some() => Some(reply),
                     // The survey's result gets the time to be confirmed.
@@ -65,7 +67,7 @@ impl Members {
                     },
                 };
             }
-            match self.winner_of(probe, &dissent) {
+            match self.winner_of(probe, &dissent, &has_failed) {
                 Some(winner) if !awaits_home => return Ok(self.adopt(probe, &dissent, winner)),
                 None if !has_warned
                     && began.elapsed() > PROBE_TIMEOUT
@@ -97,7 +99,8 @@ impl Members {
             Some(reply)
         });
         let replies = join_all(asking).await;
-        if self.winner_of(probe, &replies).is_some() {
+        let has_failed = Vec::from_iter(replies.iter().map(Option::is_none));
+        if self.winner_of(probe, &replies, &has_failed).is_some() {
             *self.outvoted.lock() = probe.era;
         }
     }
@@ -165,10 +168,19 @@ impl Members {
         }
     }
 
-    fn winner_of(&self, probe: Probe, replies: &[Option<Reply>]) -> Option<usize> {
+    fn winner_of(
+        &self,
+        probe: Probe,
+        replies: &[Option<Reply>],
+        has_failed: &[bool],
+    ) -> Option<usize> {
+        // Two starting caches that name each other would otherwise wait for each other's answer.
+        let is_starting_too =
+            |member: &Member| probe.era == Era::NONE && member.was_starting.load(Relaxed);
         let voters = self.all.iter().zip(replies).map(|(member, reply)| Voter {
             url: &member.url,
             is_cache: member.is_cache.load(Relaxed),
+            abstains: has_failed[member.position] || (reply.is_none() && is_starting_too(member)),
             vote: reply.as_ref().and_then(|reply| reply.vote.as_ref()),
         });
         let held = (probe.era != Era::NONE).then(|| Lineage {

@@ -19,6 +19,8 @@ pub struct Voter<'a> {
     pub url: &'a str,
     /// Whether it is known to be a cache, and no member of the store.
     pub is_cache: bool,
+    /// Whether it has shown that it serves no history at present, so that nobody need wait for it.
+    pub abstains: bool,
     /// `None` if it is silent, or serves the history that the mirror holds.
     pub vote: Option<&'a Vote>,
 }
@@ -49,7 +51,7 @@ impl Vote {
 
 /// The position of the voter whose answer replaces the `held` history, if there is one.
 pub fn winner(held: Option<&Lineage>, voters: &[Voter]) -> Option<usize> {
-    // A cache only repeats what members say, so it counts only where there are none.
+    // A cache only repeats what members say, so it speaks for a history only where there are none.
     let only_caches = (voters.iter()).all(|voter| voter.is_cache || voter.vote.is_none());
     let counts = |voter: &&Voter| only_caches || !voter.is_cache;
     let mut electorate = Vec::<&Voter>::new();
@@ -65,17 +67,25 @@ pub fn winner(held: Option<&Lineage>, voters: &[Voter]) -> Option<usize> {
     let wins = |vote: &Vote| {
         let votes = electorate.iter().filter_map(|voter| voter.vote);
         let agreeing = votes.filter(|other| other.agrees_with(vote)).count();
+        // A cache that serves another history, or may yet say so, counts against this one.
+        let objects = |voter: &&Voter| {
+            !counts(voter) && !voter.abstains && !voter.vote.is_some_and(|it| it.agrees_with(vote))
+        };
+        let counted = electorate.len() + voters.iter().filter(objects).count();
         // Members that have not heard of an overrule must not lead the mirror back.
         if held.is_some_and(|it| it.predecessors.contains(&vote.lineage.identity)) {
-            return agreeing == electorate.len();
+            return agreeing == counted;
         }
         // Two addresses have no majority while one is down. A cluster that lists both as its
         // members is the one that was meant, and a cache has held this vote itself.
         let breaks_tie = match &vote.roster {
-            Some(roster) => electorate.iter().all(|voter| roster.lists(voter.url)),
+            Some(roster) => {
+                counted == electorate.len()
+                    && electorate.iter().all(|voter| roster.lists(voter.url))
+            }
             None => only_caches && held.is_none(),
         };
-        2 * agreeing + usize::from(breaks_tie) > electorate.len()
+        2 * agreeing + usize::from(breaks_tie) > counted
     };
     let votes = (0..voters.len()).filter_map(|at| Some((at, voters[at].vote?)));
     votes
@@ -121,6 +131,7 @@ mod tests {
         let voters = votes.iter().enumerate().map(|(at, vote)| Voter {
             url: URLS[at],
             is_cache: at < caches,
+            abstains: vote.is_none(),
             vote: vote.as_ref(),
         });
         winner(held.as_ref(), &Vec::from_iter(voters))
@@ -162,7 +173,24 @@ mod tests {
     }
 
     #[test]
-    fn caches_count_only_among_themselves_and_half_of_them_replace_nothing() {
+    fn a_cache_counts_against_a_member_unless_it_agrees_or_abstains() {
+        let store = || member(lineage(2, &[]), &[1, 2]);
+        assert_eq!(count(None, 1, &[cache(1), store()]), None);
+        assert!(count(None, 1, &[cache(2), store()]).is_some());
+        assert_eq!(count(None, 1, &[cache(1), store(), store()]), Some(1));
+        let vote = store();
+        let voters = [(0, None), (1, vote.as_ref())].map(|(at, vote)| Voter {
+            url: URLS[at],
+            is_cache: at == 0,
+            abstains: false,
+            vote,
+        });
+        assert_eq!(winner(None, &voters), None);
+        assert_eq!(winner(Some(&lineage(1, &[])), &voters), None);
+    }
+
+    #[test]
+    fn caches_elect_only_among_themselves_and_half_of_them_replace_nothing() {
         let (held, store) = (Some(lineage(1, &[])), member(lineage(2, &[]), &[1]));
         assert_eq!(count(None, 1, &[None, store.clone()]), Some(1));
         assert_eq!(count(None, 1, &[cache(2), store, None]), None);
