@@ -71,6 +71,23 @@ async fn keys_that_a_cache_holds_are_served_to_etcds_clients_although_no_collect
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_bookmark_passes_an_object_that_a_cache_holds_outside_its_collections() {
+    let cluster = store_with_caches(&["--prefix=/", "--window-age=1s"]).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let start = store.put("lock", "").await;
+    cache.start();
+    cache.ready().await;
+    let path = format!("{ON_N1}&watch=true&allowWatchBookmarks=true&timeoutSeconds=2");
+    let resume = format!("{path}&resourceVersion={start}");
+    let mut watch = cache.http().watch(&resume).await;
+    store.put_pod("a", "n1").await;
+    expect_refusal(cache).await;
+    while let Some(event) = watch.try_next().await.unwrap() {
+        assert_eq!(revision_of(&event["object"]), start, "{event}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_prefix_that_ends_in_two_slashes_is_taken_as_it_was_meant() {
     let cluster = store_with_caches(&["--prefix=/registry//"]).await;
     cluster.stores[0].etcd().put_pod("a", "n1").await;

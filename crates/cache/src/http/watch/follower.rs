@@ -144,6 +144,10 @@ impl Follower {
             matches!(position, Position::Resumable | Position::PastSplit),
             "a bookmark at revision {revision} would be {position:?}"
         );
+        // The client would resume past changes to the objects that this cache does not find.
+        if self.output.call.api.mirror.misses_objects() {
+            return;
+        }
         self.output.bookmark(revision);
         if revision > self.tally.revision {
             let events = 0;
