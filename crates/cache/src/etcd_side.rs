@@ -132,6 +132,10 @@ impl Backend for EtcdSide {
         self.cache.mirror.era().0
     }
 
+    fn has_right_prefix(&self) -> bool {
+        self.cache.mirror.has_right_prefix()
+    }
+
     fn keys(&self) -> KeyRange {
         self.cache.mirror.keys().clone()
     }

@@ -80,6 +80,11 @@ pub trait Backend: Send + Sync + 'static {
         1
     }
 
+    /// Whether it is a cache that has keys, and misses no objects among them.
+    fn has_right_prefix(&self) -> bool {
+        false
+    }
+
     /// The keys that the history holds. A request for any other is passed upstream.
     fn keys(&self) -> KeyRange {
         KeyRange::default()

@@ -146,6 +146,11 @@ impl Mirror {
         *self.upstream.proof.prefix.borrow() == Prefix::Wrong
     }
 
+    /// Whether the check of its prefix is over, and a mirror that follows this one needs none.
+    pub fn has_right_prefix(&self) -> bool {
+        *self.upstream.proof.prefix.borrow() == Prefix::Right && !self.misses_objects()
+    }
+
     /// Whether it has keys for etcd's clients, but the objects among them lie in none of its
     /// collections. Ask after getting a view, which must then not be read by collection.
     pub fn misses_objects(&self) -> bool {

@@ -26,6 +26,7 @@ pub async fn probe<B: Backend>(mut call: Call<B>) -> Reply {
                 _ => call.front.backend.era(),
             },
             has_same_prefix: call.front.is_cache() && call.front.backend.keys() == keys,
+            has_right_prefix: call.front.backend.has_right_prefix(),
             ..ProbeResponse::default()
         },
         Some(upstream) => {
@@ -44,6 +45,7 @@ pub async fn probe<B: Backend>(mut call: Call<B>) -> Reply {
                 predecessors: call.front.backend.predecessors(),
                 is_cache: call.front.is_cache(),
                 has_same_prefix: false,
+                has_right_prefix: false,
             }
         }
     };

@@ -88,6 +88,23 @@ async fn no_bookmark_passes_an_object_that_a_cache_holds_outside_its_collections
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_cache_behind_one_with_the_same_wrong_prefix_refuses_too() {
+    let mut cluster = Cluster::builder().cache_args(&["--prefix=/"]).start().await;
+    let upstream = cluster.caches[0].proxied_etcd_url.clone();
+    cluster.add_cache(&upstream, &["--prefix=/"]).start();
+    cluster.ready().await;
+    let (store, last) = (cluster.stores[0].etcd(), &cluster.caches[1]);
+    assert!(last.http().names(ON_N1).await.is_empty());
+    store.put_pod("a", "n1").await;
+    expect_refusal(last).await;
+    last.restart().await;
+    expect_refusal(last).await;
+    let healing = pod("b", "n1").to_string();
+    store.put("/pods/default/b", healing).await;
+    assert_eq!(last.http().names(ON_N1).await, ["b"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_prefix_that_ends_in_two_slashes_is_taken_as_it_was_meant() {
     let cluster = store_with_caches(&["--prefix=/registry//"]).await;
     cluster.stores[0].etcd().put_pod("a", "n1").await;

@@ -11,6 +11,8 @@ use bytes::Bytes;
 use tidemark_history::KeyRange;
 use tidemark_proto::etcdserverpb::RangeRequest;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
+use tidemark_proto::tidemark::v1::ProbeRequest;
+use tidemark_proto::tidemark::v1::barrier_client::BarrierClient;
 use tokio::time::{Instant, sleep_until};
 use tonic::{Code, Status};
 
@@ -103,13 +105,17 @@ impl PrefixCheck {
 
     /// The inner error is the key of an object that lies elsewhere.
     async fn check(&mut self) -> anyhow::Result<Result<Prefix, Bytes>> {
-        // That cache makes the check, and moves to no revision that fails it.
-        if self.source.member().has_same_prefix.load(Relaxed) {
+        // That cache can tell while it is starting, and cannot list keys yet.
+        if self.is_behind_same_prefix() && self.is_right_upstream().await? {
             return Ok(Ok(Prefix::Right));
         }
         let upstream = self.source.upstream.clone();
         let own = upstream.keys();
         let Some(first) = self.keys(own, 1).await?.pop() else {
+            // That cache looks outside the prefix, and moves to no revision with objects only there.
+            if self.is_behind_same_prefix() {
+                return Ok(Ok(Prefix::Empty));
+            }
             for range in [KeyRange::prefix(USUAL_ROOT), KeyRange::default()] {
                 if let Some(key) = self.find_object(range).await? {
                     return Ok(Err(key));
@@ -128,6 +134,23 @@ impl PrefixCheck {
         }
         // A prefix such as `/` has keys, and still leads to none of the objects among them.
         Ok((self.find_object(own.clone()).await?).map_or(Ok(Prefix::Right), Err))
+    }
+
+    fn is_behind_same_prefix(&self) -> bool {
+        self.source.member().has_same_prefix.load(Relaxed)
+    }
+
+    async fn is_right_upstream(&mut self) -> anyhow::Result<bool> {
+        let (key, range_end) = self.source.upstream.keys().to_etcd();
+        let greeting = ProbeRequest {
+            key,
+            range_end,
+            known: i64::MAX,
+            is_greeting: true,
+        };
+        let mut client = BarrierClient::new(self.source.channel().await?);
+        let answer = self.source.patience.wait(client.probe(greeting)).await?;
+        Ok(answer.get_ref().has_same_prefix && answer.get_ref().has_right_prefix)
     }
 
     /// A key in `range` that would be in one of the collections, if the prefix were another.
@@ -172,6 +195,8 @@ impl PrefixCheck {
             range_end,
             limit,
             keys_only: true,
+            // That cache may follow this one, and its barrier would then wait for this check.
+            serializable: self.is_behind_same_prefix(),
             ..RangeRequest::default()
         };
         let mut client =
