@@ -21,10 +21,10 @@ static PODS: LazyLock<Collection> = LazyLock::new(|| {
 
 /// Whether no labels or fields can be read from `value`, although it is in no foreign encoding.
 pub fn is_damaged(key: &[u8], value: &[u8]) -> bool {
-    if value.starts_with(MAGIC) {
-        return protobuf::check_as_named(value).is_err();
-    }
     let is_pod = key.rsplit(|&byte| byte == b'/').nth(2) == Some(b"pods");
+    if value.starts_with(MAGIC) {
+        return protobuf::check_as_named(value, is_pod).is_err();
+    }
     let collection = if is_pod { &PODS } else { &ANY };
     foreign_encoding(value).is_none()
         && json::decode(collection, None, value)

@@ -44,8 +44,8 @@ pub enum Defect {
     /// It is a pod in JSON whose node or labels cannot be told.
     #[error("its spec, spec.nodeName or metadata.labels has the wrong type")]
     PodShape,
-    /// It lies among the pods, and is JSON of another kind with no labels and none of their fields,
-    /// such as a `List` or a `Status`.
+    /// It lies among the pods, and is of another kind: in protobuf, or in JSON with no labels and none
+    /// of their fields, such as a `List` or a `Status`.
     #[error("its kind is not Pod")]
     NotAPod,
     /// It starts like Kubernetes' protobuf, but is cut short or does not fit its kind.

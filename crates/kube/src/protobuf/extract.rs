@@ -18,6 +18,9 @@ pub(crate) fn decode(
     value: &[u8],
 ) -> Result<Object, Defect> {
     let (named, object) = envelope::open(value)?;
+    if collection.kind == "Pod" && collection.group.is_empty() {
+        require_pod(named.kind)?;
+    }
     let json;
     let mut found = Findings::new(collection);
     (found.api_version, found.kind) = (named.api_version.into(), named.kind.into());
@@ -37,13 +40,24 @@ pub(crate) fn decode(
 }
 
 /// Checks a value against the kind that it names itself, if that is built in.
-pub(crate) fn check_as_named(value: &[u8]) -> Result<(), Defect> {
+pub(crate) fn check_as_named(value: &[u8], is_pod: bool) -> Result<(), Defect> {
     let (named, object) = envelope::open(value)?;
+    if is_pod {
+        require_pod(named.kind)?;
+    }
     let [api_version, kind] = [named.api_version, named.kind].map(String::from_utf8_lossy);
     if let Some(message) = MessageId::of_kind(&api_version, &kind) {
         check::check(message, object)?;
     }
     read_metadata(value, object, &mut Findings::default()).map(drop)
+}
+
+/// Another kind in a pod's place is damage, since it does not say which node had that pod.
+fn require_pod(kind: &[u8]) -> Result<(), Defect> {
+    match kind {
+        b"" | b"Pod" => Ok(()),
+        _ => Err(Defect::NotAPod),
+    }
 }
 
 /// Checks a value that we made ourselves, and finds only its layout.

@@ -113,13 +113,14 @@ async fn assert_only_its_readers_fail(cache: &Node) {
 }
 
 #[tokio::test]
-async fn valid_json_that_is_no_pod_stays_with_the_readers_of_the_pod_that_it_replaced() {
+async fn a_valid_value_that_is_no_pod_stays_with_the_readers_of_the_pod_that_it_replaced() {
     let cluster = Cluster::start(1, 1).await;
     let store = cluster.stores[0].etcd();
     damage_a_pod(&store).await;
     let encoded_twice = r#"{"spec": "{\"nodeName\": \"n1\"}"}"#;
     let from_kubectl = r#"{"kind": "List", "items": [{"spec": {"nodeName": "n1"}}]}"#;
-    for value in [encoded_twice, from_kubectl] {
+    let in_protobuf = "k8s\0\x0a\x0f\x0a\x02v1\x12\x09ConfigMap\x12\x07\x0a\x05\x0a\x03bad";
+    for value in [encoded_twice, from_kubectl, in_protobuf] {
         let written = store.put(&pod_key("bad"), value).await;
         store.compact(written).await;
         assert_only_its_readers_fail(&cluster.caches[0]).await;
