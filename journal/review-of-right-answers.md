@@ -1,6 +1,6 @@
 # A second look at the wrong answers of 0.3.0
 
-**Result.** Somebody who wrote none of 0.4.0's fixes tried new cases of each kind against real processes. They gave nine wrong answers, which
+**Result.** After 0.4.0's fixes, a separate check tried new cases of each kind against real processes. They gave nine wrong answers, which
 are mended, each with a test that failed first. Some narrower cases are [open](#open). Nothing leaked.
 
 All ran on loopback with debug builds, on 32 cores at a load of 70 to 200, against etcd, kube-apiserver 1.34 and 1.37, and the released 0.3.0.
