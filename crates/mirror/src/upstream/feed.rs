@@ -218,7 +218,10 @@ impl Feed<'_> {
                 && let Some(unfinished) = watch.unfinished()
             {
                 let since = *unfinished_since.get_or_insert_with(Instant::now);
-                let limit = match since.elapsed() > HUGE_REVISION_PATIENCE {
+                // Leaving a member starts the revision again, and must not start this clock again.
+                let is_slow =
+                    since.elapsed() > HUGE_REVISION_PATIENCE || self.lag.has_left_a_member();
+                let limit = match is_slow {
                     true => MAX_SLOWLY_REPLACED_BYTES,
                     false => MAX_REPLACED_BYTES,
                 };
@@ -247,6 +250,13 @@ impl Feed<'_> {
                 Step::Leave(_)
                     if self.lag.patience.0 > 2 * ETCD_PAST_SILENCE
                         && matches!(link, Link::Watch(it) if it.is_etcd_fragmenting()) =>
+                {
+                    return Ok(Err(Compacted));
+                }
+                Step::Leave(_)
+                    if let Link::Watch(watch) = link
+                        && (watch.unfinished())
+                            .is_some_and(|it| it.replaced_bytes > MAX_SLOWLY_REPLACED_BYTES) =>
                 {
                     return Ok(Err(Compacted));
                 }

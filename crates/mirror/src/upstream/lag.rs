@@ -99,6 +99,11 @@ impl Lag {
         }
     }
 
+    /// Whether it has given up on a member since it was last level.
+    pub fn has_left_a_member(&self) -> bool {
+        self.patience.0 > self.first_patience.0
+    }
+
     /// A new watch owes nothing yet.
     pub fn reopen(&mut self) {
         self.state = State::Level;
