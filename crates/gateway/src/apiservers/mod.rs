@@ -118,6 +118,11 @@ impl ApiServers {
         ready.into_iter().chain(unready)
     }
 
+    /// Whether every server failed its last check.
+    pub fn is_none_ready(&self) -> bool {
+        !(self.servers.iter()).any(|server| server.is_ready.load(Relaxed))
+    }
+
     /// Whether a caller whom we have not authenticated might have to wait behind others like it.
     pub fn is_crowded(&self) -> bool {
         self.stranger_turns.available_permits() == 0

@@ -213,6 +213,7 @@ impl Gateway {
         read: &Attributes,
     ) -> Result<Outcome, Refusal> {
         let is_urgent = is_urgent(read);
+        let was_starting = self.servers.is_none_ready();
         let take_turn = || Box::pin(self.fallback.turn(Taker::of(caller), read));
         let overdue = async {
             sleep(URGENT_PATIENCE).await;
@@ -224,12 +225,11 @@ impl Gateway {
             Some(turn) = overdue, if is_urgent => return Ok(Outcome::fall_back("late", turn)),
         };
         let is_resume = read.verb == Verb::Watch && !read.lists_objects;
+        let is_starting = || was_starting || self.servers.is_none_ready();
         let why = match &outcome {
             // A kube-apiserver that is starting fails reviews for a moment. It also remembers no
             // past, so it would have the client list again, which a 429 does not.
-            Err(Refusal::NoReview(_)) if is_resume && self.servers.by_version().is_empty() => {
-                return outcome;
-            }
+            Err(Refusal::NoReview(_)) if is_resume && is_starting() => return outcome,
             Err(Refusal::NoReview(_)) => "no review",
             Err(Refusal::RetryLater(_) | Refusal::KindChanged) if is_urgent => "late",
             // One bad object can end a kind's history again and again, and spares other namespaces.

@@ -86,7 +86,17 @@ async fn a_resume_is_not_left_to_a_kube_apiserver_that_is_starting() {
     })
     .await;
     let resume = "/api/v1/pods?watch=1&resourceVersion=7";
-    assert_eq!(source(&get(&gateway, &ann, resume, &[]).await), "429");
+    let refusal = get(&gateway, &ann, resume, &[]).await;
+    assert_eq!(source(&refusal), "429");
+    assert!(refusal.headers().contains_key("retry-after"));
+
+    // Nor is it if the server gets ready while the review is on its way.
+    world.script.lock().stalls = Some(|seen| seen.uri == REVIEWS);
+    let earlier = world.seen(REVIEWS).len();
+    let resumes = start_reads(&gateway, &ann, [resume.into()].into_iter());
+    eventually("its review stalls", || world.seen(REVIEWS).len() > earlier).await;
+    world.script.lock().is_unready = false;
+    assert_eq!(resumes.join_all().await, ["429"]);
 }
 
 #[tokio::test]
