@@ -163,7 +163,15 @@ func (s *Server) Address() string {
 
 // Signal sends the server a signal.
 func (s *Server) Signal(signal syscall.Signal) {
-	require.NoError(s.t, syscall.Kill(s.PID, signal))
+	require.NoError(s.t, s.signal(signal))
+}
+
+// signal goes by the process if the harness started it, because a busy machine soon gives its number to another.
+func (s *Server) signal(signal syscall.Signal) error {
+	if s.process != nil {
+		return s.process.Signal(signal)
+	}
+	return syscall.Kill(s.PID, signal)
 }
 
 // Stop signals the server and waits until it is gone.
@@ -176,7 +184,7 @@ func (s *Server) Stop(signal syscall.Signal) {
 func (s *Server) Crash() { s.Stop(syscall.SIGKILL) }
 
 // Running reports whether the server's process exists.
-func (s *Server) Running() bool { return syscall.Kill(s.PID, 0) == nil }
+func (s *Server) Running() bool { return s.signal(0) == nil }
 
 // Exited fails while the server is running.
 func (s *Server) Exited() error {
