@@ -337,11 +337,14 @@ async fn a_surge_of_resumes_makes_watchers_choose_a_cache_again() {
     }
     let path = format!("{PODS}?watch=true&allowWatchBookmarks=true&resourceVersion={start}");
     watches.extend(join_all((0..100).map(|_| http.watch(&path))).await);
-    let endings = watches.iter_mut().map(async |watch| {
+    let endings = watches.iter_mut().enumerate().map(async |(nth, watch)| {
         while let Some(event) = watch.try_next().await.unwrap() {
             assert_eq!(event["type"], "BOOKMARK");
         }
+        nth
     });
-    let endings = FuturesUnordered::from_iter(endings).take(80).count();
-    patiently("the cache to be near its usual number", endings).await;
+    let endings = FuturesUnordered::from_iter(endings).take(80).collect();
+    let ended: Vec<_> = patiently("the cache to be near its usual number", endings).await;
+    let residents = ended.iter().filter(|&&nth| nth < 200).count();
+    assert!((1..80).contains(&residents), "{ended:?}");
 }

@@ -151,12 +151,55 @@ fn a_cache_that_returns_has_its_share_within_two_minutes() {
 
 #[test]
 fn a_fleet_that_returns_is_left_to_recover_and_then_evened_out() {
-    check(&[600, 1500], &ALL_RESTART, |outcome| {
-        moves(outcome, 0..2) == 0.0 && outcome.fullest[4] < 1.3
-    });
+    // Chance weighs more in the smaller fleet.
+    for (nodes, bound) in [(600, 1.3), (1500, 1.25)] {
+        check(&[nodes], &ALL_RESTART, |outcome| {
+            moves(outcome, 0..2) == 0.0 && outcome.fullest[4] < bound
+        });
+    }
 }
 
 #[test]
 fn a_rolling_restart_leaves_no_cache_empty() {
     check(&[600, 1500], &ROLLING, |outcome| outcome.fullest[3] < 1.4);
+}
+
+/// One cache, whose watchers have a connection each.
+struct OneCache(Surges, Instant);
+
+impl OneCache {
+    fn new() -> Self {
+        Self(Surges::default(), Instant::now())
+    }
+
+    /// Each of `seconds` brings `resumes` and ends with `watchers`. Gives the round's length in seconds.
+    fn pass(&mut self, seconds: u64, resumes: u64, watchers: usize) -> Option<u64> {
+        for _ in 0..seconds {
+            self.1 += Duration::from_secs(1);
+            (0..resumes).for_each(|connection| self.0.note_resume(connection));
+            self.0.tick(self.1, watchers);
+        }
+        Some(self.0.round(self.1)?.length.as_secs())
+    }
+}
+
+#[test]
+fn neither_new_clients_nor_routine_reconnects_are_a_surge() {
+    let mut cache = OneCache::new();
+    assert_eq!(cache.pass(60, 0, 3000), None);
+    for second in 0..1000 {
+        let resumes = if second < 60 { 0 } else { 400 };
+        assert_eq!(cache.pass(1, resumes, 4450 + second % 2 * 100), None);
+    }
+}
+
+#[test]
+fn a_surge_after_a_fleets_return_starts_rounds_that_grow_longer_until_it_has_left() {
+    let mut cache = OneCache::new();
+    cache.pass(1, 3000, 3000);
+    assert_eq!(cache.pass(SURGE_SECONDS as u64, 0, 3000), Some(180));
+    assert_eq!(cache.pass(60, 0, 3000), Some(180));
+    assert_eq!(cache.pass(1, 1500, 4500), Some(20));
+    assert_eq!(cache.pass(200, 120, 4500), Some(100));
+    assert_eq!(cache.pass(1, 0, 3100), None);
 }

@@ -107,10 +107,11 @@ async fn lists_that_wait_their_turn_hold_no_copy_of_their_keys() {
         tokio::spawn(channel.clone().oneshot(request.unwrap()))
     };
     let outcomes = patiently("the answers", join_all((0..10_000).map(list))).await;
-    let is_served = |outcome: &Result<http::Response<_>, _>| {
-        outcome.as_ref().is_ok_and(|answer| answer.status() == 200)
-    };
-    assert!(outcomes.iter().flatten().any(is_served));
+    let distinct = BTreeSet::from_iter(outcomes.iter().flatten().map(|outcome| match outcome {
+        Ok(answer) => answer.status().to_string(),
+        Err(why) => format!("{why:?}"),
+    }));
+    assert!(distinct.contains("200 OK"), "{distinct:?}");
     let growth = cache.peak_memory_bytes() - before;
     assert!(growth < 2 * MEMORY_CAP, "it grew by {growth} bytes");
 }

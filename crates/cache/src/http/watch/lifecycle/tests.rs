@@ -76,6 +76,14 @@ fn a_watch_bookmarks_at_once_then_when_that_is_due_and_once_more_at_its_end() {
 }
 
 #[test]
+fn only_a_watch_that_stays_and_takes_bookmarks_waits_for_a_resume_point() {
+    let action = |takes_bookmarks, input| Story::new(takes_bookmarks).step(100, input).action;
+    assert_eq!(action(true, Input::Woken), Action::ReadToResumePoint);
+    assert_eq!(action(false, Input::Woken), READ);
+    assert_eq!(action(true, Input::Due(Some(Reason::Rebalance))), READ);
+}
+
+#[test]
 fn a_watch_from_the_future_gets_no_bookmark() {
     let mut watch = Story::new(true);
     let step = watch.read(4000, Input::Due(None), Position::Unreached);
