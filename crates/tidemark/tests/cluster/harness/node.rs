@@ -176,7 +176,12 @@ impl Node {
 
     /// The same, but it does not hang up when a busy machine makes the answer to a ping late.
     pub fn patient_etcd(&self) -> Etcd {
-        let (security, url) = (self.security.clone(), self.etcd_url.clone());
+        self.patient_client(&self.etcd_url)
+    }
+
+    /// Such a client at any of the node's ports.
+    pub fn patient_client(&self, url: &str) -> Etcd {
+        let (security, url) = (self.security.clone(), url.to_owned());
         let endpoint = tidemark_net::endpoint(&url).unwrap();
         let connector = tower::service_fn(move |_| {
             let (security, url) = (security.clone(), url.clone());
