@@ -54,7 +54,8 @@ The few hundred reviews that remain come before the flags have been read.
   is given up after 4 s. Both now wait for a stream that still moves. We did not find out which of the two it had been.
 - The comparison under random writes once saw a resume of pods get 410, with 17bac49. Fourteen further runs passed, and **the cause is not known.** Either a restarted cache
   did not reach back far enough, or the resume was passed on to a restarting kube-apiserver, which remembers no past. To narrow the second, a resume with no review now
-  gets 429 for as long as no kube-apiserver is ready.
+  gets 429 if no kube-apiserver was ready when it came, or is when its review fails. Three ways to a 410 remain: a review that is late just after a server got ready,
+  a kind that the cache cannot locate in time, and a past that kube-apiserver fails to show for 10 s.
 
 **What is left.** A node may watch a secret only if one of its pods uses it, so a resume waits for the cache's whole copy of etcd: 1.7 s of the 3.4 s with seed 72.
 The caches' profile is flat, with packing at 5% and nothing else above that.

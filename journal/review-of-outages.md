@@ -51,6 +51,31 @@ The test now includes that freeze, and its client waits for its pings.
 
 etcd 3.4.45 and 3.6.9, which keep `Status` for root, were not tried.
 
+## Changed tests
+
+Another reviewer, who wrote neither them nor their code, compared each with the test that it replaced.
+
+| Test | Verdict |
+| --- | --- |
+| `a_surge_of_resumes…` | 80 of 300 is right, since rounds now stop at 212. It no longer showed that older watchers move too, and does again |
+| The model of surges | Looser: it had no burst of new clients, and no lengths of rounds. Both have unit tests again. With 1,500 nodes, a restart of all caches is held to 1.25 again. One outage needs the 1.3: [a seed stays at 1.27](moving-watchers.md) |
+| `stalled_watchers_cost_little_memory…` | Stricter. It has the same bounds, and a freeze |
+| `caches_follow_a_store_whose_members…` | Stricter. It no longer waits for the caches before the removal |
+| `a_mistyped_prefix…` | For two prefixes a full cache's `/readyz` need not fail, because its etcd port now serves them. The next test requires that it pass. The 429 is checked as before |
+| Those for `a_read_that_cannot_be_reviewed…` | As strict on what is still promised: memory never answers such a read. The check of `Retry-After` was lost, and is back |
+| `check` of shown versions | Stricter. It compares the state at every revision, and allows a stand-in only for equal stored values |
+| `read` in the stories of a watch | Looser: it took either kind of read. A new story says which watch gets which |
+| `a_later_format_is_refused…` | As strict |
+
+Three failures had been seen once each.
+
+- **No list got a 200** in `lists_that_wait_their_turn…`. Giving the cache 60 ms in every 0.5 to 2 s brought that back in three runs of three: the client
+  hung up on a ping that was 5 s late. The scheduler is not at fault, but nothing bounds the requests in one turn of a connection, and there were 10,000. With a client that
+  waits for its pings, the same three runs pass. The first failure named no answers, so this is its likely cause. The test now names them.
+- **A killed kube-apiserver seemed to run on.** It had been reaped by the test's end, and the machine's 32,768 process numbers came round within minutes, so another
+  process probably got its number. The harness now signals the process itself.
+- **A resume got 410.** One more way to that was closed, and [the cause is still not proven](restart-in-front-of-kubernetes.md#what-starved-runs-showed).
+
 ## Left as it is
 
 - After a deletion of 400,000 keys, lists are refused for twice a plain watcher's time, and a resume from 19,000 revisions back can delay
