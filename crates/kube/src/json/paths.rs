@@ -108,7 +108,7 @@ impl PathTree {
     /// Whether, in a pod, this member hides its node or its labels when it is written as `raw`.
     pub(super) fn is_misshapen(&self, raw: &[u8]) -> bool {
         match raw {
-            [b'{' | b'[', ..] if self.name == "nodeName" => true,
+            _ if self.name == "nodeName" => !matches!(raw, b"null" | [b'"', ..]),
             b"null" | [b'{', ..] => false,
             // Some libraries write an empty map as an empty list.
             [b'[', inside @ .., b']'] if inside.trim_ascii().is_empty() => false,

@@ -129,7 +129,7 @@ fn as_served(mut object: Value) -> Option<Value> {
     let is_map = |it: &Value| it.is_object() || it.is_null() || *it == json!([]);
     let node = &object["spec"]["nodeName"];
     let has_maps = is_map(&object["spec"]) && is_map(&object["metadata"]["labels"]);
-    if !has_maps || node.is_array() || node.is_object() {
+    if !has_maps || !(node.is_string() || node.is_null()) {
         return None;
     }
     let fill = |member: &mut Value, text: &str| {

@@ -105,7 +105,7 @@ fn a_spec_or_labels_of_the_wrong_type_damage_only_a_pod() {
         (r#"{"spec":{"nodeName":{}}}"#, true),
         (r#"{"metadata":{"labels":["a=b"]}}"#, true),
         (r#"{"metadata":{"labels":[]},"spec":null}"#, false),
-        (r#"{"spec":{"nodeName":7}}"#, false),
+        (r#"{"spec":{"nodeName":7}}"#, true),
         (r#"{"spec":1,"spec":{}}"#, false),
     ] {
         let defect = is_misshapen.then_some(Defect::PodShape);
