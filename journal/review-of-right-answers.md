@@ -14,7 +14,7 @@ All ran on loopback with debug builds, on 32 cores at a load of 70 to 200, again
 | The default prefix, with the objects under another root and 9,000 custom ones before them | The search for objects used up its pages, and the cache listed nothing | It then looks for each collection under the last key's parents |
 | A pod is overwritten with valid JSON that is no pod: a `List`, a `Status`, a `spec` that is a string | It counted as a pod with no node, so its node's list was a 200 without it | It is damaged, and stays with the readers of the pod |
 | A pod is stored with only `status.podIPs` or `spec.serviceAccount`, and that changes while a gateway restarts | kube-apiserver fills the selectable twin from them. The new version stood in for the old, and a watcher missed its DELETED | The old version is fetched |
-| With `--upstream CACHE,MEMBER`, the member becomes a stray | It was one of one. Even a running cache followed it, and listed nothing | The other cache counts against it. A running cache keeps its history, and a starting one refuses until the stray is gone |
+| With `--upstream CACHE,MEMBER`, the member becomes a stray | It was one of one. Even a running cache followed it, and listed nothing | The other cache counts against it. A running cache keeps its history, and a starting one takes the other cache's or refuses |
 | A pod is overwritten with another kind in protobuf | Its node's list was a 200 without it | It is damaged, and stays with the readers of the pod |
 | Where a wrong prefix refuses only HTTP, a watch began on the empty store | Its bookmarks passed the first object | It gets none while the cache misses objects |
 | A further cache has that same prefix | It relied on the first one's check, and listed nothing | It checks for itself unless the first says that its prefix is right. Always checking failed, because a starting cache cannot list keys |
@@ -51,8 +51,10 @@ misplaced objects, and refused them on its etcd port too. It now refuses only re
 
 ## Open
 
-- With `--upstream CACHE,MEMBER`, a stray is still one of one while that cache is starting or fails its probe. A cache also gives no list of members,
-  so it does not count against an etcd that kept its cluster id. Both are reasoned, and were not run.
+- With `--upstream CACHE,MEMBER`, a stray is still one of one while that cache has no history yet. A cache also gives no list of members,
+  so it does not count against an etcd that kept its cluster id. The first was seen when both caches restarted while the good members were frozen. The second is reasoned.
+- Two caches that name each other and only one member cannot tell its restore from a stray. They refuse until both are stopped and started.
+- Labels whose values are no strings, and JSON with no kind and no node, still pass for a pod.
 - A pod that is overwritten with another object in JSON that has labels or a node of its own, or with another pod, is selected by what that says.
   Its node's watch gets an error, but the next list lacks the pod.
 - A prefix that has keys and no objects, such as `/registry/roles/`, is served as a new tenant.

@@ -28,7 +28,7 @@ every answer from another history for a restore. Consistent lists then held 0 of
 | Members that missed the overrule are a majority, and would lead the cache back | Going back to a predecessor needs every address |
 | `--upstream` has two addresses, and one is down | The other wins the tie if its cluster lists both. Among caches, half are enough for a first history, because each has held the vote itself |
 | Two caches name each other and the store, and each waits for the other's vote | A cache has no vote beside a member. A greeting tells them apart without a barrier |
-| `--upstream` names a cache and a stray, which is then one of one | A cache counts against a member until it agrees or its probe fails. A starting cache does not wait for one whose greeting says that it has no history either |
+| `--upstream` names a cache and a stray, which is then one of one | A cache counts against a member until it agrees. Leaving out one whose probe fails let a pause of the good members elect the stray. A starting cache does not wait for one whose greeting names the same history, or none |
 | Clients' writes through a cache go to the member that answered last, which may now be the stray | A vote for another history moves that choice to another member |
 
 A restore does not record a predecessor, because a backup does not hold its history's identity. The documented procedure starts

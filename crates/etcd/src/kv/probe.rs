@@ -21,10 +21,7 @@ pub async fn probe<B: Backend>(mut call: Call<B>) -> Reply {
     let answer = match call.front.upstream_for(&keys) {
         _ if request.is_greeting => ProbeResponse {
             is_cache: call.front.is_cache(),
-            era: match call.front.view().identity.0 {
-                0 => 0,
-                _ => call.front.backend.era(),
-            },
+            header: call.front.header(call.front.view().identity, Revision(0)),
             has_same_prefix: call.front.is_cache() && call.front.backend.keys() == keys,
             has_right_prefix: call.front.backend.has_right_prefix(),
             ..ProbeResponse::default()

@@ -89,11 +89,23 @@ async fn a_cache_that_serves_another_history_counts_against_the_only_member() {
     until("the alert", async || cache.metric(STRAYS).await == 1.0).await;
     assert_eq!(names_once_served(cache).await, ["a"]);
 
+    // A cache that can prove nothing for now still holds its history.
+    cluster.separate(&cluster.caches[0], &cluster.stores[1..], Link::Cut);
+    for _ in 0..3 {
+        let list = cache.http().get(PODS).await;
+        assert_eq!(list.status, 429, "{}", list.text());
+    }
+    cluster.separate(&cluster.caches[0], &cluster.stores[1..], Link::Open);
+    assert_eq!(names_once_served(cache).await, ["a"]);
+
     cache.kill();
     cache.start();
     cache.listening().await;
     let list = cache.http().get(PODS).await;
-    assert_eq!(list.status, 429, "{}", list.text());
+    // It refuses, unless the other cache has answered before the stray.
+    if list.status != 429 {
+        assert_eq!(name_of(&list.json()["items"][0]), "a");
+    }
     cluster.stores[0].kill();
     assert_eq!(names_once_served(cache).await, ["a"]);
 }

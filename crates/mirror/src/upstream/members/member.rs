@@ -79,8 +79,8 @@ pub struct Member {
     /// Its latest answer was a vote for a history that the mirror does not follow.
     pub(super) is_stray: AtomicBool,
     pub(super) is_cache: AtomicBool,
-    /// It is a cache that had no history when it was greeted.
-    pub(super) was_starting: AtomicBool,
+    /// The identity of the history that a cache held when it was greeted, or zero.
+    pub(super) held_when_greeted: AtomicU64,
     /// It is a cache that follows exactly the same keys.
     pub has_same_prefix: AtomicBool,
     /// What it has sent that no etcd would. It is never asked again.
@@ -108,7 +108,7 @@ impl Member {
             has_diverged: false.into(),
             is_stray: false.into(),
             is_cache: false.into(),
-            was_starting: false.into(),
+            held_when_greeted: 0.into(),
             has_same_prefix: false.into(),
             disqualified: OnceLock::new(),
             is_failing: false.into(),
@@ -212,8 +212,8 @@ impl Member {
             // A cache has checked its own upstream. It would pass Status on, perhaps back to here.
             Ok(answer) => {
                 let answer = answer.get_ref();
-                let was_starting = answer.is_cache && Era(answer.era) == Era::NONE;
-                self.was_starting.store(was_starting, Relaxed);
+                let held = answer.header.map_or(0, |header| header.cluster_id);
+                self.held_when_greeted.store(held, Relaxed);
                 self.is_cache.store(answer.is_cache, Relaxed);
                 self.has_same_prefix.store(answer.has_same_prefix, Relaxed);
             }

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::join_all;
 use futures::stream::select_all;
 use futures::{Stream, StreamExt};
+use tidemark_history::HistoryId;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Members;
@@ -38,7 +39,6 @@ impl Members {
         }));
         let mut dissent: Vec<Option<Reply>> = vec![None; self.count()];
         let mut unsuitable = vec![false; self.count()];
-        let mut has_failed = vec![false; self.count()];
         let began = Instant::now();
         // Without this, all mirrors would start on the quickest member and not on their own.
         let mut awaits_home = is_first;
@@ -55,7 +55,6 @@ impl Members {
             if let Ok(Some((member, reply))) = next {
                 awaits_home &= member.position != order[0].position;
                 unsuitable[member.position] = reply.as_ref().is_err_and(|it| it.is::<Unsuitable>());
-                has_failed[member.position] = reply.is_err();
                 dissent[member.position] = match reply {
                     Ok(reply) if reply.vote.is_some() => Some(reply),
                     // The survey's result gets the time to be confirmed.
@@ -67,7 +66,7 @@ impl Members {
                     },
                 };
             }
-            match self.winner_of(probe, &dissent, &has_failed) {
+            match self.winner_of(probe, &dissent) {
                 Some(winner) if !awaits_home => return Ok(self.adopt(probe, &dissent, winner)),
                 None if !has_warned
                     && began.elapsed() > PROBE_TIMEOUT
@@ -99,8 +98,7 @@ impl Members {
             Some(reply)
         });
         let replies = join_all(asking).await;
-        let has_failed = Vec::from_iter(replies.iter().map(Option::is_none));
-        if self.winner_of(probe, &replies, &has_failed).is_some() {
+        if self.winner_of(probe, &replies).is_some() {
             *self.outvoted.lock() = probe.era;
         }
     }
@@ -168,19 +166,21 @@ impl Members {
         }
     }
 
-    fn winner_of(
-        &self,
-        probe: Probe,
-        replies: &[Option<Reply>],
-        has_failed: &[bool],
-    ) -> Option<usize> {
-        // Two starting caches that name each other would otherwise wait for each other's answer.
-        let is_starting_too =
-            |member: &Member| probe.era == Era::NONE && member.was_starting.load(Relaxed);
+    fn winner_of(&self, probe: Probe, replies: &[Option<Reply>]) -> Option<usize> {
+        // A first history need not wait for a cache that holds the same, or none. Two starting
+        // caches that name each other would otherwise wait for good.
+        let has_no_other = |member: &Member| {
+            let held = HistoryId(member.held_when_greeted.load(Relaxed));
+            held == HistoryId(0)
+                || replies
+                    .iter()
+                    .flatten()
+                    .all(|it| it.answer.identity == held)
+        };
         let voters = self.all.iter().zip(replies).map(|(member, reply)| Voter {
             url: &member.url,
             is_cache: member.is_cache.load(Relaxed),
-            abstains: has_failed[member.position] || (reply.is_none() && is_starting_too(member)),
+            abstains: probe.era == Era::NONE && reply.is_none() && has_no_other(member),
             vote: reply.as_ref().and_then(|reply| reply.vote.as_ref()),
         });
         let held = (probe.era != Era::NONE).then(|| Lineage {

@@ -19,7 +19,7 @@ pub struct Voter<'a> {
     pub url: &'a str,
     /// Whether it is known to be a cache, and no member of the store.
     pub is_cache: bool,
-    /// Whether it has shown that it serves no history at present, so that nobody need wait for it.
+    /// Whether it is known to hold no other history than the one on offer, although it is silent.
     pub abstains: bool,
     /// `None` if it is silent, or serves the history that the mirror holds.
     pub vote: Option<&'a Vote>,
