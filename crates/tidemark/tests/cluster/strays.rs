@@ -5,9 +5,12 @@ use crate::harness::*;
 const PODS: &str = "/api/v1/pods";
 const STRAYS: &str = "tidemark_cache_stray_members";
 
-/// Takes `store` out of the cluster of `other`, empties it, and starts it as a cluster of its own.
-async fn split_off(store: &Node, other: &Node) {
+/// Takes the first store out of the cluster, empties it, and starts it as a cluster of its own.
+async fn split_off(cluster: &Cluster) {
+    let (store, other) = (&cluster.stores[0], &cluster.stores[1]);
     store.kill();
+    // If it heard the others, it would learn of its removal and stop.
+    cluster.separate(store, &cluster.stores[1..], Link::Cut);
     let remove = ["member", "remove", &store.name, "--endpoints", &other.url];
     other.etcd().put_eventually("/has-a-leader", "").await;
     tidemark(remove).await.success();
@@ -35,7 +38,7 @@ async fn a_member_that_comes_back_empty_and_alone_replaces_nothing() {
     cluster.stores[1].etcd().put_pod("a", "n1").await;
     assert_eq!(cluster.caches[0].http().names(PODS).await, ["a"]);
     let (stray, good) = cluster.stores.split_first().unwrap();
-    split_off(stray, &good[0]).await;
+    split_off(&cluster).await;
     let (cache, mut expected) = (&cluster.caches[0], vec!["a"]);
     for name in ["while-running", "while-starting"] {
         cluster.separate(cache, good, Link::Cut);
@@ -64,7 +67,7 @@ async fn a_member_that_is_named_twice_has_one_vote() {
     let mut cluster = Cluster::start(3, 0).await;
     let (stray, good) = cluster.stores.split_first().unwrap();
     good[0].etcd().put_pod("a", "n1").await;
-    split_off(stray, &good[0]).await;
+    split_off(&cluster).await;
     let twice = [&*stray.url, &stray.proxied_url, &good[0].proxied_url].join(",");
     let cache = cluster.add_cache(&twice, &[]);
     cache.start();
@@ -83,7 +86,7 @@ async fn a_cache_that_serves_another_history_counts_against_the_only_member() {
     cluster.ready().await;
     // Otherwise another member would stand in for the one that leaves.
     cluster.separate(&cluster.caches[1], &cluster.stores[1..], Link::Cut);
-    split_off(&cluster.stores[0], &cluster.stores[1]).await;
+    split_off(&cluster).await;
     assert_eq!(names_once_served(&cluster.caches[0]).await, ["a"]);
     let cache = &cluster.caches[1];
     until("the alert", async || cache.metric(STRAYS).await == 1.0).await;
