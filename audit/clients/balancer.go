@@ -48,22 +48,27 @@ func (b *balancer) RoundTrip(request *http.Request) (response *http.Response, er
 type breakingBody struct {
 	io.ReadCloser
 	*run
-	from time.Time
-	left int
+	from     time.Time
+	left     int
+	isBroken bool
 }
 
 // breakSoon waits for a second first, since client-go lists again after a shorter watch with no event.
 func (r *run) breakSoon(rng *rand.Rand, body io.ReadCloser) *breakingBody {
-	return &breakingBody{body, r, time.Now().Add(time.Second + time.Duration(rng.IntN(2000))*time.Millisecond), rng.IntN(4000)}
+	return &breakingBody{body, r, time.Now().Add(time.Second + time.Duration(rng.IntN(2000))*time.Millisecond), rng.IntN(4000), false}
 }
 
 func (b *breakingBody) Read(into []byte) (int, error) {
+	// A decoder may drop an error that comes with bytes, and read on. It must never get what follows the hole.
+	if b.isBroken {
+		return 0, io.ErrUnexpectedEOF
+	}
 	count, err := b.ReadCloser.Read(into)
 	if b.settling.Load() || time.Now().Before(b.from) {
 		return count, err
 	}
 	if count = min(count, b.left); count == b.left {
-		err = io.ErrUnexpectedEOF
+		err, b.isBroken = io.ErrUnexpectedEOF, true
 	}
 	b.left -= count
 	return count, err
