@@ -25,9 +25,15 @@ func (c *checker) mayBePassedOn(e Exchange, f Filter) bool {
 	return slices.Contains(c.record.Edges, e.Server) && f.Len() > 1 && f.From < Bulk.To && Bulk.From < f.To
 }
 
-// wentPast tells whether whoever served a filter is known to have gone past a revision in time.
+// wentPast tells whether whoever served a filter is known to have gone past a revision in time, and so had a resume point.
+// If the next revisions have several events for the filter too, it must have gone past those as well.
 func (c *checker) wentPast(e Exchange, f Filter, revision int64) bool {
-	return c.passed[visit{e.Server, revision}] && !c.mayBePassedOn(e, f)
+	for ; c.passed[visit{e.Server, revision}] && !c.mayBePassedOn(e, f); revision++ {
+		if !c.splits(&Watch{Exchange: e, Filter: f}, revision+1) {
+			return true
+		}
+	}
+	return false
 }
 
 // passedInTime finds the revisions that a cache is known to have gone past within advanceLimit, counted from the
