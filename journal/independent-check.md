@@ -14,6 +14,7 @@ commit checked in full, every run passed. Two changes to the simulation's slow r
 That paragraph, and the sections from [Runs on ten machines](#runs-on-ten-machines) on, are about 0.1.0.
 [The check of 0.2.0](#the-check-of-020) was made by another model that wrote none of the servers, apart from one fix that it names.
 [That of 0.3.0](#the-check-of-030) was made by a third, which wrote none of them at all.
+[That of 0.4.0](#the-check-of-040) was made by a fourth, which wrote only the fix of three lines that it names.
 
 ## Design
 
@@ -28,6 +29,78 @@ The checker needs the store's true history.
 Porcupine runs on each key apart, since it keeps a bit for every request in every state that it visits.
 That cannot see a wrong order across keys, so revisions are also checked against real time. Neither
 alternative was built.
+
+## The check of 0.4.0
+
+**On the final servers, `a313cb3`, no run gave a wrong answer or lost a write. Two runs were reported as failed, both by the audit's own mistakes.**
+Before that the audit found one bug, a missing bookmark on edges, which is fixed. Cases [tried by hand](#new-cases-by-hand) still get wrong answers in odd set-ups.
+
+### What the audit gained
+
+| Addition | Why in this way |
+|---|---|
+| `strays`: a member comes back as an empty cluster of its own, and the good ones then freeze or die while caches and edges restart | The stray sits behind the member's proxy, so servers meet it and clients do not. A client's own write to a stray would be rightly lost. 0.3.0 fails this as `durable` (2,782 times), `fresh` (85,660) and `snapshot` (13,427), among others |
+| `edges-tls`: the edges serve TLS | Without kube-apiserver, the new HTTP/2 server was audited only in plain text |
+
+### Runs
+
+On a machine of 32 cores with a load average of 20 to 440. "Earlier" is a build from a few minutes before `533ef9f`, whose commit was not noted.
+
+| Commit | Run | Acknowledged writes | Reads | Events | Result |
+|---|---|---|---|---|---|
+| Earlier | long, seed 51: `disks`, `processes`, `edges` | 128,277 | 258,197 | 4,547,160 | 3 of 3 pass |
+| Earlier | long, seed 51: `edges-tls`, `strays` | 147,625 | 363,852 | 4,906,978 | Both fail by **the bug**; `strays` also by mistake A |
+| Earlier | Seven machines, 300 s, 28 power losses | 149,116 | 246,900 | 5,924,732 | Fails by **the bug** |
+| `533ef9f` | long, seed 52: `strays` | 53,376 | 129,547 | 1,422,016 | Fails by **the bug** and mistake A |
+| `533ef9f` | Upgrades from 0.3.0, seed 52 | 27,725 | 46,022 | 548,122 | 3 of 3 pass |
+| `12733cc` | long, seed 53; the counts are of those that pass | 699,687 | 1,478,067 | 20,739,573 | 19 of 22 pass; mistake B |
+| `12733cc` | The three of those with kube-apiserver, with B mended | 94,892 | 82,083 | 913,237 | 3 of 3 pass. So does the short set |
+| `a313cb3` | long, seed 61 | 898,783 | 1,765,550 | 24,657,473 | 21 of 22 pass; mistake C. That record passes with C mended |
+| `a313cb3` | Upgrades from 0.3.0, seed 61 | 41,753 | 76,284 | 767,527 | 3 of 3 pass |
+| `a313cb3` | Seven machines, 330 s, 32 power losses | 161,100 | 274,796 | 6,272,329 | Fails once, by mistake D |
+| `a313cb3` | The first 190 s of the same faults, with D mended: 19 power losses | 94,726 | 157,150 | 3,727,635 | pass |
+
+All five simulations, `random_faults` and `random_members` pass seeds 70000..70100 at `12733cc`, and 71000..71200 at `a313cb3`.
+With C and D mended, three short scenarios pass at `a313cb3`, and all 45 planted faults are caught in their records.
+
+The seven machines were three members, a full cache, two edges and a client. Of the 51 power losses at `a313cb3`, 23 hit all members, 14 one, 8 the cache and 6 an edge.
+There were also 9 partitions and 8 pauses. Disks and links were not slowed this time. No log of the run of 330 s mentions a torn tail, so that path still rests on the simulation.
+
+### What failed
+
+**The bug: an edge that dropped a slice ended its watches with no bookmark.** It showed whenever the full caches that an edge follows restarted. No event was lost, but a quiet
+client resumed from further back than it had to. It came with `dbef877`. The auditor fixed it, with a test that failed first.
+
+| Mistake | Cause | Now |
+|---|---|---|
+| A | `strays` had no readers of shards, so it was inconclusive. At first its stray also heard the others before it had founded a cluster, and then waited for them | It has those readers, and most strays start unheard |
+| B | The witnesses' range ended before the new key `tidemark_defaults_registry`, so the history had a hole. In the one store that was opened, that key's revision was the missing one | They watch to the end of the keys |
+| C | A starting cache waited a second for a resume point, and then listed at a revision of several events, as the docs say. The check took the next revision for a resume point, but that one had several events for the list too | The cache must have reached a real one. **This demands less than before, and nobody else has read it yet** |
+| D | client-go met broken JSON just after the load had ended. The audit breaks a watch by dropping bytes and giving an error. Go's decoder can ignore that error and read on, and once the load had ended it got the bytes after the hole | A broken connection stays broken. The bytes were not recorded, so the evidence is the moment, and a small trial of the old code that gave the same message |
+
+### New cases by hand
+
+| Kind | Tried | Still wrong at `a313cb3` |
+|---|---|---|
+| A stray named twice | Nine lists of addresses, on caches and edges, with the good members running and frozen | `--upstream` names one good member, and twice a cache that follows a stray. A starting cache or edge can then follow the stray, even while the member runs. It listed 1 pod, where the cluster had 10 |
+| Wrong prefixes | 21 spellings | Only the documented case: a prefix with keys and no objects |
+| Valid JSON that is no pod | 34 values over a node's pod, on a cache and an edge, also after compaction and a restart | JSON with no `kind`, such as `{"error":"timeout"}`, is served as a pod with no node. Another kind with labels or a `status.phase`, or a value that only names another `apiVersion` or name, leaves its node's list with no error. A label whose value is no string drops out of selectors |
+
+A number as `spec.nodeName` also hid a pod from its node. `f2f2c3d` fixed that.
+
+### Tests that changed since 0.3.0
+
+Only these were read.
+
+| Test | Finding |
+|---|---|
+| `bad_values.rs` | Stricter: the list of the damaged pod's node must fail, where it had to be empty |
+| `selectors.rs` | As strict. A damaged value with no past no longer matches `spec.nodeName=`, which is the new rule |
+| `lists.rs` | The same assertions. One pod named another namespace than its key, which is now a bad value |
+| `formats.rs` | Stricter: a third fixture, and no file of format 2 may be added to |
+| `object_model.rs`, `objects.rs` | As strict. What the model no longer serves, the decoder must now refuse |
+| `3303de9`: the client of the waiting lists waits for its pings | The same load and assertions |
+| `a313cb3`: the tests' stray is cut off from its old cluster | The same assertions. A stray that hears that cluster is left to the audit's `strays` |
 
 ## The check of 0.3.0
 
