@@ -10,7 +10,8 @@ use tidemark_mirror::ticks::{Ticks, seconds};
 use super::Part;
 use crate::http::objects::Framing;
 
-/// Long enough for the slowest of several controllers that started together.
+/// The least that a block stays after its last reader, if there is room: enough for the slowest
+/// of several controllers that started together.
 const KEPT_FOR: Ticks = seconds(20);
 
 /// Everything that a block's bytes depend on, besides whether it is compressed.
@@ -36,6 +37,7 @@ pub struct Entry<B> {
     pub block: B,
     /// How many have asked for it.
     pub readers: usize,
+    read_at: Ticks,
 }
 
 struct Made {
@@ -73,6 +75,7 @@ impl<B> Kept<B> {
     pub fn read(&mut self, name: &Name) -> Option<&mut Entry<B>> {
         let entry = self.blocks.get_mut(name)?;
         entry.readers += 1;
+        entry.read_at = self.now;
         Some(entry)
     }
 
@@ -88,24 +91,33 @@ impl<B> Kept<B> {
                 .collect(),
         };
         self.value_bytes += made.value_bytes;
-        self.blocks
-            .insert(made.name.clone(), Entry { block, readers: 1 });
+        let entry = Entry {
+            block,
+            readers: 1,
+            read_at: self.now,
+        };
+        self.blocks.insert(made.name.clone(), entry);
         self.oldest_first.push_back(made);
-        self.forget_while(|_, value_bytes| value_bytes > room);
+        while let Some(oldest) = self.oldest_first.pop_front_if(|_| self.value_bytes > room) {
+            self.forget(&oldest);
+        }
     }
 
     pub fn tick(&mut self, now: Ticks) {
         self.now = now;
-        self.forget_while(|made, _| now - made > KEPT_FOR);
+        let aged = |at: Ticks| now - at > KEPT_FOR;
+        while let Some(made) = self.oldest_first.pop_front_if(|made| aged(made.at)) {
+            if aged(self.blocks[&made.name].read_at) {
+                self.forget(&made);
+            } else {
+                // Its readers would only make it again.
+                self.oldest_first.push_back(Made { at: now, ..made });
+            }
+        }
     }
 
-    fn forget_while(&mut self, unwanted: impl Fn(Ticks, usize) -> bool) {
-        while let Some(made) = self
-            .oldest_first
-            .pop_front_if(|made| unwanted(made.at, self.value_bytes))
-        {
-            self.value_bytes -= made.value_bytes;
-            self.blocks.remove(&made.name);
-        }
+    fn forget(&mut self, made: &Made) {
+        self.value_bytes -= made.value_bytes;
+        self.blocks.remove(&made.name);
     }
 }
