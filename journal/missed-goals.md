@@ -5,6 +5,23 @@ A goal is met if the median meets it. A cause that says "probably" has no profil
 
 Figures marked † are from a second and faster machine. Goals between machines have one run each, not the two that were planned, and none of 0.2.0 beside them.
 
+## 0.4.0
+
+The sections below this one are of 0.3.0 and earlier. [The manual](../docs/performance.md#8000-simulated-nodes) has each run of `a313cb3` against `c3b6403`, and
+[own-http2](own-http2.md) has the cost of each unit of work beside its floor. All goals for those units were missed.
+
+| Median, as a share of 0.3.0's | Nodes | Agents |
+| --- | --- | --- |
+| Resume, p99 | 0.95 | 0.90 |
+| The caches' CPU in the resume | 0.70 | 0.52 |
+| Relist, p99 | 0.81 | 0.81 |
+| Relist of controllers | 0.68 | 0.79 |
+| Write p99 in the relist | **1.08** | 0.87 |
+| The caches' CPU with no fault | 0.72 | **1.08** |
+
+The nodes' resume hardly moved, although the caches spent 30% less on it. The simulator shares their cores, which is our guess at the cause; we did not trace it.
+Neither of the two worse figures was traced. Stock clients, kube-apiserver, 10 GB, edges and 1,000 machines were not measured again.
+
 ## Whole nodes, on one machine
 
 [whole-nodes](whole-nodes.md) has the profiles and the designs.
