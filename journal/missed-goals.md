@@ -22,6 +22,17 @@ The sections below this one are of 0.3.0 and earlier. [The manual](../docs/perfo
 The nodes' resume hardly moved, although the caches spent 30% less on it. The simulator shares their cores, which is our guess at the cause; we did not trace it.
 Neither of the two worse figures was traced. Stock clients, kube-apiserver, 10 GB, edges and 1,000 machines were not measured again.
 
+Tests that failed once at or after `a313cb3`, on a machine with a load of about 100, and were left as they are:
+
+| Test | What we know |
+| --- | --- |
+| `real_nodes_dial_for_each_watch_and_come_back` | No node made a spare connection in the sync. We guessed that the handshake queue had put them off to the next phase, but that phase had none either, so we dropped our change to the test. Three more runs had 5 to 8 connections a node in the sync, but only 2.0 to 2.25 in the restarts. So the simulator may dial less than real nodes do |
+| `a_past_of_creations_stays_within_the_window` | 429, because probes through the test's proxy timed out |
+| `lists_and_bookmarks_of_an_idle_store…` | Its message was lost, and nine more runs did not show it again. The cache's write may have taken longer than the second that a list waits for it |
+| `TestCacheMovesBetweenEtcdMembersWithoutAGap/frozen` | Real etcd timed out the test's own write during an election |
+
+Another, `a_small_collection_is_compressed_once…`, showed that a block was forgotten 20 s after it was made even while it had readers. Now it stays. No test forces that case.
+
 ## Whole nodes, on one machine
 
 [whole-nodes](whole-nodes.md) has the profiles and the designs.
