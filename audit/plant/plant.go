@@ -126,7 +126,8 @@ var Faults = []Fault{
 		return first(r.Writes, func(w *Write) bool {
 			return w.Outcome == Acknowledged && w.Succeeded && len(w.Then) > 2 && w.Then[1].Verb == Put && Hot.Has(w.Then[0].From)
 		}, func(w *Write) {
-			further := Watch{Exchange: Exchange{HTTP: true}, After: w.Revision, Messages: []Message{{Progress: w.Revision}, {At: w.Call, Progress: w.Revision + 1}}}
+			// The next revisions may have several events too, and a resume point lies only beyond them.
+			further := Watch{Exchange: Exchange{HTTP: true}, After: w.Revision, Messages: []Message{{Progress: w.Revision}, {At: w.Call, Progress: w.Revision + 10}}}
 			r.Watches = append(r.Watches, further, Watch{
 				Exchange: Exchange{HTTP: true}, Filter: Filter{Span: Pods}, After: w.Revision - 1, Clean: true,
 				Messages: []Message{{At: w.Return, Events: []Event{{Item: Item{Mod: w.Revision}}}}},
