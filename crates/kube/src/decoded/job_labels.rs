@@ -3,8 +3,9 @@
 //! kube-apiserver generates a new job's template labels after it has applied its defaults, so the
 //! job is stored without labels and gains them on every read. Controllers select by them.
 
-use serde_json::Value;
+use std::ops::Range;
 
+use crate::json::member_at;
 use crate::protobuf::envelope::{self, MAGIC};
 use crate::protobuf::wire::{self, Invalid, Reader};
 
@@ -18,10 +19,36 @@ pub(super) fn with_template_labels(value: &[u8]) -> Option<Vec<u8>> {
     if value.starts_with(MAGIC) {
         return in_protobuf(value).ok().flatten();
     }
-    let mut job: Value = serde_json::from_slice(value).ok()?;
-    let labels = job.pointer("/spec/template/metadata/labels")?.as_object();
-    job["metadata"]["labels"] = labels.filter(|labels| !labels.is_empty())?.clone().into();
-    serde_json::to_vec(&job).ok()
+    in_json(value)
+}
+
+/// Everything else stays byte for byte, where a parser would rewrite numbers and limit the depth.
+fn in_json(job: &[u8]) -> Option<Vec<u8>> {
+    let labels = &job[member_at(job, &["spec", "template", "metadata", "labels"])?];
+    if is_empty_object(labels)? {
+        return None;
+    }
+    let add = |object: Range<usize>, before: &[u8], after: &[u8]| {
+        let (head, rest) = job.split_at(object.start + 1);
+        let comma = if is_empty_object(&job[object])? {
+            ""
+        } else {
+            ","
+        };
+        Some([head, before, labels, after, comma.as_bytes(), rest].concat())
+    };
+    if let Some(own) = member_at(job, &["metadata", "labels"]) {
+        Some([&job[..own.start], labels, &job[own.end..]].concat())
+    } else if let Some(metadata) = member_at(job, &["metadata"]) {
+        add(metadata, br#""labels":"#, b"")
+    } else {
+        add(member_at(job, &[])?, br#""metadata":{"labels":"#, b"}")
+    }
+}
+
+/// `None` if the JSON value is no object.
+fn is_empty_object(value: &[u8]) -> Option<bool> {
+    Some(value.strip_prefix(b"{")?.trim_ascii_start() == b"}")
 }
 
 fn in_protobuf(value: &[u8]) -> Result<Option<Vec<u8>>, Invalid> {

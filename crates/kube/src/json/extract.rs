@@ -1,13 +1,12 @@
 //! One pass over a value that checks it and collects its labels, fields and layout.
 
+use super::BYTE_ORDER_MARK;
 use super::layout::Layout;
 use super::paths::{PathTree, Required, Role};
 use super::repair::{mend_unicode, repair};
 use super::scanner::{Scan, Scanner};
 use crate::collection::Collection;
 use crate::decoded::{self, Defect, Findings, Object, Span, Text, decode_instead};
-
-const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 pub(crate) fn decode(
     collection: &Collection,

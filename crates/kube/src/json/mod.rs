@@ -13,7 +13,36 @@ pub(crate) use paths::PathTree;
 pub use scanner::MAX_NESTING;
 pub(crate) use scanner::Scanner;
 
+use std::ops::Range;
+
 use crate::decoded::Defect;
+
+const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+
+/// Where the value at `path` lies in valid JSON. Of a repeated member, the last counts.
+pub(crate) fn member_at(json: &[u8], path: &[&str]) -> Option<Range<usize>> {
+    let mut scanner = Scanner::new(json);
+    scanner.skips_any_depth = true;
+    scanner.at = usize::from(json.starts_with(BYTE_ORDER_MARK)) * BYTE_ORDER_MARK.len();
+    let Some((last, outer)) = path.split_last() else {
+        return scanner.value().ok();
+    };
+    if !outer.is_empty() {
+        scanner.at = member_at(json, outer)?.start;
+    }
+    let mut found = None;
+    if scanner.peek() == b'{' {
+        let passed = scanner.object(|scanner, name| {
+            let value = scanner.value()?;
+            if *name == *last.as_bytes() {
+                found = Some(value);
+            }
+            Ok::<_, Defect>(())
+        });
+        passed.ok()?;
+    }
+    found
+}
 
 /// Appends `value` as JSON.
 pub(crate) fn write(out: &mut Vec<u8>, value: &(impl serde::Serialize + ?Sized)) {

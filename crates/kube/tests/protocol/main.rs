@@ -1,6 +1,7 @@
 //! The protocol as a client sees it, with no server around it.
 
 mod catalog;
+mod jobs;
 mod json_model;
 mod object_model;
 mod objects;
