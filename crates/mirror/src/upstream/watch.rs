@@ -45,6 +45,9 @@ pub struct Watch {
     requests: mpsc::Sender<WatchRequest>,
     responses: BoxStream<'static, tonic::Result<WatchResponse>>,
     allows_fragments: bool,
+    /// Whether the server has confirmed the present stream's watch. Until then etcd holds its events
+    /// back, but not its progress.
+    is_created: bool,
     /// Whether the latest response was a fragment that has a sequel.
     is_between_fragments: bool,
     /// Every event up to this revision has been returned.
@@ -128,6 +131,7 @@ impl Watch {
             channel,
             requests,
             allows_fragments,
+            is_created: false,
             is_between_fragments: false,
             through: after,
             unfinished: Vec::new(),
@@ -140,7 +144,7 @@ impl Watch {
         let (requests, opening) =
             (self.options).call(self.channel.clone(), self.through, allows_fragments);
         (self.requests, self.responses) = (requests, opening.try_flatten_stream().boxed());
-        self.allows_fragments = allows_fragments;
+        (self.allows_fragments, self.is_created) = (allows_fragments, false);
     }
 
     /// Asks how far the watch is complete. etcd may drop the request, so the caller repeats it.
@@ -198,11 +202,13 @@ impl Watch {
             if response.canceled {
                 bail!("the watch was cancelled: {}", response.cancel_reason);
             }
+            let is_progress = self.is_created && !response.created;
+            self.is_created |= response.created;
             let through = match self.take_in_order(response.events)? {
                 Some(last) if response.fragment => last - 1,
                 Some(last) => last,
                 // Only in a progress notification does the header say what has been delivered.
-                None if !response.created && self.unfinished.is_empty() => header_revision,
+                None if is_progress && self.unfinished.is_empty() => header_revision,
                 None => continue,
             };
             let was_fragmented =

@@ -29,4 +29,5 @@ mod store;
 mod strays;
 mod supervisor;
 mod up;
+mod upstream_watch;
 mod wrong_prefix;
