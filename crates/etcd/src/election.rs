@@ -165,6 +165,7 @@ async fn relay_leaders<B: Backend>(
     request: LeaderRequest,
     writer: &mut ResponseWriter,
 ) -> Result<(), Status> {
+    let _descriptor = call.descriptor()?;
     // The handle is kept to the end, or hyper would stop the pings that notice a frozen server.
     let channel = upstream.dedicated_channel();
     let opening = call.stream_upstream(channel.clone(), futures::stream::iter([request]));

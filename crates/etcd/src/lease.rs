@@ -1,8 +1,10 @@
 //! The Lease service, which the store decides.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tidemark_history::KeyRange;
 use tidemark_kv::Error;
 use tidemark_proto::etcdserverpb::{
@@ -21,8 +23,14 @@ pub const TIME_TO_LIVE: &str = "/etcdserverpb.Lease/LeaseTimeToLive";
 
 /// Far above one renewal or its answer.
 const RENEWAL_BYTES: usize = 4 << 10;
-/// Renewals of one stream that may be in flight together.
+/// Renewals of one stream that may be in flight together. They are answered in order, as in etcd.
 const CONCURRENT_RENEWALS: usize = 256;
+/// A renewal with no answer is sent again after this long, and then at twice the distance each time.
+/// The shortest lease, renewed after a third of its time, has room for two more attempts.
+const FIRST_RESEND: Duration = Duration::from_millis(250);
+const LONGEST_RESEND: Duration = Duration::from_secs(2);
+/// They take about 10 s, after which a frozen server's connection fails.
+const MAX_RESENDS: usize = 7;
 
 pub async fn grant<B: Backend>(mut call: Call<B>) -> Reply {
     let request: LeaseGrantRequest = call.request().await?;
@@ -124,7 +132,7 @@ async fn renew_all<B: Backend>(
     });
     let mut answers = pin!(
         requests
-            .map(|request| renew(call, request))
+            .map(async |request| renew_until_answered(call, request?).await)
             .buffered(CONCURRENT_RENEWALS)
     );
     while let Some(answer) = answers.next().await {
@@ -134,19 +142,54 @@ async fn renew_all<B: Backend>(
     Ok(())
 }
 
+/// The server that has a renewal may be frozen, and the lease would end before anything else noticed.
+/// Renewing twice does no harm. The earlier attempts go on, since their server may only be slow.
+async fn renew_until_answered<B: Backend>(
+    call: &Call<B>,
+    request: LeaseKeepAliveRequest,
+) -> Result<LeaseKeepAliveResponse, Status> {
+    let attempt = async |is_repeat| {
+        if is_repeat && let Authority::Upstream(upstream) = &call.front.authority {
+            upstream.find_another().await;
+        }
+        renew(call, request).await
+    };
+    let (mut attempts, mut pause) = (FuturesUnordered::from_iter([attempt(false)]), FIRST_RESEND);
+    for _ in 0..MAX_RESENDS {
+        match tokio::time::timeout(pause, first_success(&mut attempts)).await {
+            Ok(outcome) => return outcome,
+            Err(_) => attempts.push(attempt(true)),
+        }
+        pause = LONGEST_RESEND.min(pause * 2);
+    }
+    first_success(&mut attempts).await
+}
+
+/// The last failure if none succeeds.
+async fn first_success<T>(
+    attempts: &mut FuturesUnordered<impl Future<Output = Result<T, Status>>>,
+) -> Result<T, Status> {
+    loop {
+        let outcome = attempts.next().await.expect("an attempt is under way");
+        if outcome.is_ok() || attempts.is_empty() {
+            return outcome;
+        }
+    }
+}
+
 async fn renew<B: Backend>(
     call: &Call<B>,
-    request: Result<LeaseKeepAliveRequest, Status>,
+    request: LeaseKeepAliveRequest,
 ) -> Result<LeaseKeepAliveResponse, Status> {
     match &call.front.authority {
         Authority::Local(store) => {
-            let mut answer = store.lease_keep_alive(request?).await?;
+            let mut answer = store.lease_keep_alive(request).await?;
             call.front.complete_header(&mut answer.header);
             Ok(answer)
         }
         // A call for each renewal follows the cache from one upstream server to the next.
         Authority::Upstream(upstream) => {
-            call.ask_upstream(&**upstream, call.method.path, request?)
+            call.ask_upstream(&**upstream, call.method.path, request)
                 .await
         }
     }

@@ -21,6 +21,7 @@ mod lock;
 mod metrics;
 mod pass_on;
 mod refill;
+mod revocable;
 mod route;
 mod routes;
 mod slices;

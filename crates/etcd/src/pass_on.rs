@@ -10,19 +10,20 @@ use http::uri::PathAndQuery;
 use http_body_util::BodyExt;
 use prost::Message;
 use tidemark_kv::Error;
+use tidemark_net::Descriptor;
 use tokio::time::Instant;
 use tonic::client::Grpc;
 use tonic::transport::Channel;
-use tonic::{Status, Streaming};
+use tonic::{Code, Status, Streaming};
 use tonic_prost::ProstCodec;
 use tower::ServiceExt;
 
 use crate::acknowledged::HEADER_BYTES;
 use crate::backend::{Authority, Backend, Upstream};
-use crate::budget::Claim;
 use crate::call::Call;
 use crate::grpc::{self, Reply, ResponseWriter};
 use crate::metrics::Kind;
+use crate::revocable::RevocableBody;
 use crate::route::Route;
 use crate::{bulk, unsent};
 
@@ -30,6 +31,8 @@ use crate::{bulk, unsent};
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The same in a process that is stopping: enough to try each member.
 const LAST_DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the first attempt may wait for a connection. Each further one waits twice as long.
+const FIRST_DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// What a waiting call holds besides its request: its task, stream and buffers.
 const BYTES_PER_WAITING_CALL: usize = 8 << 10;
 
@@ -116,6 +119,12 @@ impl<B: Backend> Call<B> {
         Ok(answers.map_err(ended_by)?.into_inner())
     }
 
+    /// For a connection upstream that lasts as long as this call. Large reads need none, since
+    /// they are few enough for the descriptors that are kept back from clients.
+    pub fn descriptor(&self) -> Result<Descriptor, Error> {
+        Descriptor::for_client(&self.peer.caller).ok_or(Error::TooManyRequests)
+    }
+
     /// Passes on a request whose answer may be huge, and copies the answer back without parsing it.
     pub async fn pipe(&self, upstream: &dyn Upstream, request: impl Message + 'static) -> Reply {
         let slot = self.front.large_reads.take(&self.peer, 1).await?;
@@ -128,7 +137,7 @@ impl<B: Backend> Call<B> {
     pub async fn pipe_into(
         &self,
         mut writer: ResponseWriter,
-        claim: Claim,
+        claim: impl Send + 'static,
         upstream: &dyn Upstream,
         request: impl Message + 'static,
     ) -> Result<(), Status> {
@@ -190,13 +199,21 @@ impl<B: Backend> Call<B> {
         self.method.passed_on.inc();
         let mut framed = Vec::new();
         grpc::put_message(&mut framed, &request)?;
-        drop(request);
+        // `request` stays until it is answered, because it holds its part of the memory for requests.
         let (framed, started, mut memory) = (Bytes::from(framed), Instant::now(), None);
+        let mut dial_timeout = FIRST_DIAL_TIMEOUT;
         loop {
-            let channel = connect();
-            let failure = match self.send_once(channel.clone(), path, framed.clone()).await {
-                Ok(answer) => return Ok((answer, channel)),
-                Err(failure) => failure,
+            let (channel, body) = (connect(), RevocableBody::new(framed.clone()));
+            let sending = self.send_once(channel.clone(), path, body.clone());
+            let left = self.delivery_timeout().saturating_sub(started.elapsed());
+            let patience = dial_timeout.min(left.max(FIRST_DIAL_TIMEOUT));
+            let failure = match body.unless_unsent_after(patience, sending).await {
+                Some(Ok(answer)) => return Ok((answer, channel)),
+                Some(Err(failure)) => failure,
+                None => {
+                    dial_timeout *= 2;
+                    unsent::no_connection()
+                }
             };
             let bytes = BYTES_PER_WAITING_CALL + framed.len();
             memory = memory.or_else(|| self.front.unsent_calls.try_take(&self.peer, bytes));
@@ -216,19 +233,19 @@ impl<B: Backend> Call<B> {
         &self,
         channel: Channel,
         path: &'static str,
-        framed: Bytes,
+        body: RevocableBody,
     ) -> Result<http::Response<tonic::body::Body>, Status> {
         let mut request = http::Request::post(path)
             .version(http::Version::HTTP_2)
             .header("content-type", "application/grpc")
             .header("te", "trailers")
-            .body(tonic::body::Body::new(http_body_util::Full::new(framed)))
+            .body(tonic::body::Body::new(body))
             .expect("the path is a constant");
         self.onward_route().write_to(request.headers_mut());
         let answer = channel.oneshot(request).await;
         let answer = answer.map_err(|error| Status::from_error(error.into()))?;
         match Status::from_header_map(answer.headers()) {
-            Some(refusal) if refusal.code() != tonic::Code::Ok => Err(refusal),
+            Some(refusal) if refusal.code() != Code::Ok => Err(refusal),
             _ if answer.status() == http::StatusCode::NOT_FOUND => Err(Status::unimplemented(
                 format!("tidemark: the upstream server does not serve {path}"),
             )),
@@ -239,11 +256,14 @@ impl<B: Backend> Call<B> {
     /// A cache that is known to be cut off fails at once, so that its client can try another.
     fn may_wait(&self, started: Instant) -> bool {
         let is_cut_off = self.front.is_cache() && !*self.front.backend.has_leader().borrow();
-        let timeout = match self.front.shutdown.is_cancelled() {
+        !is_cut_off && started.elapsed() < self.delivery_timeout()
+    }
+
+    fn delivery_timeout(&self) -> Duration {
+        match self.front.shutdown.is_cancelled() {
             true => LAST_DELIVERY_TIMEOUT,
             false => DELIVERY_TIMEOUT,
-        };
-        !is_cut_off && started.elapsed() < timeout
+        }
     }
 
     fn onward_route(&self) -> Route {
@@ -261,7 +281,7 @@ impl<B: Backend> Call<B> {
 
 fn outcome_in(headers: &HeaderMap) -> Option<Result<(), Status>> {
     let status = Status::from_header_map(headers)?;
-    Some(if status.code() == tonic::Code::Ok {
+    Some(if status.code() == Code::Ok {
         Ok(())
     } else {
         Err(from_upstream(status))
@@ -280,9 +300,12 @@ fn from_upstream(status: Status) -> Status {
 /// How to end a client's stream when a stream from [`Call::stream_upstream`] has failed. etcd's
 /// client gives a watch up at "no leader", which only one member may have said, so that is reworded.
 pub fn ended_by(status: Status) -> Status {
-    match Error::NoLeader.is(&status) {
-        true => unreachable("it has no leader"),
-        false => from_upstream(status),
+    match status.code() {
+        _ if Error::NoLeader.is(&status) => unreachable("it has no leader"),
+        // The first two are also tonic's own words for a stream that breaks off, as those of an etcd
+        // with TLS do when it stops. Our client has cancelled nothing.
+        Code::Unknown | Code::Internal | Code::Cancelled => unreachable(status.message()),
+        _ => from_upstream(status),
     }
 }
 

@@ -13,6 +13,11 @@ pub fn not_serving(condition: impl std::fmt::Display) -> Status {
     Status::unavailable(format!("{NOT_SERVING}: {condition}"))
 }
 
+/// The failure of a request that was taken back because no connection was made in time.
+pub fn no_connection() -> Status {
+    Status::from_error(ConnectError("no connection was made in time".into()).into())
+}
+
 /// Whether a call that failed before any answer certainly changed nothing.
 pub fn had_no_effect(failure: &Status) -> bool {
     never_arrived(failure)

@@ -113,6 +113,13 @@ impl Changes {
         self.all.push_back(Change { record, previous });
     }
 
+    /// Notes that the events up to `revision` could not all be read. What was read before them is
+    /// dropped, since any of its versions may have been replaced in the gap.
+    pub fn skip_through(&mut self, revision: Revision) {
+        *self = Self::new(self.catalog.clone());
+        self.incomplete = Some(revision);
+    }
+
     /// Drops the oldest changes until the rest take at most `max_bytes`, and counts their revisions
     /// as incomplete.
     pub fn shrink_to(&mut self, max_bytes: usize) {
@@ -187,4 +194,30 @@ pub fn paired(
         changes.push(Change { record, previous });
     }
     Ok(changes)
+}
+
+#[test]
+fn a_version_from_before_a_gap_is_never_taken_for_the_previous_one() {
+    let version = |key: &'static str, create_revision, mod_revision, version| KeyValue {
+        key: key.into(),
+        create_revision,
+        mod_revision,
+        version,
+        ..KeyValue::default()
+    };
+    let mut changes = Changes::new(Arc::new(Catalog::new("/registry/", "").unwrap()));
+    let push = |changes: &mut Changes, version, previous: Option<KeyValue>| {
+        let previous = previous.map(Box::new);
+        changes.push_event(&RawEvent { version, previous });
+        let pushed = changes.all.back().unwrap();
+        pushed.previous.as_ref().map(|it| it.mod_revision.0)
+    };
+    push(&mut changes, version("/deleted", 2, 2, 1), None);
+    push(&mut changes, version("/updated", 3, 3, 1), None);
+    changes.skip_through(Revision(4));
+    let created_again = push(&mut changes, version("/deleted", 5, 5, 1), None);
+    let in_the_gap = Some(version("/updated", 3, 4, 2));
+    let updated = push(&mut changes, version("/updated", 3, 6, 3), in_the_gap);
+    assert_eq!((created_again, updated), (None, Some(4)));
+    assert_eq!(changes.incomplete, Some(Revision(4)));
 }

@@ -73,6 +73,24 @@ pub(crate) struct Slot {
     permit: SemaphorePermit<'static>,
 }
 
+/// The right to hold an outgoing connection for a client, given back on drop.
+pub struct Descriptor {
+    _slot: Slot,
+}
+
+impl Descriptor {
+    /// Counts it like another connection of that client's. `None` if that would be refused.
+    pub fn for_client(caller: &Caller) -> Option<Self> {
+        let mut slot = Slot {
+            is_over_limit: false,
+            holder: None,
+            permit: CAPACITY.served.try_acquire().ok()?,
+        };
+        slot.assign(caller);
+        (!slot.is_over_limit).then_some(Self { _slot: slot })
+    }
+}
+
 impl Slot {
     /// Counts the slot against a named client, and refuses one that would leave no room for others.
     pub fn assign(&mut self, caller: &Caller) {

@@ -9,6 +9,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 use crate::task::Mailbox;
+use crate::tls::Tls;
 use crate::wire::{Sent, Wire};
 use crate::{Caller, Chain};
 
@@ -71,6 +72,8 @@ pub(crate) struct Shared {
     pub wire: Option<(IpAddr, Wire)>,
     /// The threads that are to serve it, once that has been decided.
     pub destination: OnceLock<Handle>,
+    /// Whose authorities the client's certificate must go on satisfying, if the port demands one.
+    pub judge: OnceLock<Arc<Tls>>,
 }
 
 /// How far a connection has got on its way to closing.
@@ -109,6 +112,7 @@ impl Connection {
                 .filter(is_remote)
                 .map(|it| (it.ip(), Wire::default())),
             destination: OnceLock::new(),
+            judge: OnceLock::new(),
         });
         Self { shared, stream: 0 }
     }

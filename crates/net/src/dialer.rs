@@ -120,6 +120,8 @@ pub fn endpoint(url: &str) -> anyhow::Result<Endpoint> {
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(MAX_PAYLOAD_BYTES)
+            // h2 counts every late frame of a cancelled call, for as long as the connection lasts.
+            .http2_max_local_error_reset_streams(None)
             .http2_keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(PING_TIMEOUT),
     )

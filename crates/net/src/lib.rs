@@ -45,7 +45,7 @@ mod wire;
 pub use accept::Listener;
 pub use address::{parse_endpoint, parse_url};
 pub use caller::{Caller, Role};
-pub use capacity::raise_open_file_limit;
+pub use capacity::{Descriptor, raise_open_file_limit};
 pub use coarse::CoarseClock;
 pub use connection::{Connection, Peer, State};
 pub use dialer::{ConnectRule, Dialer, endpoint};

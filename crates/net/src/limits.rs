@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+/// The most headers of different names in a request. `HeaderMap::insert` panics when the map cannot
+/// grow, which names that collide can bring about from 6,554 on. The rest is room for our own.
+pub(crate) const MAX_HEADER_NAMES: usize = 6_000;
+
 /// The limits of one port.
 #[derive(Debug)]
 pub struct Limits {
@@ -45,7 +49,7 @@ impl Limits {
         next_head: Duration::from_secs(90 + 32),
         // Go allows 4 KiB beyond the limit that it is given.
         head_bytes: (1 << 20) + (4 << 10),
-        header_count: Some(16_384),
+        header_count: Some(MAX_HEADER_NAMES),
         allows_pauses: true,
         capitalizes_headers: true,
         gathers_answers: false,

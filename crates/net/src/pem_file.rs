@@ -38,15 +38,34 @@ impl PemFile {
         Ok(Self { name, contents })
     }
 
+    /// The library takes a BEGIN wherever it stands. Go and OpenSSL take it only at the start of a
+    /// line, so that is how people switch a block off. They also pass over empty lines.
+    fn without_comments(&self) -> String {
+        let text = String::from_utf8_lossy(&self.contents);
+        let (mut kept, mut follows_header) = (String::new(), false);
+        for line in text.lines() {
+            let line = line.trim_matches(|it: char| it.is_whitespace() || it == '\u{feff}');
+            let is_comment = line.contains("-----BEGIN") && !line.starts_with("-----");
+            // An empty line ends the headers of an encrypted key.
+            if !is_comment && (follows_header || !line.is_empty()) {
+                kept.extend([line, "\n"]);
+            }
+            follows_header = line.starts_with("DEK-Info:");
+        }
+        kept
+    }
+
     fn blocks(&self) -> anyhow::Result<Vec<Pem>> {
         let name = &self.name;
         // The library's own errors quote lines, which may be a key's.
-        let blocks = pem::parse_many(&self.contents).ok().with_context(|| {
-            format!(
-                "bad PEM in {name}: between a -----BEGIN line and its matching -----END line, \
-                 there must be only base64, with no empty line"
-            )
-        })?;
+        let blocks = pem::parse_many(self.without_comments())
+            .ok()
+            .with_context(|| {
+                format!(
+                    "bad PEM in {name}: between a -----BEGIN line and its matching -----END line, \
+                 there must be only base64"
+                )
+            })?;
         ensure!(
             !blocks.is_empty(),
             "{name} holds no PEM, which is ASCII text between -----BEGIN and -----END lines: \

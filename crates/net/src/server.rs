@@ -219,12 +219,14 @@ impl<S: Service> Port<S> {
         };
         let service = self.service.clone();
         // The service of an open port judges certificates itself.
-        let judge = self.tls.clone().filter(|_| !self.is_open);
+        if let Some(tls) = self.tls.as_ref().filter(|_| !self.is_open) {
+            peer.connection.shared.judge.get_or_init(|| tls.clone());
+        }
         if slot.is_over_limit {
             let place = OverLimit::new(slot);
             let service = place
                 .clone()
-                .screen(while_trusted(service, judge), client.lack.is_none());
+                .screen(while_trusted(service), client.lack.is_none());
             return Box::pin(async move {
                 tokio::select! {
                     biased;
@@ -235,7 +237,7 @@ impl<S: Service> Port<S> {
             .await;
         }
         let Some(lack) = client.lack else {
-            let service = while_trusted(service, judge);
+            let service = while_trusted(service);
             return speak(io, is_http2, service, peer, self.clock, self.limits).await;
         };
         assert_eq!(peer.caller, Caller::unauthenticated(), "despite {lack:?}");

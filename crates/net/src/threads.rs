@@ -6,6 +6,7 @@ pub mod overflow;
 
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 use tokio_util::task::AbortOnDropHandle;
@@ -16,7 +17,7 @@ static POOL: LazyLock<Runtime> = LazyLock::new(|| {
     Builder::new_multi_thread()
         .thread_name("bulk")
         .on_thread_start(give_way_if_asked)
-        .enable_time()
+        .enable_all()
         .build()
         .expect("threads can be started")
 });
@@ -49,7 +50,7 @@ fn is_single_threaded() -> bool {
     Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread
 }
 
-/// The threads that all large answers share. They open no sockets.
+/// The threads that all large answers share. A connection that moves there brings all its calls.
 pub fn pool() -> Handle {
     if is_single_threaded() {
         Handle::current()
@@ -95,10 +96,15 @@ pub async fn run_alone<T: Send + 'static>(work: impl Future<Output = T> + Send +
     }
     let (mut finish, finished) = tokio::sync::oneshot::channel();
     tokio::task::spawn_blocking(move || {
-        let runtime = Builder::new_current_thread()
-            .enable_all()
-            .build()
-            .expect("a runtime can be made");
+        // A runtime needs descriptors, which may have run out for the moment.
+        let runtime = loop {
+            match Builder::new_current_thread().enable_all().build() {
+                Ok(runtime) => break runtime,
+                Err(_) if finish.is_closed() => return,
+                Err(error) => tracing::warn!("cannot start a thread's work yet: {error}"),
+            }
+            std::thread::sleep(Duration::from_secs(1));
+        };
         runtime.block_on(async {
             tokio::select! {
                 outcome = work => drop(finish.send(outcome)),
@@ -107,4 +113,10 @@ pub async fn run_alone<T: Send + 'static>(work: impl Future<Output = T> + Send +
         });
     });
     finished.await.expect("the work does not panic")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_connection_that_has_moved_to_the_pool_can_open_sockets() {
+    let bound = run_pooled(tokio::net::TcpListener::bind("127.0.0.1:0")).await;
+    assert!(bound.is_ok());
 }

@@ -251,6 +251,14 @@ async fn pem_is_read_however_it_was_saved_or_pasted() {
         ("byte order mark", format!("\u{feff}{cert}{key}")),
         ("Windows", format!("{cert}{key}").replace('\n', "\r\n")),
         ("indented", format!("{cert}{key}").replace('\n', "\n    ")),
+        (
+            "double-spaced",
+            format!("{cert}{key}").replace('\n', "\n\n"),
+        ),
+        (
+            "a comment that quotes a line",
+            format!("# Each begins with -----BEGIN CERTIFICATE-----\n{cert}{key}"),
+        ),
         ("no last newlines", format!("{}{}", cert.trim(), key.trim())),
         (
             "text between",
@@ -268,6 +276,19 @@ async fn pem_is_read_however_it_was_saved_or_pasted() {
             server.ask(both, "/who").await.ends_with("trusted"),
             "{form}"
         );
+    }
+}
+
+#[test]
+fn a_certificate_that_is_commented_out_does_not_count() {
+    let text = |name| std::fs::read_to_string(fixture(name)).unwrap();
+    let read = |text: String| PemFile::new("bundle".into(), text.into()).certificates();
+    let (kept, dropped) = (text("ca.crt"), text("version-1.crt"));
+    let every_line: String = dropped.lines().map(|it| format!("# {it}\n")).collect();
+    for comment in [format!("#{dropped}"), format!("// {dropped}"), every_line] {
+        for bundle in [format!("{kept}{comment}"), format!("{comment}{kept}")] {
+            assert_eq!(read(bundle).unwrap(), read(kept.clone()).unwrap());
+        }
     }
 }
 

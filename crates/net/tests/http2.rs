@@ -44,6 +44,11 @@ async fn respond(request: Request<Body>) -> Result<Response<Body>, Infallible> {
             Ok(all) => all.to_bytes().len().to_string().into(),
             Err(_) => "cut short".into(),
         },
+        "/peek" => {
+            let mut body = body;
+            let _start = body.frame().await;
+            std::future::pending().await
+        }
         "/ignore" => std::future::pending().await,
         _ => head.uri.to_string().into(),
     }))
@@ -372,4 +377,31 @@ async fn a_stream_that_is_being_read_may_send_a_burst_after_its_first_message() 
         client.frames().await,
         [(WINDOW_UPDATE, 0, 1, widened.into())]
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_gets_no_more_room_while_its_reader_waits_after_its_first_bytes() {
+    let mut client = Client::connect().await;
+    client.request(1, "/peek", 0, &[]).await;
+    client.send(DATA, 0, 1, b"first").await;
+    assert_eq!(client.frames().await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_that_wait_never_stop_the_connection_and_the_newest_give_way_beyond_its_limit() {
+    let mut client = Client::connect().await;
+    let mut resets = Vec::new();
+    // 256 of them fit.
+    for stream in (1..600).step_by(2) {
+        let path = if stream % 4 == 1 { "/peek" } else { "/ignore" };
+        client.request(stream, path, 0, &[]).await;
+        client.send(DATA, 0, stream, &vec![0; 256 << 10]).await;
+        let frames = client.frames().await.into_iter();
+        resets.extend(frames.filter(|frame| frame.0 != WINDOW_UPDATE));
+    }
+    let newest = (513..600).step_by(2).map(|stream| reset(stream, 11));
+    assert_eq!(resets, Vec::from_iter(newest));
+    client.request(601, "/count", 0, &[]).await;
+    client.send(DATA, END_STREAM, 601, &[0; 50_000]).await;
+    assert_eq!(client.body_of(601).await, "50000");
 }

@@ -69,7 +69,14 @@ impl RequestReader {
         &mut self,
         max_bytes: usize,
     ) -> Result<Option<M>, Status> {
-        self.next_encoded(max_bytes).await?.map(decode).transpose()
+        let message = self.next_encoded(max_bytes).await?;
+        // Each message is a request of its own, and the stream may be older than the client's trust.
+        if message.is_some() && !self.peer.confirm_trust() {
+            return Err(Status::unavailable(
+                "tidemark: this connection's certificate is no longer trusted",
+            ));
+        }
+        message.map(decode).transpose()
     }
 
     async fn next_encoded(&mut self, max_bytes: usize) -> Result<Option<Bytes>, Status> {

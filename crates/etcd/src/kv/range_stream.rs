@@ -34,7 +34,8 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     if let Some(upstream) = call.front.upstream_for(&keys) {
         let memory = streams.take(&call.peer, PASSED_ON_BYTES).await?;
         let (writer, response) = call.begin_response(bulk::CHUNK_BYTES);
-        call.pipe_into(writer.allowing_pauses(), memory, &*upstream, request)
+        let held = (memory, call.descriptor()?);
+        call.pipe_into(writer.allowing_pauses(), held, &*upstream, request)
             .await?;
         return Ok(response);
     }

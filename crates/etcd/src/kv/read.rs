@@ -9,12 +9,14 @@ use tidemark_kv::{Error, validate};
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::range_request::SortTarget;
 use tidemark_proto::etcdserverpb::request_op::Request;
-use tidemark_proto::etcdserverpb::{RangeRequest, ResponseHeader, TxnRequest, TxnResponse};
+use tidemark_proto::etcdserverpb::{
+    RangeRequest, RequestOp, ResponseHeader, TxnRequest, TxnResponse,
+};
 use tonic::Status;
 
 use super::{send, write};
 use crate::access::Footprint;
-use crate::backend::{Authority, Backend};
+use crate::backend::{Authority, Backend, Upstream};
 use crate::budget::Claim;
 use crate::call::Call;
 use crate::front::Front;
@@ -67,6 +69,9 @@ pub async fn txn<B: Backend>(call: &Call<B>, request: TxnRequest, footprint: Foo
             .find_map(|keys| call.front.upstream_for(keys)),
     };
     if let Some(upstream) = upstream {
+        if request.success.is_empty() && request.failure.is_empty() {
+            return Box::pin(pass_on_compares(call, &*upstream, request)).await;
+        }
         return write::pass_on(call, &*upstream, request, &footprint).await;
     }
     let oldest = footprint.revisions.iter().copied().min().unwrap_or(0);
@@ -91,6 +96,26 @@ pub async fn txn<B: Backend>(call: &Call<B>, request: TxnRequest, footprint: Foo
         )
     })
     .await
+}
+
+/// etcd would take a transaction with no operations for serializable, so it is given a read that is not.
+async fn pass_on_compares<B: Backend>(
+    call: &Call<B>,
+    upstream: &dyn Upstream,
+    mut request: TxnRequest,
+) -> Reply {
+    let read = request.compare.first().map(|compare| RangeRequest {
+        key: compare.key.clone(),
+        count_only: true,
+        ..RangeRequest::default()
+    });
+    request.failure.extend(read.map(|read| RequestOp {
+        request: Some(Request::RequestRange(read)),
+    }));
+    let path = call.method.path;
+    let mut answer: TxnResponse = call.ask_upstream(upstream, path, request).await?;
+    answer.responses.clear();
+    call.reply(answer).await
 }
 
 /// Whether every operation asks for a serializable read. etcd also treats a transaction with only

@@ -3,6 +3,7 @@
 use futures::FutureExt;
 use tidemark_history::{HistoryId, KeyRange, Revision};
 use tidemark_kv::Error;
+use tidemark_net::Descriptor;
 use tidemark_proto::etcdserverpb::watch_create_request::FilterType;
 use tidemark_proto::etcdserverpb::{WatchCreateRequest, WatchResponse};
 use tonic::Status;
@@ -24,6 +25,10 @@ const MAX_SHARED_KEY_BYTES: usize = 256;
 const RELAY_BYTES: usize = 256 << 10;
 /// An empty store is at this revision, so no event has it or a lower one.
 const FIRST_REVISION: Revision = Revision(1);
+/// A watch may wait for a revision this far ahead. Our store counts from the clock's microseconds, so
+/// a cluster that was founded a second later is already further on.
+const MAX_AHEAD: i64 = 1_000_000;
+const TOO_MANY: &str = "tidemark: too many watches";
 
 impl<B: Backend> WatchStream<B> {
     /// Whether this server must catch up with the store before it creates this watch.
@@ -33,14 +38,14 @@ impl<B: Backend> WatchStream<B> {
             // On a cache "now" means the store's now, or a client would be sent changes that were
             // acknowledged to it before it asked.
             0 => self.call.front.is_cache(),
-            // A start beyond the head may come from a replaced history, or the cache may only be
+            // A start beyond the head may come from another history, or this server may only be
             // behind. The barrier tells the two apart.
             start => self.seems_replaced(Revision(start - 1), self.call.front.view().revision()),
         }
     }
 
     fn seems_replaced(&self, after: Revision, head: Revision) -> bool {
-        after > head && self.call.front.backend.era() > 1
+        after > head + MAX_AHEAD || (after > head && self.call.front.backend.era() > 1)
     }
 
     pub(super) async fn create(&mut self, mut request: WatchCreateRequest) -> Result<(), Status> {
@@ -70,14 +75,21 @@ impl<B: Backend> WatchStream<B> {
             WATCH_BYTES
         } + request.key.len()
             + request.range_end.len();
-        let memory = match self.objection(&request, &keys) {
+        let objection = self.objection(&request, &keys);
+        if let (Some(upstream), None, None) = (&upstream, &objection, &self.relay_channel) {
+            let descriptor = Descriptor::for_client(&self.call.peer.caller);
+            self.relay_channel = descriptor.map(|it| (upstream.dedicated_channel(), it));
+        }
+        let relay_channel = upstream.as_ref().and(self.relay_channel.as_ref());
+        let memory = match objection {
             Some(objection) => Err(objection),
+            None if upstream.is_some() && relay_channel.is_none() => Err(TOO_MANY.into()),
             None => self
                 .call
                 .front
                 .watch_budget
                 .try_take(&self.call.peer, bytes)
-                .ok_or_else(|| "tidemark: too many watches".into()),
+                .ok_or_else(|| TOO_MANY.into()),
         };
         let memory = match memory {
             Ok(memory) => memory,
@@ -97,16 +109,12 @@ impl<B: Backend> WatchStream<B> {
             start => FIRST_REVISION.max(Revision(start - 1)),
         };
         let origin = self.call.front.view().origin();
-        let (source, created) = match upstream {
+        let (source, created) = match relay_channel {
             None if self.call.front.backend.sends_elsewhere(after).await => {
                 return Err(self.send_elsewhere());
             }
             None => (self.follow(&request, keys, identity, after), created),
-            Some(upstream) => {
-                let channel = self
-                    .relay_channel
-                    .get_or_insert_with(|| upstream.dedicated_channel())
-                    .clone();
+            Some((channel, _)) => {
                 // Upstream's own "now" may lie in the past, if that member lags or is cut off.
                 let onward = WatchCreateRequest {
                     start_revision: if request.start_revision == 0 {
@@ -116,7 +124,7 @@ impl<B: Backend> WatchStream<B> {
                     },
                     ..request.clone()
                 };
-                let (relay, answer) = Relay::open(&self.call, channel, onward).await?;
+                let (relay, answer) = Relay::open(&self.call, channel.clone(), onward).await?;
                 if answer.canceled {
                     return self.writer.put(&answer).await;
                 }

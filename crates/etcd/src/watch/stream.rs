@@ -7,6 +7,7 @@ use std::task::Waker;
 use futures::FutureExt;
 use tidemark_history::{HistoryId, Indexes, Revision};
 use tidemark_kv::Error;
+use tidemark_net::Descriptor;
 use tidemark_proto::etcdserverpb::WatchResponse;
 use tokio::sync::SetOnce;
 use tokio::task::unconstrained;
@@ -42,7 +43,7 @@ pub struct WatchStream<B: Backend> {
     pub groups: Arc<Groups<<B::Indexes as Indexes>::Note>>,
     pub old_starts: Arc<OldStarts<B>>,
     /// Carries this stream's watches on keys that a cache does not hold.
-    pub relay_channel: Option<Channel>,
+    pub relay_channel: Option<(Channel, Descriptor)>,
 }
 
 pub struct Watch<I: Indexes> {

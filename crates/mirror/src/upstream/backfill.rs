@@ -251,7 +251,7 @@ impl Segment {
                 Err(failure) if self.plain_attempts == MAX_PLAIN_ATTEMPTS => {
                     let through = self.through.0;
                     tracing::warn!(through, "giving up on older events: {failure:#}");
-                    changes.incomplete = Some(self.through);
+                    changes.skip_through(self.through);
                     break (changes, indexes);
                 }
                 Err(failure) => source.move_on("read older events", &failure).await,
@@ -340,8 +340,8 @@ impl Segment {
                     if unfinished.revision > self.through {
                         return Ok(());
                     } else if !room.admits(unfinished.replaced_bytes)? {
-                        (after, changes.incomplete) =
-                            (unfinished.revision, Some(unfinished.revision));
+                        after = unfinished.revision;
+                        changes.skip_through(after);
                         break;
                     }
                 }
@@ -349,7 +349,7 @@ impl Segment {
                 match patience.wait(watch.next_or_progress()).await? {
                     Update::Compacted(oldest) => {
                         after = (oldest - 1).clamp(after + 1, self.through);
-                        changes.incomplete = Some(after);
+                        changes.skip_through(after);
                         break;
                     }
                     Update::Fragment => {}

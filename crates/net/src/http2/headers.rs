@@ -9,6 +9,7 @@ use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Uri, Version, response};
 
 use super::hpack::{self, Field, Name};
+use crate::limits::MAX_HEADER_NAMES;
 use crate::raw_target;
 
 /// The fields of one header block, as they are decoded.
@@ -33,7 +34,7 @@ impl Fields {
     /// Beyond `max_bytes` it only counts, since a short block can repeat a long field very often.
     pub fn add(&mut self, field: &Field, max_bytes: usize) {
         self.bytes += field.bytes;
-        if self.bytes > max_bytes {
+        if self.is_too_large(max_bytes) {
             return;
         }
         let place = match &field.name {
@@ -54,6 +55,10 @@ impl Fields {
             place.replace(field.value.clone()).is_some() || !self.headers.is_empty();
     }
 
+    fn is_too_large(&self, max_bytes: usize) -> bool {
+        self.bytes > max_bytes || self.headers.keys_len() > MAX_HEADER_NAMES
+    }
+
     /// Whether they begin a request, and so are no trailers.
     pub fn has_method(&self) -> bool {
         self.method.is_some()
@@ -61,7 +66,7 @@ impl Fields {
 
     /// The request's head, with the length that it announces for its body.
     pub fn into_request(self, max_bytes: usize) -> Result<Request<Option<u64>>, Unacceptable> {
-        if self.bytes > max_bytes {
+        if self.is_too_large(max_bytes) {
             return Err(Unacceptable::TooLarge);
         }
         self.request().ok_or(Unacceptable::Malformed)
@@ -97,9 +102,9 @@ impl Fields {
 
     /// `None` if they are not acceptable as a request's trailers.
     pub fn into_trailers(self, max_bytes: usize) -> Option<HeaderMap> {
+        let is_too_large = self.is_too_large(max_bytes);
         let pseudo = [self.method, self.scheme, self.authority, self.path];
-        let is_good =
-            !self.is_malformed && self.bytes <= max_bytes && pseudo.iter().all(Option::is_none);
+        let is_good = !self.is_malformed && !is_too_large && pseudo.iter().all(Option::is_none);
         is_good.then_some(self.headers)
     }
 }
@@ -140,4 +145,25 @@ fn put_date(out: &mut Vec<u8>) {
         }
         hpack::put_header(out, &DATE, latest.1.as_bytes());
     });
+}
+
+#[test]
+fn a_request_always_has_room_for_the_headers_that_a_gateway_adds() {
+    let with_names = |count: usize| {
+        let mut fields = Fields::default();
+        let own = [
+            (Name::Method, "GET"),
+            (Name::Scheme, "https"),
+            (Name::Path, "/"),
+        ];
+        let further = (0..count).map(|nth| (Name::Header(format!("n{nth}").parse().unwrap()), ""));
+        for (name, value) in own.into_iter().chain(further) {
+            let (value, bytes) = (value.into(), 1);
+            fields.add(&Field { name, value, bytes }, 1 << 20);
+        }
+        fields.into_request(1 << 20).map(|it| it.headers().len())
+    };
+    assert_eq!(with_names(6000), Ok(6000));
+    assert_eq!(with_names(6001), Err(Unacceptable::TooLarge));
+    assert_eq!(with_names(24_576), Err(Unacceptable::TooLarge));
 }

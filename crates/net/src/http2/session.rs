@@ -14,7 +14,7 @@ use super::frame::{self, Frame};
 use super::headers::{Fields, Unacceptable};
 use super::hpack::Decoder;
 use super::stream::{Sender, Stream};
-use super::upload::{FIRST_WINDOW_BYTES, Unread, Upload};
+use super::upload::{Backlog, FIRST_WINDOW_BYTES, Unread, Upload};
 use crate::{Peer, Responding};
 
 const MAX_STREAMS: usize = 10_000;
@@ -333,10 +333,19 @@ impl Session {
         self.last_reset = self.last_reset.max(id);
     }
 
-    /// Gives the client room for as much as it has sent, unless too much of that is still unread.
+    /// Gives the client room for as much as it has sent. If too much of that is still unread, the
+    /// newest requests give way. Withholding the room would also stop those that the others wait for.
     pub fn renew_window(&mut self) {
         let used = WINDOW_BYTES - self.window;
-        if used >= WINDOW_BYTES / 8 && !self.unread.is_too_much() {
+        let newest_first = self.streams.iter().rev();
+        let given_up: Vec<_> = (newest_first.take_while(|_| self.unread.is_too_much()))
+            .filter(|(_, stream)| stream.backlog.as_ref().is_some_and(Backlog::give_up))
+            .map(|(&id, _)| id)
+            .collect();
+        for id in given_up {
+            self.reset(id, Reason::ENHANCE_YOUR_CALM);
+        }
+        if used >= WINDOW_BYTES / 8 {
             self.sender
                 .put(frame::WINDOW_UPDATE, 0, 0, &(used as u32).to_be_bytes());
             self.window = WINDOW_BYTES;

@@ -11,7 +11,7 @@ use h2::Reason;
 use http::response;
 use http_body::Body as _;
 
-use super::upload::Upload;
+use super::upload::{Backlog, Upload};
 use super::{frame, headers, hpack};
 use crate::Responding;
 use crate::outbox::Outbox;
@@ -34,6 +34,7 @@ pub struct Stream {
     pub wishes: Wishes,
     /// Until the client has sent the whole request.
     pub upload: Option<Upload>,
+    pub backlog: Option<Backlog>,
     /// Whether it is in [`Sender::waiting`].
     pub is_waiting: bool,
 }
@@ -151,6 +152,7 @@ impl Stream {
             waker: alarm.clone().into(),
             alarm,
             wishes: Wishes::default(),
+            backlog: upload.as_ref().map(Upload::backlog),
             upload,
             is_waiting: false,
         }

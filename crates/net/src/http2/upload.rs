@@ -15,12 +15,15 @@ use parking_lot::Mutex;
 /// What a client may send on a stream that nobody reads. It is small, so that many such streams
 /// still leave room for their neighbours.
 pub const FIRST_WINDOW_BYTES: usize = 256 << 10;
-/// The same once the stream is being read.
+/// The same once its reader has come back for more. One that has only looked at the first bytes may
+/// be waiting for memory.
 const WINDOW_BYTES: usize = 4 << 20;
 /// The client gets more room each time that this much has been read.
 const STEP_BYTES: usize = FIRST_WINDOW_BYTES / 2;
-/// While a connection's requests hold this much that nobody has read, its own window is not renewed.
-const MAX_UNREAD_BYTES: usize = 16 << 20;
+/// The most that a connection's requests may hold together while their readers wait for something else.
+const MAX_UNREAD_BYTES: usize = 64 << 20;
+/// A request that holds no more than this is never given up for that limit.
+const SPARED_BYTES: usize = 4 << 10;
 
 /// The bytes that all the requests of a connection hold for their readers.
 #[derive(Clone, Default)]
@@ -35,12 +38,17 @@ pub struct Upload {
     missing: Option<u64>,
 }
 
+/// What one request holds for its reader. It outlasts the [`Upload`] of a request that has arrived whole.
+pub struct Backlog(Arc<Mutex<Buffer>>);
+
 struct Buffer {
     /// Small frames are joined here, so each costs only its bytes.
     data: Vec<u8>,
     trailers: Option<Box<HeaderMap>>,
     /// Set once nothing more will come.
     end: Option<Result<(), Reason>>,
+    /// The size of the reader's last piece. It counts as unread until the reader comes back.
+    held: usize,
     /// Read or thrown away since the window was last renewed.
     consumed: usize,
     reader: Option<Waker>,
@@ -57,7 +65,7 @@ struct Reader {
 
 impl Unread {
     pub fn is_too_much(&self) -> bool {
-        self.0.load(Relaxed) >= MAX_UNREAD_BYTES
+        self.0.load(Relaxed) > MAX_UNREAD_BYTES
     }
 }
 
@@ -68,7 +76,8 @@ impl Upload {
             data: Vec::new(),
             trailers: None,
             end: None,
-            // The first byte that is read opens the wider window.
+            held: 0,
+            // The first byte that is consumed opens the wider window.
             consumed: STEP_BYTES - 1,
             reader: None,
             has_reader: true,
@@ -87,6 +96,10 @@ impl Upload {
                 length,
             }),
         )
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        Backlog(self.buffer.clone())
     }
 
     /// Takes the `data` of a frame whose payload has `bytes`, padding included.
@@ -141,12 +154,30 @@ impl Drop for Upload {
     }
 }
 
+impl Backlog {
+    /// Throws the bytes away unless they are few, and gives their reader an error instead.
+    /// Says whether it did, in which case the stream must be reset.
+    pub fn give_up(&self) -> bool {
+        let mut buffer = self.0.lock();
+        let bytes = buffer.data.len() + buffer.held;
+        if bytes <= SPARED_BYTES {
+            return false;
+        }
+        buffer.unread.0.fetch_sub(bytes, Relaxed);
+        (buffer.data, buffer.held) = (Vec::new(), 0);
+        buffer.end = Some(Err(Reason::ENHANCE_YOUR_CALM));
+        true
+    }
+}
+
 impl Reader {
+    /// Counts the last piece as consumed, and takes the next, which may be empty.
     fn take_data(&self, buffer: &mut Buffer) -> Vec<u8> {
         let data = std::mem::take(&mut buffer.data);
-        buffer.consumed += data.len();
-        let was_too_much = buffer.unread.0.fetch_sub(data.len(), Relaxed) >= MAX_UNREAD_BYTES;
-        if was_too_much || (buffer.consumed >= STEP_BYTES && buffer.end.is_none()) {
+        let consumed = std::mem::replace(&mut buffer.held, data.len());
+        buffer.consumed += consumed;
+        buffer.unread.0.fetch_sub(consumed, Relaxed);
+        if consumed > 0 && buffer.consumed >= STEP_BYTES && buffer.end.is_none() {
             self.stream.wake_by_ref();
         }
         data
@@ -162,8 +193,8 @@ impl http_body::Body for Reader {
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
         let mut buffer = self.buffer.lock();
-        if !buffer.data.is_empty() {
-            let data = self.take_data(&mut buffer);
+        let data = self.take_data(&mut buffer);
+        if !data.is_empty() {
             drop(buffer);
             self.length = self.length.map(|length| length - data.len() as u64);
             return Poll::Ready(Some(Ok(Frame::data(data.into()))));
@@ -192,6 +223,7 @@ impl Drop for Reader {
     fn drop(&mut self) {
         let mut buffer = self.buffer.lock();
         buffer.has_reader = false;
+        buffer.held += std::mem::take(&mut buffer.data).len();
         self.take_data(&mut buffer);
     }
 }

@@ -25,6 +25,8 @@ impl Decline {
         match failure.downcast_ref() {
             Some(decline) => *decline,
             None if code == Some(tonic::Code::FailedPrecondition) => Self::NotYet,
+            // Over TLS, etcd accepts a streaming call that it lacks, and refuses it in the trailers.
+            None if code == Some(tonic::Code::Unimplemented) => Self::Never,
             None => Self::Unreachable,
         }
     }
@@ -76,4 +78,11 @@ fn readers_are_refused_only_while_every_member_that_answers_declines() {
     assert_eq!(after(1, Decline::Unreachable), Ok(1));
     assert_eq!(after(1, Decline::NotYet), Err(Refusal::NotYet));
     assert_eq!(sources.choose(1, now + DECLINE_MEMORY), Ok(1));
+}
+
+/// That is how etcd refuses over TLS: it accepts the call first.
+#[test]
+fn a_stream_that_ends_as_unimplemented_shows_that_its_member_serves_no_slices() {
+    let ending = tonic::Status::unimplemented("unknown service tidemark.v1.Slices");
+    assert_eq!(Decline::of(&ending.into()), Decline::Never);
 }

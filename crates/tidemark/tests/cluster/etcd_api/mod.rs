@@ -9,11 +9,13 @@ mod mass_delete;
 mod old_starts;
 mod operations;
 mod own_writes;
+mod passed_on;
 mod probes;
 mod progress;
 mod reads;
 mod restarts;
 mod shared_watches;
+mod stream_requests;
 mod watches;
 
 use bytes::Bytes;

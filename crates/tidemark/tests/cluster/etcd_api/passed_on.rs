@@ -1,0 +1,171 @@
+//! Calls that a cache passes on, while the server behind it stalls, lags or ends them oddly.
+
+use std::ops::ControlFlow::{Break, Continue};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use futures::future::{join_all, pending};
+use futures::{FutureExt, StreamExt, stream};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::Frame;
+use prost::Message;
+use rustix::process::Resource;
+use tidemark_proto::etcdserverpb::*;
+use tonic::Code;
+use tonic::body::Body;
+
+use super::{bytes, watch_of};
+use crate::harness::*;
+
+/// A stream of one message, which ends with no trailers unless it `is_complete`.
+fn answer_of(message: impl Message, is_complete: bool) -> http::Response<Body> {
+    let length = (message.encoded_len() as u32).to_be_bytes();
+    let framed = [&[0], &length[..], &message.encode_to_vec()].concat();
+    let trailers = [("grpc-status".parse().unwrap(), 0.into())];
+    let trailers = is_complete.then(|| Frame::trailers(http::HeaderMap::from_iter(trailers)));
+    let frames = [Frame::data(bytes::Bytes::from(framed))].into_iter();
+    let frames = stream::iter(frames.chain(trailers).map(Ok::<_, tonic::Status>));
+    let response = http::Response::builder().header("content-type", "application/grpc");
+    response.body(Body::new(StreamBody::new(frames))).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_renewal_that_is_stuck_is_sent_again_so_that_those_behind_it_go_on() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let has_swallowed_one = Arc::new(AtomicBool::new(false));
+    start_cache_behind(&mut cluster, &[], move |request| {
+        let is_renewal = request.uri().path().ends_with("/LeaseKeepAlive");
+        match is_renewal && !has_swallowed_one.swap(true, SeqCst) {
+            true => Break(pending().boxed()),
+            false => Continue(request),
+        }
+    })
+    .await;
+    cluster.ready().await;
+    let store = cluster.stores[0].etcd();
+    let leases = join_all((0..300).map(|_| store.grant(600))).await;
+    let renewals = stream::iter(leases.clone()).map(|id| LeaseKeepAliveRequest { id });
+    let mut client = cluster.caches[0].etcd().lease();
+    let answers = client.lease_keep_alive(renewals).await.unwrap();
+    let answers = answers.into_inner().map(|it| it.unwrap().id).collect();
+    let renewed: Vec<_> = patiently("every renewal", answers).await;
+    assert_eq!(renewed, leases);
+}
+
+/// A member of etcd answers a Txn from its own state unless an operation asks for more.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_txn_with_only_compares_is_linearizable_in_front_of_a_member_of_etcd_that_lags() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    let behind = store.clone();
+    start_cache_behind(&mut cluster, &[], move |request| {
+        if !request.uri().path().ends_with("/Txn") {
+            return Continue(request);
+        }
+        let store = behind.clone();
+        let answering = async move {
+            let framed = request.into_body().collect().await.unwrap().to_bytes();
+            let txn = TxnRequest::decode(framed.slice(5..)).unwrap();
+            let mut operations = txn.success.iter().chain(&txn.failure);
+            let is_linearizable = operations.any(|it| {
+                matches!(&it.request, Some(request_op::Request::RequestRange(it)) if !it.serializable)
+            });
+            let answer = match is_linearizable {
+                true => store.kv().txn(txn).await.unwrap().into_inner(),
+                false => TxnResponse::default(),
+            };
+            answer_of(answer, true)
+        };
+        Break(answering.boxed())
+    })
+    .await;
+    cluster.ready().await;
+    store.put("/app/owner", "me").await;
+    for (value, holds) in [("me", true), ("you", false)] {
+        let compare = vec![Compare {
+            key: bytes("/app/owner"),
+            target: compare::CompareTarget::Value.into(),
+            target_union: Some(compare::TargetUnion::Value(bytes(value))),
+            ..Default::default()
+        }];
+        let txn = TxnRequest {
+            compare,
+            ..Default::default()
+        };
+        let answer = cluster.caches[0].etcd().kv().txn(txn).await.unwrap();
+        let answer = answer.into_inner();
+        assert_eq!((answer.succeeded, answer.responses), (holds, vec![]));
+    }
+}
+
+/// An etcd with TLS ends its streams so when it is told to stop.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_passed_on_watch_that_ends_with_no_status_can_be_resumed() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    let status = store.maintenance().status(StatusRequest {}).await.unwrap();
+    let header = status.into_inner().header;
+    let is_stopping = Arc::new(AtomicBool::new(false));
+    let stopping = is_stopping.clone();
+    start_cache_behind(&mut cluster, &[], move |request| {
+        if !(request.uri().path().ends_with("/Watch") && stopping.load(SeqCst)) {
+            return Continue(request);
+        }
+        let created = WatchResponse {
+            header,
+            created: true,
+            ..Default::default()
+        };
+        Break(async move { answer_of(created, false) }.boxed())
+    })
+    .await;
+    cluster.ready().await;
+    is_stopping.store(true, SeqCst);
+    let mut watch = cluster.caches[0].etcd().watch("/app/", 0).await;
+    let ending = watch.try_next().await.unwrap_err();
+    assert_eq!(ending.code(), Code::Unavailable, "{ending}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_that_wait_for_a_connection_do_not_wait_for_each_other() {
+    let cluster = Cluster::start(1, 1).await;
+    cluster.link(&cluster.caches[0], &cluster.stores[0], Link::BlackHole);
+    let mut client = cluster.caches[0].patient_etcd().kv();
+    let put = PutRequest {
+        key: bytes("/app/key"),
+        ..Default::default()
+    };
+    // One after the other, their dials would take over three minutes.
+    let clients = vec![client.clone(); 20].into_iter();
+    let writes = clients.map(async |mut client| client.put(put.clone()).await);
+    for outcome in patiently("the refusals", join_all(writes)).await {
+        assert_eq!(outcome.unwrap_err().code(), Code::Unavailable);
+    }
+    cluster.heal();
+    until("a write", async || client.put(put.clone()).await.is_ok()).await;
+    let (written, _) = cluster.stores[0].etcd().list("/app/").await;
+    assert_eq!(written[0].version, 1, "a refused write was sent later");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn passed_on_watches_leave_a_cache_the_files_that_it_needs() {
+    let cluster = Cluster::builder().build();
+    let cache = &cluster.caches[0];
+    cache.limits.lock().push((Resource::Nofile, 512));
+    cluster.nodes().for_each(Node::start);
+    cluster.ready().await;
+    let (etcd, mut open) = (cache.etcd(), Vec::new());
+    let refusal = loop {
+        let mut watch = etcd.try_watch_stream().await.unwrap();
+        watch.create(watch_of("/app/", 0));
+        match watch.next().await {
+            created if created.canceled => break created.cancel_reason,
+            _ => open.push(watch),
+        }
+    };
+    assert_eq!(refusal, "tidemark: too many watches");
+    assert!((200..256).contains(&open.len()), "{}", open.len());
+    assert!(cache.http().try_get("/livez").await.is_ok());
+    cluster.stores[0].etcd().put("/app/key", "").await;
+    open[0].events(1).await;
+}
