@@ -182,7 +182,10 @@ func TestImportFailsWhileEtcdTakesWritesButNotWhileLeasesEnd(t *testing.T) {
 		close(stop)
 		require.NoError(t, <-stopped)
 		if err != nil {
-			assert.NoDirExists(t, strings.TrimPrefix(seat[2], "--data-dir="))
+			// A member refuses a directory that has this mark and no `member` file.
+			directory := strings.TrimPrefix(seat[2], "--data-dir=")
+			assert.FileExists(t, filepath.Join(directory, "unfinished-restore"))
+			assert.NoFileExists(t, filepath.Join(directory, "member"))
 		}
 		return report, err
 	}

@@ -34,6 +34,7 @@ pub use disk::{Directory, Disk, DiskFault, File, MayRest, MemoryDisk};
 pub use error::{ChangeError, Error, Fatal};
 pub use machine::{Chunk, Chunks, Coverage, Digester, MAX_CHUNK_BYTES, StateMachine};
 pub use node::{Node, Patience};
-pub use runner::{Runner, found};
+pub use runner::{Runner, found, found_after};
 pub use service::{PeerHandler, PeerService};
 pub use status::{Member, MemberId, Phase, Progress, Status};
+pub use storage::begin_founding;

@@ -35,10 +35,18 @@ pub async fn found(
     disk: &dyn Disk,
     state: impl Iterator<Item = Bytes> + Send,
 ) -> Result<u64, Fatal> {
+    found_after(config, disk, state, async { Ok(()) }).await
+}
+
+/// As [`found`], but only if `last_check` passes once the state is on the disk.
+pub async fn found_after<E: From<Fatal>>(
+    config: &Config,
+    disk: &dyn Disk,
+    state: impl Iterator<Item = Bytes> + Send,
+    last_check: impl Future<Output = Result<(), E>>,
+) -> Result<u64, E> {
     config.check()?;
-    if storage::read_identity(disk).map_err(fatal)?.is_some() {
-        return Err(Fatal::Config("the data directory is not empty".to_owned()));
-    }
+    storage::begin_founding(disk).await?;
     let mut random = StdRng::seed_from_u64(config.seed);
     let (id, history) = (founder_id(&config.name), random_id(&mut random));
     let membership =
@@ -48,16 +56,16 @@ pub async fn found(
         membership: membership.clone(),
         copied_from: 0,
     };
-    snapshot::write(disk, &header, state, random.random()).await?;
-    storage::write_identity(
-        disk,
-        &Identity {
-            id,
-            name: config.name.clone(),
-            membership,
-        },
-    )
-    .await?;
+    let written = snapshot::write(disk, &header, state, random.random()).await;
+    written.map_err(Fatal::Disk)?;
+    last_check.await?;
+    let identity = Identity {
+        id,
+        name: config.name.clone(),
+        membership,
+    };
+    let finished = storage::finish_founding(disk, &identity).await;
+    finished.map_err(Fatal::Disk)?;
     Ok(history)
 }
 

@@ -13,7 +13,7 @@ use crate::operator::{HIGHEST_START, revision_from_clock};
 /// So it starts as a restored one does: at the time in microseconds, with all below compacted.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct FirstRevision {
-    /// Revision at which a new cluster starts; 1 counts as etcd does [default: microseconds since 1970]
+    /// A new cluster starts just above this revision; 1 counts as etcd does [default: microseconds since 1970]
     // It gives revisions that a test can name. It is off because a fixed start lets clients of an
     // earlier cluster mix two histories. Turn it on for tests, or if the clock is wrong and you know a
     // number above all earlier revisions. See journal/new-history.md.
@@ -27,7 +27,8 @@ impl FirstRevision {
         let revision = match self.first_revision {
             // An empty store is at revision 1 already, with nothing compacted.
             Some(1) => return Ok(None),
-            Some(revision) => Revision(revision),
+            // The empty state takes the revision below the target, and that must be a new one too.
+            Some(revision) => Revision(revision + 1),
             None => revision_from_clock()?,
         };
         Ok(Some(Command::Raise(revision).encode()))

@@ -57,7 +57,8 @@ pub(crate) fn raise(reached: Revision, revision: Revision) -> Result<Command, St
     } else if revision > HIGHEST_START {
         Err(format!("--revision is at most {HIGHEST_START}"))
     } else {
-        Ok(Command::Raise(revision))
+        // One higher, because the state that is raised takes the revision below the target.
+        Ok(Command::Raise(revision + 1))
     }
 }
 

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
+use tidemark_consensus::{Config, Directory};
 use tidemark_history::Revision;
 use tidemark_mvcc::Machine;
 
@@ -46,41 +47,68 @@ pub struct Restored {
 
 /// Fills one member's empty data directory from a backup.
 pub async fn run(options: Options) -> anyhow::Result<Restored> {
-    options.founder.check()?;
+    let founding = options.founder.begin().await?;
     let read = || backup::read(File::open(&options.backup)?);
     let machine =
         read().with_context(|| format!("cannot use the backup {}", options.backup.display()))?;
     let reached = machine.state().view.revision();
-    options.founder.found(machine, reached).await
+    founding.finish(machine, reached, async |_| Ok(())).await
+}
+
+/// A data directory that is locked, and marked so that no member takes it for an empty one.
+pub struct Founding {
+    founder: Founder,
+    config: Config,
+    disk: Directory,
 }
 
 impl Founder {
-    /// Refuses bad flags before the slow work of getting the data.
-    pub fn check(&self) -> anyhow::Result<()> {
-        self.member.config(None).map(drop)
+    /// Claims the directory. Call it before the slow work of getting the data, which may fail.
+    pub async fn begin(self) -> anyhow::Result<Founding> {
+        let config = self.member.config(None)?;
+        let disk = self.member.open_disk()?;
+        let begun = tidemark_consensus::begin_founding(&disk).await;
+        begun.with_context(|| self.failure())?;
+        Ok(Founding {
+            founder: self,
+            config,
+            disk,
+        })
     }
 
+    fn failure(&self) -> String {
+        format!("cannot restore into {}", self.member.data_dir.display())
+    }
+}
+
+impl Founding {
     /// Writes `machine` as the start of a new history. That starts above `reached`, the highest
     /// revision that the data's source is known to have issued.
-    pub async fn found(&self, mut machine: Machine, reached: Revision) -> anyhow::Result<Restored> {
-        let config = self.member.config(None)?;
+    ///
+    /// `last_check` gets the new revision once the data is on the disk, and can still call it off.
+    pub async fn finish(
+        self,
+        mut machine: Machine,
+        reached: Revision,
+        last_check: impl AsyncFnOnce(Revision) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Restored> {
         let source_revision = machine.state().view.revision();
-        let revision = self.history.revision()?;
+        let revision = self.founder.history.revision()?;
         machine.apply(
             raise(reached, revision).map_err(|reason| anyhow!(reason))?,
             0,
         )?;
 
         let state = machine.state();
-        let keys = state.view.head.records().len();
-        let history = tidemark_consensus::found(&config, &self.member.open_disk()?, state.chunks())
+        let (chunks, last_check) = (state.clone().chunks(), last_check(revision));
+        let history = tidemark_consensus::found_after(&self.config, &self.disk, chunks, last_check)
             .await
-            .with_context(|| format!("cannot restore into {}", self.member.data_dir.display()))?;
+            .with_context(|| self.founder.failure())?;
         Ok(Restored {
-            keys,
+            keys: state.view.head.records().len(),
             source_revision: source_revision.0,
             history,
-            revision: revision.0,
+            revision: state.view.revision().0,
         })
     }
 }

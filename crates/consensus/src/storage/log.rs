@@ -1,8 +1,9 @@
 //! The durable log: appending with group commit, and reading it back after a crash.
 //!
 //! Each record's header says how much of its file was synced when it was written, and each sync is
-//! followed by an empty record. So a bad record is one of two things. If no later record shows that
-//! it was synced, it is a torn tail, which is cut off. Otherwise it is damage, which is reported.
+//! followed by an empty record. So a bad record is one of two things. If neither a later record nor
+//! the [`synced`] note shows that it was synced, it is a torn tail, which is cut off. Otherwise it
+//! is damage, which is reported.
 //!
 //! The newest segment ends in zeroes, written ahead. A sync that changes a file's length must also
 //! write the file system's records, which takes twice as long as one that only overwrites.
@@ -17,6 +18,7 @@ use rand::rngs::StdRng;
 use super::record::{FILE_HEADER_BYTES, RecordFile, damaged, decode};
 use super::segments::{SEGMENTS, Segments};
 use super::summary::LogSummary;
+use super::synced::{self, SyncedNote};
 use crate::Disk;
 use crate::wire::{Batch, Position};
 
@@ -57,6 +59,9 @@ impl Scan {
             let size = file.file.size()?;
             let intact = scan.read_segment(&file, size)?;
             let is_newest = Some(number) == numbers.last();
+            if is_newest && synced::size_of(disk, &file)? > intact {
+                return Err(file.damage_at(intact));
+            }
             if intact < size {
                 if !is_newest || file.synced_size_shown_from(intact, size)? > intact {
                     return Err(file.damage_at(intact));
@@ -138,6 +143,8 @@ pub struct LogWriter {
     /// The newest segment and its size; `None` before the first.
     open: Option<(Arc<RecordFile>, u64)>,
     synced_size: u64,
+    /// `None` before the first sync.
+    note: Option<SyncedNote>,
     /// Where the newest segment's zeroes end; never past `segment_bytes`.
     zeroed_size: u64,
     buffer: Vec<u8>,
@@ -153,6 +160,7 @@ impl LogWriter {
             random,
             open: scan.newest.clone(),
             synced_size: scan.newest.as_ref().map_or(0, |(_, size)| *size),
+            note: None,
             zeroed_size: 0,
             buffer: Vec::new(),
         }
@@ -188,6 +196,11 @@ impl LogWriter {
 
         self.open = Some(if self.synced_size < self.segment_bytes {
             let size = file.write(self.synced_size, self.synced_size, &[])?;
+            let note = match &self.note {
+                Some(note) => note,
+                None => self.note.insert(SyncedNote::open_or_create(&*self.disk)?),
+            };
+            note.write(&file, self.synced_size)?;
             (file, size)
         } else {
             // A full segment gets no empty record, because it must end with synced bytes. That the

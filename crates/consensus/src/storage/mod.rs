@@ -5,6 +5,7 @@ mod record;
 pub mod segments;
 pub mod snapshot;
 pub mod summary;
+mod synced;
 #[cfg(test)]
 mod tests;
 
@@ -23,6 +24,8 @@ use crate::wire::{Entry, Identity, Membership, Position};
 use crate::{Disk, Fatal, MemberId};
 
 const IDENTITY_FILE: &str = "member";
+/// Marks a directory in which a restore has begun. It becomes [`IDENTITY_FILE`] as the last step.
+const FOUNDING_FILE: &str = "unfinished-restore";
 const ASIDE_PREFIX: &str = "aside-";
 const REPLAY_BYTES: u64 = 16 << 20;
 
@@ -37,7 +40,14 @@ pub fn fatal(error: io::Error) -> Fatal {
 
 /// `None` if the directory holds no member.
 pub fn read_identity(disk: &dyn Disk) -> io::Result<Option<Identity>> {
-    if !disk.list()?.iter().any(|name| name == IDENTITY_FILE) {
+    if !exists(disk, IDENTITY_FILE)? {
+        if exists(disk, FOUNDING_FILE)? {
+            return Err(io::Error::new(
+                io::ErrorKind::Unsupported,
+                "a restore or an import into the data directory did not finish: run it again, or \
+                 empty the directory to start without its data",
+            ));
+        }
         let is_empty = SEGMENTS.list(disk)?.is_empty() && SNAPSHOTS.list(disk)?.is_empty();
         return if is_empty {
             Ok(None)
@@ -50,9 +60,37 @@ pub fn read_identity(disk: &dyn Disk) -> io::Result<Option<Identity>> {
 }
 
 pub async fn write_identity(disk: &dyn Disk, identity: &Identity) -> io::Result<()> {
-    let file = RecordFile::create(disk, IDENTITY_FILE.to_owned(), identity.id)?;
+    write_identity_as(IDENTITY_FILE, disk, identity).await
+}
+
+async fn write_identity_as(name: &str, disk: &dyn Disk, identity: &Identity) -> io::Result<()> {
+    let file = RecordFile::create(disk, name.to_owned(), identity.id)?;
     file.write(FILE_HEADER_BYTES, 0, &identity.encode_to_vec())?;
     file.publish(disk).await
+}
+
+/// Claims an empty directory for a restore, or clears what an unfinished one has left. From now
+/// until a restore finishes, no member starts on it. It would otherwise found an empty cluster.
+pub async fn begin_founding(disk: &dyn Disk) -> Result<(), Fatal> {
+    let has_foreign_snapshot = !SNAPSHOTS.list(disk)?.is_empty() && !exists(disk, FOUNDING_FILE)?;
+    if exists(disk, IDENTITY_FILE)? || !SEGMENTS.list(disk)?.is_empty() || has_foreign_snapshot {
+        return Err(Fatal::Config("the data directory is not empty".to_owned()));
+    }
+    disk.create(FOUNDING_FILE)?.sync().await?;
+    remove_all(disk, TEMPORARY_PREFIX)?;
+    snapshot::remove_older(disk, u64::MAX)?;
+    Ok(disk.sync_names().await?)
+}
+
+/// One rename both names the member and takes the mark away, so no crash leaves both or neither.
+pub async fn finish_founding(disk: &dyn Disk, identity: &Identity) -> io::Result<()> {
+    write_identity_as(FOUNDING_FILE, disk, identity).await?;
+    disk.rename(FOUNDING_FILE, IDENTITY_FILE)?;
+    disk.sync_names().await
+}
+
+fn exists(disk: &dyn Disk, name: &str) -> io::Result<bool> {
+    Ok(disk.list()?.iter().any(|listed| listed == name))
 }
 
 /// Turns a directory that holds no entries back into an empty one.
@@ -62,10 +100,17 @@ pub async fn forget_identity(disk: &dyn Disk) -> io::Result<()> {
     disk.sync_names().await
 }
 
-/// Takes the log and snapshot out of use, but keeps them for the operator in place of any kept
-/// before. Newest first, so that a crash leaves what is merely an old disk.
+/// Takes the log and snapshot out of use, but keeps them for the operator. Newest first, so that a
+/// crash leaves what is merely an old disk.
+///
+/// Each set gets the next number. An earlier set may hold the only copy of confirmed writes.
 pub async fn set_aside(disk: &dyn Disk) -> io::Result<()> {
-    remove_all(disk, ASIDE_PREFIX)?;
+    let set_of = |name: &String| {
+        let (_, number) = name.strip_prefix(ASIDE_PREFIX)?.rsplit_once('.')?;
+        number.parse::<u32>().ok()
+    };
+    let set = disk.list()?.iter().filter_map(set_of).max().unwrap_or(0) as u64 + 1;
+    synced::forget(disk)?;
     for series in [SEGMENTS, SNAPSHOTS] {
         for name in series
             .list(disk)?
@@ -73,7 +118,7 @@ pub async fn set_aside(disk: &dyn Disk) -> io::Result<()> {
             .rev()
             .map(|number| series.name(number))
         {
-            disk.rename(&name, &format!("{ASIDE_PREFIX}{name}"))?;
+            disk.rename(&name, &format!("{ASIDE_PREFIX}{name}.{set}"))?;
         }
     }
     disk.sync_names().await

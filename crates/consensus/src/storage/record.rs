@@ -140,11 +140,21 @@ impl RecordFile {
 
     /// The record at `offset`, or `None` if no intact one ends by `size`.
     pub fn try_read(&self, offset: u64, size: u64) -> io::Result<Option<Record>> {
+        self.try_read_in(&*self.file, offset, size)
+    }
+
+    /// The same for a record with this file's salt that was written to `file`.
+    pub fn try_read_in(
+        &self,
+        file: &dyn File,
+        offset: u64,
+        size: u64,
+    ) -> io::Result<Option<Record>> {
         let start = offset + RECORD_HEADER_BYTES as u64;
         if start > size {
             return Ok(None);
         }
-        let mut header = self.file.read_at(offset, RECORD_HEADER_BYTES)?;
+        let mut header = file.read_at(offset, RECORD_HEADER_BYTES)?;
         let (salt, metadata, length) = (
             header.get_u64_le(),
             header.get_u64_le(),
@@ -154,7 +164,7 @@ impl RecordFile {
         if salt != self.salt || end > size {
             return Ok(None);
         }
-        let payload = self.file.read_at(start, length as usize)?;
+        let payload = file.read_at(start, length as usize)?;
         Ok(
             (header.get_u32_le() == checksum(offset, metadata, &payload)).then_some(Record {
                 metadata,

@@ -314,3 +314,39 @@ fn most_small_appends_leave_the_length_of_the_file_alone() {
     disk.lose_power(0);
     assert_eq!(read_all(&*disk).unwrap(), log.entries);
 }
+
+#[test]
+fn a_lost_end_of_the_log_is_damage() {
+    for is_cut_short in [false, true] {
+        let log = Modelled::with(MemoryDisk::default(), &vec![(0, vec![20]); 5]);
+        let file = log.disk.open(&SEGMENTS.name(0)).unwrap();
+        let size = file.size().unwrap();
+        match is_cut_short {
+            true => file.truncate(FILE_HEADER_BYTES).unwrap(),
+            false => file.write_at(100, &vec![0; size as usize - 100]).unwrap(),
+        }
+        assert!(is_damage(&read_all(&*log.disk)));
+    }
+}
+
+#[test]
+fn what_was_set_aside_outlives_later_sets() {
+    let disk = MemoryDisk::default();
+    let contents = |prefix: &str| {
+        let names = disk.list().unwrap().into_iter();
+        let read = |name: String| {
+            let file = disk.open(&name).unwrap();
+            file.read_at(0, file.size().unwrap() as usize).unwrap()
+        };
+        Vec::from_iter(names.filter(|name| name.starts_with(prefix)).map(read))
+    };
+    let mut logs = Vec::new();
+    for size in [10, 20] {
+        Modelled::with(disk.clone(), &[(0, vec![size])]);
+        logs.extend(contents("log-"));
+        // The second call is what follows a crash just after the first.
+        block_on(super::set_aside(&disk)).unwrap();
+        block_on(super::set_aside(&disk)).unwrap();
+        assert!(contents("aside-log-") == logs);
+    }
+}

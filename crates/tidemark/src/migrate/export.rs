@@ -16,7 +16,7 @@ use tidemark_proto::mvccpb::KeyValue;
 use tonic::Code;
 
 use super::remote::{CALLS_AT_ONCE, EtcdArgs, Extent, Remote};
-use super::verify::verify;
+use super::verify::{ensure_unwritten_since, verify};
 use crate::endpoints::{Endpoints, explain};
 
 /// etcd's default `--max-txn-ops`.
@@ -58,8 +58,7 @@ pub async fn export(options: Export) -> anyhow::Result<()> {
         .collect();
     let is_same =
         |one: &KeyValue, other: &KeyValue| one.value == other.value && one.lease == other.lease;
-    let reached = verify(&store, etcd.pairs(copied, "reading back"), ended, is_same).await?;
-    ensure_above(target, reached)?;
+    let compared = verify(&store, etcd.pairs(copied, "reading back"), ended, is_same).await?;
     // A watch from one of the store's revisions must hear "too old", and not the copy as changes.
     let compaction = CompactionRequest {
         revision: copied.revision,
@@ -68,6 +67,7 @@ pub async fn export(options: Export) -> anyhow::Result<()> {
     if copied.revision > target.revision {
         etcd.kv().compact(compaction).await.map_err(explain)?;
     }
+    ensure_above(target, ensure_unwritten_since(&store, compared).await?)?;
     Ok(writeln!(
         stdout(),
         "exported and verified {} keys and {} leases from revision {}; the etcd is at revision {}",

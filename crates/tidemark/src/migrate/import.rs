@@ -14,7 +14,7 @@ use tidemark_proto::mvccpb::KeyValue;
 use tidemark_store::restore::{Founder, Restored};
 
 use super::remote::{EtcdArgs, Remote};
-use super::verify::verify;
+use super::verify::{ensure_unwritten_since, verify};
 
 /// A refusal names this many keys, and this much of each.
 const NAMED_KEYS: usize = 20;
@@ -28,9 +28,9 @@ pub struct Import {
     etcd: EtcdArgs,
 }
 
-/// Writes nothing to the data directory unless the copy is verified.
+/// No member starts from the data directory unless the copy is verified.
 pub async fn import(options: Import) -> anyhow::Result<()> {
-    options.founder.check()?;
+    let founding = options.founder.begin().await?;
     let etcd = options.etcd.connect().await?;
     let copied = copy(&etcd).await.context("cannot read the etcd")?;
     ensure_writable(&copied)?;
@@ -41,14 +41,24 @@ pub async fn import(options: Import) -> anyhow::Result<()> {
     let state = machine.state();
     let records = state.view.head.records().iter();
     let pairs = stream::iter(records.map(|record| Ok(to_pair(record))));
-    let reached = verify(&etcd, pairs.boxed(), HashSet::new(), KeyValue::eq).await?;
+    let compared = verify(&etcd, pairs.boxed(), HashSet::new(), KeyValue::eq).await?;
+    let last_check = async |start: Revision| {
+        let reached = ensure_unwritten_since(&etcd, compared).await?;
+        ensure!(
+            reached < start.0,
+            "the etcd has reached revision {reached} meanwhile: give a higher --revision"
+        );
+        Ok(())
+    };
 
     let Restored {
         keys,
         source_revision,
         history,
         revision,
-    } = options.founder.found(machine, Revision(reached)).await?;
+    } = founding
+        .finish(machine, Revision(compared), last_check)
+        .await?;
     Ok(writeln!(
         stdout(),
         "imported and verified {keys} keys and {} leases from revision {source_revision} as history {history:x}, at revision {revision}\n\

@@ -1,7 +1,8 @@
 //! `tidemark import` and `tidemark export`: moving a cluster's data in from etcd, and back out.
 //!
 //! Both copy the source at one revision, and then compare the copy with what the source holds by
-//! then. A write that was not stopped therefore fails the command, and is never silently lost.
+//! then. Their last step looks at what the source has done since. A write that was not stopped
+//! therefore fails the command.
 
 mod export;
 mod import;

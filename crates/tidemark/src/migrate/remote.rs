@@ -4,23 +4,29 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use tidemark_kv::validate::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use tidemark_net::{SecurityArgs, parse_endpoint};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
+use tidemark_proto::etcdserverpb::watch_client::WatchClient;
+use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{
-    LeaseLeasesRequest, LeaseTimeToLiveRequest, RangeRequest, RangeResponse,
+    LeaseLeasesRequest, LeaseTimeToLiveRequest, RangeRequest, RangeResponse, WatchCreateRequest,
+    WatchRequest,
 };
-use tidemark_proto::mvccpb::KeyValue;
+use tidemark_proto::mvccpb::{Event, KeyValue};
+use tokio::time::timeout;
 use tonic::transport::Channel;
 
 use crate::client::EVERYTHING;
 use crate::endpoints::{Cluster, explain};
 
-/// Even if every value has etcd's largest size, 1.5 MiB, a page stays under gRPC's 2 GiB.
-const PAGE_KEYS: i64 = 1_000;
+/// Even if every key and value has the largest size, a page stays under gRPC's 2 GiB.
+const PAGE_KEYS: i64 = (2_000_000_000 / (MAX_KEY_BYTES + MAX_VALUE_BYTES)) as i64;
+const EVENT_TIMEOUT: Duration = Duration::from_secs(30);
 /// How many small calls are in flight at once.
 pub const CALLS_AT_ONCE: usize = 32;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
@@ -49,7 +55,7 @@ impl EtcdArgs {
             .etcd_servers
             .iter()
             .any(|url| url.starts_with("https:"));
-        anyhow::ensure!(
+        ensure!(
             !is_secure || self.etcd_cafile.is_some(),
             "an https address needs --etcd-cafile"
         );
@@ -148,6 +154,42 @@ impl Remote {
         pages.try_flatten().inspect_ok(report).boxed()
     }
 
+    /// The changes of all keys after the revision `after`, at least up to `through`.
+    pub async fn events(&self, after: i64, through: i64) -> anyhow::Result<Vec<Event>> {
+        let (mut events, mut reached) = (Vec::new(), after);
+        if reached == through {
+            return Ok(events);
+        }
+        ensure!(after < through, "its revision has gone back");
+        let create = RequestUnion::CreateRequest(WatchCreateRequest {
+            key: EVERYTHING,
+            range_end: EVERYTHING,
+            start_revision: after + 1,
+            prev_kv: true,
+            ..Default::default()
+        });
+        let requests = stream::iter([WatchRequest {
+            request_union: Some(create),
+        }]);
+        let mut client =
+            WatchClient::new(self.channel.clone()).max_decoding_message_size(usize::MAX);
+        let watch = client.watch(requests.chain(stream::pending())).await;
+        let mut watch = watch.map_err(explain)?.into_inner();
+        // Every revision has an event, and a response holds whole revisions.
+        while reached < through {
+            let response = timeout(EVENT_TIMEOUT, watch.message()).await;
+            let response = response
+                .context("its events do not arrive")?
+                .map_err(explain)?;
+            let response = response.filter(|response| !response.canceled);
+            let response = response.context("it has ended the watch, perhaps by compacting")?;
+            let last = response.events.last().and_then(|event| event.kv.as_ref());
+            reached = last.map_or(reached, |pair| pair.mod_revision);
+            events.extend(response.events);
+        }
+        Ok(events)
+    }
+
     /// The TTL in seconds that each live lease was granted, by id.
     pub async fn leases(&self) -> anyhow::Result<BTreeMap<i64, i64>> {
         let listed = self.lease().lease_leases(LeaseLeasesRequest {}).await;
@@ -164,5 +206,29 @@ impl Remote {
         let request = LeaseTimeToLiveRequest { id, keys: false };
         let answer = self.lease().lease_time_to_live(request).await;
         Ok(Some(answer.map_err(explain)?.into_inner().granted_ttl).filter(|&ttl| ttl > 0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+
+    use super::*;
+
+    #[test]
+    fn a_page_of_the_largest_values_fits_a_message() {
+        let largest = KeyValue {
+            key: vec![0; MAX_KEY_BYTES].into(),
+            value: vec![0; MAX_VALUE_BYTES].into(),
+            create_revision: i64::MAX,
+            mod_revision: i64::MAX,
+            version: i64::MAX,
+            lease: -1,
+        };
+        let page = RangeResponse {
+            kvs: vec![largest; PAGE_KEYS as usize],
+            ..Default::default()
+        };
+        assert!(page.encoded_len() < i32::MAX as usize);
     }
 }

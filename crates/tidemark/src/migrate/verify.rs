@@ -4,10 +4,11 @@ use std::cmp::Ordering;
 use std::collections::HashSet;
 use std::future::ready;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::TryStreamExt;
 use tidemark_cache::HttpApi;
 use tidemark_proto::mvccpb::KeyValue;
+use tidemark_proto::mvccpb::event::EventType;
 
 use super::remote::{Pairs, Remote};
 
@@ -55,6 +56,32 @@ pub async fn verify(
         }
     }
     Ok(extent.revision)
+}
+
+/// Checks that nothing but the end of a lease has changed `source` after the revision `compared`,
+/// and returns its revision now.
+///
+/// A comparison takes as long as the copy and sees one revision. The events since then take a moment.
+pub async fn ensure_unwritten_since(source: &Remote, compared: i64) -> anyhow::Result<i64> {
+    let reached = source.extent().await?.revision;
+    let events = source.events(compared, reached).await;
+    let mut ended = HashSet::new();
+    for event in events.context("cannot tell whether the source was written during the copy")? {
+        let is_deletion = event.r#type() == EventType::Delete;
+        let pair = event.kv.unwrap_or_default();
+        let lease = event.prev_kv.map_or(0, |previous| previous.lease);
+        let may_have_expired = is_deletion && lease != 0;
+        if may_have_expired && !ended.contains(&lease) && source.granted_ttl(lease).await?.is_none()
+        {
+            ended.insert(lease);
+        }
+        let has_expired = may_have_expired && ended.contains(&lease);
+        ensure!(
+            has_expired || pair.key == HttpApi::ADVANCE_KEY,
+            changed(&pair)
+        );
+    }
+    Ok(reached)
 }
 
 fn changed(pair: &KeyValue) -> String {

@@ -1,13 +1,16 @@
 //! The store alone: durability, history, leases, limits and the operator's commands.
 
 mod backups;
+mod chosen_revisions;
 mod durability;
 mod formats;
 mod guarded_revokes;
+mod late_writes;
 mod leases;
 mod limits;
 mod membership;
 pub mod new_history;
+mod unfinished_restores;
 
 use std::cell::Cell;
 

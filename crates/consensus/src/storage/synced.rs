@@ -1,0 +1,49 @@
+//! A note, outside the log, of how much of its newest segment has been synced.
+//!
+//! The log's own evidence of a sync lies just after the records that it vouches for, usually in the
+//! same block. If that block goes bad, confirmed writes look like a torn tail. So the same empty
+//! record is also written to a file of its own. Its salt ties it to its segment.
+//!
+//! The note itself is never synced. One that is old, torn or missing merely shows less.
+
+use std::io;
+
+use super::exists;
+use super::record::RecordFile;
+use crate::{Disk, File};
+
+const NOTE_FILE: &str = "synced";
+
+pub struct SyncedNote(Box<dyn File>);
+
+impl SyncedNote {
+    pub fn open_or_create(disk: &dyn Disk) -> io::Result<Self> {
+        match exists(disk, NOTE_FILE)? {
+            true => disk.open(NOTE_FILE).map(Self),
+            false => disk.create(NOTE_FILE).map(Self),
+        }
+    }
+
+    pub fn write(&self, segment: &RecordFile, synced_size: u64) -> io::Result<()> {
+        let mut record = Vec::new();
+        segment.encode(&mut record, 0, synced_size, |_| {});
+        self.0.write_at(0, &record)
+    }
+}
+
+/// How much of `segment` the note shows to have been synced.
+pub fn size_of(disk: &dyn Disk, segment: &RecordFile) -> io::Result<u64> {
+    if !exists(disk, NOTE_FILE)? {
+        return Ok(0);
+    }
+    let note = disk.open(NOTE_FILE)?;
+    let record = segment.try_read_in(&*note, 0, note.size()?)?;
+    Ok(record.map_or(0, |record| record.metadata))
+}
+
+pub fn forget(disk: &dyn Disk) -> io::Result<()> {
+    match exists(disk, NOTE_FILE)? {
+        true => disk.remove(NOTE_FILE),
+        false => Ok(()),
+    }
+}
