@@ -1,4 +1,9 @@
 //! Counts leases down. The leader does it, and a new leader starts every lease afresh.
+//!
+//! A lease's time counts only while the store could take a renewal. A leader cannot tell that from
+//! its own state: it goes on leading for a while without a majority, and passes read barriers while
+//! it appends nothing. So it commits an empty expiry now and then, and before each real one. That
+//! takes the path of a renewal, and behind every renewal that is waiting here.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -12,8 +17,11 @@ use crate::member::Member;
 
 /// A lease is noticed up to one tick after its renewal, and found expired up to one tick late.
 const TICK: Duration = Duration::from_millis(100);
-/// A longer gap between ticks means that this process was frozen, and could take no renewals.
-const LONGEST_COUNTED_GAP: Duration = Duration::from_secs(1);
+/// How often the leader tries a commit while there are leases.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// A probe that takes longer than this has met an outage. A longer gap between ticks means the same,
+/// or that this process was frozen.
+const LONGEST_COUNTED_GAP: Duration = Duration::from_millis(500);
 /// A command of this many takes a few milliseconds to apply, and other writes get in between.
 const EXPIRIES_PER_COMMAND: usize = 2000;
 /// Enough that one command is being applied while the next are being synced.
@@ -55,6 +63,12 @@ impl Countdowns {
         debug_assert!(self.running.is_sorted_by_key(|(lease, _)| lease.id));
     }
 
+    fn give_back(&mut self, time: Duration) {
+        for (_, spent) in &mut self.running {
+            *spent = spent.saturating_sub(time);
+        }
+    }
+
     fn expired(&self) -> impl Iterator<Item = LeaseStamp> {
         self.running
             .iter()
@@ -66,8 +80,19 @@ impl Countdowns {
     }
 }
 
+/// How a probe ended.
+#[derive(Clone, Copy, PartialEq)]
+enum Probe {
+    Prompt,
+    Slow,
+    Failed,
+}
+
 pub(crate) async fn run(member: &Member, countdowns: &Mutex<Countdowns>) -> Infallible {
     let (mut counted_until, mut counted_term) = (Instant::now(), 0);
+    let mut quorum = member.has_quorum.subscribe();
+    // The time that has been counted since the last probe.
+    let (mut unproven, mut last_probe) = (Duration::ZERO, Probe::Prompt);
     loop {
         sleep(TICK).await;
         let Some(term) = member.leading_term() else {
@@ -76,36 +101,73 @@ pub(crate) async fn run(member: &Member, countdowns: &Mutex<Countdowns>) -> Infa
         };
         let leases = member.published.state().leases.clone();
         let now = Instant::now();
+        let elapsed = (now - counted_until).min(LONGEST_COUNTED_GAP);
+        let has_kept_quorum = {
+            let has_quorum = quorum.borrow_and_update();
+            *has_quorum && !has_quorum.has_changed()
+        };
         let expired: Vec<_> = {
             let mut countdowns = countdowns.lock();
             // Nobody could renew without a leader, so every lease starts afresh after one.
-            if term != counted_term || !*member.has_quorum.borrow() {
+            if term != counted_term || !has_kept_quorum {
                 *countdowns = Countdowns::default();
             }
-            let elapsed = (now - counted_until).min(LONGEST_COUNTED_GAP);
             countdowns.advance(leases.all().iter().copied(), elapsed);
             countdowns.expired().collect()
         };
         (counted_until, counted_term) = (now, term);
-        if !expired.is_empty() && member.leading_term() == Some(term) {
-            let commands: Vec<_> = expired
-                .chunks(EXPIRIES_PER_COMMAND)
-                .map(|leases| {
-                    Command::Expire(Expiry {
-                        term,
-                        leases: leases.to_vec(),
-                    })
-                })
-                .collect();
-            // Whatever a failure leaves undone is found again at the next tick.
-            _ = futures::stream::iter(commands)
-                .map(Ok)
-                .try_for_each_concurrent(COMMANDS_IN_FLIGHT, |command| async {
-                    member.propose(command).await.map(drop)
-                })
-                .await;
+        unproven += elapsed;
+        if leases.all().is_empty() {
+            unproven = Duration::ZERO;
+            continue;
         }
+        if expired.is_empty() && unproven < PROBE_INTERVAL && last_probe != Probe::Failed {
+            continue;
+        }
+        let probe = probe(member, term).await;
+        // Two slow commits in a row show a store that is slow and works. Its leases must still end.
+        let is_working =
+            probe == Probe::Prompt || (probe, last_probe) == (Probe::Slow, Probe::Slow);
+        if is_working {
+            expire(member, term, &expired).await;
+        } else {
+            // The outage may have begun at any time since the last probe.
+            countdowns.lock().give_back(unproven);
+            counted_until = Instant::now();
+        }
+        (unproven, last_probe) = (Duration::ZERO, probe);
     }
+}
+
+async fn probe(member: &Member, term: u64) -> Probe {
+    let (began, leases) = (Instant::now(), Vec::new());
+    match member
+        .propose(Command::Expire(Expiry { term, leases }))
+        .await
+    {
+        Ok(Ok(_)) if began.elapsed() <= LONGEST_COUNTED_GAP => Probe::Prompt,
+        Ok(Ok(_)) => Probe::Slow,
+        _ => Probe::Failed,
+    }
+}
+
+/// Whatever a failure leaves undone is found again at the next tick.
+async fn expire(member: &Member, term: u64, expired: &[LeaseStamp]) {
+    let commands: Vec<_> = expired
+        .chunks(EXPIRIES_PER_COMMAND)
+        .map(|leases| {
+            Command::Expire(Expiry {
+                term,
+                leases: leases.to_vec(),
+            })
+        })
+        .collect();
+    _ = futures::stream::iter(commands)
+        .map(Ok)
+        .try_for_each_concurrent(COMMANDS_IN_FLIGHT, |command| async {
+            member.propose(command).await.map(drop)
+        })
+        .await;
 }
 
 #[cfg(test)]

@@ -12,10 +12,12 @@ use tidemark_etcd::Error;
 use tidemark_net::{Caller, Dialer, Peer};
 use tidemark_proto::etcdserverpb::compare::CompareResult;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
+use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
-    Compare, PutRequest, RangeRequest, RequestOp, StatusRequest, TxnRequest,
+    Compare, LeaseGrantRequest, LeaseLeasesRequest, PutRequest, RangeRequest, RequestOp,
+    StatusRequest, TxnRequest,
 };
 use tidemark_store::{Limits, assemble};
 use tokio::time::sleep;
@@ -37,6 +39,7 @@ fn config(seed: u64) -> Config {
 struct Member {
     maintenance: MaintenanceClient<Router>,
     kv: KvClient<Router>,
+    lease: LeaseClient<Router>,
     _running: AbortOnDropHandle<()>,
 }
 
@@ -57,6 +60,7 @@ impl Member {
         let routes = routes.layer(Extension(Peer::detached(Caller::anonymous())));
         let member = Self {
             maintenance: MaintenanceClient::new(routes.clone()),
+            lease: LeaseClient::new(routes.clone()),
             kv: KvClient::new(routes),
             _running: AbortOnDropHandle::new(tokio::spawn(async { run.await.unwrap() })),
         };
@@ -84,6 +88,16 @@ impl Member {
             .header
             .unwrap()
             .revision)
+    }
+
+    async fn grant(&self, ttl: i64) {
+        let request = LeaseGrantRequest { id: 1, ttl };
+        self.lease.clone().lease_grant(request).await.unwrap();
+    }
+
+    async fn has_lease(&self) -> bool {
+        let listed = self.lease.clone().lease_leases(LeaseLeasesRequest {}).await;
+        !listed.unwrap().get_ref().leases.is_empty()
     }
 
     async fn revision(&self, serializable: bool) -> Result<i64, Status> {
@@ -258,4 +272,34 @@ async fn fast_overwrites_keep_history_and_log_within_their_bounds() {
         );
         assert!(log < allowed, "the log holds {} MiB", log / MIB);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_in_which_nothing_commits_does_not_count_against_a_lease() {
+    for stall_seconds in [2, 4, 20] {
+        let disk = MemoryDisk::default();
+        let member = Member::start(&disk, 1).await;
+        member.grant(3).await;
+        sleep(Duration::from_secs(2)).await;
+        let stall = Duration::from_secs(stall_seconds);
+        disk.set_sync_delay(stall);
+        _ = tokio::join!(member.put("".into()), async {
+            sleep(stall - Duration::from_millis(1)).await;
+            disk.set_sync_delay(Duration::ZERO);
+            sleep(Duration::from_millis(800)).await;
+            assert!(member.has_lease().await, "after {stall:?}");
+        });
+        sleep(Duration::from_secs(3)).await;
+        assert!(!member.has_lease().await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leases_still_end_on_a_disk_that_is_always_slow() {
+    let disk = MemoryDisk::default();
+    let member = Member::start(&disk, 1).await;
+    disk.set_sync_delay(Duration::from_secs(1));
+    member.grant(10).await;
+    sleep(Duration::from_secs(25)).await;
+    assert!(!member.has_lease().await);
 }

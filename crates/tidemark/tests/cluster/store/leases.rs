@@ -121,3 +121,17 @@ async fn a_follower_that_has_restarted_promises_no_more_time_than_the_leader_giv
     let promised = seconds_left(follower).await;
     assert!((seconds_left(leader).await..=before).contains(&promised));
 }
+
+#[tokio::test]
+async fn a_leader_without_a_majority_ends_no_lease() {
+    // The leader goes on leading for longer than the lease lasts.
+    let cluster = stores(3, &["--election-timeout=6s"]).await;
+    let leader = cluster.leader().await;
+    let (etcd, followers) = (leader.etcd(), cluster.stores_except(leader));
+    let id = etcd.grant(5).await;
+    followers.iter().for_each(|follower| follower.pause());
+    sleep(Duration::from_secs(6)).await;
+    followers.iter().for_each(|follower| follower.resume());
+    let ttl = eventually("a renewal", async || renew(&etcd, id).await).await;
+    assert_eq!(ttl, 5);
+}
