@@ -12,6 +12,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose,
 };
+use rustls::pki_types::CertificateDer;
 use x509_parser::extensions::GeneralName;
 
 use crate::caller::NODE_PREFIX;
@@ -19,6 +20,7 @@ use crate::pem_file::PemFile;
 use crate::{Role, SecurityArgs};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+const AUTHORITY_NAME: &str = "Tidemark CA";
 const AUTHORITY_DAYS: u32 = 3650;
 /// Certificates start this much in the past, for machines whose clocks lag.
 const CLOCK_SKEW: Duration = Duration::from_secs(60 * 60);
@@ -56,9 +58,17 @@ impl Subject {
     }
 
     /// Fails unless a certificate for this subject can take the place of the one in `file`: it must
-    /// have the same name and roles, and at least the same hosts.
+    /// have the same name and roles, at least the same hosts, and an authority in the `ca.crt`
+    /// beside it.
     pub fn check_renews(&self, file: &Path) -> anyhow::Result<()> {
         let der = PemFile::read(file)?.certificates()?.swap_remove(0);
+        let ca = file.with_file_name("ca.crt");
+        ensure!(
+            ca.exists() && is_issued_by(&der, &PemFile::read(&ca)?.certificates()?)?,
+            "{} is not from an authority in {}",
+            file.display(),
+            ca.display()
+        );
         let mut old = crate::verifier::Subject::of(&der).map_err(rustls::Error::from)?;
         let (file, name) = (file.display(), old.common_name);
         ensure!(name == self.name, "{file} is for {name:?}");
@@ -117,11 +127,9 @@ impl Subject {
         let ca = directory.join("ca.crt");
         let first_in = |file| anyhow::Ok(PemFile::read(file)?.certificates()?.swap_remove(0));
         let (der, authority) = (first_in(model)?, first_in(&ca)?);
-        let (_, certificate) = x509_parser::parse_x509_certificate(&der)?;
-        let (_, authority) = x509_parser::parse_x509_certificate(&authority)?;
         let (model, hosts) = (model.display(), hosts_in(&der)?);
         ensure!(
-            certificate.issuer() == authority.subject(),
+            is_issued_by(&der, &[authority])?,
             "{model} is not from the authority in {}: give --dir the directory of its own",
             ca.display()
         );
@@ -152,6 +160,44 @@ pub struct Authority {
 }
 
 impl Authority {
+    /// Keeps other callers of this waiting until the result is dropped. Two that looked at the
+    /// directory together would each make an authority, or mix their files of one name.
+    pub fn lock(directory: &Path) -> anyhow::Result<fs::File> {
+        let lock = || {
+            fs::create_dir_all(directory)?;
+            let handle = fs::File::open(directory)?;
+            handle.lock().map(|()| handle)
+        };
+        lock().with_context(|| format!("cannot use {}", directory.display()))
+    }
+
+    /// Fails if the directory has lost the authority of a certificate in it. Nobody who trusts that
+    /// one would trust a new one.
+    pub fn check_is_not_missing(directory: &Path) -> anyhow::Result<()> {
+        if directory.join("ca.crt").exists() || directory.join("ca.key").exists() {
+            return Ok(());
+        }
+        let is_ours = |file: &Path| {
+            let der = PemFile::read(file)
+                .ok()?
+                .certificates()
+                .ok()?
+                .swap_remove(0);
+            let (_, certificate) = x509_parser::parse_x509_certificate(&der).ok()?;
+            let issuer = certificate.issuer().iter_common_name().next()?;
+            Some(issuer.as_str().ok()? == AUTHORITY_NAME)
+        };
+        for entry in fs::read_dir(directory)? {
+            let file = entry?.path();
+            ensure!(
+                file.extension().is_none_or(|it| it != "crt") || is_ours(&file) != Some(true),
+                "the authority of {} is missing: put ca.crt and ca.key back beside it",
+                file.display()
+            );
+        }
+        Ok(())
+    }
+
     /// Opens the directory's authority, creating one if it has none.
     pub fn open_or_create(directory: &Path) -> anyhow::Result<Self> {
         let (cert, key) = (directory.join("ca.crt"), directory.join("ca.key"));
@@ -159,7 +205,7 @@ impl Authority {
         if !cert.exists() && !key.exists() {
             fs::create_dir_all(directory)
                 .with_context(|| format!("cannot create {}", directory.display()))?;
-            let mut params = parameters("Tidemark CA", Vec::new(), AUTHORITY_DAYS)?;
+            let mut params = parameters(AUTHORITY_NAME, Vec::new(), AUTHORITY_DAYS)?;
             params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
             params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
             let pair = generate_key()?;
@@ -237,6 +283,17 @@ impl Authority {
             ..SecurityArgs::default()
         })
     }
+}
+
+/// Goes by the signature, because all the authorities that are made here have the same name.
+fn is_issued_by(der: &[u8], authorities: &[CertificateDer]) -> anyhow::Result<bool> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(der)?;
+    Ok(authorities.iter().any(|authority| {
+        x509_parser::parse_x509_certificate(authority).is_ok_and(|(_, authority)| {
+            let key = Some(authority.public_key());
+            certificate.verify_signature(key).is_ok()
+        })
+    }))
 }
 
 fn hosts_in(der: &[u8]) -> anyhow::Result<Vec<String>> {

@@ -139,7 +139,12 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         );
     }
 
+    let _lock = Authority::lock(&options.dir)?;
     // All are checked first, so that a refusal leaves every file as it was.
+    if !options.overwrite {
+        Authority::check_is_not_missing(&options.dir)
+            .map_err(|why| anyhow!("{why:#}, or give --overwrite to make a new authority"))?;
+    }
     let mut replaced = String::new();
     for subject in &subjects {
         let [cert, key] = subject.files(&options.dir)?;

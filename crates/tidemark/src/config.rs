@@ -72,22 +72,30 @@ pub fn complete(
         (command, matches) = (subcommand, inner);
     }
 
-    let mut added = Vec::new();
-    for (flag, argument) in settings(command) {
+    // Where a setting comes from, as a rank in which the lowest wins, and the values to add for it.
+    let find = |wanted: &str| {
+        let (flag, argument) = settings(command).find(|(flag, _)| *flag == wanted)?;
         if matches.value_source(argument.get_id().as_str()) == Some(ValueSource::CommandLine)
             || turned_off.iter().any(|off| off == flag)
         {
+            return Some((0, Vec::new()));
+        }
+        let in_file = (2..).zip(tables.iter().rev()).find_map(|(rank, table)| {
+            let (_, value) = table.iter().find(|(key, _)| flag_name(key) == flag)?;
+            Some((rank, texts(value)))
+        });
+        let in_environment = environment.get(flag).map(|value| (1, vec![value.clone()]));
+        in_environment.or(in_file)
+    };
+    let mut added = Vec::new();
+    for (flag, argument) in settings(command) {
+        let Some((rank, values)) = find(flag) else {
+            continue;
+        };
+        // Both name the cluster to act on, and a command that is given both takes the endpoints.
+        if flag == "endpoints" && find("cluster").is_some_and(|(rival, _)| rival < rank) {
             continue;
         }
-        let mut entries = tables.iter().rev().flatten();
-        let values = match (
-            environment.get(flag),
-            entries.find(|(key, _)| flag_name(key) == flag),
-        ) {
-            (Some(value), _) => vec![value.clone()],
-            (None, Some((_, value))) => texts(value),
-            (None, None) => continue,
-        };
         for value in values {
             if argument.get_action().takes_values() {
                 added.push(format!("--{flag}={}", tidy(command, flag, &value)));
@@ -236,7 +244,13 @@ fn texts(value: &Value) -> Vec<String> {
         Value::Array(values) => values.iter().flat_map(texts).collect(),
         Value::Table(pairs) => pairs
             .iter()
-            .map(|(key, value)| format!("{key}={}", texts(value).join(",")))
+            .flat_map(|(key, value)| match value {
+                // TOML reads a key with dots, such as a host's name, as tables within tables.
+                Value::Table(_) => {
+                    Vec::from_iter(texts(value).iter().map(|rest| format!("{key}.{rest}")))
+                }
+                _ => vec![format!("{key}={}", texts(value).join(","))],
+            })
             .collect(),
         scalar => vec![scalar.to_string()],
     }
@@ -272,6 +286,31 @@ mod tests {
         assert_eq!(
             added("tidemark up --base-port 3", file, &environment).unwrap(),
             "--stores=2 --caches=1 --tls"
+        );
+    }
+
+    #[test]
+    fn endpoints_yield_to_a_cluster_that_is_named_in_a_higher_place() {
+        let (typed, bare) = ("tidemark delete /a --cluster b", "tidemark delete /a");
+        let file = "endpoints = 'a:1'";
+        assert_eq!(added(typed, "", &[("endpoints", "a:1")]).unwrap(), "");
+        assert_eq!(added(typed, file, &[]).unwrap(), "");
+        assert_eq!(
+            added(bare, file, &[("cluster", "b")]).unwrap(),
+            "--cluster=b"
+        );
+        assert_eq!(
+            added(bare, "cluster = 'b'", &[("endpoints", "a:1")]).unwrap(),
+            "--endpoints=a:1 --cluster=b"
+        );
+    }
+
+    #[test]
+    fn a_name_with_dots_needs_no_quotes() {
+        let file = "[store.members]\nnode.a.com = 'http://a:1'\nnode.b.com = 'http://b:1'";
+        assert_eq!(
+            added("tidemark store", file, &[]).unwrap(),
+            "--members=node.a.com=http://a:1 --members=node.b.com=http://b:1"
         );
     }
 

@@ -90,7 +90,7 @@ async fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Bench(options) => tidemark_bench::run(*options, on_signal()?).await,
         Command::Cache(options) => tidemark_cache::run(*options, on_server_signal()?).await,
         Command::Store(options) => tidemark_store::run(options, on_server_signal()?).await,
-        Command::Backup(options) => operate::backup(options).await,
+        Command::Backup(options) => operate::backup(options, on_signal()?).await,
         Command::Restore(options) => operate::restore(options).await,
         Command::Import(options) => migrate::import(options).await,
         Command::Export(options) => migrate::export(options).await,

@@ -11,6 +11,7 @@ use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
 use tidemark_proto::tidemark::v1::OverruleRequest;
 use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
 use tidemark_store::{NewHistory, backup, restore};
+use tokio_util::sync::CancellationToken;
 use tonic::transport::Channel;
 
 use crate::endpoints::{Endpoints, explain};
@@ -90,13 +91,20 @@ pub struct Newcomer {
     url: String,
 }
 
-pub async fn backup(options: Backup) -> anyhow::Result<()> {
+/// Until it is complete the file has another name, and after `stop` or a failure it is removed.
+pub async fn backup(options: Backup, stop: CancellationToken) -> anyhow::Result<()> {
+    let outcome = stop.run_until_cancelled(download(options)).await;
+    outcome.context("stopped before the backup was complete")?
+}
+
+async fn download(options: Backup) -> anyhow::Result<()> {
     let name = options.file.display();
     ensure!(
         options.overwrite || !options.file.exists(),
         "{name} exists: choose another name, or give --overwrite to replace it"
     );
-    let mut client = MaintenanceClient::new(options.cluster.locate()?.connect().await?);
+    let mut client = MaintenanceClient::new(options.cluster.locate()?.connect().await?)
+        .max_decoding_message_size(usize::MAX);
     let mut pieces = client
         .snapshot(pb::SnapshotRequest {})
         .await
@@ -105,7 +113,7 @@ pub async fn backup(options: Backup) -> anyhow::Result<()> {
     let path = std::path::absolute(&options.file)?;
     let directory = path.parent().context("a backup needs a file name")?;
     // Readable by its owner alone, as it holds the secrets too.
-    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    let mut file = tempfile::NamedTempFile::with_prefix_in("unfinished-backup-", directory)?;
     while let Some(piece) = pieces.message().await.map_err(explain)? {
         file.write_all(&piece.blob)
             .context("cannot write the backup")?;

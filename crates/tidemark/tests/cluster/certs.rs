@@ -141,3 +141,45 @@ async fn a_serving_certificate_follows_the_hosts_of_its_model_and_is_no_clients(
     let error = Output::of(certs(&empty, &flags)).await.failure();
     assert!(error.contains("ca.crt") && !empty.exists(), "{error}");
 }
+
+#[tokio::test]
+async fn a_call_waits_for_another_that_is_making_the_authority() {
+    let (pki, other) = (tempfile::tempdir().unwrap(), authority().await);
+    let lock = fs::File::open(pki.path()).unwrap();
+    lock.lock().unwrap();
+    let mut call = Process::unread(certs(pki.path(), &["--reader=a"]));
+    let pid = format!(" {} ", call.pid());
+    until("the call to wait for the lock", async || {
+        assert!(call.exit_status().is_none(), "it has not waited");
+        fs::read_to_string("/proc/locks").unwrap().contains(&pid)
+    })
+    .await;
+    for name in ["ca.crt", "ca.key"] {
+        fs::copy(other.path().join(name), pki.path().join(name)).unwrap();
+    }
+    lock.unlock().unwrap();
+    assert!(call.exited().await.success());
+    let key = |pki: &Path| fs::read(pki.join("ca.key")).unwrap();
+    assert!(key(pki.path()) == key(other.path()));
+}
+
+#[tokio::test]
+async fn nothing_is_renewed_under_another_authority() {
+    let (pki, other) = (authority().await, authority().await);
+    let issue = |flag| Output::of(certs(pki.path(), &[flag]));
+    issue("--reader=a").await.success();
+    let read = || fs::read(pki.path().join("a.crt")).unwrap();
+    let before = read();
+    for name in ["ca.crt", "ca.key"] {
+        fs::remove_file(pki.path().join(name)).unwrap();
+    }
+    for flag in ["--reader=a", "--reader=b"] {
+        assert!(issue(flag).await.failure().contains("is missing"));
+    }
+    for name in ["ca.crt", "ca.key"] {
+        fs::copy(other.path().join(name), pki.path().join(name)).unwrap();
+    }
+    let error = issue("--reader=a").await.failure();
+    assert!(error.contains("is not from an authority"), "{error}");
+    assert!(read() == before);
+}

@@ -1,5 +1,13 @@
 //! `tidemark backup` destroys nothing unless it is told to.
 
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use futures::stream;
+use http_body_util::StreamBody;
+use hyper::body::Frame;
+use rustix::process::Signal;
+
 use super::*;
 
 #[tokio::test]
@@ -22,4 +30,38 @@ async fn a_backup_replaces_a_file_only_when_that_is_asked_for() {
         .await
         .success();
     assert!(read() != first);
+}
+
+#[tokio::test]
+async fn a_backup_takes_a_large_damaged_value_with_the_one_that_it_replaced() {
+    let cluster = stores(1, &[]).await;
+    let (etcd, mut large) = (cluster.stores[0].etcd(), pod("a", "n1"));
+    large["padding"] = noise(2_900_000).replace('\\', "/").into();
+    etcd.put(&pod_key("a"), large.to_string()).await;
+    let junk = Vec::from_iter((0..3 << 20).map(|_| rand::random::<u8>()));
+    etcd.put(&pod_key("a"), junk).await;
+    new_history::back_up(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_backup_that_is_stopped_leaves_no_file() {
+    let cluster = stores(1, &[]).await;
+    let url = go_between(&cluster, |request| {
+        if !request.uri().path().ends_with("/Snapshot") {
+            return ControlFlow::Continue(request);
+        }
+        let silence = stream::pending::<Result<Frame<Bytes>, tonic::Status>>();
+        let response = http::Response::new(tonic::body::Body::new(StreamBody::new(silence)));
+        ControlFlow::Break(Box::pin(async { response }))
+    })
+    .await;
+    let folder = tempfile::tempdir().unwrap();
+    let files = || std::fs::read_dir(folder.path()).unwrap().count();
+    let mut command = Process::command(["backup", "--endpoints", &url]);
+    command.arg(folder.path().join("daily"));
+    let mut backup = Process::unread(command);
+    until("the download to begin", async || files() == 1).await;
+    backup.signal(Signal::TERM);
+    assert!(!backup.exited().await.success());
+    assert_eq!(files(), 0);
 }
