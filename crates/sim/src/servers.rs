@@ -71,7 +71,8 @@ impl Boot {
         let members = members.map(|host| (scenario.name(host), url(host, ETCD_PORT)));
         let mut config = Config::new(scenario.name(self.host), members.collect(), self.seed);
         config.snapshot_log_bytes = scenario.snapshot_log_bytes;
-        let first_revision = Some(scenario.first_revision);
+        // A cluster starts just above the number that it is given, unless that is 1.
+        let first_revision = Some((scenario.first_revision - 1).max(1));
         config.first_command = FirstRevision { first_revision }.command()?;
         let Forgetting {
             history_age,
