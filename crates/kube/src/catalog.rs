@@ -90,10 +90,12 @@ impl Catalog {
 
         let is_free = |former: &String| all.iter().all(|(prefix, _)| !prefix.starts_with(former));
         let build = |(_, definition): &(String, Definition)| {
-            let built = definition.build(root, definition.former_prefix().filter(is_free));
-            built
-                .map(Arc::new)
-                .map_err(|problem| invalid(definition, problem))
+            let former_prefix = definition.former_prefix().filter(is_free);
+            (definition
+                .check_prefix(root)
+                .and_then(|()| definition.build(root, former_prefix)))
+            .map(Arc::new)
+            .map_err(|problem| invalid(definition, problem))
         };
         let collections = all.iter().map(build).collect::<Result<_, _>>()?;
         Ok(Self { collections })

@@ -34,6 +34,8 @@ pub struct Collection {
     pub plural: String,
     /// What all its keys start with. Ends in `/`.
     pub prefix: String,
+    /// It does not only where the store judges a value, which may lie under any prefix.
+    pub(crate) knows_prefix: bool,
     /// Whether keys hold a namespace before the name.
     pub namespaced: bool,
     /// Whether every node may read all of it.
@@ -65,8 +67,10 @@ pub struct Collection {
     pub(crate) aliases: Vec<(String, FieldId)>,
     /// Its protobuf message, if it is built into Kubernetes.
     pub(crate) message: Option<MessageId>,
-    /// Where `fields` lie in that message, unless some can be read only from the object's JSON.
-    pub(crate) routes: Option<Routes>,
+    /// Where `fields` lie in that message.
+    pub(crate) routes: Routes,
+    /// The positions of the fields that can be read only from the object's JSON.
+    pub(crate) unrouted: Vec<usize>,
     pub(crate) columns: Vec<Column>,
     pub(crate) converter: Converter,
 }
@@ -77,8 +81,8 @@ pub(crate) struct Field {
     pub name: String,
     /// The members that lead to it, joined by dots. Nearly always the same as its name.
     pub path: String,
-    /// The position of the field that stands in for it when it is empty.
-    pub fallback: Option<usize>,
+    /// The positions of the fields that stand in for it, in turn, when it is empty.
+    pub fallbacks: Vec<usize>,
     pub indexed: bool,
     /// What the field reads as in an object that lacks it.
     pub default: String,
@@ -154,6 +158,32 @@ impl Collection {
             _ => (&rest[..0], rest),
         };
         ObjectName { namespace, name }
+    }
+
+    /// Why no object can be served at `key`: clients would take it for that of another key.
+    pub(crate) fn flaw_of_key(&self, key: &[u8]) -> Option<&'static str> {
+        let rest = key.get(self.prefix.len()..).filter(|_| self.knows_prefix)?;
+        if self.namespaced && rest.starts_with(b"/") {
+            Some("its key has an empty namespace")
+        } else {
+            str::from_utf8(rest)
+                .is_err()
+                .then_some("its key is not UTF-8")
+        }
+    }
+
+    pub(crate) fn holds_pods(&self) -> bool {
+        self.kind == "Pod" && self.group.is_empty()
+    }
+
+    /// Whether it takes no value for a pod that the store does not.
+    pub(crate) fn holds_plain_pods(&self) -> bool {
+        self.holds_pods() && self.version == "v1" && self.equivalent_api_versions.is_empty()
+    }
+
+    /// The field at `position`, its fallback, the fallback of that, and so on, each once.
+    pub(crate) fn with_fallbacks(&self, position: usize) -> impl Iterator<Item = usize> {
+        std::iter::once(position).chain(self.fields[position].fallbacks.iter().copied())
     }
 
     /// Whether its objects can be read and written as protobuf.

@@ -182,22 +182,21 @@ impl Definition {
         .then_some(former)
     }
 
-    /// `former_prefix` is left out by the catalog if another of its collections lies there.
-    pub(crate) fn build(
-        &self,
-        root: &str,
-        former_prefix: Option<String>,
-    ) -> Result<Collection, String> {
-        self.check_names()?;
-        let under_root = |prefix: &str| format!("{}/{prefix}", root.trim_end_matches('/'));
+    /// Refuses a prefix that is mistyped, or that would leave secrets unguarded.
+    pub(crate) fn check_prefix(&self, root: &str) -> Result<(), String> {
         let prefix = self.full_prefix();
-        if prefix.starts_with('/') {
+        let last_of_root = root.trim_end_matches('/').rsplit('/').next();
+        let repeats_root = matches!(prefix.split_once('/'), Some((first, rest)) if Some(first) == last_of_root && !rest.is_empty());
+        if prefix.starts_with('/') || (repeats_root && self.prefix.is_some()) {
             return Err(format!(
                 "prefix must be relative to {root:?}, and not empty"
             ));
         }
+        if prefix.split('/').any(|part| part != part.trim()) {
+            return Err(format!("prefix {prefix:?} has a stray space"));
+        }
         let named_secret = prefix.starts_with("secrets/") || self.resource() == ("", "secrets");
-        let prefix = under_root(&prefix);
+        let prefix = under(root, &prefix);
         if named_secret && !prefix.starts_with(SECRETS) {
             return Err(format!(
                 "secrets must lie under {SECRETS:?}: any reader can get {prefix:?} over etcd v3"
@@ -206,6 +205,17 @@ impl Definition {
         if named_secret && self.shared {
             return Err("secrets cannot be shared".into());
         }
+        Ok(())
+    }
+
+    /// `former_prefix` is left out by the catalog if another of its collections lies there.
+    pub(crate) fn build(
+        &self,
+        root: &str,
+        former_prefix: Option<String>,
+    ) -> Result<Collection, String> {
+        self.check_names()?;
+        let prefix = under(root, &self.full_prefix());
         let api_version = self.api_version(&self.version);
         let equivalents = self
             .equivalent_versions
@@ -215,6 +225,10 @@ impl Definition {
         let message = MessageId::of_kind(&api_version, &self.kind);
         let fields = self.fields()?;
         let paths = || fields.iter().map(|field| field.path.as_str());
+        let (routes, unrouted) = message
+            .map(|it| Routes::new(it, paths()))
+            .unwrap_or_default();
+        let holds_pods = self.kind == "Pod" && self.group.is_empty();
         let namespaced = self.namespaced.unwrap_or(true);
         let identity = serde_json::json!([
             [&prefix, &api_version, &self.kind],
@@ -223,7 +237,7 @@ impl Definition {
             Vec::from_iter(fields.iter().map(|it| (
                 &it.name,
                 &it.path,
-                it.fallback,
+                &it.fallbacks,
                 it.indexed,
                 &it.default
             ))),
@@ -241,7 +255,8 @@ impl Definition {
             secret: prefix.starts_with(SECRETS) || SECRETS.starts_with(&prefix),
             prefix,
             former_prefix: former_prefix
-                .map(|it| (it.trim_end_matches('/').into(), under_root(&it))),
+                .map(|it| (it.trim_end_matches('/').into(), under(root, &it))),
+            knows_prefix: true,
             namespaced,
             shared: self.shared,
             is_custom: message.is_none() && Self::built_in(&self.group, &self.plural).is_none(),
@@ -254,13 +269,14 @@ impl Definition {
             owner: self
                 .owner
                 .as_ref()
-                .and_then(|name| FieldId::find(&fields, name)),
+                .and_then(|name| FieldId::find(&fields, self.unaliased(name))),
             owner_definition: Default::default(),
             bookmarks: Default::default(),
             aliases: self.resolve_aliases(&fields)?,
-            paths: PathTree::new(paths())?,
+            paths: PathTree::new(holds_pods, paths())?,
             message,
-            routes: message.and_then(|message| Routes::new(message, paths().enumerate())),
+            routes,
+            unrouted,
             fields,
             columns: table::complete_columns(&self.columns)?,
             converter: Converter::default(),
@@ -300,6 +316,14 @@ impl Definition {
         Ok(())
     }
 
+    /// The field that `name` stands for. One with a path of its own is no alias.
+    fn unaliased<'a>(&'a self, name: &'a String) -> &'a String {
+        let field = self.aliases.get(name);
+        field
+            .filter(|_| !self.paths.contains_key(name))
+            .unwrap_or(name)
+    }
+
     fn fields(&self) -> Result<Vec<Field>, String> {
         // Every node selects by the owner field, so it is always indexed.
         let indexed = self
@@ -310,6 +334,7 @@ impl Definition {
         let selectable = self.selectable.iter().map(|name| (name, false));
         let mut fields = Vec::new();
         for (name, indexed) in indexed.chain(selectable) {
+            let name = self.unaliased(name);
             if FieldId::find(&fields, name).is_none() {
                 let path = self
                     .paths
@@ -323,20 +348,32 @@ impl Definition {
                 fields.push(Field {
                     name: name.clone(),
                     path: path.to_owned(),
-                    fallback: None,
+                    fallbacks: Vec::new(),
                     indexed,
-                    default: self.defaults.get(name).cloned().unwrap_or_default(),
+                    default: String::new(),
                 });
             }
         }
-        for (key, names) in [("defaults", &self.defaults), ("paths", &self.paths)] {
-            for name in names.keys() {
-                position(&fields, key, name)?;
-            }
+        for name in self.paths.keys() {
+            position(&fields, "paths", name)?;
         }
+        for (name, default) in &self.defaults {
+            let own = position(&fields, "defaults", self.unaliased(name))?;
+            fields[own].default.clone_from(default);
+        }
+        let mut next = BTreeMap::new();
         for (name, other) in &self.fallbacks {
-            let own = position(&fields, "fallbacks", name)?;
-            fields[own].fallback = Some(position(&fields, "fallbacks", other)?);
+            let [own, other] =
+                [name, other].map(|it| position(&fields, "fallbacks", self.unaliased(it)));
+            next.insert(own?, other?);
+        }
+        for (own, field) in fields.iter_mut().enumerate() {
+            while let Some(&other) = next.get(field.fallbacks.last().unwrap_or(&own))
+                && other != own
+                && !field.fallbacks.contains(&other)
+            {
+                field.fallbacks.push(other);
+            }
         }
         Ok(fields)
     }
@@ -350,6 +387,10 @@ impl Definition {
         };
         self.aliases.iter().map(resolve).collect()
     }
+}
+
+fn under(root: &str, prefix: &str) -> String {
+    format!("{}/{prefix}", root.trim_end_matches('/'))
 }
 
 /// The position of the field `name`, which the setting `key` refers to.

@@ -50,7 +50,7 @@ pub use catalog::{Catalog, CatalogError};
 pub use collection::{Collection, CollectionId, ObjectName};
 pub use decoded::{
     Decoded, Defect, ForeignEncoding, Malformed, Object, OtherObject, Term, TermKind, decode,
-    decode_stored, is_damaged, outline,
+    decode_stored, note_for, note_of, outline,
 };
 pub use definition::Definition;
 pub use format::{Encoding, Format, IncludeObject, Shape};

@@ -7,10 +7,12 @@ use serde::{Deserialize, Serialize};
 use crate::collection::{Collection, Field, FieldId};
 use crate::decoded::{Decoded, Term};
 use crate::definition::Definition;
+use crate::json::MAX_NODES;
 use crate::selector::Selector;
 
-/// Raise it whenever a change to decoding can find another owner or uid in the same value.
-const VERSION: u32 = 2;
+/// Raise it whenever a change to decoding can find another owner or uid in the same value, or takes
+/// other values for malformed.
+const VERSION: u32 = 3;
 
 /// All that decides an object's owner and shard. It is written as an array, since every join has it.
 #[derive(Serialize, Deserialize)]
@@ -22,21 +24,21 @@ struct OwnerDefinition(
     Vec<String>,
     /// Whether keys hold a namespace.
     bool,
-    /// The path and the default of the owner's field, and then of its fallback. What counts is
+    /// The path and the default of the owner's field, and then of its fallbacks. What counts is
     /// where a field lies, which its name need not say.
     Vec<[String; 2]>,
 );
 
 impl Collection {
     /// Names all that decides an object's owner and shard. Two programs that give the same text for
-    /// a collection find the same ones in every value of it that both can decode.
+    /// a collection find the same ones in every value of it, and take the same ones for malformed.
     pub fn owner_definition(&self) -> Arc<str> {
         let write = || {
             let own = match self.owner {
-                Some(FieldId::Declared(position)) => Some(&self.fields[position]),
+                Some(FieldId::Declared(position)) => Some(position),
                 _ => None,
             };
-            let fallback = own.and_then(|own| Some(&self.fields[own.fallback?]));
+            let fields = own.into_iter().flat_map(|own| self.with_fallbacks(own));
             let field = |it: &Field| [it.path.clone(), it.default.clone()];
             let versions = self.equivalent_api_versions.iter();
             let versions = versions.filter_map(|it| it.rsplit('/').next());
@@ -45,7 +47,9 @@ impl Collection {
                 [&self.group, &self.version, &self.kind, &self.prefix].map(String::clone),
                 versions.map(String::from).collect(),
                 self.namespaced,
-                own.into_iter().chain(fallback).map(field).collect(),
+                fields
+                    .map(|position| field(&self.fields[position]))
+                    .collect(),
             );
             serde_json::json!(definition).to_string().into()
         };
@@ -58,12 +62,10 @@ impl Collection {
         let OwnerDefinition(_, [group, version, kind, prefix], versions, namespaced, fields) =
             serde_json::from_str(text).ok()?;
         let (root, directory) = prefix.strip_suffix('/')?.rsplit_once('/')?;
-        let named = || {
-            ["owner", "fallback"]
-                .map(String::from)
-                .into_iter()
-                .zip(&fields)
-        };
+        if fields.len() > MAX_NODES {
+            return None;
+        }
+        let named = || (0..).map(|nth| format!("field{nth}")).zip(&fields);
         let definition = Definition {
             prefix: Some(directory.into()),
             equivalent_versions: versions,
@@ -71,8 +73,8 @@ impl Collection {
             selectable: named().map(|(name, _)| name).collect(),
             paths: named().map(|(name, it)| (name, it[0].clone())).collect(),
             defaults: named().map(|(name, it)| (name, it[1].clone())).collect(),
-            fallbacks: (named().nth(1).into_iter())
-                .map(|(name, _)| ("owner".into(), name))
+            fallbacks: (named().zip(named().skip(1)))
+                .map(|((name, _), (next, _))| (name, next))
                 .collect(),
             ..Definition::new(&group, &version, &kind, "objects", namespaced)
         };
@@ -88,12 +90,15 @@ impl Collection {
 }
 
 impl Decoded {
-    /// The object's owner, which is empty if it has none. `None` if the value is unreadable.
+    /// The one owner whose selectors can take the value, which is empty if there is none. `None` if
+    /// there may be several, as for a malformed value whose last good version is not known.
     pub fn owner<'a>(&'a self, collection: &Collection, key: &'a [u8]) -> Option<&'a [u8]> {
-        let field = collection
-            .owner
-            .filter(|_| matches!(self, Self::Object(_)))?;
-        Some(self.field(collection, key, field))
+        let is_known = !matches!(self, Self::Foreign(_)) && !self.could_be_anybodys();
+        let field = collection.owner.filter(|_| is_known)?;
+        let owners = self.attributes().map(|it| it.field(collection, key, field));
+        let mut owners = owners.filter(|owner| !owner.is_empty());
+        let first = owners.next().unwrap_or_default();
+        owners.all(|other| other == first).then_some(first)
     }
 }
 
@@ -148,8 +153,10 @@ fn a_collection_is_made_again_from_its_owner_definition() {
     }
     assert_eq!(tasks.prefix, "/other/example.com/tasks/");
     assert!(again("", "v1", "pods").is_some() && again("", "v1", "nodes").is_none());
-    let later = tasks.owner_definition().replacen('2', "3", 1);
-    assert!(Collection::with_owner_definition(&later).is_none());
+    for other in [VERSION - 1, VERSION + 1] {
+        let text = (tasks.owner_definition()).replacen(&VERSION.to_string(), &other.to_string(), 1);
+        assert!(Collection::with_owner_definition(&text).is_none());
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tidemark_history::{Indexes, Key, Revision, Topic, Tree, Value};
-use tidemark_kube::{Catalog, Collection, Decoded, Term, TermKind, decode_stored};
+use tidemark_kube::{Catalog, Collection, Decoded, Term, TermKind, decode_stored, note_of};
 use tidemark_kv::block::Entry;
 use tidemark_slices::source::Cataloged;
 
@@ -33,15 +33,13 @@ pub fn admit_as(catalog: &Catalog, entry: Entry<'_>, value: Value) -> Arc<Record
     let collection = catalog
         .collection_of(entry.key)
         .filter(|_| entry.version > 0);
-    let replaced = match entry.version {
-        1 => Some(&[][..]),
-        _ => value.replaced().map(|replaced| &**replaced),
-    };
+    let replaced = note_of(&value, entry.version);
     let note = collection.map(|collection| {
         let length = value.len();
         let outlined =
             (entry.value).if_packed(|it| Decoded::from_outline(collection, it.outline, length));
-        (outlined.flatten())
+        // An outline is made without the note, which can turn an object into a malformed value.
+        (outlined.flatten().filter(|_| value.replaced().is_none()))
             .unwrap_or_else(|| decode_stored(collection, entry.key, &entry.value.read(), replaced))
     });
     Arc::new(entry.to_record_with(value, note))

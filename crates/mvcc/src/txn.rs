@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tidemark_history::{KeyRange, Record, Revision, Value, View};
-use tidemark_kube::is_damaged;
+use tidemark_kube::note_for;
 use tidemark_kv::secrets::SECRETS;
 use tidemark_kv::{Error, StepResult, TxnOutcome, query};
 use tidemark_proto::etcdserverpb as pb;
@@ -190,13 +190,9 @@ impl Machine {
 /// Notes beside a damaged value [what it replaced](Value::replaced), which compaction would take away.
 fn noting_replaced(value: Value, old: &Record) -> Value {
     // A secret must not outlive its replacement.
-    if SECRETS.contains(&old.key) || !is_damaged(&old.key, &value.read()) {
+    if SECRETS.contains(&old.key) {
         return value;
     }
-    let before = old.value.read();
-    value.replacing(match old.value.replaced() {
-        Some(earlier) => Some(earlier.clone()),
-        None if !is_damaged(&old.key, &before) => Some((*before).into()),
-        None => (old.version == 1).then(Arc::default),
-    })
+    let note = note_for(&old.key, &value.read(), &old.value, old.version);
+    value.replacing(note)
 }

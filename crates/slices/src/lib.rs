@@ -29,7 +29,7 @@ pub struct Slice {
     pub filter: Option<Filter>,
 }
 
-/// Passes some of a collection's objects, and every value of it that the source cannot read.
+/// Passes some of a collection's objects, and the malformed values that their readers may select.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Filter {
     /// Names all that decides an object's owner and uid, so that both ends cut alike.

@@ -8,18 +8,31 @@ use crate::json::MAX_NESTING;
 pub struct Malformed {
     /// What is wrong with it.
     pub defect: Defect,
-    pub(super) selected_as: SelectedAs,
+    pub(super) last_good: LastGood,
 }
 
-/// The labels and fields by which selectors take a malformed value.
+/// The last version of a malformed value's key that could be served.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum SelectedAs {
-    /// Its own, or those of the last version before it that had any.
-    Object(Summary),
-    /// No version of its key has had any. It lacks even the fields that are usually empty.
-    Nothing,
-    /// The version that it replaced cannot be had, so it could have any.
-    Anything,
+pub(super) enum LastGood {
+    Known(Summary),
+    /// There has been none.
+    None,
+    /// It cannot be had, so it could have had any labels and fields.
+    Unknown,
+}
+
+impl Malformed {
+    /// Those of the last good version and its own. If there is only one, that comes first.
+    pub(super) fn summaries(&self) -> (Option<&Summary>, Option<&Summary>) {
+        let own = match &self.defect {
+            Defect::OtherObject(other) => Some(&other.summary),
+            _ => None,
+        };
+        match &self.last_good {
+            LastGood::Known(summary) => (Some(summary), own),
+            LastGood::None | LastGood::Unknown => (own, None),
+        }
+    }
 }
 
 /// What is wrong with a malformed value.
@@ -41,9 +54,12 @@ pub enum Defect {
     /// There is nowhere to put its `resourceVersion`.
     #[error("its metadata is not a JSON object")]
     Metadata,
-    /// It is a pod in JSON whose node or labels cannot be told.
-    #[error("its spec, spec.nodeName or metadata.labels has the wrong type")]
+    /// It is a pod in JSON whose node cannot be told.
+    #[error("its spec or spec.nodeName has the wrong type")]
     PodShape,
+    /// It is JSON with no `spec`, in the place of a pod that had a node.
+    #[error("it has no spec, and replaces a pod that had a node")]
+    NoSpec,
     /// It lies among the pods, and is of another kind: in protobuf, or in JSON with no labels and none
     /// of their fields, such as a `List` or a `Status`.
     #[error("its kind is not Pod")]
@@ -52,9 +68,20 @@ pub enum Defect {
     #[error("it is not valid protobuf for its kind")]
     Protobuf,
     /// It names another `apiVersion` or `kind` than its collection, or another name or namespace
-    /// than its key.
+    /// than its key. Or its name or a label is not a string.
     #[error(transparent)]
     OtherObject(Box<OtherObject>),
+}
+
+impl Defect {
+    /// Whether the value is malformed in every collection that could hold its key.
+    pub(super) fn holds_for_any_kind(&self) -> bool {
+        match self {
+            Self::PodShape | Self::NoSpec | Self::NotAPod => false,
+            Self::OtherObject(other) => other.holds_for_any_kind,
+            _ => true,
+        }
+    }
 }
 
 /// An object that informers would drop without a word, or take for another, if it were sent to them.
@@ -64,6 +91,7 @@ pub enum Defect {
 pub struct OtherObject {
     pub(super) problem: String,
     pub(super) summary: Summary,
+    pub(super) holds_for_any_kind: bool,
 }
 
 /// A Kubernetes storage encoding that is not read.

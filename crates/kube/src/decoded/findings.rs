@@ -10,6 +10,9 @@ use crate::selector::shard_hash;
 /// A string from a value, copied only if it had to be unescaped or formatted.
 pub(crate) type Text<'a> = Cow<'a, [u8]>;
 
+/// What a field reads as that holds a list or an object. It is not UTF-8, so it equals no selector's value.
+pub(crate) const NO_TEXT: &[u8] = b"\xff";
+
 /// Strings that the value lacks are empty.
 #[derive(Default)]
 pub(crate) struct Findings<'a> {
@@ -20,8 +23,10 @@ pub(crate) struct Findings<'a> {
     pub uid: Text<'a>,
     /// One for each of the collection's fields.
     pub fields: Vec<Option<Text<'a>>>,
-    /// The decoder sorts these by name. One whose value is not a string cannot be selected by.
-    pub labels: Vec<(Text<'a>, Option<Text<'a>>)>,
+    /// The decoder sorts these by name. A value that is not a string is given as its JSON.
+    pub labels: Vec<(Text<'a>, Text<'a>)>,
+    /// What has a type that clients cannot read, as in "its metadata.name is not a string".
+    pub wrong_type: Option<&'static str>,
 }
 
 /// All that selectors look at. It is copied out of the value so that testing a selector touches
@@ -49,6 +54,32 @@ impl Findings<'_> {
         equivalents.any(|version| *self.api_version == *version.as_bytes())
     }
 
+    /// Fails if no collection could serve the value at `key`, wherever its prefix ends.
+    pub fn require_readable(
+        &self,
+        collection: &Collection,
+        key: Option<&[u8]>,
+    ) -> Result<(), Defect> {
+        let Some(key) = key else {
+            return Ok(());
+        };
+        let ends_in =
+            |key: &[u8], name: &[u8]| key.strip_suffix(name).is_some_and(|it| it.ends_with(b"/"));
+        let is_in_namespace =
+            || memchr::memchr_iter(b'/', key).any(|at| ends_in(&key[..at], &self.namespace));
+        let own = collection.name_of(key);
+        let problem = if let Some(problem) = self.wrong_type {
+            problem.into()
+        } else if !self.name.is_empty() && !ends_in(key, &self.name) {
+            misnamed("name", &self.name, own.name)
+        } else if !self.namespace.is_empty() && !is_in_namespace() {
+            misnamed("namespace", &self.namespace, own.namespace)
+        } else {
+            return Ok(());
+        };
+        Err(self.other_object(collection, problem, true))
+    }
+
     /// Fails if the value names a kind or a version that the collection does not hold, or another
     /// object than `key` does.
     pub fn require_identity(
@@ -56,6 +87,7 @@ impl Findings<'_> {
         collection: &Collection,
         key: Option<&[u8]>,
     ) -> Result<(), Defect> {
+        let key = key.filter(|_| collection.knows_prefix);
         let differs = |found: &[u8], own: &[u8]| !found.is_empty() && found != own;
         let mut names = key
             .map(|key| collection.name_of(key))
@@ -78,18 +110,28 @@ impl Findings<'_> {
                  list its version in the collection's equivalent-versions",
                 collection.api_version
             )
+        } else if let Some(flaw) = key.and_then(|key| collection.flaw_of_key(key)) {
+            flaw.into()
         } else if let Some((member, found, own)) = names.find(|(_, found, own)| differs(found, own))
         {
-            let [found, own] = [found, own].map(String::from_utf8_lossy);
-            format!("its metadata.{member} is \"{found:.256}\", but its key says \"{own:.256}\"")
+            misnamed(member, found, own)
         } else {
             return Ok(());
         };
-        let summary = self.summary(collection);
-        Err(Defect::OtherObject(Box::new(OtherObject {
+        Err(self.other_object(collection, problem, false))
+    }
+
+    fn other_object(
+        &self,
+        collection: &Collection,
+        problem: String,
+        holds_for_any_kind: bool,
+    ) -> Defect {
+        Defect::OtherObject(Box::new(OtherObject {
             problem,
-            summary,
-        })))
+            summary: self.summary(collection),
+            holds_for_any_kind,
+        }))
     }
 
     pub fn into_object(self, collection: &Collection, layout: Layout) -> Object {
@@ -101,17 +143,25 @@ impl Findings<'_> {
         }
     }
 
+    /// The first text among a field and its fallbacks. Without one, the default of an absent field
+    /// counts, and a fallback's comes first.
+    fn field<'a>(&'a self, collection: &'a Collection, position: usize) -> &'a [u8] {
+        let mut text = &[][..];
+        for position in collection.with_fallbacks(position) {
+            let default = collection.fields[position].default.as_bytes();
+            match self.fields[position].as_deref() {
+                Some(found) if !found.is_empty() => return found,
+                None if !default.is_empty() => text = default,
+                _ => {}
+            }
+        }
+        text
+    }
+
     fn summary(&self, collection: &Collection) -> Summary {
-        let fields = self.fields.iter().zip(&collection.fields);
-        let fields = fields.map(|(found, field)| {
-            let fallback = field
-                .fallback
-                .filter(|_| found.as_deref().is_none_or(<[u8]>::is_empty));
-            let found = fallback.map_or(found, |other| &self.fields[other]);
-            found.as_deref().unwrap_or(field.default.as_bytes())
-        });
+        let fields = (0..self.fields.len()).map(|position| self.field(collection, position));
         let labels = self.labels.iter();
-        let labels = labels.filter_map(|(name, value)| Some([&**name, value.as_deref()?]));
+        let labels = labels.map(|(name, value)| [&**name, &**value]);
         let all = fields.chain(labels.flatten());
         let mut strings = Vec::with_capacity(all.clone().map(|text| 1 + text.len()).sum());
         all.for_each(|text| pack(&mut strings, text));
@@ -120,6 +170,11 @@ impl Findings<'_> {
             uid_hash: shard_hash(&self.uid),
         }
     }
+}
+
+fn misnamed(member: &str, found: &[u8], own: &[u8]) -> String {
+    let [found, own] = [found, own].map(String::from_utf8_lossy);
+    format!("its metadata.{member} is \"{found:.256}\", but its key says \"{own:.256}\"")
 }
 
 /// A length byte with this value is followed by the real length in four bytes.

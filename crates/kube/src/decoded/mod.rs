@@ -7,10 +7,10 @@ mod job_labels;
 mod outline;
 mod span;
 
-pub use self::damage::is_damaged;
-use self::defect::SelectedAs;
+pub use self::damage::{note_for, note_of};
+use self::defect::LastGood;
 pub use self::defect::{Defect, ForeignEncoding, Malformed, OtherObject};
-pub(crate) use self::findings::{Findings, Text};
+pub(crate) use self::findings::{Findings, NO_TEXT, Text};
 use self::findings::{Summary, unpack};
 use self::job_labels::with_template_labels;
 pub(crate) use self::outline::OUTLINE_VERSION;
@@ -30,9 +30,9 @@ pub fn decode(collection: &Collection, value: &[u8]) -> Decoded {
 
 /// Reads what selectors and rendering need from the value at `key`, checking all of it.
 ///
-/// A value that cannot be decoded keeps the labels and fields of `replaced`: the key's last value
-/// before it that was not [damaged](is_damaged). That is empty if there was none, and `None` if it is
-/// not known.
+/// A value that cannot be served is selected by the labels and fields of the last one before it that
+/// could, and by its own if it has any. `replaced` is that version, or the store's [note](note_of). It
+/// is empty if there was none, and `None` if it is not known.
 pub fn decode_stored(
     collection: &Collection,
     key: &[u8],
@@ -55,22 +55,26 @@ fn decode_at(
     } else if let Some(encoding) = foreign_encoding(value) {
         return Decoded::Foreign(encoding);
     }
+    let replaced = replaced.map(|note| damage::version_in(note, collection.holds_plain_pods()));
     let defect = match decode_object(collection, key, value) {
+        Ok(object) if key.is_some() && replaced.is_some_and(|it| damage::unbinds(&object, it)) => {
+            Defect::NoSpec
+        }
         Ok(object) => return Decoded::Object(object),
         Err(defect) => defect,
     };
-    let selected_as = match (&defect, replaced) {
-        (Defect::OtherObject(other), _) => SelectedAs::Object(other.summary.clone()),
+    let last_good = match (&defect, replaced) {
+        (Defect::OtherObject(_), _) if collection.is_behind_gateway => LastGood::None,
         _ if collection.is_behind_gateway => return Decoded::Foreign(ForeignEncoding::Unparsed),
-        (_, Some([])) => SelectedAs::Nothing,
-        (_, Some(replaced)) => (decode(collection, replaced).summary().cloned())
-            .map_or(SelectedAs::Anything, SelectedAs::Object),
-        (_, None) => SelectedAs::Anything,
+        _ if key.is_some_and(|key| collection.flaw_of_key(key).is_some()) => LastGood::None,
+        (_, Some([])) => LastGood::None,
+        (_, Some(replaced)) => match decode_at(collection, key, replaced, None) {
+            Decoded::Object(object) => LastGood::Known(object.summary),
+            _ => LastGood::Unknown,
+        },
+        (_, None) => LastGood::Unknown,
     };
-    Decoded::Malformed(Malformed {
-        defect,
-        selected_as,
-    })
+    Decoded::Malformed(Malformed { defect, last_good })
 }
 
 /// The encodings that are read in no collection.
@@ -149,6 +153,11 @@ impl Object {
     pub(crate) fn replacement(&self) -> Option<&[u8]> {
         self.replacement.as_deref().map(Vec::as_slice)
     }
+
+    /// Whether it is a pod in JSON that has no `spec`.
+    fn lacks_spec(&self) -> bool {
+        matches!(&self.layout, Layout::Json(layout) if layout.is_pod_without_spec)
+    }
 }
 
 /// Where the parts of a value lie that are changed on the way out.
@@ -222,39 +231,74 @@ impl<'a> Term<'a> {
     }
 }
 
+/// Labels and fields by which selectors take a value.
+#[derive(Clone, Copy)]
+pub(crate) struct Attributes<'a>(Option<&'a Summary>);
+
+impl<'a> Attributes<'a> {
+    /// Whether there are values for the collection's fields, if only empty ones.
+    pub fn has_fields(self) -> bool {
+        self.0.is_some()
+    }
+
+    pub fn field(self, collection: &Collection, key: &'a [u8], field: FieldId) -> &'a [u8] {
+        match field {
+            FieldId::Name => collection.name_of(key).name,
+            FieldId::Namespace => collection.name_of(key).namespace,
+            FieldId::Declared(position) => unpack(self.packed()).nth(position).unwrap_or_default(),
+        }
+    }
+
+    pub fn labels(
+        self,
+        collection: &Collection,
+    ) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
+        let mut strings = unpack(self.packed()).skip(collection.fields.len());
+        std::iter::from_fn(move || Some((strings.next()?, strings.next()?)))
+    }
+
+    /// The hash by which a shard selector places the value. With no uid, it is that of none.
+    pub fn uid_hash(self) -> u64 {
+        self.0.map_or(shard_hash(b""), |summary| summary.uid_hash)
+    }
+
+    fn packed(self) -> &'a [u8] {
+        self.0.map_or(&[], |summary| &summary.strings)
+    }
+}
+
 impl Decoded {
-    /// The object's name, namespace, indexed fields and labels. Unless it could match anything,
-    /// these include all [`terms`](crate::Selector::terms) of any selector that matches it.
+    /// The object's name, namespace, indexed fields and then its labels. Unless it could match
+    /// anything, these include all [`terms`](crate::Selector::terms) of any selector that matches it.
     pub fn terms<'a>(
         &'a self,
         collection: &'a Collection,
         key: &'a [u8],
     ) -> impl Iterator<Item = Term<'a>> {
-        let labels = self
-            .labels(collection)
-            .map(|(name, value)| Term::label(name, value));
-        let declared = (0..collection.fields.len()).map(FieldId::Declared);
-        let indexed = declared.map_while(move |field| {
-            Term::field(collection, field, self.field(collection, key, field))
+        let term = move |attributes: Attributes<'a>, field| {
+            Term::field(collection, field, attributes.field(collection, key, field))
+        };
+        let indexed = self.attributes().flat_map(move |attributes| {
+            let declared = (0..collection.fields.len()).map(FieldId::Declared);
+            declared.map_while(move |field| term(attributes, field))
         });
+        let labels = self.attributes().flat_map(|it| it.labels(collection));
         [FieldId::Name, FieldId::Namespace]
             .into_iter()
-            .filter_map(move |field| {
-                Term::field(collection, field, self.field(collection, key, field))
-            })
+            .filter_map(move |field| term(Attributes(None), field))
             .chain(indexed)
-            .chain(labels)
+            .chain(labels.map(|(name, value)| Term::label(name, value)))
     }
 
-    /// Whether it is malformed, and has no labels and fields of its own.
-    pub fn is_damaged(&self) -> bool {
-        matches!(self, Self::Malformed(it) if !matches!(it.defect, Defect::OtherObject(_)))
-    }
-
-    /// Whether it is damaged and what it replaced is not known, so that it could have any labels and
-    /// fields.
+    /// Whether it is malformed and what it replaced is not known, so that it could have any labels
+    /// and fields.
     pub fn could_be_anybodys(&self) -> bool {
-        matches!(self, Self::Malformed(it) if it.selected_as == SelectedAs::Anything)
+        matches!(self, Self::Malformed(it) if it.last_good == LastGood::Unknown)
+    }
+
+    /// Whether it is a pod that would be malformed if the version before it had a node.
+    pub fn lacks_spec(&self) -> bool {
+        matches!(self, Self::Object(object) if object.lacks_spec())
     }
 
     /// Whether both are valid objects that no selector tells apart, if their keys are the same.
@@ -262,14 +306,12 @@ impl Decoded {
         matches!((self, other), (Self::Object(one), Self::Object(other)) if one.summary == other.summary)
     }
 
-    /// Whether it has values for the collection's fields, if only empty ones.
-    pub(crate) fn has_fields(&self) -> bool {
-        self.summary().is_some()
-    }
-
     /// Whether it is known to belong to `node`.
     pub fn is_owned_by(&self, collection: &Collection, key: &[u8], node: &str) -> bool {
-        let is_owner = |field| self.field(collection, key, field) == node.as_bytes();
+        let is_owner = |field| {
+            let mut all = self.attributes();
+            all.any(|it| it.field(collection, key, field) == node.as_bytes())
+        };
         !node.is_empty() && collection.owner.is_some_and(is_owner)
     }
 
@@ -278,55 +320,32 @@ impl Decoded {
     pub fn prefetch<'a>(objects: impl Iterator<Item = &'a Self>) {
         const CACHE_LINE: usize = 64;
         let ends = objects.map(|object| {
-            let packed = object.packed();
+            let packed = object
+                .attributes()
+                .next()
+                .map_or(&[][..], Attributes::packed);
             [packed.first(), packed.get(CACHE_LINE), packed.last()]
         });
         std::hint::black_box(ends.flatten().flatten().fold(0, |all, byte| all ^ byte));
     }
 
-    pub(crate) fn field<'a>(
-        &'a self,
-        collection: &Collection,
-        key: &'a [u8],
-        field: FieldId,
-    ) -> &'a [u8] {
-        match field {
-            FieldId::Name => collection.name_of(key).name,
-            FieldId::Namespace => collection.name_of(key).namespace,
-            FieldId::Declared(position) => self.strings().nth(position).unwrap_or_default(),
-        }
-    }
-
-    pub(crate) fn labels<'a>(
-        &'a self,
-        collection: &Collection,
-    ) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
-        let mut strings = self.strings().skip(collection.fields.len());
-        std::iter::from_fn(move || Some((strings.next()?, strings.next()?)))
-    }
-
-    fn strings(&self) -> impl Iterator<Item = &[u8]> {
-        unpack(self.packed())
-    }
-
-    /// The hash by which a shard selector places the object. With no uid, it is that of none.
-    pub fn uid_hash(&self) -> u64 {
-        self.summary()
-            .map_or(shard_hash(b""), |summary| summary.uid_hash)
-    }
-
-    fn packed(&self) -> &[u8] {
-        self.summary().map_or(&[], |summary| &summary.strings)
-    }
-
-    fn summary(&self) -> Option<&Summary> {
+    /// The hash by which a shard selector places a valid object. Any other value is in every shard's slice.
+    pub fn uid_hash(&self) -> Option<u64> {
         match self {
-            Self::Object(object) => Some(&object.summary),
-            Self::Malformed(Malformed {
-                selected_as: SelectedAs::Object(summary),
-                ..
-            }) => Some(summary),
+            Self::Object(object) => Some(object.summary.uid_hash),
             _ => None,
         }
+    }
+
+    /// A selector takes the value if it takes any of these: an object has one, and a malformed value
+    /// those of its last good version and its own.
+    #[inline]
+    pub(crate) fn attributes(&self) -> impl Iterator<Item = Attributes<'_>> {
+        let (first, second) = match self {
+            Self::Object(object) => (Some(&object.summary), None),
+            Self::Malformed(malformed) => malformed.summaries(),
+            Self::Foreign(_) => (None, None),
+        };
+        std::iter::once(Attributes(first)).chain(second.map(|it| Attributes(Some(it))))
     }
 }

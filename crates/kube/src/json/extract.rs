@@ -6,20 +6,21 @@ use super::paths::{PathTree, Required, Role};
 use super::repair::{mend_unicode, repair};
 use super::scanner::{Scan, Scanner};
 use crate::collection::Collection;
-use crate::decoded::{self, Defect, Findings, Object, Span, Text, decode_instead};
+use crate::decoded::{self, Defect, Findings, NO_TEXT, Object, Span, Text, decode_instead};
 
 pub(crate) fn decode(
     collection: &Collection,
     key: Option<&[u8]>,
     value: &[u8],
 ) -> Result<Object, Defect> {
+    // kube-apiserver takes ten times our depth, and one such object must not fail its whole kind.
     let Pass {
         found,
         layout,
         needs_repair,
-        is_misshapen,
+        hides_node,
         ..
-    } = match Pass::over(collection, value) {
+    } = match Pass::over(collection, value, collection.is_behind_gateway) {
         Err(Defect::Unicode(_)) => return decode_instead(collection, key, mend_unicode(value)),
         pass => pass?,
     };
@@ -36,11 +37,12 @@ pub(crate) fn decode(
     {
         return Err(Defect::Metadata);
     }
+    found.require_readable(collection, key)?;
     // Kubernetes decodes no pod from these. If they counted as one with no node, the node of the pod
     // that they replaced would stop it.
-    if collection.kind == "Pod" && collection.group.is_empty() {
+    if collection.holds_pods() {
         let says_nothing = || found.labels.is_empty() && found.fields.iter().all(Option::is_none);
-        if is_misshapen {
+        if hides_node {
             return Err(Defect::PodShape);
         } else if !matches!(&*found.kind, b"" | b"Pod") && says_nothing() {
             return Err(Defect::NotAPod);
@@ -55,7 +57,7 @@ pub(crate) fn read_fields<'a>(
     collection: &Collection,
     value: &'a [u8],
 ) -> Result<Vec<Option<Text<'a>>>, Defect> {
-    Ok(Pass::over(collection, value)?.found.fields)
+    Ok(Pass::over(collection, value, true)?.found.fields)
 }
 
 struct Pass<'a> {
@@ -64,14 +66,13 @@ struct Pass<'a> {
     /// One bit for each node of the path tree that has been met.
     seen: u128,
     needs_repair: bool,
-    is_misshapen: bool,
+    hides_node: bool,
 }
 
 impl<'a> Pass<'a> {
-    fn over(collection: &Collection, value: &'a [u8]) -> Scan<Self> {
+    fn over(collection: &Collection, value: &'a [u8], skips_any_depth: bool) -> Scan<Self> {
         let mut scanner = Scanner::new(value);
-        // kube-apiserver takes ten times our depth, and one such object must not fail its whole kind.
-        scanner.skips_any_depth = collection.is_behind_gateway;
+        scanner.skips_any_depth = skips_any_depth;
         if value.starts_with(BYTE_ORDER_MARK) {
             scanner.at = BYTE_ORDER_MARK.len();
         }
@@ -85,8 +86,9 @@ impl<'a> Pass<'a> {
             layout: Layout::default(),
             seen: 0,
             needs_repair: false,
-            is_misshapen: false,
+            hides_node: false,
         };
+        pass.layout.is_pod_without_spec = collection.holds_pods();
         let start = scanner.at;
         scanner.multiline = false;
         pass.members(&mut scanner, &collection.paths)?;
@@ -118,12 +120,12 @@ impl<'a> Pass<'a> {
             _ => scanner.skip().map(|()| None)?,
         };
         if let Some(field) = node.field {
-            self.found.fields[field].clone_from(&text);
+            let holds_many = matches!(first, b'{' | b'[');
+            self.found.fields[field] = text.clone().or(holds_many.then_some(NO_TEXT.into()));
         }
         let span = Span::from(start..scanner.at);
         let raw = span.of(scanner.bytes);
         self.needs_repair |= self.seen & 1 << node.id != 0 || node.is_blank(raw);
-        self.is_misshapen |= node.is_misshapen(raw);
         self.seen |= 1 << node.id;
         match node.role {
             Role::Metadata => self.layout.metadata = Some(span),
@@ -131,12 +133,22 @@ impl<'a> Pass<'a> {
             Role::Uid => self.found.uid = text.unwrap_or_default(),
             Role::Required(member) => {
                 self.layout.mark_present(member);
+                if first != b'"' && matches!(member, Required::Name | Required::Namespace) {
+                    self.found.wrong_type = Some("its metadata.name or namespace is not a string");
+                }
                 *match member {
                     Required::Kind => &mut self.found.kind,
                     Required::ApiVersion => &mut self.found.api_version,
                     Required::Name => &mut self.found.name,
                     Required::Namespace => &mut self.found.namespace,
                 } = text.unwrap_or(raw.into());
+            }
+            Role::Spec | Role::NodeName => {
+                self.hides_node |= node.is_misshapen(raw);
+                self.layout.is_pod_without_spec &= first != b'{';
+            }
+            Role::Labels if node.is_misshapen(raw) => {
+                self.found.wrong_type = Some("its metadata.labels is not a map");
             }
             Role::Labels | Role::None => {}
         }
@@ -146,8 +158,13 @@ impl<'a> Pass<'a> {
     fn labels(&mut self, scanner: &mut Scanner<'a>) -> Scan {
         scanner.object(|scanner, name| {
             let value = match scanner.peek() {
-                b'"' => Some(scanner.text()?),
-                _ => scanner.skip().map(|()| None)?,
+                b'"' => scanner.text()?,
+                // Go reads null as an empty string.
+                b'n' => scanner.skip().map(|()| Text::default())?,
+                _ => {
+                    self.found.wrong_type = Some("one of its metadata.labels is not a string");
+                    scanner.bytes[scanner.value()?].into()
+                }
             };
             self.found.labels.push((name, value));
             Ok(())

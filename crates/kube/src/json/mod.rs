@@ -9,7 +9,7 @@ mod scanner;
 
 pub(crate) use extract::{decode, read_fields};
 pub(crate) use layout::{Layout, write_revision, write_type};
-pub(crate) use paths::PathTree;
+pub(crate) use paths::{MAX_NODES, PathTree};
 pub use scanner::MAX_NESTING;
 pub(crate) use scanner::Scanner;
 

@@ -23,6 +23,9 @@ pub(super) enum Role {
     Labels,
     ResourceVersion,
     Uid,
+    /// Only pods have these two.
+    Spec,
+    NodeName,
     Required(Required),
 }
 
@@ -46,22 +49,32 @@ const ROLES: [(&str, Role); 8] = [
     ("metadata.uid", Role::Uid),
 ];
 
+const POD_ROLES: [(&str, Role); 2] = [("spec", Role::Spec), ("spec.nodeName", Role::NodeName)];
+
 /// The members met so far are bits of one `u128`.
-const MAX_NODES: usize = 128;
+pub(crate) const MAX_NODES: usize = 128;
 
 impl PathTree {
     /// The tree for a collection whose fields have these dotted paths.
-    pub(crate) fn new<'a>(fields: impl Iterator<Item = &'a str>) -> Result<Self, String> {
+    pub(crate) fn new<'a>(
+        holds_pods: bool,
+        fields: impl Iterator<Item = &'a str>,
+    ) -> Result<Self, String> {
         let mut root = Self::default();
         let mut count = 0;
-        for (path, role) in ROLES {
+        for (path, role) in ROLES
+            .into_iter()
+            .chain(POD_ROLES.into_iter().filter(|_| holds_pods))
+        {
             root.insert(path, &mut count).role = role;
         }
         for (position, path) in fields.enumerate() {
             member_path::check(path).map_err(|why| format!("field {why}"))?;
             let node = root.insert(path, &mut count);
-            if !matches!(node.role, Role::None | Role::Uid)
-                || path.starts_with("metadata.labels.")
+            if !matches!(
+                node.role,
+                Role::None | Role::Uid | Role::Spec | Role::NodeName
+            ) || path.starts_with("metadata.labels.")
                 || path.starts_with("metadata.resourceVersion.")
             {
                 return Err(format!("{path:?} cannot be a field"));
@@ -105,14 +118,14 @@ impl PathTree {
             .find(|child| child.name.as_bytes() == name)
     }
 
-    /// Whether, in a pod, this member hides its node or its labels when it is written as `raw`.
+    /// Whether this member hides a pod's node, or an object's labels, when it is written as `raw`.
     pub(super) fn is_misshapen(&self, raw: &[u8]) -> bool {
         match raw {
-            _ if self.name == "nodeName" => !matches!(raw, b"null" | [b'"', ..]),
+            _ if self.role == Role::NodeName => !matches!(raw, b"null" | [b'"', ..]),
             b"null" | [b'{', ..] => false,
             // Some libraries write an empty map as an empty list.
             [b'[', inside @ .., b']'] if inside.trim_ascii().is_empty() => false,
-            _ => self.role == Role::Labels || self.name == "spec",
+            _ => matches!(self.role, Role::Labels | Role::Spec),
         }
     }
 

@@ -1,8 +1,9 @@
 //! Checks a stored value, and collects its labels, fields and layout.
 
 use super::layout::{Layout, METADATA, NAME, NAMESPACE, RESOURCE_VERSION};
+use super::to_json::to_json_as_far_as_possible;
 use super::wire::{self, Reader};
-use super::{MessageId, check, envelope, to_json};
+use super::{MessageId, check, envelope};
 use crate::collection::Collection;
 use crate::decoded::{self, Defect, Findings, Object, Span};
 use crate::json;
@@ -18,38 +19,40 @@ pub(crate) fn decode(
     value: &[u8],
 ) -> Result<Object, Defect> {
     let (named, object) = envelope::open(value)?;
-    if collection.kind == "Pod" && collection.group.is_empty() {
+    if collection.holds_pods() {
         require_pod(named.kind)?;
     }
     let json;
     let mut found = Findings::new(collection);
     (found.api_version, found.kind) = (named.api_version.into(), named.kind.into());
     let layout = read_metadata(value, object, &mut found)?;
-    let fields = match (check::check(message, object), &collection.routes) {
-        (Err(invalid), _) => Err(invalid.into()),
-        (Ok(()), Some(routes)) => routes.follow(object, &mut found.fields).map_err(Into::into),
-        (Ok(()), None) => {
-            json = to_json(message, object, true).map_err(|_| Defect::Protobuf)?;
-            json::read_fields(collection, &json).map(|fields| found.fields = fields)
+    let fields = check::check(message, object)
+        .and_then(|()| collection.routes.follow(object, &mut found.fields));
+    if fields.is_ok() && !collection.unrouted.is_empty() {
+        json = to_json_as_far_as_possible(message, object);
+        let mut all = json::read_fields(collection, &json).unwrap_or_default();
+        for &position in &collection.unrouted {
+            found.fields[position] = all.get_mut(position).and_then(Option::take);
         }
-    };
+    }
     // An object of another kind or version may well not fit the schema. Its type is the cause.
     found.require_identity(collection, key.filter(|_| fields.is_ok()))?;
     fields?;
     Ok(found.into_object(collection, decoded::Layout::Protobuf(layout)))
 }
 
-/// Checks a value against the kind that it names itself, if that is built in.
-pub(crate) fn check_as_named(value: &[u8], is_pod: bool) -> Result<(), Defect> {
+/// Checks a value against the kind that it names itself, if that is built in, and says whether it
+/// is one of `pods`. It fails only if no collection could serve the value.
+pub(crate) fn check_as_named(pods: &Collection, key: &[u8], value: &[u8]) -> Result<bool, Defect> {
     let (named, object) = envelope::open(value)?;
-    if is_pod {
-        require_pod(named.kind)?;
-    }
     let [api_version, kind] = [named.api_version, named.kind].map(String::from_utf8_lossy);
     if let Some(message) = MessageId::of_kind(&api_version, &kind) {
         check::check(message, object)?;
     }
-    read_metadata(value, object, &mut Findings::default()).map(drop)
+    let mut found = Findings::default();
+    read_metadata(value, object, &mut found)?;
+    found.require_readable(pods, Some(key))?;
+    Ok(matches!(&*kind, "" | "Pod") && matches!(&*api_version, "" | "v1"))
 }
 
 /// Another kind in a pod's place is damage, since it does not say which node had that pod.
@@ -85,7 +88,7 @@ fn read_metadata<'a>(
             RESOURCE_VERSION => resource_version = Some(&before[..before.len() - reader.0.len()]),
             LABELS => {
                 let [name, value] = wire::first_strings(payload.bytes()?)?;
-                found.labels.push((name.into(), Some(value.into())));
+                found.labels.push((name.into(), value.into()));
             }
             _ => {}
         }

@@ -20,18 +20,20 @@ enum Step {
 }
 
 impl Routes {
-    /// The routes to these dotted paths of JSON members, each with the position to report it at.
-    /// `None` if one leads into a map or to a type with a JSON form of its own: such a field is
-    /// read from the object's JSON.
+    /// The routes to these dotted paths of JSON members, and the positions of the paths that have
+    /// none. Those lead into a map or end at anything but a plain value, and are read from the
+    /// object's JSON.
     pub(crate) fn new<'a>(
         message: MessageId,
-        paths: impl Iterator<Item = (usize, &'a str)>,
-    ) -> Option<Self> {
-        let mut routes = Self::default();
-        for (position, path) in paths {
-            routes.add(message, path, position)?;
+        paths: impl Iterator<Item = &'a str>,
+    ) -> (Self, Vec<usize>) {
+        let (mut routes, mut unrouted) = (Self::default(), Vec::new());
+        for (position, path) in paths.enumerate() {
+            if routes.add(message, path, position).is_none() {
+                unrouted.push(position);
+            }
         }
-        Some(routes)
+        (routes, unrouted)
     }
 
     fn add(&mut self, message: MessageId, path: &str, position: usize) -> Option<()> {
@@ -45,6 +47,11 @@ impl Routes {
             return Some(());
         };
         match (field.count, field.kind) {
+            (Count::List, _) | (_, Type::Message(_))
+                if rest.is_empty() && field.inlined().is_none() =>
+            {
+                return None;
+            }
             (Count::List, _) => {}
             (Count::Map, _) | (_, Type::Bytes) => return None,
             (_, Type::Message(inner)) if inner.get().form != Form::Object => return None,

@@ -19,9 +19,23 @@ pub(crate) fn to_json(message: MessageId, object: &[u8], drops_retired: bool) ->
         out: Vec::with_capacity(object.len() * 2 + 64),
         found: Vec::with_capacity(256),
         drops_retired,
+        drops_anything: false,
     };
     writer.object(message.get(), object)?;
     Ok(writer.out)
+}
+
+/// The same without whatever does not convert. It is for finding fields, and is never served.
+pub(super) fn to_json_as_far_as_possible(message: MessageId, object: &[u8]) -> Vec<u8> {
+    let mut writer = Writer {
+        out: Vec::with_capacity(object.len() * 2 + 64),
+        found: Vec::with_capacity(256),
+        drops_retired: true,
+        drops_anything: true,
+    };
+    // The check has been through all that could still fail it.
+    _ = writer.object(message.get(), object);
+    writer.out
 }
 
 struct Writer<'a> {
@@ -30,6 +44,7 @@ struct Writer<'a> {
     /// fields in another order than protobuf, so a message's are all found before any is written.
     found: Vec<Option<Found<'a>>>,
     drops_retired: bool,
+    drops_anything: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -63,8 +78,14 @@ impl<'a> Writer<'a> {
     fn members(&mut self, message: &'static Message, bytes: &'a [u8]) -> Outcome {
         let first = self.find_fields(message, bytes)?;
         for (position, field) in message.fields.iter().enumerate() {
-            self.member(field, self.found[first + position])
-                .map_err(|mismatch| mismatch.within(field.name))?;
+            let before = (self.out.len(), self.found.len());
+            match self.member(field, self.found[first + position]) {
+                Err(_) if self.drops_anything => {
+                    self.out.truncate(before.0);
+                    self.found.truncate(before.1);
+                }
+                outcome => outcome.map_err(|mismatch| mismatch.within(field.name))?,
+            }
         }
         self.found.truncate(first);
         Ok(())
@@ -78,7 +99,9 @@ impl<'a> Writer<'a> {
             let Some(position) = message.position(number) else {
                 // Numbers are never used again, so a gap is a field that was retired. Older
                 // releases wrote those even when they held nothing.
-                if number < message.by_number.len() && (self.drops_retired || payload.is_zero()) {
+                let is_retired = number < message.by_number.len();
+                if self.drops_anything || (is_retired && (self.drops_retired || payload.is_zero()))
+                {
                     continue;
                 }
                 return Err(unknown(message, number));
@@ -86,7 +109,7 @@ impl<'a> Writer<'a> {
             let field = &message.fields[position];
             match (&mut self.found[first + position], field.count, field.kind) {
                 (Some(found), Count::List | Count::Map, _) => found.further += 1,
-                (Some(_), _, Type::Message(_)) => {
+                (Some(_), _, Type::Message(_)) if !self.drops_anything => {
                     return Err(Mismatch::new(format!("{} is given twice", field.name)));
                 }
                 (slot, ..) => {

@@ -13,7 +13,7 @@ use self::labels::LabelRequirement;
 use self::shards::Shards;
 pub(crate) use self::shards::shard_hash;
 use crate::collection::{Collection, FieldId};
-use crate::decoded::{Decoded, Term, TermKind};
+use crate::decoded::{Attributes, Decoded, Term, TermKind};
 use crate::status::Status;
 
 /// The longest label selector, and the longest field selector.
@@ -108,23 +108,27 @@ impl Selector {
     /// A foreign value always matches.
     pub fn matches(&self, key: &[u8], decoded: &Decoded) -> bool {
         let is_unknown = decoded.could_be_anybodys();
-        let field_holds = |requirement: &FieldRequirement| match requirement.field {
-            FieldId::Declared(_) if !decoded.has_fields() => is_unknown || !requirement.equal,
-            field => {
-                let value = decoded.field(&self.collection, key, field);
-                (value == requirement.value.as_bytes()) == requirement.equal
-            }
-        };
-        let is_in_shard = |shards: &Shards| shards.contain(&self.collection, key, decoded);
-        matches!(decoded, Decoded::Foreign(_))
-            || (self.shards.as_deref().is_none_or(is_in_shard)
+        let takes = |attributes: Attributes| {
+            let field_holds = |requirement: &FieldRequirement| match requirement.field {
+                FieldId::Declared(_) if is_unknown => true,
+                FieldId::Declared(_) if !attributes.has_fields() => !requirement.equal,
+                field => {
+                    let value = attributes.field(&self.collection, key, field);
+                    (value == requirement.value.as_bytes()) == requirement.equal
+                }
+            };
+            let uid_hash = (!is_unknown).then(|| attributes.uid_hash());
+            let is_in_shard = |shards: &Shards| shards.contain(&self.collection, key, uid_hash);
+            self.shards.as_deref().is_none_or(is_in_shard)
                 && self.fields.iter().all(field_holds)
-                && (self.labels.is_empty() || is_unknown || self.labels_hold(decoded)))
+                && (self.labels.is_empty() || is_unknown || self.labels_hold(attributes))
+        };
+        matches!(decoded, Decoded::Foreign(_)) || decoded.attributes().any(takes)
     }
 
     /// Requirements and labels are both sorted by name, so one pass over each is enough.
-    fn labels_hold(&self, decoded: &Decoded) -> bool {
-        let mut labels = decoded.labels(&self.collection).peekable();
+    fn labels_hold(&self, attributes: Attributes) -> bool {
+        let mut labels = attributes.labels(&self.collection).peekable();
         self.labels.iter().all(|requirement| {
             let wanted = requirement.name.as_bytes();
             while labels.next_if(|(name, _)| *name < wanted).is_some() {}

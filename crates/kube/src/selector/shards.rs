@@ -5,7 +5,6 @@ use std::ops::{Range, RangeInclusive};
 
 use super::{MAX_REQUIREMENTS, MAX_SELECTOR_BYTES, Selector};
 use crate::collection::Collection;
-use crate::decoded::Decoded;
 
 const UID: &str = "object.metadata.uid";
 const NAMESPACE: &str = "object.metadata.namespace";
@@ -48,11 +47,12 @@ impl Shards {
         })
     }
 
-    pub fn contain(&self, collection: &Collection, key: &[u8], decoded: &Decoded) -> bool {
-        let hash = match self.is_by_uid {
-            true if decoded.could_be_anybodys() => return true,
-            true => decoded.uid_hash(),
-            false => collection.namespace_hash(key),
+    /// `uid_hash` is `None` if the value could have any uid.
+    pub fn contain(&self, collection: &Collection, key: &[u8], uid_hash: Option<u64>) -> bool {
+        let hash = match (self.is_by_uid, uid_hash) {
+            (true, None) => return true,
+            (true, Some(hash)) => hash,
+            (false, _) => collection.namespace_hash(key),
         };
         self.ranges.iter().any(|range| range.contains(&hash.into()))
     }

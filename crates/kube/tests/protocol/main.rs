@@ -1,6 +1,8 @@
 //! The protocol as a client sees it, with no server around it.
 
 mod catalog;
+mod damage;
+mod fields;
 mod jobs;
 mod json_model;
 mod object_model;

@@ -9,13 +9,13 @@ use serde_json::{Value, json};
 use tidemark_history::{Revision, ValueRef};
 use tidemark_kube::{
     Collection, Decoded, EventType, Format, IncludeObject, Renderer, Shape, Stored, TermKind,
-    decode,
+    decode_stored,
 };
 
 /// Panics unless `value`, stored as the pod `shop/web`, is served as the model says.
 pub fn check(pods: &Arc<Collection>, value: &[u8]) {
     let key = &pods.key("shop", "web");
-    let decoded = &decode(pods, value);
+    let decoded = &decode_stored(pods, key, value, Some(&[]));
     let stored = Stored {
         key,
         value: ValueRef::Slice(value),
@@ -81,7 +81,7 @@ pub fn check(pods: &Arc<Collection>, value: &[u8]) {
         .into_iter()
         .flatten();
     let labels =
-        labels.filter_map(|(name, value)| Some((name.as_bytes(), value.as_str()?.as_bytes())));
+        labels.map(|(name, value)| (name.as_bytes(), value.as_str().unwrap_or("").as_bytes()));
     assert!(
         terms(TermKind::Label)
             .map(|term| (term.name, term.value))
@@ -132,6 +132,13 @@ fn as_served(mut object: Value) -> Option<Value> {
     if !has_maps || !(node.is_string() || node.is_null()) {
         return None;
     }
+    let mut labels = object["metadata"]["labels"]
+        .as_object()
+        .into_iter()
+        .flatten();
+    if labels.any(|(_, value)| !value.is_string() && !value.is_null()) {
+        return None;
+    }
     let fill = |member: &mut Value, text: &str| {
         if member.is_null() || *member == "" {
             *member = json!(text);
@@ -144,6 +151,9 @@ fn as_served(mut object: Value) -> Option<Value> {
     }
     fill(&mut object["metadata"]["name"], "web");
     fill(&mut object["metadata"]["namespace"], "shop");
+    if object["metadata"]["name"] != "web" || object["metadata"]["namespace"] != "shop" {
+        return None;
+    }
     object["metadata"]["resourceVersion"] = json!("7");
     Some(object)
 }

@@ -3,9 +3,10 @@
 use tidemark_history::{Revision, ValueRef};
 use tidemark_kube::{
     Catalog, Decoded, Defect, ForeignEncoding, Format, MAX_NESTING, Renderer, Shape, Stored,
-    decode, decode_stored, is_damaged,
+    decode, decode_stored,
 };
 
+use crate::damage::is_damaged;
 use crate::{POD_KEY, get, object_model, pods, read, read_from};
 
 fn served(value: &str) -> String {
@@ -66,7 +67,7 @@ pub fn defect_of(value: &[u8]) -> Option<Defect> {
 }
 
 #[test]
-fn an_object_that_names_another_than_its_key_is_malformed_but_not_damaged() {
+fn an_object_that_names_another_than_its_key_is_damaged() {
     let in_protobuf = |metadata: &[u8]| {
         let length = metadata.len() as u8;
         [
@@ -92,18 +93,17 @@ fn an_object_that_names_another_than_its_key_is_malformed_but_not_damaged() {
         let shown = value.escape_ascii();
         let defect = defect_of(&value).map(|it| matches!(it, Defect::OtherObject(_)));
         assert_eq!(defect, is_other.then_some(true), "{shown}");
-        assert!(!is_damaged(POD_KEY, &value), "{shown}");
+        assert_eq!(is_damaged(POD_KEY, &value), is_other, "{shown}");
     }
 }
 
 #[test]
-fn a_spec_or_labels_of_the_wrong_type_damage_only_a_pod() {
+fn a_spec_of_the_wrong_type_damages_only_a_pod() {
     for (value, is_misshapen) in [
         (r#"{"spec":"{}"}"#, true),
         (r#"{"spec":[{}]}"#, true),
         (r#"{"spec":{"nodeName":["n1"]}}"#, true),
         (r#"{"spec":{"nodeName":{}}}"#, true),
-        (r#"{"metadata":{"labels":["a=b"]}}"#, true),
         (r#"{"metadata":{"labels":[]},"spec":null}"#, false),
         (r#"{"spec":{"nodeName":7}}"#, true),
         (r#"{"spec":1,"spec":{}}"#, false),
@@ -116,7 +116,7 @@ fn a_spec_or_labels_of_the_wrong_type_damage_only_a_pod() {
 }
 
 #[test]
-fn another_kind_in_a_pods_place_is_damaged_unless_it_has_labels_or_a_pods_fields() {
+fn another_kind_in_a_pods_place_is_damaged_and_keeps_any_labels_and_fields_of_its_own() {
     for (value, says_nothing) in [
         (
             r#"{"kind":"List","items":[{"spec":{"nodeName":"n1"}}]}"#,
@@ -131,7 +131,7 @@ fn another_kind_in_a_pods_place_is_damaged_unless_it_has_labels_or_a_pods_fields
     ] {
         let defect = defect_of(value.as_bytes()).unwrap();
         assert_eq!(defect == Defect::NotAPod, says_nothing, "{value}");
-        assert_eq!(is_damaged(POD_KEY, value.as_bytes()), says_nothing);
+        assert!(is_damaged(POD_KEY, value.as_bytes()));
     }
 }
 

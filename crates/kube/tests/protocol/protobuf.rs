@@ -89,7 +89,7 @@ fn damage_deep_inside_is_found_when_the_value_arrives() {
     // The name of a container of the spec claims more bytes than the container has.
     let damaged = wrapped(b"\x12\x05\x12\x03\x0a\x09a");
     assert_eq!(crate::objects::defect_of(&damaged), Some(Defect::Protobuf));
-    assert!(tidemark_kube::is_damaged(POD_KEY, &damaged));
+    assert!(crate::damage::is_damaged(POD_KEY, &damaged));
     let sound = wrapped(b"\x12\x05\x12\x03\x0a\x01a");
     assert!(matches!(decode(pods(), &sound), Decoded::Object(_)));
 }

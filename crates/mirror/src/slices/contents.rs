@@ -120,7 +120,11 @@ impl SliceHistory {
             for event in window.events_on_any(&cut::topics(slice, read), after, head) {
                 let (new, old) = (event.current().filter(holds), event.previous.as_ref());
                 // To the slice, an object that leaves it is deleted, and one that enters is created.
-                let old = old.filter(holds);
+                // A source may have known less of a malformed value, and put it into more slices.
+                let old = match has_state {
+                    true => old.filter(|old| history.draft().head.get(&old.key).is_some()),
+                    false => old.filter(holds),
+                };
                 let gone = |old: &Arc<Record>| Record::tombstone(old.key.clone(), event.revision);
                 match new.cloned().or_else(|| old.map(gone).map(Arc::new)) {
                     Some(record) if has_state => drop(history.change(record)),

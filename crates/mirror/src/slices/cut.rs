@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidemark_history::{KeyRange, Topic};
-use tidemark_kube::{Decoded, Read};
+use tidemark_kube::Read;
 use tidemark_slices::{Filter, Part, Shard, Slice};
 
 use crate::index::{Record, foreign_topic, malformed_topic, term_topic};
@@ -72,14 +72,16 @@ pub fn holds(slice: &Slice, read: &Read, record: &Record) -> bool {
     let (collection, key) = (read.collection(), &*record.key);
     slice.keys.contains(key)
         && match (&slice.filter, &record.note) {
-            (Some(filter), Some(object @ Decoded::Object(_))) => match &filter.part {
-                Part::Owner(name) => object.owner(collection, key) == Some(name),
-                Part::Shard(shard) => shard.contains(match shard.by_namespace {
-                    true => collection.namespace_hash(key),
-                    false => object.uid_hash(),
+            // A malformed value that has no one owner, or no uid, could be anybody's.
+            (Some(filter), Some(decoded)) => match &filter.part {
+                Part::Owner(name) => (decoded.owner(collection, key)).is_none_or(|it| it == name),
+                Part::Shard(shard) => decoded.uid_hash().is_none_or(|uid_hash| {
+                    shard.contains(match shard.by_namespace {
+                        true => collection.namespace_hash(key),
+                        false => uid_hash,
+                    })
                 }),
             },
-            // An unreadable value could be anybody's.
             _ => true,
         }
 }

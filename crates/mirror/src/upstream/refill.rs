@@ -227,7 +227,7 @@ async fn read(source: &mut Source, part: &mut Part) -> anyhow::Result<()> {
         let mut next = Some(first.context("a scan sent nothing")?);
         while let Some(block) = next {
             let mut records = source.read_block(&block)?;
-            replaced.complete_all(&mut records).await;
+            replaced.complete_noted(&mut records).await;
             part.extend(catalog, start, Revision(block.revision), records)?;
             next = source.patience.wait(blocks.message()).await?;
         }

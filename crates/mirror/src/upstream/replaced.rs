@@ -6,7 +6,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use tidemark_history::{Key, Revision};
+use tidemark_history::Key;
+use tidemark_kube::{Decoded, note_of};
 use tidemark_proto::etcdserverpb::RangeRequest;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::tidemark::v1::ReplacedRequest;
@@ -19,7 +20,7 @@ use crate::index::{Record, admit, admit_as};
 
 /// Each damaged version on the way back costs a round trip to etcd, and the feed waits meanwhile.
 const MAX_STEPS_BACK: usize = 1000;
-const MAX_REMEMBERED_KEYS: usize = 256;
+const MAX_REMEMBERED_BYTES: usize = 32 << 20;
 
 /// A value as [`tidemark_history::Value::replaced`] gives it.
 type Replaced = Option<Arc<[u8]>>;
@@ -27,15 +28,18 @@ type Replaced = Option<Arc<[u8]>>;
 pub struct ReplacedVersions {
     /// It connects only once it is needed.
     source: Source,
-    /// The latest result for each key, so that a writer who keeps failing costs one search.
-    found: HashMap<Key, (Revision, Replaced)>,
+    /// Each key's version that was completed last, so that a writer who keeps failing costs one search.
+    completed: HashMap<Key, Arc<Record>>,
+    /// Of all that has been put there.
+    remembered_bytes: usize,
 }
 
 impl ReplacedVersions {
     pub fn new(upstream: &Arc<Upstream>, start: Probed) -> Self {
         Self {
             source: Source::new(upstream, start, upstream.members.preferred()),
-            found: HashMap::new(),
+            completed: HashMap::new(),
+            remembered_bytes: 0,
         }
     }
 
@@ -43,6 +47,16 @@ impl ReplacedVersions {
     pub async fn complete_all(&mut self, records: &mut [Arc<Record>]) {
         for record in records {
             self.complete(record, None).await;
+        }
+    }
+
+    /// The same for records that came in one of Tidemark's blocks. A pod without a spec has its
+    /// note there, if it needs one.
+    pub async fn complete_noted(&mut self, records: impl IntoIterator<Item = &mut Arc<Record>>) {
+        for record in records {
+            if could_be_anybodys(record) {
+                self.complete(record, None).await;
+            }
         }
     }
 
@@ -59,12 +73,18 @@ impl ReplacedVersions {
     /// If `record` is damaged and lacks the version that it replaced, exchanges it for a copy that
     /// has it. `previous` is the key's version before it, if that is at hand.
     pub async fn complete(&mut self, record: &mut Arc<Record>, previous: Option<&Arc<Record>>) {
-        if !is_damaged(record) || record.version == 1 || record.value.replaced().is_some() {
+        if !depends_on_replaced(record) {
             return;
         }
+        if let Some(same) = self.held(record, 0) {
+            *record = self.replacing(record, same.value.replaced().cloned());
+            return;
+        }
+        let mut without_spec = None;
         let replaced = loop {
             // Boxed, so that this rare step adds nothing to the size of its callers' futures.
-            match Box::pin(self.search(record.clone(), previous.cloned())).await {
+            match Box::pin(self.search(record.clone(), previous.cloned(), &mut without_spec)).await
+            {
                 Ok(replaced) => break replaced,
                 Err(failure) if is_compacted(&failure) => break None,
                 Err(failure) => {
@@ -72,61 +92,82 @@ impl ReplacedVersions {
                 }
             }
         };
-        if self.found.len() >= MAX_REMEMBERED_KEYS {
-            self.found.clear();
+        let replaced = match without_spec {
+            Some(later) if is_object(&self.replacing(&later, replaced.clone())) => {
+                Some((*later.value.read()).into())
+            }
+            _ => replaced,
+        };
+        *record = self.replacing(record, replaced);
+        self.remembered_bytes += record.bytes();
+        if self.remembered_bytes > MAX_REMEMBERED_BYTES {
+            (self.completed, self.remembered_bytes) = (HashMap::new(), record.bytes());
         }
-        let result = (record.mod_revision, replaced.clone());
-        self.found.insert(record.key.clone(), result);
-        let value = record.value.clone().replacing(replaced);
-        *record = admit_as(&self.source.upstream.catalog, (&**record).into(), value);
+        self.completed.insert(record.key.clone(), record.clone());
     }
 
-    /// Goes back from the damaged `version` until it meets a readable one, or one with a note.
+    /// `record` as it is with this note. An object that stays one needs none.
+    fn replacing(&self, record: &Arc<Record>, replaced: Replaced) -> Arc<Record> {
+        let value = record.value.clone().replacing(replaced);
+        let noted = admit_as(&self.source.upstream.catalog, (&**record).into(), value);
+        match is_object(&noted) {
+            true => record.clone(),
+            false => noted,
+        }
+    }
+
+    /// Goes back from `version` until it meets a good one, or one with a note. Whether a pod without
+    /// a spec is good depends on what that finds, so the latest of those is left in `without_spec`.
     async fn search(
         &mut self,
         mut version: Arc<Record>,
         mut previous: Option<Arc<Record>>,
+        without_spec: &mut Option<Arc<Record>>,
     ) -> anyhow::Result<Replaced> {
         for _ in 0..MAX_STEPS_BACK {
-            if let Some((revision, replaced)) = self.found.get(&version.key)
-                && *revision == version.mod_revision
-            {
-                return Ok(replaced.clone());
+            // Such a version has been completed, as far as that was possible.
+            if let Some(before) = previous.take().or_else(|| self.held(&version, 1)) {
+                return Ok(as_replaced(&before));
             }
-            if let Some(same) = self.held(&version, 0) {
-                return Ok(same.value.replaced().cloned());
+            // A note that came with the value has been of no use.
+            if version.value.replaced().is_none() {
+                match self.noted_upstream(&version).await? {
+                    Some(note) => {
+                        let noted = self.replacing(&version, Some(note.clone()));
+                        if !could_be_anybodys(&noted) {
+                            return Ok(Some(note));
+                        }
+                    }
+                    // Tidemark notes every pod without a spec that replaced one with a node.
+                    None if is_object(&version) && !self.source.is_plain => return Ok(None),
+                    None => {}
+                }
             }
-            version = match previous.take().or_else(|| self.held(&version, 1)) {
-                Some(before) => before,
-                None => match self.noted_upstream(&version).await? {
-                    Some(replaced) => return Ok(Some(replaced)),
-                    None => match self.read_before(&version).await? {
-                        Some(before) => before,
-                        // It was created and changed in one revision.
-                        None => return Ok(Some(Arc::default())),
-                    },
-                },
-            };
-            if !is_damaged(&version) {
-                return Ok(Some((*version.value.read()).into()));
-            } else if let Some(replaced) = version.value.replaced() {
-                return Ok(Some(replaced.clone()));
-            } else if version.version == 1 {
+            let Some(before) = self.read_before(&version).await? else {
+                // It was created and changed in one revision.
                 return Ok(Some(Arc::default()));
+            };
+            if !depends_on_replaced(&before) {
+                return Ok(as_replaced(&before));
+            } else if is_object(&before) {
+                without_spec.get_or_insert_with(|| before.clone());
             }
+            version = before;
         }
         Ok(None)
     }
 
-    /// The mirror's own copy of the version that is `steps` before `version`.
+    /// A completed copy of the version that is `steps` before `version`.
     fn held(&self, version: &Record, steps: i64) -> Option<Arc<Record>> {
         let view = self.source.upstream.history.view();
+        let own =
+            (view.head.get(&version.key)).filter(|_| view.indexes.era == self.source.start.era);
         let is_wanted = |held: &&Arc<Record>| {
-            view.indexes.era == self.source.start.era
-                && (held.create_revision, held.version + steps)
-                    == (version.create_revision, version.version)
+            (held.create_revision, held.version + steps)
+                == (version.create_revision, version.version)
         };
-        view.head.get(&version.key).filter(is_wanted).cloned()
+        let mut both = own.into_iter().chain(self.completed.get(&version.key));
+        both.find(is_wanted).cloned()
     }
 
     async fn noted_upstream(&mut self, version: &Record) -> anyhow::Result<Replaced> {
@@ -160,6 +201,24 @@ impl ReplacedVersions {
     }
 }
 
-fn is_damaged(record: &Record) -> bool {
-    record.note.as_ref().is_some_and(|it| it.is_damaged())
+/// Whether the version before it would tell whom it concerns, or whether it is damaged at all.
+fn depends_on_replaced(record: &Record) -> bool {
+    let lacks_spec = record.note.as_ref().is_some_and(Decoded::lacks_spec);
+    could_be_anybodys(record) || (lacks_spec && record.version > 1)
+}
+
+pub fn could_be_anybodys(record: &Record) -> bool {
+    record.note.as_ref().is_some_and(Decoded::could_be_anybodys)
+}
+
+fn is_object(record: &Record) -> bool {
+    matches!(record.note, Some(Decoded::Object(_)))
+}
+
+/// The note of a damaged value that replaces `before`.
+fn as_replaced(before: &Record) -> Replaced {
+    match before.note {
+        Some(Decoded::Malformed(_)) => note_of(&before.value, before.version).map(Into::into),
+        _ => Some((*before.value.read()).into()),
+    }
 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tidemark_history::{
     Event, Indexes, KeyRange, LastChanges, Record, Revision, Snapshot, Topic, Tree, View,
 };
-use tidemark_kube::{Collection, Decoded, decode_stored};
+use tidemark_kube::{Collection, Decoded, decode_stored, note_of};
 
 /// About 5 ms of decoding, for which every stream waits.
 const VERSIONS_PER_STEP: usize = 1024;
@@ -28,10 +28,11 @@ pub struct Place {
     /// Its owner's topic, or [`UNREADABLE`] or [`UNOWNED`]. Two owners share one only by a 64-bit
     /// collision, which is harmless because a holder tests what it is sent.
     pub group: Topic,
-    uid_hash: u64,
+    /// `None` for a value that cannot be served, which is in every shard.
+    uid_hash: Option<u64>,
 }
 
-/// The group of the values that cannot be decoded, which every filter passes.
+/// The group of the values that cannot be served and may concern several owners. Every filter passes it.
 pub const UNREADABLE: Topic = Topic(1);
 /// Objects without an owner are kept in no group, since no slice asks for them.
 const UNOWNED: Topic = Topic(2);
@@ -74,14 +75,16 @@ struct Group<N> {
 impl Place {
     /// Whether a version of `key` in this place passes `part`.
     pub fn is_in(self, part: &Part, collection: &Collection, key: &[u8]) -> bool {
-        self.group == UNREADABLE
-            || match part {
-                Part::Owner(name) => self.group == group_of(collection, name),
-                Part::Shard(shard) if shard.by_namespace => {
-                    shard.contains(collection.namespace_hash(key))
-                }
-                Part::Shard(shard) => shard.contains(self.uid_hash),
+        match (part, self.uid_hash) {
+            (Part::Owner(name), _) => {
+                [UNREADABLE, group_of(collection, name)].contains(&self.group)
             }
+            (Part::Shard(_), None) => true,
+            (Part::Shard(shard), _) if shard.by_namespace => {
+                shard.contains(collection.namespace_hash(key))
+            }
+            (Part::Shard(shard), Some(hash)) => shard.contains(hash),
+        }
     }
 }
 
@@ -130,7 +133,7 @@ impl<N> Index<N> {
                 &self.collection,
                 &record.key,
                 &record.value.read(),
-                None,
+                note_of(&record.value, record.version),
             )),
         }
     }

@@ -76,7 +76,13 @@ async fn the_segments_of_the_past_share_the_room_in_the_window() {
     let (key, large, first) = (pod_key("large"), large.to_string(), store.revision().await);
     // Twelve segments of 31 MiB each, so that only the newest and a part of the next one fit.
     for _ in 0..120 {
-        let value = |nth| if nth % 2 == 0 { large.as_str() } else { "{}" };
+        let value = |nth| {
+            if nth % 2 == 0 {
+                large.as_str()
+            } else {
+                r#"{"spec":{}}"#
+            }
+        };
         join_all((0..100).map(|nth| store.put(&key, value(nth)))).await;
     }
     let last = store.revision().await;

@@ -72,7 +72,8 @@ fn join(id: u64, slice: Slice, after: Option<i64>) -> Join {
 fn is_in(slice: &Slice, version: &Record) -> bool {
     let passes = |filter: &Filter| {
         let Ok(object) = serde_json::from_slice::<serde_json::Value>(&version.value.read()) else {
-            return true;
+            // These have no notes, so only a key's first version is known to have had no owner.
+            return version.version > 1 || matches!(filter.part, Part::Shard(_));
         };
         let fnv = |text: &[u8]| {
             let step =

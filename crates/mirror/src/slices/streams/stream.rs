@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
 use anyhow::{Context, bail, ensure};
+use futures::FutureExt;
 use futures::channel::mpsc;
+use futures::future::BoxFuture;
 use tidemark_history::{History, Revision};
 use tidemark_proto::tidemark::v1::slices_client::SlicesClient;
 use tidemark_proto::tidemark::v1::{SliceRequest, SliceUpdate};
@@ -25,7 +27,7 @@ use crate::index::{Index, Record, View, admit_as};
 use crate::slices::{Ask, Refusal, Route, SliceHistory, Slices, max_bytes, name_bytes};
 use crate::upstream::Patience;
 use crate::upstream::Upstream;
-use crate::upstream::{Batch, Compacted, revision_in};
+use crate::upstream::{Batch, Compacted, ReplacedVersions, could_be_anybodys, revision_in};
 
 /// Well below what a source takes in one request.
 const MAX_REQUEST_BYTES: usize = 1 << 20;
@@ -37,6 +39,8 @@ const JOIN_BYTES: usize = 64;
 /// It is more than the largest slice.
 const ARRIVING_PER_ROOM: usize = 3;
 const MAX_REVISION_BYTES: usize = 64 << 20;
+
+type Updates = Vec<Update<Arc<Record>>>;
 
 pub struct SliceStream {
     upstream: Arc<Upstream>,
@@ -57,6 +61,10 @@ pub struct SliceStream {
     /// The source's position, and how many heartbeats in a row have shown it there, short of `reach`.
     stuck: (Revision, usize),
     assembly: Assembly,
+    /// It is inside `completing` while that runs.
+    replaced: Option<ReplacedVersions>,
+    /// A message whose damaged values wait for their last good versions. Later messages wait too.
+    completing: Option<BoxFuture<'static, (Updates, ReplacedVersions)>>,
     ready: Option<Batch>,
     messages: usize,
     total_asks: usize,
@@ -99,6 +107,8 @@ impl SliceStream {
                 max_revision_bytes(upstream),
                 after,
             ),
+            replaced: None,
+            completing: None,
             ready: None,
             messages: 0,
             total_asks: 0,
@@ -197,21 +207,48 @@ impl SliceStream {
     /// completed, if it moved the stream on. Cancelling it loses nothing.
     pub async fn next(&mut self) -> anyhow::Result<Option<Batch>> {
         while self.ready.is_none() {
+            if let Some(completing) = &mut self.completing {
+                let (updates, replaced) = completing.await;
+                (self.completing, self.replaced) = (None, Some(replaced));
+                self.apply_all(updates)?;
+                break;
+            }
             self.ask();
             let has_room = self.joins.len() < self.max_asks();
             tokio::select! {
                 biased;
                 message = self.responses.message() => {
-                    for update in self.read(message?)? {
-                        self.apply(update)?;
+                    let mut updates = self.read(message?)?;
+                    if !versions_in_pieces(&mut updates).any(|it| could_be_anybodys(it)) {
+                        self.apply_all(updates)?;
+                        break;
                     }
-                    self.shed();
-                    break;
+                    self.begin_completing(updates);
                 }
                 () = self.slices.news(self.route), if has_room => {}
             }
         }
         Ok(self.ready.take())
+    }
+
+    /// Looks up whom the damaged values in slices concern, as the feed does for its events.
+    fn begin_completing(&mut self, mut updates: Updates) {
+        let new = || ReplacedVersions::new(&self.upstream, self.start);
+        let mut replaced = self.replaced.take().unwrap_or_else(new);
+        let completing = async move {
+            let versions = Vec::from_iter(versions_in_pieces(&mut updates));
+            replaced.complete_noted(versions).await;
+            (updates, replaced)
+        };
+        self.completing = Some(completing.boxed());
+    }
+
+    fn apply_all(&mut self, updates: Updates) -> anyhow::Result<()> {
+        updates
+            .into_iter()
+            .try_for_each(|update| self.apply(update))?;
+        self.shed();
+        Ok(())
     }
 
     /// Sends what the table asks for, as far as there is room.
@@ -291,7 +328,7 @@ impl SliceStream {
         _ = self.requests.unbounded_send(request.into());
     }
 
-    fn read(&mut self, message: Option<SliceUpdate>) -> anyhow::Result<Vec<Update<Arc<Record>>>> {
+    fn read(&mut self, message: Option<SliceUpdate>) -> anyhow::Result<Updates> {
         let message = message.context("the stream of slices ended")?;
         let position = revision_in(message.header.as_ref(), self.start.identity)?;
         self.messages += 1;
@@ -391,6 +428,18 @@ impl SliceStream {
         self.ready = Some(batch);
         Ok(())
     }
+}
+
+fn versions_in_pieces(updates: &mut Updates) -> impl Iterator<Item = &mut Arc<Record>> {
+    let pieces = updates.iter_mut().filter_map(|update| match update {
+        Update::Joined { piece, .. } | Update::More(piece) => Some(piece),
+        Update::Changes { .. } | Update::Refused(..) => None,
+    });
+    pieces.flat_map(|piece| {
+        let past =
+            (piece.past.iter_mut()).flat_map(|it| it.previous.iter_mut().chain([&mut it.record]));
+        piece.state.iter_mut().chain(past)
+    })
 }
 
 /// The feed may hold several revisions that the window has yet to take.

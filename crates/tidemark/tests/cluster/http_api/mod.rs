@@ -7,6 +7,7 @@ mod encodings;
 mod fleets;
 mod lists;
 mod old_revisions;
+mod overwritten;
 mod pages;
 mod split_revisions;
 mod transport;

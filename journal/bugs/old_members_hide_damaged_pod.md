@@ -1,0 +1,18 @@
+# Members of an older release hid a damaged pod from an edge
+
+Status: fixed.
+
+**Found by** a model tester of declared kinds.
+
+**How it showed** In front of members of 0.3.0, an edge listed a node without its damaged pod, or never heard that the key was deleted.
+
+**Cause** 0.4.0 took more values for damaged than 0.3.0, under the same version of an owner's definition.
+
+**Fix** The version is 3, so neither release cuts slices by owner for the other. The edge fetches the whole kind, or passes the read on.
+
+**Test** `a_collection_is_made_again_from_its_owner_definition` in `crates/kube/src/owner.rs` checks that neighbouring versions are refused. Only the
+script runs an old release.
+
+**Cost** While members and edges run different releases, the full caches carry the reads of large kinds.
+
+**Tried and failed** Nothing.
