@@ -83,6 +83,21 @@ func TestBarrierPassesOnEtcdWhenOnlyOtherKeysMove(t *testing.T) {
 	}
 }
 
+// putOnce writes a pod that is at the given version, and returns the revision of that write. etcd may hold a further election
+// and time the write out, with or without applying it, so the write is guarded and sent until its outcome is known.
+func (w podWriter) putOnce(id, step string, version int64) (revision int64) {
+	key := podPrefix + id
+	harness.Eventually(w.t, func() error {
+		response, err := w.Txn(harness.Context(w.t)).If(clientv3.Compare(clientv3.Version(key), "=", version)).
+			Then(clientv3.OpPut(key, toJSON(w.t, newPod(id, "node-1", step))), clientv3.OpGet(key)).Else(clientv3.OpGet(key)).Commit()
+		if err == nil {
+			revision = response.Responses[len(response.Responses)-1].GetResponseRange().Kvs[0].ModRevision
+		}
+		return err
+	})
+	return revision
+}
+
 func TestCacheMovesBetweenEtcdMembersWithoutAGap(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]struct{ begin, end func(*harness.Server) }{
@@ -102,7 +117,7 @@ func TestCacheMovesBetweenEtcdMembersWithoutAGap(t *testing.T) {
 				// A linearizable read succeeds only once there is a leader again.
 				harness.Eventually(t, func() error { _, err := store.Get(harness.Context(t), "/"); return err })
 				id := fmt.Sprint("default/p", i)
-				want = append(want, fmt.Sprint("ADDED ", store.put(id, "node-1", "one")), fmt.Sprint("MODIFIED ", store.put(id, "node-1", "two")))
+				want = append(want, fmt.Sprint("ADDED ", store.putOnce(id, "one", 0)), fmt.Sprint("MODIFIED ", store.putOnce(id, "two", 1)))
 				requireFresh(t, cache, store)
 				fault.end(member)
 			}

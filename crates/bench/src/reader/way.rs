@@ -147,3 +147,26 @@ impl Way {
         Ok(Sender::Http2(connection))
     }
 }
+
+#[tokio::test]
+async fn like_go_each_reader_that_finds_no_connection_dials_its_own() {
+    use super::route::Balancer;
+
+    for (dialing, dials) in [(Dialing::Go, 22), (Dialing::Frugal, 1)] {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let servers = Balancer::new(Target::resolve_all(&[url]).await.unwrap());
+        let way = Way::new(Dialer::like(dialing, None).unwrap(), Route::new(servers, 0));
+        let class = Arc::new(Class {
+            protocol: Protocol::Http2,
+            dialer: dialing,
+            ..Class::default()
+        });
+        let log = Arc::default();
+        // On one thread, every reader asks before the first dial can end.
+        let connections = futures::future::join_all((0..22).map(|_| way.connect(&class, &log)));
+        assert!(connections.await.iter().all(Result::is_ok));
+        listener.set_nonblocking(true).unwrap();
+        assert_eq!(listener.incoming().map_while(Result::ok).count(), dials);
+    }
+}

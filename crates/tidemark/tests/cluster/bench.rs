@@ -340,7 +340,7 @@ async fn whole_nodes_come_back_from_both_restarts_in_either_encoding() {
 }
 
 #[tokio::test]
-async fn real_nodes_dial_for_each_watch_and_come_back() {
+async fn real_nodes_come_back() {
     let results = run(&[
         "real-nodes",
         "--set=phase.steady.seconds=2",
@@ -349,8 +349,9 @@ async fn real_nodes_dial_for_each_watch_and_come_back() {
     .await;
     results
         .promises_kept()
-        // A node keeps two connections, and has 22 watches.
-        .expect("sync.whole-nodes.connections_each", |each| each > 2.0)
+        // A node keeps two connections. Whether its 22 watches dial more depends on how soon the first
+        // handshake ends, so a unit test of the dialling forces that.
+        .expect("sync.whole-nodes.connections_each", |each| each >= 2.0)
         .expect("resume.whole-nodes.synced", |synced| synced == AGENTS)
         .expect("relist.whole-nodes.synced", |synced| synced == AGENTS);
 }

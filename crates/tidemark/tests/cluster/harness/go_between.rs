@@ -11,7 +11,7 @@ use tonic::Status;
 use tonic::body::Body;
 use tower::ServiceExt;
 
-use super::Cluster;
+use super::{Cluster, Etcd};
 
 pub type Answer = BoxFuture<'static, http::Response<Body>>;
 
@@ -37,24 +37,26 @@ pub async fn go_between(
     + 'static,
 ) -> String {
     let store = &cluster.stores[0];
-    let channel = store.etcd().channel;
+    let (security, behind) = (cluster.administrator.load().unwrap(), store.url.clone());
     let listener = TcpListener::bind((store.ip, 0)).await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let service = hyper::service::service_fn(move |request: http::Request<Incoming>| {
-        let (own, channel) = (answer(request.map(Body::new)), channel.clone());
-        async move {
-            match own {
-                Break(answer) => Ok(answer.await),
-                Continue(request) => channel.oneshot(request).await,
-            }
-        }
-    });
     tokio::spawn(async move {
         loop {
             let (socket, _) = listener.accept().await.unwrap();
             socket.set_nodelay(true).unwrap();
+            // On one shared connection, a cache's probes would time out behind its own bulk reads.
+            let (channel, answer) = (Etcd::new(&security, &behind).channel, answer.clone());
+            let service = hyper::service::service_fn(move |request: http::Request<Incoming>| {
+                let (own, channel) = (answer(request.map(Body::new)), channel.clone());
+                async move {
+                    match own {
+                        Break(answer) => Ok(answer.await),
+                        Continue(request) => channel.oneshot(request).await,
+                    }
+                }
+            });
             let server = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
-            tokio::spawn(server.serve_connection(TokioIo::new(socket), service.clone()));
+            tokio::spawn(server.serve_connection(TokioIo::new(socket), service));
         }
     });
     url

@@ -1,7 +1,7 @@
 //! Revisions of several events, inside which a connection can break.
 
 use super::*;
-use crate::harness::{Cluster, Link};
+use crate::harness::{Cluster, Link, eventually};
 
 /// Writes these pods in one revision.
 async fn put_together(store: &Etcd, pods: &[(&str, &str)]) -> i64 {
@@ -51,7 +51,8 @@ async fn a_cache_that_lags_judges_the_revision_when_it_gets_there() {
 async fn lists_and_bookmarks_of_an_idle_store_name_a_revision_that_any_cache_resumes() {
     let cluster = Cluster::start(1, 2).await;
     let (store, http) = (cluster.stores[0].etcd(), cluster.caches[0].http());
-    for way in ["list", "any list", "stream", "bookmark", "compacted"] {
+    // `None` if the cache gave up on its own write, as it may once the disk has taken a second over it.
+    let resume_point = async |way| {
         let start = store.put_pod("first", "n1").await;
         let path = watch_path(start, "allowWatchBookmarks=true");
         let live = match way {
@@ -64,6 +65,7 @@ async fn lists_and_bookmarks_of_an_idle_store_name_a_revision_that_any_cache_res
             store.compact(split).await;
             cluster.caches[0].restart().await;
         }
+        let asked = std::time::Instant::now();
         let revision = match (way, live) {
             (_, Some(mut live)) => {
                 expect_change(&mut live, "MODIFIED", "a", split).await;
@@ -74,7 +76,14 @@ async fn lists_and_bookmarks_of_an_idle_store_name_a_revision_that_any_cache_res
             ("any list", _) => revision_of(&http.json(&format!("{PODS}?resourceVersion=0")).await),
             _ => revision_of(&http.json(PODS).await),
         };
+        if revision == split && way != "bookmark" && asked.elapsed().as_secs() >= 1 {
+            return None;
+        }
         assert_eq!(revision, split + 1, "{way}");
+        Some(revision)
+    };
+    for way in ["list", "any list", "stream", "bookmark", "compacted"] {
+        let revision = eventually(way, async || resume_point(way).await).await;
         // Every later reader, on any cache, makes do with that one write.
         let other = cluster.caches[1].http();
         assert_eq!(revision_of(&other.json(PODS).await), revision);

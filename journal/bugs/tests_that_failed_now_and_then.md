@@ -1,0 +1,14 @@
+# Seven tests failed now and then
+
+Status: fixed.
+
+**Found by** full runs of the tests on a busy machine, [one failure each](../missed-goals.md). None of the first four causes was reproduced; each was found by reading.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `real_nodes_dial_for_each_watch_and_come_back` | A simulated node dials a spare connection only if its first handshake is still under way when the next watch starts. The test hoped for that race | A unit test forces it, and demands exactly 22 dials. The run on real processes keeps its other checks, as `real_nodes_come_back` |
+| `a_past_of_creations_stays_within_the_window` | The test's proxy carried all of a cache's connections on one, so probes timed out behind 20 MB of events | The proxy dials once for each connection |
+| `lists_and_bookmarks_of_an_idle_store…` | A list waits one second for the cache's own write, and is then answered without it. A busy disk takes longer | That round is made again, but only if the answer took that second |
+| `TestCacheMovesBetweenEtcdMembersWithoutAGap` | etcd timed out the test's own write in a further election | The write is guarded by the key's version, and sent until its outcome is known. The watch must still show each write once |
+| `stalled_watchers_cost_little_memory…`, `lists_that_wait_their_turn…` | Their client hung up on a late ping | [Changed in 0.4.0](../review-of-outages.md). What delays the ping is [burst_of_requests_delays_ping](burst_of_requests_delays_ping.md) |
+| `a_mass_delete_is_not_fetched…` | The feed kept leaving its member | Fixed in 0.4.0 (802fa0f) |
