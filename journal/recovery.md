@@ -154,6 +154,35 @@ A member that was removed and added again under its name and URL takes the new i
 as an old disk of that id. My first version set the data aside and replayed the log from its start, into
 a state machine that was not empty. Seed 3180 showed every entry applied twice.
 
+## Two processes of one member
+
+The rules above take an earlier incarnation for dead. One that only hung can wake up, still trusted, and a member that
+dials it counts it. So incarnations are ordered after all, by a *generation* (`engine/generations.rs`).
+
+1. A process whose poll has concluded claims a generation above every one of its id that it has heard of, and above its clock.
+2. Every report lists the highest generation known of each member. Nobody counts a process of a lower one, and a process that
+   learns of a higher one of its own id becomes a new, waiting incarnation.
+3. The poll must then conclude again, from reports that list the claim. Only that bound is used.
+
+Take any majority that includes the old process. It also includes a responder R of the second poll, and somebody X counts it,
+as candidate, leader or reader. If X is a responder, it has dropped the old process. Otherwise R's stream to X is in order, so
+X either hears of the claim before R's message, and drops the old process, or R sent that message before it reported, and the
+bound covers it as it would if the old process had died. A member that restarts learns the generations from its own poll, whose
+responders overlap those of the claim.
+
+The first poll is there for availability. If every start claimed, a retired machine that only one member dials would oust the
+real one, again and again. Generations are kept in memory. If all members restart, only the clock orders the next claim, but
+then every running member has polled the process that it counts. A process of 0.4.0 has no generation, and is not shut out.
+
+## Empty disks
+
+- **An empty disk stays blank until its member is trusted.** The `member` file says so before the member takes a term or an
+  entry. It used to stop counting as soon as it had a term, so a second loss during a refill went unnoticed.
+- **Trust from a first boot holds only among those founders.** A member that hears of an existing cluster with other voters polls
+  again, and gives up whatever it has logged.
+- **A restored cluster takes no clients** until a majority of its voters is as large as a majority of all its members: two
+  voters of three, four of five. An overrule serves at once, since there the others are known to be missing.
+
 ## The overrule
 
 It founds a new history on one member's whole log, uncommitted entries included, since a dead leader

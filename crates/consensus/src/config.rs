@@ -1,11 +1,12 @@
 //! A member's settings.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 
 use crate::Fatal;
+use crate::wire::{MemberRecord, Membership};
 
 /// The election timeout, in ticks.
 pub(crate) const ELECTION_TICKS: u64 = 14;
@@ -24,6 +25,8 @@ pub struct Config {
     /// Seeds every random choice. **Must differ between members and between starts**: it yields
     /// the number by which peers tell this process from its predecessor.
     pub seed: u64,
+    /// The time of day at the start, from which the member counts on by tokio's clock.
+    pub started_at: SystemTime,
     /// The least silence from a leader before an election. Heartbeats go seven times as often.
     pub election_timeout: Duration,
     /// How long a proposal or read barrier waits for its outcome.
@@ -54,6 +57,7 @@ impl Config {
             name: name.into(),
             members,
             seed,
+            started_at: SystemTime::now(),
             election_timeout: Duration::from_millis(840),
             request_timeout: Duration::from_secs(5),
             commit_delay: Duration::ZERO,
@@ -74,9 +78,16 @@ impl Config {
     }
 
     /// Where this member reaches another. Its command line outranks the URL in the membership,
-    /// which stays as it was when a member moves.
-    pub fn url_of<'a>(&'a self, name: &str, agreed_url: &'a str) -> &'a str {
-        self.members.get(name).map_or(agreed_url, String::as_str)
+    /// which stays as it was when a member moves, unless it is still about a removed namesake.
+    pub(crate) fn url_of<'a>(&'a self, member: &'a MemberRecord, among: &Membership) -> &'a str {
+        let is_namesakes = |url: &String| {
+            let mut removed = among.removed.iter();
+            member.name != self.name && removed.any(|it| it.name == member.name && it.url == *url)
+        };
+        let listed = self.members.get(&member.name);
+        listed
+            .filter(|url| !is_namesakes(url))
+            .unwrap_or(&member.url)
     }
 
     pub(crate) fn check(&self) -> Result<(), Fatal> {

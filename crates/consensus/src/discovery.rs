@@ -82,6 +82,7 @@ fn decide(
         id: member.id,
         name: config.name.clone(),
         membership: Some(membership),
+        ..Identity::default()
     })
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use prost::Message;
 use raft::eraftpb::ConfState;
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -51,6 +52,7 @@ impl Membership {
         Self {
             index,
             history,
+            awaits_copies: false,
             ..self
         }
     }
@@ -68,6 +70,28 @@ impl Membership {
 
     pub fn majority(&self) -> usize {
         self.voters().count() / 2 + 1
+    }
+
+    /// Whether the voters sync a write as often as they will once all that are joining vote.
+    pub fn has_enough_copies(&self) -> bool {
+        let intended = self.members.iter().filter(|it| it.role() != Role::Learner);
+        self.majority() > intended.count() / 2
+    }
+
+    pub fn joining(&self) -> impl Iterator<Item = MemberId> {
+        let joining = self.members.iter().filter(|it| it.role() == Role::Joining);
+        joining.map(|member| member.id)
+    }
+
+    /// Tells memberships apart by the fields that every release passes on.
+    pub fn fingerprint(&self) -> u64 {
+        let common = Self {
+            index: self.index,
+            history: self.history,
+            members: self.members.clone(),
+            ..Self::default()
+        };
+        xxhash_rust::xxh3::xxh3_64(&common.encode_to_vec())
     }
 
     /// Whether both may belong to one history.

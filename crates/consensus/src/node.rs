@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -30,6 +31,7 @@ const REQUEST_OVERHEAD_BYTES: usize = 256;
 /// State shared by the handles, the peer service and the running member.
 pub(crate) struct Shared {
     pub config: Config,
+    started: Instant,
     pub dialer: Dialer,
     pub metrics: Metrics,
     pub status: watch::Sender<Status>,
@@ -64,6 +66,12 @@ impl Shared {
                 .filter(|_| !matches!(phase, Phase::Loading | Phase::Stopped));
             status.phase = phase;
         });
+    }
+
+    /// Microseconds since 1970.
+    pub fn clock(&self) -> u64 {
+        let at_start = self.config.started_at.duration_since(UNIX_EPOCH);
+        (at_start.unwrap_or_default() + self.started.elapsed()).as_micros() as u64
     }
 
     pub fn note_commands_of(&self, entry: &Entry) {
@@ -132,6 +140,7 @@ impl<R: Send + 'static> Node<R> {
     ) -> (Self, Runner<R>) {
         let shared = Arc::new(Shared {
             config,
+            started: Instant::now(),
             dialer,
             metrics: Metrics::default(),
             status: watch::Sender::default(),

@@ -59,6 +59,8 @@ pub struct Poll<'a> {
     pub reports: BTreeMap<MemberId, &'a Report>,
     /// Whether absent members have had time to connect. Doing without them costs an election.
     pub waited: bool,
+    /// The generation that this process has claimed, or zero.
+    pub generation: u64,
 }
 
 impl Poll<'_> {
@@ -105,6 +107,7 @@ impl Poll<'_> {
         if let Some(predecessor_promises) = self
             .reports
             .values()
+            .filter(|report| self.knows_generation(report))
             .find_map(|report| report.predecessor_promises)
         {
             return Ok(predecessor_promises);
@@ -163,7 +166,9 @@ impl Poll<'_> {
         let knows_membership = |report: &&Report| {
             report.membership.as_ref().map(|its| its.index) >= Some(self.membership.index)
         };
-        let counts = |report| is_current(report) && knows_membership(report);
+        let counts = |report: &&Report| {
+            is_current(report) && knows_membership(report) && self.knows_generation(report)
+        };
         needed
             .iter()
             .copied()
@@ -171,9 +176,18 @@ impl Poll<'_> {
             .collect()
     }
 
+    /// Whether the sender has shut out this member's earlier processes, which may still be alive,
+    /// and tells everyone whom it talks to. A release without generations cannot.
+    fn knows_generation(&self, report: &Report) -> bool {
+        let known = report.generations.get(&self.me).copied();
+        report.generation.is_none() || known.unwrap_or(0) >= self.generation
+    }
+
     fn has_trusted_majority(&self, membership: &Membership) -> bool {
         let incarnation = self.reports[&self.me].incarnation;
-        let vouches = |report: &&&Report| report.trusted && report.seen.contains(&incarnation);
+        let vouches = |report: &&&Report| {
+            report.trusted && report.seen.contains(&incarnation) && self.knows_generation(report)
+        };
         let vouching = membership
             .voters()
             .filter_map(|id| self.reports.get(&id).filter(vouches));
@@ -247,6 +261,7 @@ mod tests {
             membership: &membership(1, voters),
             reports,
             waited: true,
+            generation: 0,
         }
         .conclude()?;
         Ok((

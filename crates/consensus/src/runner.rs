@@ -50,7 +50,11 @@ pub async fn found_after<E: From<Fatal>>(
     let mut random = StdRng::seed_from_u64(config.seed);
     let (id, history) = (founder_id(&config.name), random_id(&mut random));
     let membership =
-        Some(Membership::founding(&config.members).refounded(id, RESTORED_POSITION.index, history));
+        Membership::founding(&config.members).refounded(id, RESTORED_POSITION.index, history);
+    let membership = Some(Membership {
+        awaits_copies: !membership.has_enough_copies(),
+        ..membership
+    });
     let header = SnapshotHeader {
         position: Some(RESTORED_POSITION),
         membership: membership.clone(),
@@ -63,6 +67,7 @@ pub async fn found_after<E: From<Fatal>>(
         id,
         name: config.name.clone(),
         membership,
+        ..Identity::default()
     };
     let finished = storage::finish_founding(disk, &identity).await;
     finished.map_err(Fatal::Disk)?;
@@ -115,14 +120,8 @@ impl<R: Send + 'static> Runner<R> {
             let (jobs, applying) = Dispatcher::new(Applier::new(loaded_machine, shared.clone()));
             let mut applier = Box::pin(workers.run("apply", applying));
             let seed = random.random();
-            let mut engine = Engine::new(
-                shared.clone(),
-                disk.clone(),
-                identity.id,
-                loaded,
-                jobs,
-                seed,
-            );
+            let mut engine =
+                Engine::new(shared.clone(), disk.clone(), &identity, loaded, jobs, seed);
             if has_founded {
                 engine.trust_disk();
             }
@@ -314,6 +313,8 @@ async fn refound<R: Send + 'static>(
     };
     let identity = Identity {
         membership: header.membership.clone(),
+        blank: false,
+        copied_from: 0,
         ..identity
     };
     let machine = checkpoint(disk, machine, header, identity).await?;

@@ -70,6 +70,8 @@ impl Boot {
         let scenario = &self.scenario;
         let members = members.map(|host| (scenario.name(host), url(host, ETCD_PORT)));
         let mut config = Config::new(scenario.name(self.host), members.collect(), self.seed);
+        // Every start finds its clock reset, which must do no harm.
+        config.started_at = std::time::UNIX_EPOCH;
         config.snapshot_log_bytes = scenario.snapshot_log_bytes;
         // A cluster starts just above the number that it is given, unless that is 1.
         let first_revision = Some((scenario.first_revision - 1).max(1));

@@ -4,8 +4,8 @@
 //! the same numbers, a bug in the state machine, or damaged memory. So every few seconds the leader
 //! logs an entry at which each member takes a digest of its state. The digests travel in reports.
 //!
-//! A member that has installed another's snapshot is a *copy*: it shares whatever was wrong with its
-//! source, so it is no second witness. It votes only against that source, until a digest of the whole
+//! A member that was refilled by another, or has installed its snapshot, is a *copy*: it shares whatever
+//! was wrong with its source, so it is no second witness. It votes only against that source, until a digest of the whole
 //! state has shown that every voter agrees with it.
 
 use std::collections::VecDeque;
@@ -151,8 +151,9 @@ impl<R: Send + 'static> Engine<R> {
             let (agreeing, differing): (Vec<_>, Vec<_>) = votes
                 .filter_map(|voter| self.vote_of(voter, own.index))
                 .partition(|vote| vote.digest == own.digest);
-            if own.is_whole && agreeing.len() == self.other_voters().count() {
-                self.comparison.copied_from = 0;
+            let is_confirmed = own.is_whole && agreeing.len() == self.other_voters().count();
+            if is_confirmed && std::mem::take(&mut self.comparison.copied_from) != 0 {
+                self.save_identity();
             }
             if differing.is_empty() {
                 continue;

@@ -43,7 +43,9 @@ impl<R: Send + 'static> Engine<R> {
         }
         if self.is_leader() {
             self.election.awaited = Some(self.id);
-            if self.writes.is_disk_backlogged() {
+            // A snapshot that a stalled disk holds up stops the appends before the log's own limit does.
+            let is_blocked = self.is_backlogged() && self.writes.has_stalled(self.now);
+            if is_blocked || self.writes.is_disk_backlogged() {
                 self.hand_over();
             }
             return;
@@ -230,7 +232,12 @@ impl<R: Send + 'static> Engine<R> {
             return;
         }
         match kind {
-            MsgAppend | MsgHeartbeat => self.election.awaited = Some(from),
+            MsgAppend | MsgHeartbeat => {
+                self.election.awaited = Some(from);
+                if self.is_refilling && self.comparison.copied_from == 0 {
+                    self.comparison.copied_from = from;
+                }
+            }
             MsgSnapshot => {
                 self.election.awaited = Some(from);
                 self.accept_snapshot_invitation(from, invited_index);

@@ -4,14 +4,14 @@
 use bytes::Bytes;
 use raft::INVALID_ID;
 
-use super::{Engine, Event, Exit, Overrule, Restart};
-use crate::ChangeError;
+use super::{Engine, Event, Exit, HEARTBEAT_TICKS, Overrule, Restart};
 use crate::applier::Job;
 use crate::config::ELECTION_TICKS;
 use crate::membership::random_id;
 use crate::node::ChangeReplier;
 use crate::recovery::{Poll, Trust};
 use crate::wire::{Entry, Position, Promises, frame};
+use crate::{ChangeError, Error};
 
 /// A cluster's only member waits this long before it serves. If its disk is old and the cluster has
 /// grown, the other members dial it once a tick, and so get the chance to tell it.
@@ -46,10 +46,32 @@ impl<R: Send + 'static> Engine<R> {
     /// Trusts the disk without asking anyone. That is safe only because this process has just
     /// founded a new history on it.
     pub fn trust_disk(&mut self) {
+        self.claim_generation();
         self.trust = Trust::Bounded(Promises {
             term: self.raft.term,
             log: Some(self.last_position()),
         });
+    }
+
+    /// Leaves Raft and takes no more requests, until a new poll has ended.
+    pub(super) fn distrust(&mut self, reason: String) {
+        self.raft.become_follower(self.raft.term, INVALID_ID);
+        self.trust = Trust::Waiting(reason);
+        self.readiness = Readiness::Behind { rounds: 0 };
+        for peer in Vec::from_iter(self.peers.keys().copied()) {
+            self.forget_progress(peer);
+        }
+        self.proposals.refuse_unsent(Error::Recovering);
+        self.reads.refuse_unconfirmed(Error::Recovering);
+        self.reports_due = true;
+    }
+
+    /// Returns whether this member has only now found that it must be refilled.
+    pub(super) fn note_empty_disk(&mut self) -> bool {
+        let is_empty = self.raft.raft_log.last_index() == 0
+            && self.membership.history != 0
+            && self.trust.promises().is_none();
+        is_empty && !std::mem::replace(&mut self.is_refilling, true)
     }
 
     pub(super) fn reconsider_trust(&mut self) {
@@ -59,6 +81,10 @@ impl<R: Send + 'static> Engine<R> {
         let is_early_for_sole_voter =
             self.membership.members.len() == 1 && self.now < SOLE_VOTER_GRACE_TICKS;
         if self.trust.is_trusted() || is_early_for_sole_voter || self.is_left_behind {
+            return;
+        }
+        // Once it has taken a term or an entry, only that mark shows that the disk was empty.
+        if self.is_refilling && !self.changes.is_saved_as_blank {
             return;
         }
         let outsiders = self.hear_outsiders();
@@ -75,17 +101,24 @@ impl<R: Send + 'static> Engine<R> {
             .chain([&own])
             .map(|report| (report.id, report))
             .collect();
-        let waited = self.now >= ELECTION_TICKS;
+        let waited = self.now >= self.incarnated_at + ELECTION_TICKS;
         let poll = Poll {
             me: self.id,
             membership: &self.membership,
             reports,
             waited,
+            generation: self.generations.own,
         };
+        let has_just_claimed =
+            self.generations.own != 0 && self.now <= self.generations.claimed_at + HEARTBEAT_TICKS;
         match (
             outsiders.and_then(|()| poll.conclude()),
             self.trust.promises(),
         ) {
+            (Ok(_), _) if self.generations.own == 0 => {
+                self.claim_generation();
+                self.reconsider_trust();
+            }
             // Every bound that a poll gives is safe, so a lower one may replace an earlier one.
             // That matters when the log that gave the earlier bound has been lost since.
             (Ok(promises), earlier)
@@ -115,7 +148,9 @@ impl<R: Send + 'static> Engine<R> {
                 }
             }
             // Members normally answer within a tick or two, which is not worth a warning.
-            (Err(reason), None) if waited => self.trust = Trust::Waiting(reason),
+            (Err(reason), None) if waited && !has_just_claimed => {
+                self.trust = Trust::Waiting(reason)
+            }
             _ => {}
         }
     }
@@ -124,20 +159,30 @@ impl<R: Send + 'static> Engine<R> {
         if let Trust::Bounded(promises) = self.trust
             && self.position(self.raft.raft_log.persisted) >= promises.position()
         {
-            self.trust = Trust::Trusted(promises);
-            self.reports_due = true;
+            if std::mem::take(&mut self.is_refilling) {
+                self.save_identity();
+            }
+            // With the mark still on its disk, it would count as empty after a crash.
+            if !self.changes.is_saved_as_blank {
+                self.trust = Trust::Trusted(promises);
+                self.reports_due = true;
+            }
         }
         if let Readiness::Behind { rounds } = self.readiness
             && self.has_recovered()
+            && let Some(goal) = self.leaders_last_index()
         {
             self.readiness = Readiness::Fetching(CatchUpRound {
                 rounds,
-                goal: self.leaders_last_index(),
+                goal,
                 began_at: self.now,
             });
         }
         if let Readiness::Fetching(round) = self.readiness
-            && self.raft.raft_log.applied >= round.goal.min(self.leaders_last_index())
+            && self.raft.raft_log.applied
+                >= round
+                    .goal
+                    .min(self.leaders_last_index().unwrap_or(u64::MAX))
         {
             self.readiness = Readiness::Applying(round);
             let events = self.events.clone();
@@ -154,18 +199,23 @@ impl<R: Send + 'static> Engine<R> {
             && applied.term == self.raft.term
             && applied.index >= self.membership.index
             && self.leader().is_some()
+            && !self.membership.awaits_copies
+            // Operators take a ready member for one that counts, and go on to stop the next.
+            && self.membership.joining().all(|member| member != self.id)
             && self.membership.history != 0
             // With nothing synced it could already serve, on the others' syncs. But a crash would
             // then leave it with an empty disk, which counts against the disks that may be lost.
             && self.raft.raft_log.persisted > 0
     }
 
-    /// Where the leader's log ended in its last report. It is zero on the leader itself.
-    fn leaders_last_index(&self) -> u64 {
-        let report = self.leader().and_then(|leader| self.live_report(leader));
-        report
-            .and_then(|report| report.last)
-            .map_or(0, |last| last.index)
+    /// Where the leader's log ended in its last report, if a leader has been heard lately. On the
+    /// leader itself, it is where the committed part ends.
+    fn leaders_last_index(&self) -> Option<u64> {
+        if self.is_leader() {
+            return (self.raft.commit_to_current_term()).then_some(self.raft.raft_log.committed);
+        }
+        let report = self.live_report(self.leader()?)?;
+        Some(report.last?.index)
     }
 
     pub(super) fn finish_round(&mut self) {
@@ -175,6 +225,7 @@ impl<R: Send + 'static> Engine<R> {
         {
             let is_close = self.now <= began_at + LAST_ROUND_TICKS || rounds == MAX_ROUNDS;
             self.readiness = if is_close {
+                self.has_served = true;
                 Readiness::Serving
             } else {
                 Readiness::Behind { rounds: rounds + 1 }
@@ -213,7 +264,8 @@ impl<R: Send + 'static> Engine<R> {
         }
         let agrees = |id| {
             self.live_report(id)
-                .is_some_and(|report| report.membership.as_ref() == Some(&self.membership))
+                .and_then(|report| report.membership.as_ref())
+                .is_some_and(|its| its.fingerprint() == self.membership.fingerprint())
         };
         let witnesses = self
             .membership

@@ -6,6 +6,7 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use tokio::sync::mpsc;
 
 use super::{Engine, Event, Exit, Readiness};
+use crate::config::ELECTION_TICKS;
 use crate::membership::random_id;
 use crate::node::ChangeReplier;
 use crate::recovery::Trust;
@@ -13,15 +14,19 @@ use crate::wire::change::Body;
 use crate::wire::{Entry, Identity, MemberRecord, Membership, Role};
 use crate::{ChangeError, Error, Fatal, MemberId, storage};
 
+/// How many removed members a membership remembers.
+const REMOVED_KEPT: usize = 8;
+
 #[derive(Default)]
 pub struct Changes {
     pub queue: VecDeque<(Body, ChangeReplier<MemberRecord>)>,
     /// The membership proposed for a caller, and what to tell the caller.
     proposed: Option<(Membership, MemberRecord, ChangeReplier<MemberRecord>)>,
-    /// The commit index at the last tick and the one before. A learner that holds the older one
+    /// The commit index at each tick of the last election timeout. A member that holds the oldest
     /// is keeping up.
-    recent_commits: (u64, u64),
+    recent_commits: VecDeque<u64>,
     pub saved_membership_index: u64,
+    pub is_saved_as_blank: bool,
     /// Writes the identity file, in order.
     saver: Option<mpsc::UnboundedSender<Identity>>,
 }
@@ -160,7 +165,10 @@ impl<R: Send + 'static> Engine<R> {
             "new membership"
         );
         self.membership = membership;
+        let is_member = |id: &MemberId, _: &mut u64| self.membership.member(*id).is_some();
+        self.generations.highest.retain(is_member);
         self.announce_membership();
+        self.note_empty_disk();
         self.save_identity();
         self.reports_due = true;
     }
@@ -168,16 +176,16 @@ impl<R: Send + 'static> Engine<R> {
     /// Writes the membership to the `member` file in the background. The log holds it too, so only a
     /// removed member waits for this copy. The copy shows that the membership is committed, and it
     /// survives damage to the log.
-    fn save_identity(&mut self) {
+    pub(super) fn save_identity(&mut self) {
         let saver = self.changes.saver.get_or_insert_with(|| {
             let (saver, mut identities) = mpsc::unbounded_channel::<Identity>();
             let (disk, events) = (self.disk.clone(), self.events.clone());
             self.workers.spawn("identity", async move {
                 while let Some(identity) = identities.recv().await {
                     let saved = storage::write_identity(&*disk, &identity).await;
-                    let index = identity.membership.map_or(0, |membership| membership.index);
-                    let event =
-                        saved.map_or_else(Event::DiskFailed, |()| Event::MembershipSaved(index));
+                    let event = saved.map_or_else(Event::DiskFailed, |()| {
+                        Event::IdentitySaved(identity.into())
+                    });
                     drop(events.send(event));
                 }
             });
@@ -187,7 +195,16 @@ impl<R: Send + 'static> Engine<R> {
             id: self.id,
             name: self.shared.config.name.clone(),
             membership: Some(self.membership.clone()),
+            blank: self.is_refilling,
+            copied_from: self.comparison.copied_from,
         }));
+    }
+
+    pub(super) fn handle_identity_saved(&mut self, identity: Identity) {
+        self.changes.saved_membership_index = identity.membership.map_or(0, |its| its.index);
+        self.changes.is_saved_as_blank = identity.blank;
+        self.reports_due = true;
+        self.reconsider_trust();
     }
 
     /// Two changes under way at once, even from different terms, could make disjoint majorities.
@@ -256,7 +273,7 @@ impl<R: Send + 'static> Engine<R> {
         let member = match change {
             Body::Add(member) => {
                 let clashes = |other: &MemberRecord| {
-                    self.shared.config.url_of(&other.name, &other.url) == member.url
+                    self.shared.config.url_of(other, &self.membership) == member.url
                         || (!member.name.is_empty() && other.name == member.name)
                 };
                 if membership.members.iter().any(clashes) {
@@ -270,26 +287,34 @@ impl<R: Send + 'static> Engine<R> {
                     ..member
                 };
                 membership.members.push(member.clone());
+                membership
+                    .removed
+                    .retain(|removed| removed.url != member.url);
                 member
             }
-            Body::Remove(id) => membership.members.remove(place_of(id)?),
+            Body::Remove(id) => {
+                let member = membership.members.remove(place_of(id)?);
+                membership.removed.push(MemberRecord {
+                    url: self.shared.config.url_of(&member, &self.membership).into(),
+                    ..member.clone()
+                });
+                if membership.removed.len() > REMOVED_KEPT {
+                    membership.removed.remove(0);
+                }
+                member
+            }
             Body::Promote(id) => {
                 let member = &mut membership.members[place_of(id)?];
                 if member.votes() {
                     return Err(ChangeError::NotLearner);
-                } else if !self.keeps_up(id) {
+                } else if !self.may_vote(id) {
                     return Err(ChangeError::LearnerBehind);
                 }
                 member.set_role(Role::Voter);
                 member.clone()
             }
         };
-        if membership
-            .voters()
-            .filter(|id| self.is_healthy(*id))
-            .count()
-            < membership.majority()
-        {
+        if membership.voters().filter(|id| self.keeps_up(*id)).count() < membership.majority() {
             return Err(ChangeError::Refused(
                 "too few healthy voters would remain for a majority".to_owned(),
             ));
@@ -297,16 +322,34 @@ impl<R: Send + 'static> Engine<R> {
         Ok((membership, member))
     }
 
+    /// Whether the member is healthy, and holds what was committed an election timeout ago.
     fn keeps_up(&self, id: MemberId) -> bool {
-        let is_current = |progress: &raft::Progress| {
-            progress.matched >= self.changes.recent_commits.0.max(self.membership.index)
+        let held = match self.matched(id) {
+            // It has yet to answer a leader that was only just elected.
+            0 => self
+                .live_report(id)
+                .and_then(|it| it.last)
+                .map_or(0, |last| last.index),
+            matched => matched,
         };
-        self.is_healthy(id) && self.raft.prs().get(id).is_some_and(is_current)
+        self.is_healthy(id) && Some(&held) >= self.changes.recent_commits.front()
+    }
+
+    fn may_vote(&self, learner: MemberId) -> bool {
+        self.keeps_up(learner) && self.matched(learner) >= self.membership.index
+    }
+
+    fn matched(&self, id: MemberId) -> u64 {
+        self.raft.prs().get(id).map_or(0, |its| its.matched)
     }
 
     /// Names and promotes members that have joined.
     pub(super) fn tick_members(&mut self) {
-        self.changes.recent_commits = (self.changes.recent_commits.1, self.raft.raft_log.committed);
+        let recent_commits = &mut self.changes.recent_commits;
+        recent_commits.push_back(self.raft.raft_log.committed);
+        if recent_commits.len() > ELECTION_TICKS as usize {
+            recent_commits.pop_front();
+        }
         if self.membership.history == 0 || !self.may_change() {
             return;
         }
@@ -331,10 +374,11 @@ impl<R: Send + 'static> Engine<R> {
         if let Some(member) = membership
             .members
             .iter_mut()
-            .find(|member| member.role() == Role::Joining && self.keeps_up(member.id))
+            .find(|member| member.role() == Role::Joining && self.may_vote(member.id))
         {
             member.set_role(Role::Voter);
         }
+        membership.awaits_copies &= !membership.has_enough_copies();
         if membership != self.membership {
             self.propose_membership(membership);
         }

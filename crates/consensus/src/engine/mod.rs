@@ -6,6 +6,7 @@
 mod cached_log;
 mod comparison;
 mod election;
+mod generations;
 mod lifecycle;
 mod link;
 mod members;
@@ -34,6 +35,7 @@ use tokio_util::sync::CancellationToken;
 use self::cached_log::CachedLog;
 use self::comparison::Comparison;
 use self::election::Election;
+use self::generations::Generations;
 use self::lifecycle::Readiness;
 use self::members::Changes;
 use self::peers::Peer;
@@ -51,7 +53,7 @@ use crate::recovery::Trust;
 use crate::storage::segments::Segments;
 use crate::storage::snapshot::Snapshot;
 use crate::storage::{Loaded, fatal};
-use crate::wire::{Entry, Membership, Position, SnapshotHeader, StateDigest, frame};
+use crate::wire::{Entry, Identity, Membership, Position, SnapshotHeader, StateDigest, frame};
 use crate::workers::Workers;
 use crate::{Disk, Fatal, Member, MemberId, Phase};
 
@@ -120,8 +122,7 @@ enum Event {
     SnapshotSaved(io::Result<Box<Snapshot>>),
     SnapshotFetched(io::Result<Box<Snapshot>>),
     Trimmed,
-    /// The identity file holds the membership of this index.
-    MembershipSaved(u64),
+    IdentitySaved(Box<Identity>),
     /// The state machine has published a round of catching up.
     RoundApplied,
     /// The member of this name on the command line knows this membership.
@@ -142,6 +143,9 @@ pub struct Engine<R: Send + 'static> {
 
     id: MemberId,
     incarnation: u64,
+    /// The tick at which this incarnation began.
+    incarnated_at: u64,
+    generations: Generations,
     /// The number of ticks so far. However long this process stalls, that counts as one tick, so it
     /// does not mistake its own stall for silence from a peer.
     now: u64,
@@ -151,7 +155,11 @@ pub struct Engine<R: Send + 'static> {
     /// The newest membership known to be committed.
     membership: Membership,
     trust: Trust,
+    /// Set from when the disk is found empty until it holds all that this member may have promised.
+    is_refilling: bool,
     readiness: Readiness,
+    /// Whether clients may have seen this member's state since it was loaded.
+    has_served: bool,
     peers: BTreeMap<MemberId, Peer>,
     reports_due: bool,
     outsiders: Outsiders,
@@ -175,11 +183,12 @@ impl<R: Send + 'static> Engine<R> {
     pub fn new(
         shared: Arc<Shared>,
         disk: Arc<dyn Disk>,
-        id: MemberId,
+        identity: &Identity,
         loaded: Loaded,
         applier: Dispatcher<R>,
         seed: u64,
     ) -> Self {
+        let id = identity.id;
         let mut random = StdRng::seed_from_u64(seed);
         let (events, inbox) = mpsc::unbounded_channel();
         let workers = Workers::new(disk.clone());
@@ -215,6 +224,8 @@ impl<R: Send + 'static> Engine<R> {
         let mut engine = Self {
             id,
             incarnation: random_id(&mut random),
+            incarnated_at: 0,
+            generations: Generations::default(),
             now: 0,
             raft: raft.expect("the settings are valid"),
             segments: loaded.log.segments.clone(),
@@ -223,7 +234,9 @@ impl<R: Send + 'static> Engine<R> {
             trust: Trust::Waiting(
                 "asking the other members whether this disk is current".to_owned(),
             ),
+            is_refilling: identity.blank,
             readiness: Readiness::Behind { rounds: 0 },
+            has_served: false,
             peers: BTreeMap::new(),
             reports_due: false,
             outsiders: Outsiders::default(),
@@ -245,7 +258,15 @@ impl<R: Send + 'static> Engine<R> {
             applier,
         };
         engine.changes.saved_membership_index = engine.membership.index;
-        (engine.comparison).note_copy(loaded.copied_from, loaded.snapshot_index);
+        engine.changes.is_saved_as_blank = identity.blank;
+        let copied_from = match loaded.copied_from {
+            0 => identity.copied_from,
+            source => source,
+        };
+        (engine.comparison).note_copy(copied_from, loaded.snapshot_index);
+        if engine.note_empty_disk() {
+            engine.save_identity();
+        }
         engine.announce_membership();
         engine.adopt_own_memberships();
         engine
@@ -321,10 +342,7 @@ impl<R: Send + 'static> Engine<R> {
             Event::SnapshotSaved(result) => self.handle_snapshot_saved(result),
             Event::SnapshotFetched(result) => self.handle_snapshot_fetched(result),
             Event::Trimmed => self.snapshots.trimming = false,
-            Event::MembershipSaved(index) => {
-                self.changes.saved_membership_index = index;
-                self.reports_due = true;
-            }
+            Event::IdentitySaved(identity) => self.handle_identity_saved(*identity),
             Event::RoundApplied => self.finish_round(),
             Event::Described(name, membership) => {
                 drop(self.outsiders.answers.insert(name, membership))
@@ -406,6 +424,10 @@ impl<R: Send + 'static> Engine<R> {
         shared.set_phase(match (&self.trust, self.readiness) {
             (Trust::Waiting(reason), _) => Phase::Waiting(reason.clone()),
             (_, Readiness::Serving) => Phase::Serving,
+            (Trust::Trusted(_), _) if self.membership.awaits_copies => Phase::Waiting(format!(
+                "waiting for {} to copy the restored data",
+                self.membership.names(self.membership.joining())
+            )),
             _ => Phase::CatchingUp,
         });
     }
@@ -419,7 +441,7 @@ impl<R: Send + 'static> Engine<R> {
             status.predecessors = self.membership.superseded.clone();
             let members = self.membership.members.iter();
             status.members = Vec::from_iter(members.map(|member| Member {
-                url: self.shared.config.url_of(&member.name, &member.url).into(),
+                url: self.shared.config.url_of(member, &self.membership).into(),
                 ..member.into()
             }));
         });

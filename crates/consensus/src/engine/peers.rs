@@ -31,7 +31,8 @@ pub struct Peer {
     /// What the others know of its version. That is all there is to go by, if it has been down
     /// since before this member started.
     version_by_hearsay: u32,
-    /// Whether its report shows that it keeps the same history.
+    /// Whether its report shows that it keeps the same history, and no later process has taken its
+    /// place.
     pub is_compatible: bool,
     pub shutdown_notice: Option<ShutdownNotice>,
 }
@@ -68,7 +69,7 @@ impl<R: Send + 'static> Engine<R> {
             let url = self
                 .shared
                 .config
-                .url_of(&member.name, &member.url)
+                .url_of(&member, &self.membership)
                 .to_owned();
             if member.id != self.id
                 && self
@@ -212,7 +213,7 @@ impl<R: Send + 'static> Engine<R> {
             term: self.raft.term,
             last: Some(self.last_position()),
             trusted: self.trust.is_trusted(),
-            blank: self.is_blank(),
+            blank: self.is_blank() || self.is_refilling || self.changes.is_saved_as_blank,
             seen: self.peers.values().filter_map(Peer::incarnation).collect(),
             needs_term: self.trust.promises().map_or(0, |promises| promises.term),
             fetching_snapshot: self.snapshots.fetching,
@@ -222,6 +223,8 @@ impl<R: Send + 'static> Engine<R> {
             lowest_version: self.lowest_version(),
             digests: self.comparison.digests(),
             copied_from: self.comparison.copied_from,
+            generation: Some(self.generations.own),
+            generations: self.generations.highest.clone(),
         }
     }
 
@@ -317,10 +320,16 @@ impl<R: Send + 'static> Engine<R> {
             (report.id, report.needs_term, report.lowest_version);
         let membership = report.membership.clone().unwrap_or_default();
         let last = report.last.unwrap_or_default();
-        let is_left_behind =
-            membership.history == self.membership.history && self.is_left_behind_by(&membership);
-        let is_compatible =
+        let is_left_behind = self.is_left_behind_by(&membership);
+        let shares_history =
             self.membership.is_compatible(&membership) && !self.contradicts_log(&membership);
+        if shares_history {
+            self.learn_generations(&report);
+            if self.is_replaced() {
+                return self.give_way_to_later_process();
+            }
+        }
+        let is_compatible = shares_history && !self.generations.outdates(&report);
         let peer = self
             .peers
             .get_mut(&from)
@@ -338,7 +347,7 @@ impl<R: Send + 'static> Engine<R> {
                 ..notice
             });
         }
-        if std::mem::replace(&mut peer.is_compatible, is_compatible) && !is_compatible {
+        if std::mem::replace(&mut peer.is_compatible, is_compatible) && !shares_history {
             tracing::warn!(
                 member = report.name,
                 "a member keeps another history than this one"
@@ -362,6 +371,9 @@ impl<R: Send + 'static> Engine<R> {
         } else if is_left_behind {
             self.abandon_fork(membership, last);
         } else if is_compatible {
+            if self.is_founding_beside(&membership) && self.trust.promises().is_some() {
+                self.distrust("the cluster exists already; asking its members".to_owned());
+            }
             let is_newer = membership.index > self.membership.index;
             if membership.index >= self.membership.index && membership.member(self.id).is_none() {
                 return self.handle_being_left_out(membership);

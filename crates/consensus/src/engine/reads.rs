@@ -47,6 +47,13 @@ struct Answers {
     leader: (u64, u64),
 }
 
+impl Reads {
+    pub fn refuse_unconfirmed(&mut self, error: Error) {
+        let barriers = self.unconfirmed.drain(..).map(|(_, barrier)| barrier);
+        release(barriers, Err(error));
+    }
+}
+
 fn release(barriers: impl IntoIterator<Item = Barrier>, outcome: Result<(), Error>) {
     for barrier in barriers {
         let _ = barrier.replier.send(outcome);

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use super::{Engine, Event, Readiness};
 use crate::applier::Job;
+use crate::config::ELECTION_TICKS;
 use crate::node::Shared;
 use crate::storage::Loaded;
 use crate::storage::log::LogWriter;
@@ -51,6 +52,8 @@ struct Unsynced {
     vote: (u64, MemberId),
     last: Option<Position>,
     bytes: u64,
+    /// The tick at which it went to the writer.
+    since: u64,
     /// Messages that may leave only when this batch is durable, because they promise that it or an
     /// earlier one is.
     held: Vec<Message>,
@@ -113,6 +116,11 @@ impl Writes {
 
     pub fn is_disk_backlogged(&self) -> bool {
         self.unsynced_bytes > BACKLOG_BYTES
+    }
+
+    /// Whether a write has waited for the disk for an election timeout.
+    pub fn has_stalled(&self, now: u64) -> bool {
+        (self.unsynced.front()).is_some_and(|oldest| now >= oldest.since + ELECTION_TICKS)
     }
 
     pub fn drop_held_for(&mut self, peer: MemberId) {
@@ -284,6 +292,7 @@ impl<R: Send + 'static> Engine<R> {
             vote,
             last: entries.last().map(Position::of),
             bytes,
+            since: self.now,
             held: Vec::new(),
         });
         writes.unsynced_bytes += bytes;

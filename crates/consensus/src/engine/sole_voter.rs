@@ -9,9 +9,8 @@ use std::collections::BTreeMap;
 
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Engine, Event, Exit, Readiness, Restart};
+use super::{Engine, Event, Exit, Restart};
 use crate::discovery::describe;
-use crate::recovery::Trust;
 use crate::wire::{MemberRecord, Membership, Position};
 
 /// The members on the command line that the membership lacks, by name.
@@ -95,16 +94,28 @@ impl<R: Send + 'static> Engine<R> {
     /// disk is old. Whatever it has logged since it was put back may have the same terms and indexes
     /// as the cluster's entries, so Raft could not tell the two apart.
     pub(super) fn is_left_behind_by(&self, membership: &Membership) -> bool {
-        self.is_sole_voter(&self.membership)
-            && self.membership.history != 0
-            && self.raft.raft_log.last_index() > 0
+        let is_logged = |its: &Membership| its.fingerprint() == membership.fingerprint();
+        let lacks_a_change = self.is_sole_voter(&self.membership)
+            && membership.history == self.membership.history
             && membership.index > self.membership.index
-            && !self.proposed_memberships().contains(membership)
+            && !self.proposed_memberships().iter().any(is_logged);
+        self.raft.raft_log.last_index() > 0
+            && (lacks_a_change || self.is_founding_beside(membership))
+    }
+
+    /// Whether this member is at a first boot, although the cluster of `membership` exists, and has
+    /// other voters than those that it asked.
+    pub(super) fn is_founding_beside(&self, membership: &Membership) -> bool {
+        let is_logged = |its: &Membership| its.history == membership.history;
+        self.membership.history == 0
+            && membership.history != 0
+            && !membership.voters().eq(self.membership.voters())
+            && !self.proposed_memberships().iter().any(is_logged)
     }
 
     /// Gives up this member's log, because of a peer whose log ends at `peers_last`.
     pub(super) fn abandon_fork(&mut self, membership: Membership, peers_last: Position) {
-        if self.readiness != (Readiness::Behind { rounds: 0 }) {
+        if self.has_served {
             // Clients may be following the fork, and only the end of the process reaches them all.
             let finding = "it served alone from an old disk, and the writes that it took are not in the cluster's log";
             self.exit = Some(Exit::Diverged(finding.to_owned()));
@@ -116,8 +127,7 @@ impl<R: Send + 'static> Engine<R> {
         } else {
             // The old disk may be the best that is left, so it stays until a peer has better.
             self.is_left_behind = true;
-            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
-            self.trust = Trust::Waiting(format!(
+            self.distrust(format!(
                 "waiting for lost data: this member's disk is an old copy, and no member in reach \
                  holds the last change of members; {}",
                 crate::recovery::OVERRULE_HINT

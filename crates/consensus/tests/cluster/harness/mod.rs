@@ -7,7 +7,7 @@ pub mod seeded;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -16,7 +16,7 @@ use tidemark_consensus::{Config, Disk, Fatal, MemoryDisk, Node, Phase, Status};
 use tidemark_net::Caller;
 use tokio::sync::watch;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
@@ -35,6 +35,7 @@ pub struct Cluster {
     pub random: StdRng,
     pub members: Vec<Member>,
     next_value: u64,
+    began: Instant,
 }
 
 pub struct Member {
@@ -91,6 +92,7 @@ impl Cluster {
             random,
             members: Vec::new(),
             next_value: 0,
+            began: Instant::now(),
         };
         for _ in 0..size {
             cluster.prepare_member(size);
@@ -144,6 +146,39 @@ impl Cluster {
         }
     }
 
+    /// Adds an empty machine that takes over the name, the command line and the URL of `member`.
+    pub fn prepare_double(&mut self, member: usize) -> usize {
+        let double = self.prepare_member(0);
+        self.members[double].name = name(member);
+        self.members[double].listed = self.members[member].listed.clone();
+        self.network.redirect(member, double);
+        double
+    }
+
+    /// Cuts all links between `side` and the rest.
+    pub fn split(&self, side: &[usize]) {
+        for other in (0..self.members.len()).filter(|other| !side.contains(other)) {
+            for member in side {
+                self.network.cut(*member, other);
+                self.network.cut(other, *member);
+            }
+        }
+    }
+
+    pub async fn until_serving(&self, member: usize) {
+        let serves = || self.status(member).phase == Phase::Serving;
+        self.until(&format!("member {member} serves"), serves).await;
+    }
+
+    pub async fn lead(&self, member: usize, among: &[usize]) {
+        let leader = || among.iter().find(|it| self.status(**it).is_leader());
+        self.until("one leads", || leader().is_some()).await;
+        let node = self.node(*leader().unwrap());
+        node.transfer_leadership(self.status(member).id)
+            .await
+            .unwrap();
+    }
+
     pub fn config(&mut self, member: usize) -> Config {
         let config = Config::new(
             self.members[member].name.clone(),
@@ -153,6 +188,7 @@ impl Cluster {
         Config {
             snapshot_log_bytes: SNAPSHOT_LOG_BYTES,
             version: self.members[member].version,
+            started_at: UNIX_EPOCH + self.began.elapsed(),
             ..config
         }
     }

@@ -25,6 +25,8 @@ struct Inner {
     listeners: Mutex<BTreeMap<usize, mpsc::UnboundedSender<DuplexStream>>>,
     /// Directions in which bytes wait, as they do in TCP, until the cut heals.
     cuts: Mutex<BTreeSet<(usize, usize)>>,
+    /// URLs that lead to another machine than their own.
+    redirects: Mutex<BTreeMap<usize, usize>>,
     random: Mutex<StdRng>,
 }
 
@@ -38,12 +40,18 @@ impl Network {
         Self(Arc::new(Inner {
             listeners: Mutex::default(),
             cuts: Mutex::default(),
+            redirects: Mutex::default(),
             random,
         }))
     }
 
     pub fn cut(&self, from: usize, to: usize) {
         self.0.cuts.lock().insert((from, to));
+    }
+
+    /// New connections to the URL of `member` reach `machine`.
+    pub fn redirect(&self, member: usize, machine: usize) {
+        self.0.redirects.lock().insert(member, machine);
     }
 
     pub fn heal(&self) {
@@ -92,6 +100,7 @@ impl Network {
     }
 
     async fn connect(self, from: usize, to: usize) -> io::Result<TokioIo<DuplexStream>> {
+        let to = self.0.redirects.lock().get(&to).copied().unwrap_or(to);
         self.travel(from, to).await;
         self.travel(to, from).await;
         let ((client, near), (server, far)) = (

@@ -1,0 +1,103 @@
+//! Members that lag: when they serve, vote, count and lead.
+
+use std::time::Duration;
+
+use tidemark_consensus::{ChangeError, found};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::harness::ledger::{chunks, command};
+use crate::harness::network::url;
+use crate::harness::{Cluster, name, seconds};
+
+#[tokio::test(start_paused = true)]
+async fn a_member_whose_leader_dies_does_not_serve_before_it_has_caught_up() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (leader, late, other) = cluster.roles().await;
+    // After a refill from a snapshot, its disk shows that all that it holds is committed.
+    cluster.kill(late).await;
+    cluster.write(leader, 1_000).await;
+    cluster.wipe(late);
+    cluster.boot(late);
+    cluster.settle().await;
+    sleep(Duration::from_millis(300)).await;
+    cluster.terminate(late).await.unwrap();
+    cluster.write(leader, 1_000).await;
+    cluster.set_frozen(other, true);
+    let disk = &cluster.members[late].disk;
+    disk.set_sync_delay(Duration::from_millis(300));
+    cluster.boot(late);
+    let follows = || cluster.status(late).leader.is_some();
+    cluster.until("it follows the leader", follows).await;
+    cluster.kill(leader).await;
+    cluster.set_frozen(other, false);
+    cluster.until_serving(late).await;
+    assert_eq!(cluster.client(late).published.lock().values.len(), 2_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_new_member_gets_its_vote_under_load_and_serves_only_then() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (node, new) = (cluster.node(0), cluster.prepare_member(4));
+    let disk = &cluster.members[new].disk;
+    disk.set_sync_delay(Duration::from_millis(150));
+    let id = node
+        .add_member(name(new), url(new), false)
+        .await
+        .unwrap()
+        .id;
+    let _writer = AbortOnDropHandle::new(tokio::spawn(async move {
+        while node.propose(command(0, 8)).await.is_ok() {}
+    }));
+    cluster.boot(new);
+    cluster.until_serving(new).await;
+    let members = cluster.status(new).members;
+    assert!(members.iter().any(|it| it.id == id && !it.is_learner));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_is_stuck_does_not_count_towards_a_removal() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (leader, healthy, stuck) = cluster.roles().await;
+    cluster.members[stuck].disk.set_sync_delay(seconds(1_000));
+    cluster.write(leader, 3).await;
+    sleep(seconds(2)).await;
+    let removal = cluster
+        .node(leader)
+        .remove_member(cluster.status(healthy).id)
+        .await;
+    assert!(
+        matches!(removal, Err(ChangeError::Refused(_))),
+        "{removal:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_hands_over_when_its_stalled_disk_holds_up_a_snapshot() {
+    // A state this large is synced several times as it is saved.
+    const HELD: usize = 600_000;
+    let mut cluster = Cluster::stopped(3, 1);
+    let (config, disk) = (cluster.config(0), cluster.members[0].disk.clone());
+    found(&config, &disk, chunks(vec![0; HELD])).await.unwrap();
+    cluster.start_all();
+    let (leader, follower, _) = cluster.roles().await;
+    cluster.members[leader].disk.set_sync_delay(seconds(10_000));
+    // A snapshot comes due once the log's work is as large as the state.
+    for _ in 0..24 {
+        cluster
+            .node(follower)
+            .propose(command(0, 1 << 20))
+            .await
+            .unwrap();
+    }
+    sleep(seconds(1)).await;
+    // These compress to nearly nothing, so the log's own limit is never reached.
+    for value in 0..60 {
+        let written = cluster
+            .node(follower)
+            .propose(command(value, 1 << 20))
+            .await;
+        assert_eq!(written, Ok(HELD + 24 + value as usize));
+    }
+    assert!(!cluster.status(leader).is_leader());
+}
