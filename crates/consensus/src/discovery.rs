@@ -46,13 +46,20 @@ fn decide(
     config: &Config,
     answers: &[(&str, Result<Description, String>)],
 ) -> Result<Identity, String> {
-    let memberships = answers
-        .iter()
-        .filter_map(|(_, answer)| answer.as_ref().ok()?.membership.as_ref());
-    let membership = match memberships
-        .filter(|membership| membership.history != 0)
-        .max_by_key(|membership| membership.recency())
-    {
+    let descriptions = answers.iter().filter_map(|(name, answer)| {
+        let description = answer.as_ref().ok()?;
+        let membership = description
+            .membership
+            .as_ref()
+            .filter(|it| it.history != 0)?;
+        let has_leader = description.report.as_ref().is_some_and(|it| it.has_leader);
+        Some(Account {
+            name,
+            membership,
+            has_leader,
+        })
+    });
+    let membership = match choose(config, descriptions.collect())? {
         Some(membership) => membership.clone(),
         None => {
             answers
@@ -84,6 +91,46 @@ fn decide(
         membership: Some(membership),
         ..Identity::default()
     })
+}
+
+/// What one member says of its cluster.
+struct Account<'a> {
+    name: &'a str,
+    membership: &'a Membership,
+    has_leader: bool,
+}
+
+/// The membership to join, if anybody knows one.
+fn choose<'a>(
+    config: &Config,
+    accounts: Vec<Account<'a>>,
+) -> Result<Option<&'a Membership>, String> {
+    // Nothing orders unrelated histories, such as those from before and after a restore.
+    let is_agreed = |account: &&Account| {
+        let related = accounts
+            .iter()
+            .filter(|it| it.membership.is_related(account.membership));
+        related.count() >= accounts.len().min(config.members.len() / 2 + 1)
+    };
+    let agreed = || accounts.iter().filter(is_agreed);
+    // A history that is being served outranks an overrule that was abandoned.
+    match agreed().max_by_key(|it| (it.has_leader, it.membership.recency())) {
+        Some(best) => Ok(agreed()
+            .map(|it| it.membership)
+            .filter(|it| {
+                it.history == best.membership.history && !it.has_forked_from(best.membership)
+            })
+            .max_by_key(|it| it.index)),
+        None if accounts.is_empty() => Ok(None),
+        None => {
+            let describe = |it: &Account| format!("{} keeps {:x}", it.name, it.membership.history);
+            Err(format!(
+                "the data directory is empty, and the other members keep different histories ({}); \
+                 empty the directory of each that keeps the wrong one",
+                Vec::from_iter(accounts.iter().map(describe)).join(", ")
+            ))
+        }
+    }
 }
 
 fn check_founder(

@@ -2,15 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use prost::Message;
 use raft::eraftpb::ConfState;
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use crate::wire::{MemberRecord, Membership, Role};
+use crate::wire::{Ancestor, Ending, MemberRecord, Membership, Role};
 use crate::{Member, MemberId};
 
-/// A new id for a member, a history or an incarnation.
+/// A fork is recognised until either side has changed its members this often.
+const ANCESTORS_KEPT: usize = 32;
+
+/// A new id for a member, a membership, a history or an incarnation.
 pub fn random_id(random: &mut StdRng) -> u64 {
     random.random_range(1..=u64::MAX)
 }
@@ -47,12 +49,18 @@ impl Membership {
                 member.set_role(Role::Joining);
             }
         }
-        self.superseded
-            .extend((self.history != 0).then_some(self.history));
+        let ended = self.endings.iter().map(|ending| ending.history);
+        for history in [self.history].into_iter().chain(ended) {
+            if history != 0 && !self.superseded.contains(&history) {
+                self.superseded.push(history);
+            }
+        }
         Self {
             index,
             history,
             awaits_copies: false,
+            id: history,
+            ancestors: Vec::new(),
             ..self
         }
     }
@@ -83,15 +91,55 @@ impl Membership {
         joining.map(|member| member.id)
     }
 
-    /// Tells memberships apart by the fields that every release passes on.
-    pub fn fingerprint(&self) -> u64 {
-        let common = Self {
+    /// Whether both are the same, as far as the fields show that every release passes on.
+    pub fn is_same(&self, other: &Self) -> bool {
+        (self.index, self.history, &self.members) == (other.index, other.history, &other.members)
+            && !self.has_forked_from(other)
+    }
+
+    /// Makes this, a changed copy of the membership in force, its successor at `index`.
+    pub fn succeed(&mut self, index: u64, id: u64) {
+        self.ancestors.push(Ancestor {
             index: self.index,
-            history: self.history,
-            members: self.members.clone(),
-            ..Self::default()
+            id: self.id,
+        });
+        if self.ancestors.len() > ANCESTORS_KEPT {
+            self.ancestors.remove(0);
+        }
+        (self.index, self.id) = (index, id);
+        self.members.sort_by_key(|member| member.id);
+    }
+
+    /// Whether both are of one history, and provably neither led to the other.
+    pub fn has_forked_from(&self, other: &Self) -> bool {
+        let [earlier, later] = match self.index <= other.index {
+            true => [self, other],
+            false => [other, self],
         };
-        xxhash_rust::xxh3::xxh3_64(&common.encode_to_vec())
+        let own = Ancestor {
+            index: later.index,
+            id: later.id,
+        };
+        let mut line = later.ancestors.iter().chain([&own]);
+        let in_force = line.rfind(|it| it.index <= earlier.index);
+        self.history == other.history
+            && in_force.is_some_and(|it| it.id != earlier.id && it.id != 0 && earlier.id != 0)
+    }
+
+    /// Whether both histories go back to the same first boot or restore.
+    pub fn is_related(&self, other: &Self) -> bool {
+        let root = |its: &Self| its.superseded.first().copied().unwrap_or(its.history);
+        root(self) == root(other)
+    }
+
+    pub fn ending_of(&self, history: u64) -> Option<&Ending> {
+        self.endings.iter().find(|it| it.history == history)
+    }
+
+    /// Whether the member that was overruled had been removed by then, or has been since, in a
+    /// change that it never heard of.
+    pub fn disowns(&self, ending: &Ending) -> bool {
+        self.member(ending.founder).is_none() && self.index > ending.membership_index
     }
 
     /// Whether both may belong to one history.

@@ -1,7 +1,7 @@
 //! The handle through which a store uses its member.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
@@ -16,7 +16,8 @@ use crate::metrics::Metrics;
 use crate::service::{PeerHandler, PeerService};
 use crate::wire::peer_client::PeerClient;
 use crate::wire::{
-    Change, Entry, Frame, MemberRecord, Membership, Role, SnapshotPiece, Subscription, change,
+    Change, Entry, Frame, MemberRecord, Membership, Report, Role, SnapshotPiece, Subscription,
+    change,
 };
 use crate::{
     ChangeError, Config, Disk, Error, MAX_COMMAND_BYTES, Member, MemberId, Phase, Progress, Runner,
@@ -37,6 +38,10 @@ pub(crate) struct Shared {
     pub status: watch::Sender<Status>,
     /// `None` while the disk is empty or unread.
     pub membership: Mutex<Option<Membership>>,
+    /// The latest that the engine sent; `None` while none runs.
+    pub report: Mutex<Option<Report>>,
+    /// Set from before this member asks the others about an overrule, until that is settled.
+    pub is_overruling: AtomicBool,
     pub committed: AtomicU64,
     pub applied: AtomicU64,
     pub unapplied_bytes: AtomicU64,
@@ -91,6 +96,9 @@ impl Shared {
 
 pub(crate) type ChangeReplier<T> = oneshot::Sender<Result<T, ChangeError>>;
 
+/// Makes the first command of a new history, from the commands that are applied before it.
+pub(crate) type FirstCommand = Box<dyn FnOnce(Vec<Bytes>) -> Result<Bytes, String> + Send>;
+
 /// How long a proposal that has been sent to a leader waits for its outcome.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Patience {
@@ -105,7 +113,7 @@ pub(crate) enum Request<R> {
     Propose(Bytes, Patience, Replier<R>, OwnedSemaphorePermit),
     Barrier(Replier<()>, OwnedSemaphorePermit),
     Change(change::Body, ChangeReplier<MemberRecord>),
-    Overrule(Bytes, ChangeReplier<u64>),
+    Overrule(FirstCommand, ChangeReplier<u64>),
     HandOver(MemberId, ChangeReplier<()>),
     Subscribe(Subscription, mpsc::Sender<Frame>),
     SendSnapshot(mpsc::Sender<SnapshotPiece>),
@@ -145,6 +153,8 @@ impl<R: Send + 'static> Node<R> {
             metrics: Metrics::default(),
             status: watch::Sender::default(),
             membership: Mutex::default(),
+            report: Mutex::default(),
+            is_overruling: AtomicBool::default(),
             committed: AtomicU64::default(),
             applied: AtomicU64::default(),
             unapplied_bytes: AtomicU64::default(),
@@ -271,14 +281,35 @@ impl<R: Send + 'static> Node<R> {
     }
 
     /// Starts a new history from this member's whole log followed by `command`, and returns its
-    /// identity. **Writes that only other members hold are lost.** Those members set their data
-    /// aside and rejoin by themselves.
+    /// identity once it serves. **Writes that only other members hold are lost.** Those members
+    /// fetch the new state and set their data aside, unless they have taken writes since.
     ///
-    /// Refused while this member has a leader, or can reach a member with a longer log.
+    /// Every other member is asked first. It is refused if one that answers has a leader or a
+    /// longer log, or cannot tell yet.
     pub async fn overrule(&self, command: Bytes) -> Result<u64, ChangeError> {
+        self.overrule_with(|_| Ok(command)).await
+    }
+
+    /// The same, with a command that is made, or refused, in view of the commands that this member
+    /// has logged and not applied. All earlier ones are published by then.
+    pub async fn overrule_with(
+        &self,
+        command: impl FnOnce(Vec<Bytes>) -> Result<Bytes, String> + Send + 'static,
+    ) -> Result<u64, ChangeError> {
         let (replier, reply) = oneshot::channel();
-        self.send(Request::Overrule(command, replier))?;
-        reply.await.unwrap_or(Err(Error::Unknown.into()))
+        self.send(Request::Overrule(Box::new(command), replier))?;
+        let unfinished = || {
+            let reason =
+                "the overrule did not finish, and has ended nothing; see this member's log";
+            ChangeError::Refused(reason.to_owned())
+        };
+        let history = reply.await.map_err(|_| unfinished())??;
+        let mut status = self.status();
+        let settled = status.wait_for(|it| !matches!(it.phase, Phase::Loading | Phase::CatchingUp));
+        match settled.await.is_ok_and(|it| it.phase == Phase::Serving) {
+            true => Ok(history),
+            false => Err(Error::Unknown.into()),
+        }
     }
 
     async fn change(&self, body: change::Body) -> Result<MemberRecord, ChangeError> {

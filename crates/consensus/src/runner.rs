@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use rand::rngs::StdRng;
@@ -16,6 +17,7 @@ use crate::engine::{Engine, Exit, Overrule, Restart};
 use crate::machine::Machine;
 use crate::membership::{founder_id, random_id};
 use crate::node::{Request, Shared};
+use crate::storage::snapshot::Staged;
 use crate::storage::{self, Loaded, fatal, snapshot};
 use crate::wire::{Identity, Membership, Position, SnapshotHeader};
 use crate::workers::Workers;
@@ -23,7 +25,7 @@ use crate::{Config, Disk, Error, Fatal, Phase, discovery};
 
 /// Where a restored history starts: past anything that a first boot writes before it has chosen
 /// its identity, so that no such log can pass for this one.
-const RESTORED_POSITION: Position = Position {
+pub(crate) const RESTORED_POSITION: Position = Position {
     term: 1,
     index: 1 << 16,
 };
@@ -105,7 +107,6 @@ impl<R: Send + 'static> Runner<R> {
         let mut random = StdRng::seed_from_u64(shared.config.seed);
         let workers = Workers::new(disk.clone());
         let (mut held_index, mut has_founded) = (0, false);
-        let empty_state: Vec<_> = machine.freeze().map(|chunk| chunk.bytes).collect();
 
         // Each turn is one incarnation. Only a change of history or identity starts another.
         loop {
@@ -144,34 +145,26 @@ impl<R: Send + 'static> Runner<R> {
                 Exit::Restart(restart) => restart,
             };
             shared.set_phase(Phase::Loading);
+            shared.is_overruling.store(false, Ordering::SeqCst);
             machine = applier.await.map_err(fatal)?;
-            (held_index, has_founded) = (0, matches!(restart, Restart::Overruled(_)));
+            (held_index, has_founded) = (0, false);
             let disk = disk.clone();
             match restart {
-                Restart::Superseded { id, membership } => {
-                    tracing::warn!(
-                        "an overrule has ended this member's history; setting its data aside"
-                    );
+                Restart::Replaced {
+                    id,
+                    membership,
+                    snapshot,
+                } => {
+                    tracing::warn!("the cluster's data has arrived; setting this member's aside");
                     let identity = Identity {
                         id,
                         membership: Some(membership),
+                        // It may have promised more than the snapshot holds.
+                        blank: true,
                         ..identity
                     };
-                    workers.run("rejoin", start_over(disk, identity)).await?;
-                }
-                Restart::LeftBehind { id, membership } => {
-                    tracing::warn!(
-                        "this member's disk is an old copy from its time as the only voter; \
-                         setting its data aside"
-                    );
-                    let identity = Identity {
-                        id,
-                        membership: Some(membership),
-                        ..identity
-                    };
-                    workers.run("rejoin", start_over(disk, identity)).await?;
-                    // The leader may send its log from the beginning, in place of a snapshot.
-                    machine.restore(&mut empty_state.iter().cloned().map(Ok))?;
+                    let replacing = replace_data(disk, identity, snapshot);
+                    workers.run("rejoin", replacing).await?;
                 }
                 Restart::AddedAgain {
                     id,
@@ -199,7 +192,7 @@ impl<R: Send + 'static> Runner<R> {
                 }
                 Restart::Overruled(overrule) => {
                     held_index = overrule.position.index;
-                    machine = workers
+                    (machine, has_founded) = workers
                         .run("overrule", refound(disk, machine, identity, *overrule))
                         .await?;
                 }
@@ -208,10 +201,11 @@ impl<R: Send + 'static> Runner<R> {
     }
 }
 
-/// The data goes first: under the new identity, a crash would let it pass for the cluster's.
-async fn start_over(disk: Arc<dyn Disk>, identity: Identity) -> io::Result<()> {
+/// In this order, a crash leaves an old or an empty disk, and no data under the wrong identity.
+async fn replace_data(disk: Arc<dyn Disk>, identity: Identity, snapshot: Staged) -> io::Result<()> {
     storage::set_aside(&*disk).await?;
-    storage::write_identity(&*disk, &identity).await
+    storage::write_identity(&*disk, &identity).await?;
+    snapshot.publish(&*disk).await
 }
 
 /// Answers requests while no engine runs.
@@ -286,8 +280,8 @@ async fn open<R: Send + 'static>(
     workers.run("load", loading).await.map_err(fatal)
 }
 
-/// Carries out an overrule. The snapshot's rename is the moment at which the new history begins;
-/// nothing of it is published before the load that follows.
+/// Writes the start of an overrule's history, and returns whether the operator still waits for it.
+/// The overrule takes effect only if this process then goes on to lead that history.
 async fn refound<R: Send + 'static>(
     disk: Arc<dyn Disk>,
     mut machine: Machine<R>,
@@ -298,7 +292,7 @@ async fn refound<R: Send + 'static>(
         membership,
         replier,
     }: Overrule,
-) -> io::Result<Machine<R>> {
+) -> io::Result<(Machine<R>, bool)> {
     let history = membership.history;
     tracing::warn!(
         history = format!("{history:x}"),
@@ -318,9 +312,7 @@ async fn refound<R: Send + 'static>(
         ..identity
     };
     let machine = checkpoint(disk, machine, header, identity).await?;
-
-    drop(replier.send(Ok(history)));
-    Ok(machine)
+    Ok((machine, replier.send(Ok(history)).is_ok()))
 }
 
 /// Makes the disk agree with `machine`, so that the next incarnation applies nothing twice.

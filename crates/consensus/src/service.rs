@@ -1,5 +1,7 @@
 //! The gRPC service that members call on each other.
 
+use std::sync::atomic::Ordering;
+
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tokio::sync::mpsc;
@@ -67,12 +69,16 @@ impl<R: Send + 'static> Peer for PeerHandler<R> {
         &self,
         request: Request<DescribeRequest>,
     ) -> Result<Response<Description>, Status> {
-        self.admit(request)?;
         let shared = &self.0.shared;
+        // Read before the phase, which has changed by the time that this is cleared.
+        let is_overruling = shared.is_overruling.load(Ordering::SeqCst);
+        self.admit(request)?;
         Ok(Response::new(Description {
             name: shared.config.name.clone(),
             founders: shared.config.members.keys().cloned().collect(),
             membership: shared.membership.lock().clone(),
+            report: shared.report.lock().clone(),
+            is_overruling,
         }))
     }
 

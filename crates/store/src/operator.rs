@@ -72,12 +72,27 @@ impl Operator for Member {
         let operator = peer
             .filter(|peer| peer.caller.is_admin())
             .ok_or(Error::PermissionDenied)?;
-        let reached = self.published.state().view.revision();
-        let command = raise(reached, Revision(request.get_ref().revision))
-            .map_err(Status::invalid_argument)?;
-        let overruled = self.node.overrule(command.encode()).await;
-        let history = overruled.map_err(|error| self.change_refusal(error))?;
-        let revision = self.published.state().view.revision().0;
+        let asked = Revision(request.get_ref().revision);
+        let published = self.published.clone();
+        let command =
+            raise(published.state().view.revision(), asked).map_err(Status::invalid_argument)?;
+        let Command::Raise(Revision(revision)) = command else {
+            unreachable!("it raises")
+        };
+        let overruled = self.node.overrule_with(move |unapplied| {
+            // After a crash, the last confirmed writes are in the log and not yet in the state.
+            let after = |reached: Revision, command| match Command::decode(command) {
+                Ok(Command::Raise(to)) => to.max(reached + 1),
+                _ => reached + 1,
+            };
+            let reached = unapplied
+                .into_iter()
+                .fold(published.state().view.revision(), after);
+            raise(reached, asked).map(|command| command.encode())
+        });
+        let history = overruled
+            .await
+            .map_err(|error| self.change_refusal(error))?;
         tracing::warn!(
             operator = operator.caller.name(),
             history,

@@ -1,17 +1,13 @@
-//! A member's life in the cluster: earning trust after a start, catching up, stopping cleanly, and
-//! the operator's overrule.
+//! A member's life in the cluster: earning trust after a start, catching up, and stopping cleanly.
 
-use bytes::Bytes;
 use raft::INVALID_ID;
 
-use super::{Engine, Event, Exit, HEARTBEAT_TICKS, Overrule, Restart};
+use super::{Engine, Event, Exit, HEARTBEAT_TICKS};
+use crate::Error;
 use crate::applier::Job;
 use crate::config::ELECTION_TICKS;
-use crate::membership::random_id;
-use crate::node::ChangeReplier;
 use crate::recovery::{Poll, Trust};
-use crate::wire::{Entry, Position, Promises, frame};
-use crate::{ChangeError, Error};
+use crate::wire::{Position, Promises, frame};
 
 /// A cluster's only member waits this long before it serves. If its disk is old and the cluster has
 /// grown, the other members dial it once a tick, and so get the chance to tell it.
@@ -77,6 +73,10 @@ impl<R: Send + 'static> Engine<R> {
     pub(super) fn reconsider_trust(&mut self) {
         if self.is_removed() {
             return self.linger();
+        }
+        if let Some(objection) = self.objection() {
+            self.trust = Trust::Waiting(objection);
+            return;
         }
         let is_early_for_sole_voter =
             self.membership.members.len() == 1 && self.now < SOLE_VOTER_GRACE_TICKS;
@@ -265,7 +265,7 @@ impl<R: Send + 'static> Engine<R> {
         let agrees = |id| {
             self.live_report(id)
                 .and_then(|report| report.membership.as_ref())
-                .is_some_and(|its| its.fingerprint() == self.membership.fingerprint())
+                .is_some_and(|its| its.is_same(&self.membership))
         };
         let witnesses = self
             .membership
@@ -280,73 +280,6 @@ impl<R: Send + 'static> Engine<R> {
                     log,
                 }),
             );
-        }
-    }
-
-    pub(super) fn overrule(&mut self, command: Bytes, replier: ChangeReplier<u64>) {
-        if let Err(reason) = self.check_overrule() {
-            return drop(replier.send(Err(ChangeError::Refused(reason))));
-        }
-        self.store_new_entries();
-        // Any of these may have been acknowledged by a leader that is now gone.
-        let mut uncommitted: Vec<_> = self
-            .raft
-            .store()
-            .recent_from(self.raft.raft_log.applied + 1)
-            .cloned()
-            .collect();
-        let position = Position {
-            term: self.raft.term + 1,
-            index: self.raft.raft_log.last_index() + 1,
-        };
-        uncommitted.push(Entry {
-            term: position.term,
-            ..Entry::with_commands(0, 0, vec![command])
-        });
-        let membership =
-            self.membership
-                .clone()
-                .refounded(self.id, position.index, random_id(&mut self.random));
-        self.exit = Some(Exit::Restart(Restart::Overruled(Box::new(Overrule {
-            uncommitted,
-            position,
-            membership,
-            replier,
-        }))));
-    }
-
-    fn check_overrule(&self) -> Result<(), String> {
-        if self.membership.history == 0 || self.raft.raft_log.last_index() == 0 {
-            return Err(
-                "this member holds no data; overrule on another, or restore a backup".to_owned(),
-            );
-        }
-        if self.is_removed() {
-            return Err("this member was removed; overrule on another".to_owned());
-        }
-        let healthy = self.membership.voters().filter(|id| self.is_healthy(*id));
-        if self.leader().is_some() || healthy.count() >= self.membership.majority() {
-            return Err(
-                "the cluster has a leader or can elect one, so there is nothing to overrule"
-                    .to_owned(),
-            );
-        }
-        // The fetched snapshot may already be on the disk. At the next start it would be taken for
-        // newer than the overrule's snapshot, and undo the overrule.
-        if self.snapshots.fetching {
-            return Err("this member is still fetching a snapshot; try again".to_owned());
-        }
-        let live = self.peers.keys().filter_map(|id| self.live_report(*id));
-        match live
-            .filter(|report| report.is_member())
-            .max_by_key(|report| report.last)
-            .filter(|report| report.last > Some(self.last_position()))
-        {
-            Some(better) => Err(format!(
-                "{} holds a longer log; overrule there instead",
-                better.name
-            )),
-            None => Ok(()),
         }
     }
 }

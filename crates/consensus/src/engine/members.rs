@@ -25,6 +25,8 @@ pub struct Changes {
     /// The commit index at each tick of the last election timeout. A member that holds the oldest
     /// is keeping up.
     recent_commits: VecDeque<u64>,
+    /// Whether this process has proposed any membership.
+    has_proposed: bool,
     pub saved_membership_index: u64,
     pub is_saved_as_blank: bool,
     /// Writes the identity file, in order.
@@ -215,9 +217,18 @@ impl<R: Send + 'static> Engine<R> {
             && self.proposed_memberships().is_empty()
     }
 
+    /// A sole voter may be leading from an old disk, in a term that it has led before. So it renews
+    /// the membership before its first write, which lets its learners recognise that fork later.
+    pub(super) fn must_renew_membership(&self) -> bool {
+        self.membership.voters().eq([self.id])
+            && self.membership.members.len() > 1
+            && !self.changes.has_proposed
+    }
+
     fn propose_membership(&mut self, mut membership: Membership) -> Membership {
-        membership.index = self.raft.raft_log.last_index() + 1;
-        membership.members.sort_by_key(|member| member.id);
+        let index = self.raft.raft_log.last_index() + 1;
+        membership.succeed(index, random_id(&mut self.random));
+        self.changes.has_proposed = true;
         self.append(Entry::with_membership(&membership));
         membership
     }
@@ -247,6 +258,9 @@ impl<R: Send + 'static> Engine<R> {
                 history,
                 ..self.membership.clone()
             });
+        }
+        if self.must_renew_membership() && self.may_change() {
+            self.propose_membership(self.membership.clone());
         }
         while !self.changes.queue.is_empty() && self.may_change() {
             let (change, replier) = self.changes.queue.pop_front().expect("checked above");

@@ -10,11 +10,13 @@ mod generations;
 mod lifecycle;
 mod link;
 mod members;
+mod overrule;
 mod pacing;
 mod peers;
 mod proposals;
 mod reads;
 mod replication;
+mod rivals;
 mod rounds;
 mod snapshots;
 mod sole_voter;
@@ -38,10 +40,12 @@ use self::election::Election;
 use self::generations::Generations;
 use self::lifecycle::Readiness;
 use self::members::Changes;
+use self::overrule::{Answers, Inquiry};
 use self::peers::Peer;
 use self::proposals::Proposals;
 use self::reads::Reads;
 use self::replication::Writes;
+use self::rivals::{Fetched, Replacement};
 use self::snapshots::Snapshots;
 use self::sole_voter::Outsiders;
 use crate::applier::Job;
@@ -51,7 +55,7 @@ use crate::membership::random_id;
 use crate::node::{ChangeReplier, Request, Shared};
 use crate::recovery::Trust;
 use crate::storage::segments::Segments;
-use crate::storage::snapshot::Snapshot;
+use crate::storage::snapshot::{Snapshot, Staged};
 use crate::storage::{Loaded, fatal};
 use crate::wire::{Entry, Identity, Membership, Position, SnapshotHeader, StateDigest, frame};
 use crate::workers::Workers;
@@ -75,17 +79,12 @@ pub enum Exit {
 
 /// Why the member goes on as a new incarnation.
 pub enum Restart {
-    /// An operator has overruled on another member, which ended this history. The new history has
-    /// this membership, which lists this member as `id`.
-    Superseded {
+    /// `snapshot` takes the place of this member's data, which an overrule has ended or which is no
+    /// part of the cluster's log. The cluster has `membership`, which lists this member as `id`.
+    Replaced {
         id: MemberId,
         membership: Membership,
-    },
-    /// This member's disk is from a time as the only voter, and the cluster has moved on to
-    /// `membership`, which lists it as `id`. It has served nothing since it started.
-    LeftBehind {
-        id: MemberId,
-        membership: Membership,
+        snapshot: Staged,
     },
     /// This member was removed and added again, as `id`. Its state machine is at `held`.
     AddedAgain {
@@ -121,6 +120,9 @@ enum Event {
     Read(u64, Vec<Entry>),
     SnapshotSaved(io::Result<Box<Snapshot>>),
     SnapshotFetched(io::Result<Box<Snapshot>>),
+    ReplacementFetched(io::Result<Box<Fetched>>),
+    /// What the other members said before an overrule.
+    Answered(Answers),
     Trimmed,
     IdentitySaved(Box<Identity>),
     /// The state machine has published a round of catching up.
@@ -165,6 +167,8 @@ pub struct Engine<R: Send + 'static> {
     outsiders: Outsiders,
     /// Set once a peer has shown that this sole voter's disk is old. It never leads on it again.
     is_left_behind: bool,
+    inquiry: Option<Inquiry>,
+    replacement: Replacement,
 
     election: Election,
     writes: Writes,
@@ -238,9 +242,11 @@ impl<R: Send + 'static> Engine<R> {
             readiness: Readiness::Behind { rounds: 0 },
             has_served: false,
             peers: BTreeMap::new(),
-            reports_due: false,
+            reports_due: true,
             outsiders: Outsiders::default(),
             is_left_behind: false,
+            inquiry: None,
+            replacement: Replacement::default(),
             comparison: Comparison::default(),
             election: Election::default(),
             writes,
@@ -329,6 +335,7 @@ impl<R: Send + 'static> Engine<R> {
     /// Closes every link, and waits until nothing touches the disk.
     pub async fn stop(mut self) {
         self.peers.clear();
+        *self.shared.report.lock() = None;
         self.proposals.refuse_unsent(crate::Error::Stopped);
         self.workers.stop().await;
     }
@@ -341,6 +348,8 @@ impl<R: Send + 'static> Engine<R> {
             Event::Read(first, entries) => self.handle_entries_read(first, entries),
             Event::SnapshotSaved(result) => self.handle_snapshot_saved(result),
             Event::SnapshotFetched(result) => self.handle_snapshot_fetched(result),
+            Event::ReplacementFetched(result) => self.handle_replacement(result),
+            Event::Answered(answers) => self.finish_overrule(answers),
             Event::Trimmed => self.snapshots.trimming = false,
             Event::IdentitySaved(identity) => self.handle_identity_saved(*identity),
             Event::RoundApplied => self.finish_round(),
@@ -362,7 +371,7 @@ impl<R: Send + 'static> Engine<R> {
             Request::HandOver(successor, replier) => {
                 drop(replier.send(self.hand_over_to(successor)))
             }
-            Request::Overrule(command, replier) => self.overrule(command, replier),
+            Request::Overrule(command, replier) => self.begin_overrule(command, replier),
             Request::Subscribe(subscription, outbox) => self.subscribe(subscription, outbox),
             Request::SendSnapshot(sender) => self.send_snapshot(sender),
         }

@@ -34,6 +34,8 @@ pub struct Peer {
     /// Whether its report shows that it keeps the same history, and no later process has taken its
     /// place.
     pub is_compatible: bool,
+    /// Why this member stays out of Raft on its account.
+    pub objection: Option<String>,
     pub shutdown_notice: Option<ShutdownNotice>,
 }
 
@@ -116,6 +118,7 @@ impl<R: Send + 'static> Engine<R> {
                 heard_at: self.now,
                 version_by_hearsay: 0,
                 is_compatible: true,
+                objection: None,
                 shutdown_notice: None,
             },
         };
@@ -184,6 +187,13 @@ impl<R: Send + 'static> Engine<R> {
         peer.report.as_ref().filter(|_| is_live)
     }
 
+    /// The reports of all that were heard lately, whatever history they keep.
+    pub(super) fn recent_reports(&self) -> impl Iterator<Item = &Report> {
+        let peers = self.peers.values();
+        let recent = peers.filter(|peer| self.now < peer.heard_at + ELECTION_TICKS);
+        recent.filter_map(|peer| peer.report.as_ref())
+    }
+
     pub(super) fn is_healthy(&self, id: MemberId) -> bool {
         if id == self.id {
             self.trust.is_trusted()
@@ -195,6 +205,7 @@ impl<R: Send + 'static> Engine<R> {
     pub(super) fn tick_peers(&mut self) {
         let is_wanted = |id: &MemberId, peer: &mut Peer| {
             self.membership.member(*id).is_some()
+                || peer.objection.is_some()
                 || peer
                     .outbox
                     .as_ref()
@@ -225,6 +236,8 @@ impl<R: Send + 'static> Engine<R> {
             copied_from: self.comparison.copied_from,
             generation: Some(self.generations.own),
             generations: self.generations.highest.clone(),
+            has_leader: self.leader().is_some(),
+            clock: self.shared.clock(),
         }
     }
 
@@ -261,6 +274,7 @@ impl<R: Send + 'static> Engine<R> {
 
     pub(super) fn send_reports(&self) {
         let report = self.report();
+        *self.shared.report.lock() = Some(report.clone());
         for peer in self.peers.values() {
             let Some((subscriber, outbox)) = &peer.outbox else {
                 continue;
@@ -319,10 +333,10 @@ impl<R: Send + 'static> Engine<R> {
         let (from, needs_term, lowest_version) =
             (report.id, report.needs_term, report.lowest_version);
         let membership = report.membership.clone().unwrap_or_default();
-        let last = report.last.unwrap_or_default();
         let is_left_behind = self.is_left_behind_by(&membership);
-        let shares_history =
-            self.membership.is_compatible(&membership) && !self.contradicts_log(&membership);
+        let shares_history = self.membership.is_compatible(&membership)
+            && !self.contradicts_log(&membership)
+            && !self.membership.has_forked_from(&membership);
         if shares_history {
             self.learn_generations(&report);
             if self.is_replaced() {
@@ -353,7 +367,10 @@ impl<R: Send + 'static> Engine<R> {
                 "a member keeps another history than this one"
             );
         }
-        peer.report = Some(report);
+        if (is_compatible && !is_left_behind) || report.last.unwrap_or_default().index == 0 {
+            peer.objection = None;
+        }
+        peer.report = Some(report.clone());
         if is_compatible {
             self.note_versions(&membership.members, lowest_version);
         }
@@ -363,13 +380,10 @@ impl<R: Send + 'static> Engine<R> {
             self.reports_due = true;
         }
 
-        if membership.superseded.contains(&self.membership.history) {
-            self.exit = Some(match self.own_id_in(&membership) {
-                Some(id) => Exit::Restart(Restart::Superseded { id, membership }),
-                None => Exit::Failed(Fatal::Removed),
-            });
-        } else if is_left_behind {
-            self.abandon_fork(membership, last);
+        if is_left_behind {
+            self.abandon_fork(&report, &membership);
+        } else if !shares_history {
+            self.judge_other_log(&report, &membership);
         } else if is_compatible {
             if self.is_founding_beside(&membership) && self.trust.promises().is_some() {
                 self.distrust("the cluster exists already; asking its members".to_owned());

@@ -40,6 +40,8 @@ pub struct Writes {
     /// What the next batch will carry.
     entries: Vec<Entry>,
     pub restart_after: Option<Position>,
+    /// The time of day at which this member last took a write or a snapshot into its log.
+    pub logged_at: u64,
     /// The commit index that the followers were last told.
     announced_commit: u64,
     /// Appends that wait for their entries to be committed.
@@ -104,6 +106,7 @@ impl Writes {
             synced_vote: vote,
             entries: Vec::new(),
             restart_after: loaded.restart_after,
+            logged_at: loaded.log.logged_at,
             announced_commit: 0,
             for_learners: Vec::new(),
             reading: BTreeSet::new(),
@@ -287,6 +290,9 @@ impl<R: Send + 'static> Engine<R> {
             return;
         }
         let entries = std::mem::take(&mut writes.entries);
+        if writes.restart_after.is_some() || entries.iter().any(|entry| !entry.data.is_empty()) {
+            writes.logged_at = self.shared.clock();
+        }
         let bytes = weight(&entries);
         writes.unsynced.push_back(Unsynced {
             vote,
@@ -304,6 +310,7 @@ impl<R: Send + 'static> Engine<R> {
             commit,
             restart_after,
             entries,
+            logged_at: writes.logged_at,
         }));
     }
 

@@ -259,11 +259,11 @@ impl<R: Send + 'static> Engine<R> {
         );
         let (membership, salt) = (self.membership.clone(), self.random.random());
         self.in_background("fetch-snapshot", async move {
-            Event::SnapshotFetched(
-                fetch(shared, &*disk, leader, &url, &membership, salt)
-                    .await
-                    .map(Box::new),
-            )
+            let fetched = async {
+                let writer = fetch(shared, &*disk, leader, &url, &membership, salt).await?;
+                writer.finish().await
+            };
+            Event::SnapshotFetched(fetched.await.map(Box::new))
         });
     }
 
@@ -366,14 +366,15 @@ async fn remove_in_order(
     Ok(())
 }
 
-async fn fetch(
+/// Returns a writer that has been given the whole snapshot.
+pub(super) async fn fetch<'a>(
     shared: Arc<Shared>,
-    disk: &dyn Disk,
+    disk: &'a dyn Disk,
     source: MemberId,
     url: &str,
     membership: &Membership,
     salt: u64,
-) -> io::Result<Snapshot> {
+) -> io::Result<SnapshotWriter<'a>> {
     let mut client = shared.dial(url).map_err(io::Error::other)?;
     let opened = timeout(TRANSFER_PATIENCE, client.fetch_snapshot(SnapshotRequest {})).await?;
     let mut pieces = opened.map_err(io::Error::other)?.into_inner();
@@ -383,10 +384,9 @@ async fn fetch(
             .await?
             .map_err(io::Error::other)?;
         let is_ours = |header: &SnapshotHeader| {
-            header
-                .membership
-                .as_ref()
-                .is_some_and(|its| its.is_compatible(membership))
+            header.membership.as_ref().is_some_and(|its| {
+                its.is_compatible(membership) && !its.has_forked_from(membership)
+            })
         };
         writer = match (piece.and_then(|piece| piece.body), writer) {
             (Some(Body::Header(mut header)), None) if is_ours(&header) => {
@@ -397,7 +397,7 @@ async fn fetch(
                 writer.push(&chunk).await?;
                 Some(writer)
             }
-            (Some(Body::End(_)), Some(writer)) => return writer.finish().await,
+            (Some(Body::End(_)), Some(writer)) => return Ok(writer),
             _ => {
                 return Err(io::Error::other(
                     "the stream ended early or holds another history",

@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Engine, Event, Exit, Restart};
+use super::{Engine, Event, Exit};
 use crate::discovery::describe;
-use crate::wire::{MemberRecord, Membership, Position};
+use crate::wire::{MemberRecord, Membership, Report};
 
 /// The members on the command line that the membership lacks, by name.
 #[derive(Default)]
@@ -94,7 +94,7 @@ impl<R: Send + 'static> Engine<R> {
     /// disk is old. Whatever it has logged since it was put back may have the same terms and indexes
     /// as the cluster's entries, so Raft could not tell the two apart.
     pub(super) fn is_left_behind_by(&self, membership: &Membership) -> bool {
-        let is_logged = |its: &Membership| its.fingerprint() == membership.fingerprint();
+        let is_logged = |its: &Membership| its.is_same(membership);
         let lacks_a_change = self.is_sole_voter(&self.membership)
             && membership.history == self.membership.history
             && membership.index > self.membership.index
@@ -113,17 +113,17 @@ impl<R: Send + 'static> Engine<R> {
             && !self.proposed_memberships().iter().any(is_logged)
     }
 
-    /// Gives up this member's log, because of a peer whose log ends at `peers_last`.
-    pub(super) fn abandon_fork(&mut self, membership: Membership, peers_last: Position) {
+    /// Gives up this member's log, because of a peer that keeps `membership`.
+    pub(super) fn abandon_fork(&mut self, report: &Report, membership: &Membership) {
         if self.has_served {
             // Clients may be following the fork, and only the end of the process reaches them all.
-            let finding = "it served alone from an old disk, and the writes that it took are not in the cluster's log";
+            let finding = "it served from the old disk of an only voter, and the writes that it took are not in the cluster's log";
             self.exit = Some(Exit::Diverged(finding.to_owned()));
-        } else if peers_last.index >= membership.index {
-            self.exit = Some(match self.own_id_in(&membership) {
-                Some(id) => Exit::Restart(Restart::LeftBehind { id, membership }),
-                None => Exit::Failed(crate::Fatal::Removed),
-            });
+        } else if report.last.unwrap_or_default().index >= membership.index {
+            self.is_left_behind = true;
+            let why =
+                "this member's log is not the cluster's, but dates from a time with one voter";
+            self.replace_data(report, membership, why);
         } else {
             // The old disk may be the best that is left, so it stays until a peer has better.
             self.is_left_behind = true;

@@ -34,6 +34,8 @@ pub struct Scan {
     pub term: u64,
     pub vote: u64,
     pub commit: u64,
+    /// As in [`Batch`].
+    pub logged_at: u64,
     pub next_segment: u64,
     /// The newest segment and its size, all of it synced. `None` if the log must go on in a new one.
     newest: Option<(Arc<RecordFile>, u64)>,
@@ -103,6 +105,7 @@ impl Scan {
 
     fn replay(&mut self, batch: &Batch) -> Result<(), String> {
         (self.term, self.vote, self.commit) = (batch.term, batch.vote, batch.commit);
+        self.logged_at = batch.logged_at;
         if let Some(base) = batch.restart_after {
             self.summary = LogSummary::after(base);
         }

@@ -19,19 +19,20 @@ const SYNC_EVERY_BYTES: u64 = 2 << 20;
 /// Writes a snapshot. Dropping it unfinished removes what it wrote.
 pub struct SnapshotWriter<'a> {
     disk: &'a dyn Disk,
-    _cleanup: Cleanup<'a>,
+    cleanup: Cleanup<'a>,
     file: RecordFile,
     index: u64,
     size: u64,
     synced_size: u64,
 }
 
-struct Cleanup<'a>(&'a dyn Disk, String);
+/// Holds the temporary name, unless the file is to outlive its writer.
+struct Cleanup<'a>(&'a dyn Disk, Option<String>);
 
 impl Drop for Cleanup<'_> {
     fn drop(&mut self) {
         // Fails once the file has its real name. Any other leftover goes at the next start.
-        let _ = self.0.remove(&self.1);
+        let _ = self.1.as_ref().map(|name| self.0.remove(name));
     }
 }
 
@@ -39,12 +40,12 @@ impl<'a> SnapshotWriter<'a> {
     pub fn create(disk: &'a dyn Disk, header: &SnapshotHeader, salt: u64) -> io::Result<Self> {
         let index = header.position.unwrap_or_default().index;
         let name = SNAPSHOTS.name(index);
-        let cleanup = Cleanup(disk, temporary_name(&name, salt));
+        let cleanup = Cleanup(disk, Some(temporary_name(&name, salt)));
         let file = RecordFile::create(disk, name, salt)?;
         let size = file.write(FILE_HEADER_BYTES, MORE, &header.encode_to_vec())?;
         Ok(Self {
             disk,
-            _cleanup: cleanup,
+            cleanup,
             file,
             index,
             size,
@@ -82,9 +83,26 @@ impl<'a> SnapshotWriter<'a> {
         Snapshot::from_file(self.file)
     }
 
+    /// Completes the snapshot under its temporary name, so that the data in use stays as it is.
+    pub async fn stage(mut self) -> io::Result<Staged> {
+        self.file.write(self.size, END, &[])?;
+        self.file.file.sync().await?;
+        self.cleanup.1 = None;
+        Ok(Staged(self.file))
+    }
+
     async fn publish(&self) -> io::Result<()> {
         self.file.write(self.size, END, &[])?;
         self.file.publish(self.disk).await
+    }
+}
+
+/// A whole snapshot that is not in use. The next start removes it, unless it is published first.
+pub struct Staged(RecordFile);
+
+impl Staged {
+    pub async fn publish(self, disk: &dyn Disk) -> io::Result<()> {
+        self.0.publish(disk).await
     }
 }
 

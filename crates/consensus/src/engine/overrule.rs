@@ -1,0 +1,248 @@
+//! The operator's overrule: asking every other member first, and then ending the history.
+//!
+//! Only a member that gives no answer at all is taken for gone. `journal/recovery.md` has the argument.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{Engine, Event, Exit, Overrule, Restart};
+use crate::discovery::describe;
+use crate::membership::random_id;
+use crate::node::{ChangeReplier, FirstCommand};
+use crate::wire::{Description, Ending, Entry, MemberRecord, Position, Report};
+use crate::{ChangeError, Phase};
+
+/// Each member's name, or else its URL, and its answer.
+pub type Answers = Vec<(String, Result<Description, String>)>;
+
+/// An overrule that waits for the other members' answers.
+pub struct Inquiry {
+    command: FirstCommand,
+    replier: ChangeReplier<u64>,
+    began_at: u64,
+    _questions: AbortOnDropHandle<()>,
+}
+
+impl<R: Send + 'static> Engine<R> {
+    pub(super) fn begin_overrule(&mut self, command: FirstCommand, replier: ChangeReplier<u64>) {
+        let checked = match self.inquiry {
+            Some(_) => Err("an overrule is under way on this member".to_owned()),
+            None => self.check_own_state(),
+        };
+        if let Err(reason) = checked {
+            return drop(replier.send(Err(ChangeError::Refused(reason))));
+        }
+        // Of two members that are overruled at once, at least one finds this set at the other.
+        self.shared.is_overruling.store(true, Ordering::SeqCst);
+        let (shared, events, others) = (self.shared.clone(), self.events.clone(), self.everyone());
+        let questions = tokio::spawn(async move {
+            let ask = async |(url, name): (String, String)| (name, describe(&shared, &url).await);
+            let answers = join_all(others.into_iter().map(ask)).await;
+            drop(events.send(Event::Answered(answers)));
+        });
+        self.inquiry = Some(Inquiry {
+            command,
+            replier,
+            began_at: self.shared.clock(),
+            _questions: AbortOnDropHandle::new(questions),
+        });
+    }
+
+    /// The names, by URL, of all others that may hold some of this history.
+    fn everyone(&self) -> BTreeMap<String, String> {
+        let config = &self.shared.config;
+        let peers =
+            (self.peers.iter()).map(|(id, it)| (it.url.clone(), self.membership.names([*id])));
+        let removed = (self.membership.removed.iter()).map(|it| (it.url.clone(), it.name.clone()));
+        let listed = (config.members.iter()).map(|(name, url)| (url.clone(), name.clone()));
+        let mut everyone: BTreeMap<_, _> = removed.chain(peers).chain(listed).collect();
+        everyone.retain(|_, name| *name != config.name);
+        everyone
+    }
+
+    pub(super) fn finish_overrule(&mut self, answers: Answers) {
+        let inquiry = self.inquiry.take().expect("only an inquiry asks");
+        self.store_new_entries();
+        // Any of these may have been acknowledged by a leader that is now gone.
+        let applied = self.raft.raft_log.applied;
+        let mut uncommitted = Vec::from_iter(self.raft.store().recent_from(applied + 1).cloned());
+        let decided = self.check_others(answers).and_then(|reports| {
+            if inquiry.replier.is_closed() {
+                return Err("the operator has gone".to_owned());
+            }
+            let commands: Vec<Bytes> = uncommitted.iter().flat_map(Entry::commands).collect();
+            Ok(((inquiry.command)(commands)?, reports))
+        });
+        let (command, reports) = match decided {
+            Ok(decided) => decided,
+            Err(reason) => {
+                self.shared.is_overruling.store(false, Ordering::SeqCst);
+                return drop(inquiry.replier.send(Err(ChangeError::Refused(reason))));
+            }
+        };
+        let last = self.last_position();
+        let position = Position {
+            term: self.raft.term + 1,
+            index: last.index + 1,
+        };
+        uncommitted.push(Entry {
+            term: position.term,
+            ..Entry::with_commands(0, 0, vec![command])
+        });
+
+        let mut membership = self.membership.clone();
+        if self.is_removed() {
+            let config = &self.shared.config;
+            let url = config.members[&config.name].clone();
+            membership
+                .members
+                .retain(|it| it.name != config.name && it.url != url);
+            membership.members.push(MemberRecord {
+                id: self.id,
+                name: config.name.clone(),
+                url,
+                ..MemberRecord::default()
+            });
+            membership.members.sort_by_key(|member| member.id);
+        }
+        // Empty members may still wait for the data of an earlier overrule, which is lost.
+        let others = reports.iter().filter_map(|it| it.membership.as_ref());
+        for ended in others
+            .filter(|it| self.is_rival(it))
+            .chain([&self.membership])
+        {
+            if membership.ending_of(ended.history).is_none() {
+                membership.endings.push(Ending {
+                    history: ended.history,
+                    founder: self.id,
+                    last: Some(last),
+                    membership_index: ended.index,
+                    at: inquiry.began_at,
+                });
+            }
+        }
+        let membership = membership.refounded(self.id, position.index, random_id(&mut self.random));
+        self.exit = Some(Exit::Restart(Restart::Overruled(Box::new(Overrule {
+            uncommitted,
+            position,
+            membership,
+            replier: inquiry.replier,
+        }))));
+    }
+
+    fn check_own_state(&self) -> Result<(), String> {
+        let healthy = self.membership.voters().filter(|id| self.is_healthy(*id));
+        let reason = if self.membership.history == 0 || self.raft.raft_log.last_index() == 0 {
+            "this member holds no data; overrule on another, or restore a backup"
+        } else if self.leader().is_some() || healthy.count() >= self.membership.majority() {
+            "the cluster has a leader or can elect one, so there is nothing to overrule"
+        } else if self.snapshots.fetching || self.replacement.is_fetching {
+            // The fetched snapshot may already be on the disk. At the next start it would be taken
+            // for newer than the overrule's snapshot, and undo the overrule.
+            "this member is still fetching a snapshot; try again"
+        } else if self.shared.applied.load(Ordering::Acquire) < self.raft.raft_log.applied {
+            "this member is still applying its log; try again"
+        } else {
+            return Ok(());
+        };
+        Err(reason.to_owned())
+    }
+
+    /// Returns the reports of those that are in reach, if none of them stands in the way.
+    fn check_others(&self, answers: Answers) -> Result<Vec<Report>, String> {
+        self.check_own_state()?;
+        let mut reports = Vec::from_iter(self.recent_reports().cloned());
+        for (name, answer) in answers {
+            let description = match answer {
+                Ok(description) => description,
+                Err(error) if error == Phase::Loading.to_string() => {
+                    return Err(format!(
+                        "{name} is loading its data, and may hold more than this member; try again"
+                    ));
+                }
+                Err(_) => continue,
+            };
+            if description.is_overruling {
+                return Err(format!(
+                    "{name} is being overruled too; overrule on one member"
+                ));
+            }
+            let is_related = description
+                .membership
+                .is_some_and(|it| it.is_related(&self.membership));
+            match description.report {
+                Some(report) => reports.push(report),
+                None if is_related && reports.iter().all(|it| it.name != description.name) => {
+                    return Err(format!(
+                        "{name} runs, but has not said what it holds; try again"
+                    ));
+                }
+                None => {}
+            }
+        }
+        reports.sort_by_key(|report| std::cmp::Reverse(report.last));
+        reports.iter().try_for_each(|it| self.check_report(it))?;
+        // A removed member may hold the only copy of what it helped to commit. Anything else that
+        // it has to offer is out of date.
+        let lacks_removal = |report: &Report| {
+            report
+                .membership
+                .as_ref()
+                .is_some_and(|it| it.is_same(&self.membership))
+                && report.is_member()
+                && report.last < Some(self.last_position())
+        };
+        if self.is_removed() && !reports.iter().any(lacks_removal) {
+            return Err("this member was removed; overrule on another".to_owned());
+        }
+        Ok(reports)
+    }
+
+    fn check_report(&self, report: &Report) -> Result<(), String> {
+        let (name, last) = (&report.name, report.last.unwrap_or_default());
+        let Some(theirs) = report
+            .membership
+            .as_ref()
+            .filter(|it| it.is_related(&self.membership))
+        else {
+            return Ok(());
+        };
+        let own_last = match self.unfinished_overrule() {
+            Some(ending) if ending.history == theirs.history => ending.last,
+            _ => (theirs.history == self.membership.history).then(|| self.last_position()),
+        };
+        if report.has_leader {
+            Err(format!(
+                "{name} has a leader, so there is nothing to overrule"
+            ))
+        } else if self.is_rival(theirs) && last.index > 0 {
+            Err(format!(
+                "{name} holds the data of another overrule; overrule there, or first stop it and \
+                 empty its data directory"
+            ))
+        } else if own_last.is_some_and(|own_last| last > own_last) {
+            Err(format!("{name} holds a longer log; overrule there instead"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The overrule that this process found on its disk, if no write has followed it. Its caller was
+    /// never told of success, so it must end nothing.
+    pub(super) fn unfinished_overrule(&self) -> Option<&Ending> {
+        let has_begun = self.trust.promises().is_some();
+        let ending = self.membership.endings.last();
+        ending.filter(|it| !has_begun && it.is_unfinished_at(self.id, self.last_position()))
+    }
+}
+
+impl Ending {
+    /// Whether `member` is the founder, and its log still ends with the overrule.
+    pub fn is_unfinished_at(&self, member: u64, last: Position) -> bool {
+        member == self.founder && last.index == self.last.unwrap_or_default().index + 1
+    }
+}

@@ -1,0 +1,245 @@
+//! What a member does about a peer whose log is not its own: one of an earlier or a later history,
+//! of a second overrule, of a fork, or of another cluster.
+//!
+//! It ignores that peer, or it stops and keeps its data, or it takes the peer's data in place of its
+//! own. It gives up its own only once the other has arrived. `journal/recovery.md` has the argument.
+
+use std::io;
+
+use super::snapshots::fetch;
+use super::{Engine, Event, Exit, Restart};
+use crate::config::ELECTION_TICKS;
+use crate::runner::RESTORED_POSITION;
+use crate::storage::snapshot::Staged;
+use crate::wire::{Ending, Membership, Report};
+use crate::{Fatal, MemberId};
+
+use rand::RngExt;
+
+#[derive(Default)]
+pub struct Replacement {
+    pub is_fetching: bool,
+    /// No fetch begins before this tick.
+    retry_at: u64,
+}
+
+/// A peer's state, which has arrived whole.
+pub struct Fetched {
+    source: MemberId,
+    /// This member's id in `membership`.
+    id: MemberId,
+    membership: Membership,
+    snapshot: Staged,
+}
+
+impl<R: Send + 'static> Engine<R> {
+    /// Whether `theirs` is of a history that another overrule began, and this one has not ended.
+    pub(super) fn is_rival(&self, theirs: &Membership) -> bool {
+        theirs.is_related(&self.membership)
+            && theirs.history != self.membership.history
+            && !self.membership.superseded.contains(&theirs.history)
+    }
+
+    /// Why this member must stay out of Raft, whatever a poll says.
+    pub(super) fn objection(&self) -> Option<String> {
+        let of_peers = self.peers.values().find_map(|peer| peer.objection.clone());
+        of_peers.or_else(|| {
+            self.unfinished_overrule().map(|_| {
+                "an overrule of this member did not finish, and has ended nothing; bring the other \
+                 members back, or run `tidemark overrule` again"
+                    .to_owned()
+            })
+        })
+    }
+
+    /// Stops this member, until the peer keeps the same log or has lost its own.
+    fn stand_down(&mut self, peer: MemberId, reason: String) {
+        let peer = self.peers.get_mut(&peer).expect("it has just reported");
+        if peer.objection.replace(reason.clone()).as_ref() != Some(&reason) {
+            self.distrust(reason);
+        }
+    }
+
+    pub(super) fn judge_other_log(&mut self, report: &Report, theirs: &Membership) {
+        let ours = &self.membership;
+        if report.last.unwrap_or_default().index == 0 {
+            // It has nothing that could take the place of this member's data.
+        } else if theirs.superseded.contains(&ours.history) {
+            self.judge_successor(report, theirs);
+        } else if ours.superseded.contains(&theirs.history) {
+            self.judge_predecessor(report, theirs);
+        } else if ours.has_forked_from(theirs) {
+            self.judge_fork(report, theirs);
+        } else if self.is_rival(theirs) {
+            let rank = |its: &Membership| (its.voters().count(), its.history);
+            if report.has_leader && rank(theirs) > rank(ours) {
+                let reason = format!(
+                    "{} serves the history of another overrule; empty this member's data directory \
+                     to join it, or stop the members of that history and restart this one",
+                    report.name
+                );
+                self.stand_down(report.id, reason);
+            }
+        } else if self.has_founded_in_place_of(theirs) && report.trusted {
+            let reason = format!(
+                "this member founded a cluster of its own, but {} counts it in another; empty its \
+                 data directory and start it with every member in --members, or stop that cluster",
+                report.name
+            );
+            self.stand_down(report.id, reason);
+        }
+    }
+
+    /// Whether this member began alone at a first boot, although the cluster of `theirs` lists it.
+    fn has_founded_in_place_of(&self, theirs: &Membership) -> bool {
+        let ours = &self.membership;
+        ours.history != theirs.history
+            && ours.members.len() == 1
+            && ours.superseded.is_empty()
+            && ours.index < RESTORED_POSITION.index
+            && theirs.member(self.id).is_some()
+    }
+
+    /// An overrule claims to have ended this member's history.
+    fn judge_successor(&mut self, report: &Report, theirs: &Membership) {
+        let ending = theirs.ending_of(self.membership.history);
+        let is_by_a_member = match ending {
+            Some(ending) => !self.membership.disowns(ending),
+            // Releases before 0.5.0 keep no record of an overrule.
+            None => self.membership.member(report.id).is_some(),
+        };
+        let last = report.last.unwrap_or_default();
+        let latest = theirs.endings.last();
+        if !is_by_a_member || latest.is_some_and(|it| it.is_unfinished_at(report.id, last)) {
+            return;
+        }
+        if !ending.is_some_and(|ending| self.has_written_since(ending, report)) {
+            self.replace_data(
+                report,
+                theirs,
+                "an overrule has ended this member's history",
+            );
+        } else if report.trusted {
+            let reason = format!(
+                "{} serves the history of an overrule, but this member has taken writes since that \
+                 overrule; to give them up, empty this member's data directory; to keep them, stop \
+                 the members of the new history and empty theirs",
+                report.name
+            );
+            self.stand_down(report.id, reason);
+        }
+    }
+
+    /// The operator accepted the loss of earlier writes, but of no later ones.
+    fn has_written_since(&self, ending: &Ending, report: &Report) -> bool {
+        // If the peer's clock is ahead, the overrule was that much earlier by this member's.
+        let lead = report.clock.saturating_sub(self.shared.clock());
+        Some(self.last_position()) > ending.last
+            && self.writes.logged_at > ending.at.saturating_sub(lead)
+    }
+
+    /// A member of a history that an overrule here was to end is still keeping it.
+    fn judge_predecessor(&mut self, report: &Report, theirs: &Membership) {
+        let latest = self.membership.endings.last();
+        let Some(ending) =
+            latest.filter(|it| (it.history, it.founder) == (theirs.history, self.id))
+        else {
+            return;
+        };
+        if self.unfinished_overrule().is_some() {
+            if report.has_leader || report.last >= ending.last {
+                self.replace_data(report, theirs, "an overrule of this member did not finish");
+            }
+        } else if !report.has_leader || self.membership.voters().count() > 1 {
+            // Its members will join, or stop.
+        } else if theirs.disowns(ending) {
+            self.exit = Some(Exit::Failed(Fatal::Removed));
+        } else if self.trust.promises().is_none() {
+            let reason = format!(
+                "this member was overruled, but {} has gone on with the former history; to rejoin \
+                 it, empty this member's data directory",
+                report.name
+            );
+            self.stand_down(report.id, reason);
+        }
+    }
+
+    /// A fork begins with one voter on an old disk, so the side with more voters is the cluster.
+    fn judge_fork(&mut self, report: &Report, theirs: &Membership) {
+        let [own_voters, voters] = [&self.membership, theirs].map(|it| it.voters().count());
+        let is_listed = self.own_id_in(theirs).is_some();
+        let is_sole_voter = self.membership.voters().eq([self.id]);
+        if !report.has_leader || voters < own_voters {
+            // The peer is the one to give way, or nobody serves its side.
+        } else if voters > own_voters && is_listed {
+            self.abandon_fork(report, theirs);
+        } else if voters > own_voters || is_listed && !is_sole_voter {
+            let reason = format!(
+                "this member's log has forked from the one that {} serves; to join that one, empty \
+                 this member's data directory",
+                report.name
+            );
+            self.stand_down(report.id, reason);
+        }
+    }
+
+    /// Fetches the state of the peer, which keeps `theirs`, and then starts again from it.
+    pub(super) fn replace_data(&mut self, report: &Report, theirs: &Membership, why: &str) {
+        let Some(id) = self.own_id_in(theirs) else {
+            self.exit = Some(Exit::Failed(Fatal::Removed));
+            return;
+        };
+        let (source, name) = (report.id, &report.name);
+        let reason = format!(
+            "{why}; waiting for the data of {name}; {}",
+            crate::recovery::OVERRULE_HINT
+        );
+        self.stand_down(source, reason);
+        if self.replacement.is_fetching || self.now < self.replacement.retry_at {
+            return;
+        }
+        tracing::info!("fetching a snapshot from {name}");
+        self.replacement.is_fetching = true;
+        let (shared, disk) = (self.shared.clone(), self.disk.clone());
+        let (url, membership) = (self.peers[&source].url.clone(), theirs.clone());
+        let salt = self.random.random();
+        self.in_background("fetch-snapshot", async move {
+            let fetched = async {
+                let writer = fetch(shared, &*disk, source, &url, &membership, salt).await?;
+                Ok(Box::new(Fetched {
+                    source,
+                    id,
+                    snapshot: writer.stage().await?,
+                    membership,
+                }))
+            };
+            Event::ReplacementFetched(fetched.await)
+        });
+    }
+
+    pub(super) fn handle_replacement(&mut self, result: io::Result<Box<Fetched>>) {
+        self.replacement = Replacement {
+            is_fetching: false,
+            retry_at: self.now + ELECTION_TICKS,
+        };
+        let is_wanted = |source| {
+            self.peers
+                .get(&source)
+                .is_some_and(|it| it.objection.is_some())
+        };
+        match result {
+            Ok(fetched) if is_wanted(fetched.source) => {
+                self.exit = Some(Exit::Restart(Restart::Replaced {
+                    id: fetched.id,
+                    membership: fetched.membership,
+                    snapshot: fetched.snapshot,
+                }));
+            }
+            Ok(_) => {}
+            Err(error) => {
+                tracing::warn!(%error, "could not fetch a snapshot");
+                self.shared.metrics.snapshot_failures.inc();
+            }
+        }
+    }
+}

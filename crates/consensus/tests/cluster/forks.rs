@@ -1,0 +1,105 @@
+//! A former sole voter leads from an old or empty disk, and others follow it.
+
+use tidemark_consensus::{Fatal, MemoryDisk};
+use tokio::time::sleep;
+
+use crate::harness::ledger::command;
+use crate::harness::network::url;
+use crate::harness::{Cluster, name, seconds};
+
+async fn add(cluster: &mut Cluster, through: usize, new: usize, stays_learner: bool) {
+    let node = cluster.node(through);
+    node.add_member(name(new), url(new), stays_learner)
+        .await
+        .unwrap();
+    cluster.list_only(new, [through, new]);
+    cluster.boot(new);
+    cluster.until_serving(new).await;
+}
+
+/// Member 0 is alone, and three more machines stand ready.
+async fn lone_member() -> Cluster {
+    let mut cluster = Cluster::start(1, 1).await;
+    (0..3).for_each(|_| _ = cluster.prepare_member(4));
+    cluster.write(0, 1).await;
+    cluster
+}
+
+/// Adds members 1 and 2, and then starts member 0 from `disk` out of their reach.
+async fn grow_and_fork(cluster: &mut Cluster, disk: MemoryDisk) {
+    cluster.write(0, 10).await;
+    add(cluster, 0, 1, false).await;
+    add(cluster, 0, 2, false).await;
+    cluster.kill(0).await;
+    cluster.write(1, 1).await;
+    cluster.split(&[0, 3]);
+    cluster.members[0].disk = disk;
+    cluster.boot(0);
+}
+
+async fn write_to_fork(cluster: &Cluster, count: u64) {
+    cluster.until_serving(0).await;
+    for value in 1000..1000 + count {
+        cluster.node(0).propose(command(value, 8)).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forks_list_of_members_removes_nobody() {
+    let mut cluster = lone_member().await;
+    let old_copy = cluster.members[0].disk.copy();
+    grow_and_fork(&mut cluster, old_copy).await;
+    write_to_fork(&cluster, 100).await;
+    add(&mut cluster, 0, 3, false).await;
+    cluster.network.heal();
+    assert!(matches!(cluster.exit_of(0).await, Err(Fatal::Diverged(_))));
+    cluster.kill(3).await;
+    cluster.list_only(0, 0..3);
+    cluster.boot(0);
+    cluster.assert_holds_all_writes().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_learner_that_followed_a_fork_stops() {
+    for writes in [1, 100] {
+        let mut cluster = lone_member().await;
+        add(&mut cluster, 0, 3, true).await;
+        cluster.kill(3).await;
+        let old_copy = cluster.members[0].disk.copy();
+        grow_and_fork(&mut cluster, old_copy).await;
+        cluster.boot(3);
+        cluster.until_serving(3).await;
+        write_to_fork(&cluster, writes).await;
+        cluster.network.heal();
+        for member in [0, 3] {
+            let exit = cluster.exit_of(member).await;
+            assert!(matches!(exit, Err(Fatal::Diverged(_))));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forks_member_that_is_added_to_the_cluster_gives_up_its_data() {
+    let mut cluster = lone_member().await;
+    let old_copy = cluster.members[0].disk.copy();
+    grow_and_fork(&mut cluster, old_copy).await;
+    write_to_fork(&cluster, 1).await;
+    add(&mut cluster, 0, 3, true).await;
+    cluster.kill(0).await;
+    cluster.kill(3).await;
+    cluster.network.heal();
+    add(&mut cluster, 1, 3, false).await;
+    cluster.assert_holds_all_writes().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_founded_a_cluster_of_its_own_stops_when_its_cluster_reaches_it() {
+    let mut cluster = lone_member().await;
+    grow_and_fork(&mut cluster, MemoryDisk::default()).await;
+    write_to_fork(&cluster, 1).await;
+    cluster.network.heal();
+    sleep(seconds(1)).await;
+    let reason = cluster.assert_waits(0).await;
+    assert!(reason.contains("founded a cluster of its own"), "{reason}");
+    cluster.write(1, 1).await;
+}

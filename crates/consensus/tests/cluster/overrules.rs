@@ -1,0 +1,241 @@
+//! Overrules at a bad moment, and members that come back after one.
+
+use std::time::Duration;
+
+use tidemark_consensus::{Fatal, found};
+use tokio::time::sleep;
+
+use crate::harness::ledger::{chunks, command};
+use crate::harness::{Cluster, seconds};
+
+async fn refusal(cluster: &Cluster, member: usize) -> String {
+    let overruled = cluster.node(member).overrule(command(9, 8)).await;
+    overruled.unwrap_err().to_string()
+}
+
+/// Members 1 and 2 have confirmed a write that member 0, which is stopped, lacks.
+async fn leave_one_behind() -> Cluster {
+    let mut cluster = Cluster::start(3, 1).await;
+    sleep(seconds(1)).await;
+    cluster.kill(0).await;
+    cluster.write(1, 1).await;
+    cluster
+}
+
+/// Member 0 is cut off from the two others, which go on serving.
+async fn cut_one_off() -> Cluster {
+    let mut cluster = Cluster::start(3, 1).await;
+    cluster.write(0, 1).await;
+    cluster.assert_holds_all_writes().await;
+    cluster.isolate(0);
+    sleep(seconds(5)).await;
+    cluster
+}
+
+/// All three hold a write. Members 0 and 1 have started again, and wait for member 2.
+async fn lose_one_in_a_power_cut() -> Cluster {
+    let mut cluster = Cluster::start(3, 1).await;
+    cluster.write(0, 1).await;
+    sleep(seconds(1)).await;
+    for member in 0..3 {
+        cluster.cut_power(member).await;
+    }
+    cluster.boot(0);
+    cluster.boot(1);
+    sleep(seconds(2)).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overrule_just_after_the_start_asks_the_others_first() {
+    let mut cluster = leave_one_behind().await;
+    cluster.kill(2).await;
+    sleep(seconds(5)).await;
+    cluster.isolate(0);
+    cluster.boot(0);
+    sleep(Duration::from_millis(100)).await;
+    let heal = async {
+        sleep(Duration::from_millis(100)).await;
+        cluster.network.heal();
+    };
+    let (refusal, ()) = tokio::join!(refusal(&cluster, 0), heal);
+    assert!(refusal.starts_with("m1 holds a longer log"), "{refusal}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overrule_is_refused_while_another_member_loads() {
+    let mut cluster = leave_one_behind().await;
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    cluster.boot(0);
+    cluster.members[1].disk.set_sync_delay(seconds(100));
+    cluster.boot(1);
+    sleep(seconds(2)).await;
+    let refusal = refusal(&cluster, 0).await;
+    assert!(refusal.starts_with("m1 is loading"), "{refusal}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_overrules_that_overlap_at_most_one_is_accepted() {
+    for delay_ms in [0, 1, 3, 10, 100, 400] {
+        let cluster = lose_one_in_a_power_cut().await;
+        let disk = &cluster.members[0].disk;
+        disk.set_sync_delay(Duration::from_millis(100));
+        let overrule = async |member, delay_ms| {
+            sleep(Duration::from_millis(delay_ms)).await;
+            cluster.node(member).overrule(command(9, 8)).await
+        };
+        let (first, second) = tokio::join!(overrule(0, 0), overrule(1, delay_ms));
+        assert!(first.is_err() || second.is_err(), "after {delay_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_members_that_were_overruled_apart_one_stops_when_they_meet() {
+    let cluster = lose_one_in_a_power_cut().await;
+    cluster.isolate(0);
+    sleep(seconds(5)).await;
+    for member in [0, 1] {
+        cluster.node(member).overrule(command(9, 8)).await.unwrap();
+    }
+    cluster.network.heal();
+    sleep(seconds(5)).await;
+    let reads = [
+        cluster.client(0).read().await,
+        cluster.client(1).read().await,
+    ];
+    assert_eq!(reads.iter().flatten().count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn members_that_wrote_after_an_overrule_stop_and_keep_their_writes() {
+    for is_restarted in [false, true] {
+        let mut cluster = cut_one_off().await;
+        cluster.node(0).overrule(command(9, 8)).await.unwrap();
+        cluster.write(1, 1).await;
+        sleep(seconds(1)).await;
+        if is_restarted {
+            cluster.cut_power(1).await;
+            cluster.cut_power(2).await;
+            cluster.start_all();
+        }
+        cluster.network.heal();
+        for member in [1, 2] {
+            let reason = cluster.assert_waits(member).await;
+            assert!(reason.contains("has taken writes since"), "{reason}");
+        }
+        // The operator decides for them.
+        cluster.kill(0).await;
+        cluster.wipe(0);
+        cluster.boot(0);
+        cluster.assert_holds_all_writes().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_member_ends_no_history() {
+    let mut cluster = cut_one_off().await;
+    let id = cluster.status(0).id;
+    cluster.node(0).overrule(command(9, 8)).await.unwrap();
+    cluster.kill(0).await;
+    cluster.network.heal();
+    cluster.node(1).remove_member(id).await.unwrap();
+    cluster.write(1, 3).await;
+    cluster.boot(0);
+    assert!(matches!(cluster.exit_of(0).await, Err(Fatal::Removed)));
+    cluster.assert_holds_all_writes().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overrule_that_did_not_finish_ends_nothing_later() {
+    for do_others_serve in [true, false] {
+        let mut cluster = cut_one_off().await;
+        cluster.write(1, 1).await;
+        let disk = cluster.members[0].disk.clone();
+        disk.set_sync_delay(Duration::from_millis(200));
+        let node = cluster.node(0);
+        let overruling = tokio::spawn(async move { node.overrule(command(9, 8)).await });
+        let is_written = || !cluster.files(0, "snapshot-").is_empty();
+        cluster.until("its snapshot has a name", is_written).await;
+        cluster.kill(0).await;
+        overruling.await.unwrap().unwrap_err();
+        disk.set_sync_delay(Duration::from_millis(2));
+        if !do_others_serve {
+            cluster.kill(1).await;
+            cluster.kill(2).await;
+        }
+        cluster.network.heal();
+        cluster.start_all();
+        cluster.assert_holds_all_writes().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_data_is_set_aside_before_the_new_historys_has_arrived() {
+    let mut cluster = lose_one_in_a_power_cut().await;
+    cluster.kill(1).await;
+    cluster.node(0).overrule(command(9, 8)).await.unwrap();
+    // Member 1 has lost its disk, and learns of the new history just before its founder loses its own.
+    cluster.wipe(1);
+    let disk = cluster.members[1].disk.clone();
+    disk.set_sync_delay(Duration::from_millis(300));
+    cluster.boot(1);
+    let history = cluster.status(0).history;
+    cluster
+        .until("it knows", || cluster.status(1).history == history)
+        .await;
+    cluster.kill(0).await;
+    cluster.wipe(0);
+    disk.set_sync_delay(Duration::from_millis(2));
+    cluster.boot(0);
+    sleep(seconds(2)).await;
+
+    cluster.boot(2);
+    cluster.assert_waits(2).await;
+    assert!(cluster.files(2, "aside-").is_empty());
+    cluster.node(2).overrule(command(8, 8)).await.unwrap();
+    cluster.assert_holds(&[0, 8]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overrule_keeps_what_only_a_removed_member_holds() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (leader, lagging, removed) = cluster.roles().await;
+    sleep(seconds(1)).await;
+    cluster.network.cut(leader, lagging);
+    cluster.write(leader, 1).await;
+    let id = cluster.status(removed).id;
+    cluster.node(leader).remove_member(id).await.unwrap();
+    let knows = || cluster.status(removed).members.len() == 2;
+    cluster.until("it knows of its removal", knows).await;
+    sleep(Duration::from_millis(20)).await;
+    for member in 0..3 {
+        cluster.kill(member).await;
+    }
+    cluster.network.heal();
+    cluster.boot(lagging);
+    cluster.boot(removed);
+    sleep(seconds(2)).await;
+    let refusal = refusal(&cluster, lagging).await;
+    assert!(refusal.contains("holds a longer log"), "{refusal}");
+    cluster.node(removed).overrule(command(9, 8)).await.unwrap();
+    cluster.assert_holds(&[0, 9]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_member_does_not_choose_between_unrelated_histories() {
+    let mut cluster = Cluster::stopped(3, 1);
+    for (member, value) in [(0, 7), (2, 8)] {
+        let (config, disk) = (cluster.config(member), cluster.members[member].disk.clone());
+        found(&config, &disk, chunks(vec![value])).await.unwrap();
+        cluster.boot(member);
+    }
+    sleep(seconds(1)).await;
+    cluster.boot(1);
+    let reason = cluster.assert_waits(1).await;
+    assert!(reason.contains("different histories"), "{reason}");
+    cluster.kill(2).await;
+    cluster.wipe(2);
+    cluster.boot(2);
+    cluster.assert_holds(&[7]).await;
+}
