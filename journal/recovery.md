@@ -191,6 +191,35 @@ alternative, letting the waiting members simply go on under the old identity, wo
 member hold different entries at the same term and index, and clients hold revisions that now mean
 something else.
 
+The operator accepts one loss: writes from before the command, on members that do not answer. These rules keep it to that
+(`engine/overrule.rs` and `engine/rivals.rs`).
+
+1. **It asks first:** every member, every recently removed one, and every name in `--members`. Only one that gives no answer is
+   gone. One that loads, has a leader, holds a longer log or holds another overrule's data refuses it. A member marks itself as
+   asking before it asks, and shows that mark, so of two that reach each other at least one is refused.
+2. **It is finished once its founder has logged an entry in the new history,** and the command succeeds only after that. A founder
+   that starts on an unfinished one never leads it, and nobody joins it. It rejoins the old history from a member that has a leader
+   or a log as long as its own was. What is left is an answer that is lost on its way, and then rule 4 holds.
+3. **Only a member ends a history.** The new membership records who was overruled, at which log position, under which membership,
+   and when. A member whose later membership lacks that founder ignores it.
+4. **A member that has logged a write since the overrule never joins.** It stops while the new history is served, and keeps its data.
+   Log positions cannot show "since", because the operator has accepted the loss of longer logs. So each record of the log carries the
+   time of day of the last write. Reports carry the sender's clock, and the comparison errs towards stopping. If a clock is stepped
+   far enough to hide a later write, that write goes to `aside-*`, as an earlier one would.
+5. **Data is set aside only once its replacement is whole on the same disk.** A peer with no data ends nothing, and an overrule
+   also ends the histories of such peers.
+6. **Of two overrules that could not see each other,** the side with fewer voters stops when they meet. The history's number breaks a tie.
+
+## Forks
+
+A sole voter that leads from an old disk makes entries with the cluster's terms and indexes. Its memberships used to be told from the
+cluster's by index alone. Now each has a random id and lists its last 32 ancestors, and a sole voter with learners commits a new one at
+every start, before any write. So a member that holds anything of a fork holds a membership that the cluster's does not descend from,
+unless it is the forked voter itself, for which [the older check](#a-member-that-was-once-alone) holds.
+
+Members on two sides of a fork exchange only reports. The side with fewer voters gives way once the other has a leader: a member that
+the other side lists refills from it, and any other stops and keeps its data.
+
 ## Bugs where recovery meets a change of members
 
 The first four were found by reading the argument above against the code, and each was then shown by a
@@ -252,5 +281,5 @@ Three rules now apply (fdc5905; `engine/sole_voter.rs` and `engine/comparison.rs
 With rules 1 and 2 switched off, four of the six tests in `divergence.rs` fail. `random_members.rs` now keeps copies from times alone,
 but 150 of its seeds did not find the fault, so the scripted tests are what guards it.
 
-What is left is a member whose disk and command line are both old, while no peer can reach it. A cache that copied its writes keeps
-them until it is restarted.
+What is left is a member whose command line is old, and whose disk is old or empty, while no peer can reach it
+([why](bugs/former_sole_voter_serves_alone.md)). A cache that copied its writes keeps them until it is restarted.

@@ -1,0 +1,17 @@
+# An overrule that had failed took effect at the next start
+
+Status: fixed.
+
+**Found by** two model testers of this round.
+
+**How it showed.** The command failed, the missing members came back and confirmed writes, and the next start of the first member made them drop those.
+
+**Cause.** The rename of the snapshot began the new history, several steps before the answer.
+
+**Fix.** An overrule ends nothing until its founder has led the new history. A founder that starts on an unfinished one rejoins the old history. See rule 2 of [the overrule](../recovery.md#the-overrule).
+
+**Test.** `overrules::an_overrule_that_did_not_finish_ends_nothing_later` in `crates/consensus/tests/cluster` failed without the fix. The script is `bugs/scripts/failed_overrule_takes_effect_later.py`.
+
+**Cost.** The command answers once the member serves, a few syncs later than before.
+
+**Tried and failed.** Nothing.
