@@ -150,20 +150,16 @@ impl<R: Send + 'static> Runner<R> {
             (held_index, has_founded) = (0, false);
             let disk = disk.clone();
             match restart {
-                Restart::Replaced {
-                    id,
-                    membership,
-                    snapshot,
-                } => {
+                Restart::Replaced(fetched) => {
                     tracing::warn!("the cluster's data has arrived; setting this member's aside");
                     let identity = Identity {
-                        id,
-                        membership: Some(membership),
+                        id: fetched.id,
+                        membership: Some(fetched.membership),
                         // It may have promised more than the snapshot holds.
                         blank: true,
                         ..identity
                     };
-                    let replacing = replace_data(disk, identity, snapshot);
+                    let replacing = replace_data(disk, identity, fetched.snapshot);
                     workers.run("rejoin", replacing).await?;
                 }
                 Restart::AddedAgain {
@@ -174,12 +170,12 @@ impl<R: Send + 'static> Runner<R> {
                     tracing::warn!("this member was removed and added again; taking its new id");
                     let identity = Identity {
                         id,
-                        membership: Some(membership),
+                        membership: Some(*membership),
                         ..identity
                     };
                     held_index = held.position.unwrap_or_default().index;
                     machine = workers
-                        .run("rejoin", checkpoint(disk, machine, held, identity))
+                        .run("rejoin", checkpoint(disk, machine, *held, identity))
                         .await?;
                 }
                 Restart::Misidentified => {

@@ -55,7 +55,7 @@ use crate::membership::random_id;
 use crate::node::{ChangeReplier, Request, Shared};
 use crate::recovery::Trust;
 use crate::storage::segments::Segments;
-use crate::storage::snapshot::{Snapshot, Staged};
+use crate::storage::snapshot::Snapshot;
 use crate::storage::{Loaded, fatal};
 use crate::wire::{Entry, Identity, Membership, Position, SnapshotHeader, StateDigest, frame};
 use crate::workers::Workers;
@@ -79,18 +79,14 @@ pub enum Exit {
 
 /// Why the member goes on as a new incarnation.
 pub enum Restart {
-    /// `snapshot` takes the place of this member's data, which an overrule has ended or which is no
-    /// part of the cluster's log. The cluster has `membership`, which lists this member as `id`.
-    Replaced {
-        id: MemberId,
-        membership: Membership,
-        snapshot: Staged,
-    },
+    /// A peer's state takes the place of this member's data, which an overrule has ended or which is
+    /// no part of the cluster's log.
+    Replaced(Box<Fetched>),
     /// This member was removed and added again, as `id`. Its state machine is at `held`.
     AddedAgain {
         id: MemberId,
-        membership: Membership,
-        held: SnapshotHeader,
+        membership: Box<Membership>,
+        held: Box<SnapshotHeader>,
     },
     /// An empty member took an id from a peer that did not know of its removal yet.
     Misidentified,

@@ -426,8 +426,8 @@ impl<R: Send + 'static> Engine<R> {
             let held = self.snapshot_header();
             self.exit = Some(Exit::Restart(Restart::AddedAgain {
                 id,
-                membership,
-                held,
+                membership: membership.into(),
+                held: held.into(),
             }));
         } else if self.is_blank() && self.shared.config.members.len() > 1 {
             // It starts again as an empty member. That needs others on its command line, or it

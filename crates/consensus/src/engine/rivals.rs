@@ -6,6 +6,8 @@
 
 use std::io;
 
+use rand::RngExt;
+
 use super::snapshots::fetch;
 use super::{Engine, Event, Exit, Restart};
 use crate::config::ELECTION_TICKS;
@@ -13,8 +15,6 @@ use crate::runner::RESTORED_POSITION;
 use crate::storage::snapshot::Staged;
 use crate::wire::{Ending, Membership, Report};
 use crate::{Fatal, MemberId};
-
-use rand::RngExt;
 
 #[derive(Default)]
 pub struct Replacement {
@@ -27,9 +27,9 @@ pub struct Replacement {
 pub struct Fetched {
     source: MemberId,
     /// This member's id in `membership`.
-    id: MemberId,
-    membership: Membership,
-    snapshot: Staged,
+    pub id: MemberId,
+    pub membership: Membership,
+    pub snapshot: Staged,
 }
 
 impl<R: Send + 'static> Engine<R> {
@@ -229,11 +229,7 @@ impl<R: Send + 'static> Engine<R> {
         };
         match result {
             Ok(fetched) if is_wanted(fetched.source) => {
-                self.exit = Some(Exit::Restart(Restart::Replaced {
-                    id: fetched.id,
-                    membership: fetched.membership,
-                    snapshot: fetched.snapshot,
-                }));
+                self.exit = Some(Exit::Restart(Restart::Replaced(fetched)));
             }
             Ok(_) => {}
             Err(error) => {
