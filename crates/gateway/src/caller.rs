@@ -96,6 +96,11 @@ impl User {
         self.name == ANONYMOUS
     }
 
+    /// A front proxy can also name a caller whom it has not authenticated.
+    pub fn is_authenticated(&self) -> bool {
+        !self.is_anonymous() && self.groups.iter().any(|group| group == AUTHENTICATED)
+    }
+
     fn from_certificate(der: &[u8]) -> Result<Self, Refusal> {
         let Subject {
             common_name: name,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use http::header::{ACCEPT_ENCODING, CONNECTION, UPGRADE, VIA};
 use http::request::Parts;
 use http::uri::PathAndQuery;
@@ -17,7 +17,9 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
-use crate::apiservers::{ApiServers, AsCaller, Connection, OUR_MARK, USUAL_PREFIX, remove_headers};
+use crate::apiservers::{
+    ApiServers, AsCaller, Connection, OUR_MARK, Subjects, USUAL_PREFIX, remove_headers,
+};
 use crate::attributes::has_broken_escape;
 use crate::caller::Credential;
 use crate::passed_watch::PassedWatch;
@@ -56,6 +58,8 @@ pub type Forwarded = (Response<Body>, Option<Arc<Connection>>);
 pub struct Errand<'a> {
     pub peer: &'a Peer,
     pub caller: &'a Credential,
+    /// See [`AsCaller::judged_by`].
+    pub judged_by: &'a Subjects,
     pub request: &'a Parts,
     /// Whether kube-apiserver has accepted the caller's token a moment ago.
     pub is_known: bool,
@@ -99,6 +103,7 @@ impl Errand<'_> {
     pub async fn forward(&self, servers: &ApiServers, body: Body) -> Result<Forwarded, Refusal> {
         let request = AsCaller {
             caller: self.caller,
+            judged_by: self.judged_by,
             head: self
                 .head()
                 .map_err(|why| Refusal::Unreachable(format!("{why:#}")))?,
@@ -108,11 +113,16 @@ impl Errand<'_> {
         };
         // Only strangers take turns, so that they can hold up nobody else.
         let _turn = match request.shared_lane() {
-            None => servers.stranger_turns.acquire().await.ok(),
+            None => Some(servers.stranger_turn(!body.is_end_stream()).await?),
             Some(_) => None,
         };
-        let sent = request.send(servers, body).await;
-        sent.map(|(response, stream)| (self.relay(response), stream))
+        let (response, stream) = request.send(servers, body).await?;
+        // A tunnel that kube-apiserver has not taken over would speak with the front proxy's certificate.
+        if response.status() == StatusCode::SWITCHING_PROTOCOLS && !self.is_upgrade() {
+            let why = "kube-apiserver switched protocols, which the request did not ask for";
+            return Err(Refusal::OutcomeUnknown(why.into()));
+        }
+        Ok((self.relay(response), stream))
     }
 
     fn is_upgrade(&self) -> bool {

@@ -22,6 +22,8 @@ pub enum Refusal {
     NoReview(String),
     /// The kind was withdrawn from memory or redefined while the read waited.
     KindChanged,
+    /// kube-apiserver dropped a client authority after the caller's certificate was judged.
+    AuthoritiesChanged,
     /// No kube-apiserver can be used, for this reason. Another cache may do better.
     Unreachable(String),
     /// kube-apiserver may have acted on the request, so it must not be repeated blindly.
@@ -43,6 +45,9 @@ impl fmt::Display for Refusal {
             }
             Self::RetryLater(why) | Self::OutcomeUnknown(why) => formatter.write_str(why),
             Self::KindChanged => formatter.write_str("the kind has just changed"),
+            Self::AuthoritiesChanged => {
+                formatter.write_str("kube-apiserver's client authorities have just changed")
+            }
             Self::Unauthorized => formatter.write_str("Unauthorized"),
             Self::Forbidden => formatter.write_str(
                 "this path needs a client certificate, or a token that may get /metrics",
@@ -65,13 +70,14 @@ impl From<Refusal> for Response<Body> {
                 Some(rand::random_range(1..=3))
             }
             // A leader has only ten seconds in which to find a cache that can renew its lease.
-            Refusal::Unreachable(_) => Some(1),
+            Refusal::Unreachable(_) | Refusal::AuthoritiesChanged => Some(1),
             _ => None,
         };
         let (code, reason) = match &refusal {
             Refusal::Unreachable(_)
             | Refusal::RetryLater(_)
             | Refusal::NoReview(_)
+            | Refusal::AuthoritiesChanged
             | Refusal::KindChanged => (StatusCode::TOO_MANY_REQUESTS, "TooManyRequests"),
             Refusal::Unauthorized => (StatusCode::UNAUTHORIZED, "Unauthorized"),
             Refusal::Forbidden => (StatusCode::FORBIDDEN, "Forbidden"),

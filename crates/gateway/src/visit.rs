@@ -6,6 +6,7 @@ use std::time::SystemTime;
 use http::request::Parts;
 use tidemark_net::Peer;
 
+use crate::apiservers::Subjects;
 use crate::attributes::{Attributes, Verb};
 use crate::caller::User;
 
@@ -15,6 +16,8 @@ pub struct Visit<'a> {
     pub arrived: SystemTime,
     /// What it asks for, if it is a read that memory might answer.
     pub read: Option<&'a Attributes>,
+    /// The client authorities that kube-apiserver named when it arrived.
+    pub authorities: Arc<Subjects>,
     /// Who is calling, once that is known.
     pub user: Option<Arc<User>>,
     /// Whether the user is known to be allowed the read.

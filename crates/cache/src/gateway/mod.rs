@@ -55,10 +55,8 @@ pub fn routes(gateway: Arc<Gateway>, own: Router, steering: Steering) -> Router 
             let peer = peer(&request.extensions).clone();
             let is_health_check = matches!(request.uri.path(), "/livez" | "/readyz" | "/healthz");
             if !is_health_check {
-                return match gateway.guard_monitoring(&peer, &request).await {
-                    Some(refusal) => refusal,
-                    None => next.run(Request::from_parts(request, body)).await,
-                };
+                let page = next.run(Request::from_parts(request.clone(), body));
+                return gateway.respond_to_monitoring(&peer, &request, page).await;
             }
             let own = next
                 .run(Request::from_parts(request.clone(), Body::empty()))

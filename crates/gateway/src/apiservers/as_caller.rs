@@ -9,10 +9,13 @@ use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderValue, Request, Response};
 use hyper::body::Incoming;
+use hyper::client::conn::http1;
 
 use super::failure::{Failed, MAX_TURNED_AWAY, Progress};
+use super::front_proxy::Link;
 use super::server::{own_message, read_whole};
-use super::{Answer, ApiServers, Connection, Lane, Query, Server};
+use super::unknown_headers::UnknownHeaders;
+use super::{Answer, ApiServers, Connection, Lane, Query, Server, Subjects};
 use crate::caller::Credential;
 use crate::refusal::Refusal;
 use crate::replay::Replayable;
@@ -26,6 +29,8 @@ pub type Sent = (Response<Incoming>, Option<Arc<Connection>>);
 /// A request that kube-apiserver is to take for the caller's own.
 pub struct AsCaller<'a> {
     pub caller: &'a Credential,
+    /// The client authorities that were named when the caller's certificate was judged.
+    pub judged_by: &'a Subjects,
     /// Its URI has only a path and a query. A token is already among its headers.
     pub head: Parts,
     /// Whether kube-apiserver has accepted the caller's token a moment ago.
@@ -53,6 +58,7 @@ impl ApiServers {
         }
         let request = AsCaller {
             caller,
+            judged_by: &self.named_authorities.current(),
             head,
             is_known,
             needs_http1: false,
@@ -75,13 +81,14 @@ impl AsCaller<'_> {
             && let Some(body) = body.replay()
         {
             let server = order[failures % order.len()];
-            let Failed { why, progress } = match self.attempt(server, body).await {
+            let Failed { why, progress } = match self.attempt(servers, server, body).await {
                 Ok(sent) => return Ok(sent),
                 Err(failed) => failed,
             };
             failure = format!("{why:#}");
             match progress {
                 Progress::TurnedAway => turned_away += 1,
+                Progress::Distrusted => return Err(Refusal::AuthoritiesChanged),
                 Progress::BrokenBody => return Err(Refusal::BrokenBody),
                 Progress::Unknown if !self.is_repeatable => {
                     let why = format!("kube-apiserver was lost during the request: {failure}");
@@ -103,7 +110,12 @@ impl AsCaller<'_> {
         }
     }
 
-    async fn attempt(&self, server: &Server, body: Body) -> Result<Sent, Failed> {
+    async fn attempt(
+        &self,
+        servers: &ApiServers,
+        server: &Server,
+        body: Body,
+    ) -> Result<Sent, Failed> {
         server.unanswered.fetch_add(1, Relaxed);
         scopeguard::defer! { server.unanswered.fetch_sub(1, Relaxed); }
         let preparing = async {
@@ -111,14 +123,22 @@ impl AsCaller<'_> {
                 Some(lane) => Some(server.connection(lane).await?),
                 None => None,
             };
-            let unshared = match shared.is_none() || self.needs_http1 {
+            let mut unshared = match shared.is_none() || self.needs_http1 {
                 true => Some(server.unshared_connection(shared.as_deref()).await?),
                 false => None,
             };
-            let head = self.head_for(server, shared.as_deref(), unshared.is_some())?;
+            let head = self.head_for(server, shared.as_deref(), unshared.as_mut());
+            let head = head.await?;
             anyhow::Ok((head, shared, unshared))
         };
         let (head, shared, unshared) = preparing.await.map_err(Failed::unsent)?;
+        // The connection may be the first to a process that has dropped the caller's authority.
+        if self.shared_lane() == Some(Lane::FrontProxy)
+            && servers.named_authorities.have_shrunk_since(self.judged_by)
+        {
+            let (why, progress) = (Refusal::AuthoritiesChanged.into(), Progress::Distrusted);
+            return Err(Failed { why, progress });
+        }
         let request = Request::from_parts(head, body);
         if let Some(mut sender) = unshared {
             let response = sender.try_send_request(request).await?;
@@ -131,20 +151,31 @@ impl AsCaller<'_> {
         Ok((server.send_on(&shared, request).await?, Some(shared)))
     }
 
-    fn head_for(
+    async fn head_for(
         &self,
         server: &Server,
         shared: Option<&Connection>,
-        is_http1: bool,
+        unshared: Option<&mut http1::SendRequest<Body>>,
     ) -> anyhow::Result<Parts> {
-        let mut head = self.head.clone();
+        let (mut head, is_http1) = (self.head.clone(), unshared.is_some());
         // The identity comes last, so that nothing that the caller sent can remove a part of it.
         if let Credential::Certified(user) = self.caller {
             head.headers.remove(AUTHORIZATION);
-            let names = shared.and_then(|shared| shared.identity_headers.as_ref());
-            names
-                .expect("it is the front proxy's lane")
-                .write(user, &mut head.headers)?;
+            let (shared, names) = (shared.and_then(|it| Some((it, it.identity_headers.as_ref()?))))
+                .expect("it is the front proxy's lane");
+            let unasked = UnknownHeaders::default();
+            let (mut link, unknown) = match unshared {
+                Some(sender) => (Link::Unshared(server, sender), &unasked),
+                None => (
+                    Link::Shared(server, &shared.sender),
+                    &shared.unknown_headers,
+                ),
+            };
+            if is_http1 {
+                Box::pin(names.confirm(&mut link)).await?;
+            }
+            unknown.screen(names, &mut link, &mut head.headers).await;
+            names.write(user, &mut head.headers)?;
         }
         if is_http1 {
             (head.headers).insert(HOST, server.authority.as_str().try_into()?);

@@ -1,26 +1,29 @@
 //! Keeps the cache from believing a client certificate that kube-apiserver would not.
 //!
 //! The front proxy's headers make kube-apiserver believe whomever the cache does. So as there, a
-//! certificate is judged at every request, by the authorities and the time of that moment. It must
-//! satisfy both `--ca` and the list that kube-apiserver publishes. `--ca` may hold further
-//! authorities, such as etcd's, and the list keeps a removed authority until it expires.
+//! certificate is judged at every request, by the authorities and the time of that moment. Its
+//! authority must be in `--ca`, in the list that kube-apiserver publishes, and among those that it
+//! names in its handshakes. `--ca` may hold further authorities, such as etcd's, the list keeps a
+//! removed one until it expires, and a handshake gives no keys.
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, ArcSwapOption};
+use futures::future::join_all;
 use http::HeaderMap;
-use rustls::pki_types::UnixTime;
+use rustls::pki_types::{CertificateDer, UnixTime};
 use serde_json::Value;
 use tidemark_net::{Authorities, Chain, Peer, PemFile};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use super::front_proxy::{SETTINGS, USUAL_PREFIX};
-use super::outer_proxies::OuterProxies;
-use super::{ApiServers, JSON, Query, ServerReport};
+use super::outer_proxies::{OuterProxies, name_of, signs};
+use super::{ApiServers, JSON, Lane, Query, ServerReport, Subjects};
 use crate::caller::{Certificate, Credential};
 use crate::refusal::Refusal;
 
@@ -30,7 +33,11 @@ const READ_PAUSE: Duration = Duration::from_millis(200);
 /// How long a caller is held while kube-apiserver's authorities have never been read.
 const PATIENCE: Duration = Duration::from_secs(10);
 
+const AMBIGUOUS: &str = "--ca has more authorities of one name than kube-apiserver still trusts; \
+                         make it equal to kube-apiserver's --client-ca-file";
+
 pub struct ClientAuthorities {
+    servers: Arc<ApiServers>,
     /// The file of `--ca`.
     file: PathBuf,
     in_file: ArcSwap<Reading>,
@@ -44,14 +51,67 @@ pub struct ClientAuthorities {
 
 /// Whom kube-apiserver says that it believes.
 struct Published {
-    clients: Authorities,
+    clients: Vec<CertificateDer<'static>>,
     proxies: OuterProxies,
+    /// The latest outcome of [`ClientAuthorities::standing`].
+    standing: ArcSwapOption<Standing>,
+}
+
+/// What the published authorities are worth beside one reading of the file and one set of handshakes.
+struct Standing {
+    in_file: Arc<Reading>,
+    named: Arc<Subjects>,
+    trusted: Authorities,
+    /// They share their subject, and kube-apiserver has dropped some of them. It does not tell which.
+    ambiguous: Authorities,
+}
+
+impl Standing {
+    fn new(published: &[CertificateDer], in_file: Arc<Reading>, named: Arc<Subjects>) -> Self {
+        let parsed = published.iter().filter_map(|der| {
+            let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
+            let is_candidate = named.contains_key(certificate.subject().as_raw());
+            is_candidate.then_some((der, certificate))
+        });
+        let parsed = Vec::from_iter(parsed);
+        let (mut trusted, mut ambiguous) = (Vec::new(), Vec::new());
+        for (der, certificate) in &parsed {
+            let subject = certificate.subject().as_raw();
+            let namesakes = parsed.iter().filter(|(der, other)| {
+                other.subject().as_raw() == subject && in_file.certificates.contains(der)
+            });
+            let keys = BTreeSet::from_iter(namesakes.map(|(_, other)| other.public_key().raw));
+            match keys.len() <= named[subject] {
+                true => trusted.push((*der).clone()),
+                false => ambiguous.push((*der).clone()),
+            }
+        }
+        Self {
+            trusted: Authorities::new(&trusted),
+            ambiguous: Authorities::new(&ambiguous),
+            in_file,
+            named,
+        }
+    }
 }
 
 /// The last usable contents of the file.
+#[derive(Clone)]
 struct Reading {
     stamp: Option<Stamp>,
+    certificates: Vec<CertificateDer<'static>>,
     authorities: Arc<Authorities>,
+}
+
+impl Reading {
+    fn of(path: &Path) -> anyhow::Result<Self> {
+        let (stamp, file) = (stamp(path), PemFile::read(path)?);
+        Ok(Self {
+            stamp,
+            authorities: file.authorities()?.into(),
+            certificates: file.certificates()?,
+        })
+    }
 }
 
 /// A file's inode, size and time of change. It is cheap enough to take at every request.
@@ -63,12 +123,14 @@ fn stamp(file: &Path) -> Option<Stamp> {
 }
 
 impl ClientAuthorities {
-    pub fn new(file: PathBuf, proxy_names: Vec<String>) -> anyhow::Result<Self> {
-        let reading = Reading {
-            stamp: stamp(&file),
-            authorities: PemFile::read(&file)?.authorities()?.into(),
-        };
+    pub fn new(
+        servers: Arc<ApiServers>,
+        file: PathBuf,
+        proxy_names: Vec<String>,
+    ) -> anyhow::Result<Self> {
+        let reading = Reading::of(&file)?;
         Ok(Self {
+            servers,
             file,
             in_file: ArcSwap::from_pointee(reading),
             published: watch::Sender::new(Err("it has not answered yet".into())),
@@ -78,13 +140,11 @@ impl ClientAuthorities {
     }
 
     /// What `--ca` alone makes of the peer's certificate. It needs no kube-apiserver.
-    pub fn judge_by_file<'a>(&self, peer: &'a Peer) -> Certificate<'a> {
+    fn judge_by_file<'a>(&self, peer: &'a Peer) -> Certificate<'a> {
         let Some(chain) = &peer.certificate else {
             return Certificate::Absent;
         };
-        if stamp(&self.file) != self.in_file.load().stamp {
-            self.read_file();
-        }
+        self.follow_file();
         let in_file = self.in_file.load();
         match in_file.authorities.vouch_for(chain, UnixTime::now()) {
             Ok(()) => Certificate::Trusted(chain),
@@ -117,20 +177,94 @@ impl ClientAuthorities {
             _ = Box::pin(timeout(PATIENCE, published.wait_for(Result::is_ok))).await;
         }
         let published = self.published.borrow();
-        let Published { clients, proxies } = published.as_ref().map_err(|why| {
+        let published = published.as_ref().map_err(|why| {
             Refusal::RetryLater(format!(
                 "cannot read kube-apiserver's client authorities: {why}"
             ))
         })?;
-        if let Some(user) = proxies.caller(chain, headers) {
+        if let Some(user) = published.proxies.caller(chain, headers) {
             return Ok(Credential::Certified(user.into()));
         }
+        let (standing, now) = (self.standing(published), UnixTime::now());
         let is_in_file = matches!(by_file, Certificate::Trusted(_));
-        if is_in_file && clients.vouch_for(chain, UnixTime::now()).is_err() {
+        if is_in_file && standing.trusted.vouch_for(chain, now).is_err() {
             self.doubted.notify_one();
+            if !standing.ambiguous.is_empty() && standing.ambiguous.vouch_for(chain, now).is_ok() {
+                return Err(Refusal::RetryLater(AMBIGUOUS.into()));
+            }
             return Credential::of(&Certificate::Untrusted, headers);
         }
         Credential::of(&by_file, headers)
+    }
+
+    /// The same for the cache's own pages, which are needed most when kube-apiserver cannot be used.
+    /// While there is no word from it, `--ca` decides, but not for the clients of a front proxy.
+    pub async fn credential_for_monitoring(
+        &self,
+        peer: &Peer,
+        headers: &HeaderMap,
+    ) -> Result<Credential, Refusal> {
+        if self.published.borrow().is_ok() && self.check().is_ok() {
+            return self.credential(peer, headers).await;
+        }
+        let certificate = match self.judge_by_file(peer) {
+            Certificate::Trusted(chain) if self.may_be_a_proxys(chain) => Certificate::Untrusted,
+            by_file => by_file,
+        };
+        Credential::of(&certificate, headers)
+    }
+
+    /// Whether `chain` comes from the authority of the cache's own proxy certificate. If `--ca` has
+    /// no other, only a front proxy's name tells it from a client.
+    fn may_be_a_proxys(&self, chain: &Chain) -> bool {
+        let (own, in_file) = (self.own_chain(), self.in_file.load());
+        let mut others = in_file.certificates.clone();
+        others.retain(|root| !own.as_deref().is_some_and(|own| signs(root, own)));
+        if !others.is_empty() {
+            let for_clients = Authorities::new(&others);
+            return for_clients.vouch_for(chain, UnixTime::now()).is_err();
+        }
+        let name = name_of(chain);
+        name == own.as_deref().and_then(name_of)
+            || name.is_some_and(|name| self.proxy_names.contains(&name))
+    }
+
+    fn own_chain(&self) -> Option<Arc<Chain>> {
+        let own = PemFile::read(&self.servers.files.proxy_cert).and_then(|it| it.certificates());
+        Chain::new(&own.unwrap_or_default())
+    }
+
+    /// Fails while some callers' certificates can be neither accepted nor refused.
+    pub fn check(&self) -> Result<(), String> {
+        self.follow_file();
+        match &*self.published.borrow() {
+            Ok(published) if !self.standing(published).ambiguous.is_empty() => {
+                Err(AMBIGUOUS.into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn standing(&self, published: &Published) -> Arc<Standing> {
+        let (in_file, named) = (
+            self.in_file.load_full(),
+            self.servers.named_authorities.current(),
+        );
+        let is_current = |it: &Arc<Standing>| {
+            Arc::ptr_eq(&it.in_file, &in_file) && Arc::ptr_eq(&it.named, &named)
+        };
+        let known = published.standing.load_full().filter(is_current);
+        known.unwrap_or_else(|| {
+            let standing = Arc::new(Standing::new(&published.clients, in_file, named));
+            published.standing.store(Some(standing.clone()));
+            standing
+        })
+    }
+
+    fn follow_file(&self) {
+        if stamp(&self.file) != self.in_file.load().stamp {
+            self.read_file();
+        }
     }
 
     /// As in kube-apiserver, a file that is missing or unusable changes nothing.
@@ -138,24 +272,23 @@ impl ClientAuthorities {
         // If another reading ends meanwhile, this one starts again, so an older never replaces a newer.
         self.in_file.rcu(|earlier| {
             let stamp = stamp(&self.file);
-            let read = PemFile::read(&self.file).and_then(|file| file.authorities());
-            Reading {
+            Reading::of(&self.file).unwrap_or_else(|_| Reading {
                 stamp,
-                authorities: read.map_or_else(|_| earlier.authorities.clone(), Arc::new),
-            }
+                ..Reading::clone(earlier)
+            })
         });
     }
 
-    pub async fn keep_reading(&self, servers: &ApiServers) {
+    pub async fn keep_reading(&self) {
         loop {
             // A server that is known to be up is asked first, and one that hangs would delay a start.
             let is_any_up = |reports: &Vec<ServerReport>| {
                 reports.iter().any(|report| !report.version.is_empty())
             };
-            _ = servers.reports.subscribe().wait_for(is_any_up).await;
+            _ = self.servers.reports.subscribe().wait_for(is_any_up).await;
             // Two writes within one tick of the file system's clock can leave the same stamp.
             self.read_file();
-            let read = self.read_published(servers).await;
+            let read = self.read_published().await;
             self.published.send_if_modified(|published| {
                 let is_news = read.is_ok();
                 if is_news || published.is_err() {
@@ -170,15 +303,21 @@ impl ClientAuthorities {
         }
     }
 
-    async fn read_published(&self, servers: &ApiServers) -> anyhow::Result<Published> {
-        let settings: Value = servers.ask(Query::get(SETTINGS, JSON)).await?.json()?;
+    async fn read_published(&self) -> anyhow::Result<Published> {
+        let settings: Value = self.servers.ask(Query::get(SETTINGS, JSON)).await?.json()?;
         let pem = settings["data"]["client-ca-file"].as_str();
         let file = PemFile::new("client-ca-file".into(), pem.unwrap_or_default().into());
-        let own = PemFile::read(&servers.files.proxy_cert).and_then(|it| it.certificates());
-        let own = Chain::new(&own.unwrap_or_default());
+        let clients = file.certificates().unwrap_or_default();
+        // Beside an older handshake, a new authority would look like one that has been dropped.
+        if (self.published.borrow().as_ref()).is_ok_and(|earlier| earlier.clients != clients) {
+            let dials = self.servers.all().map(|it| it.new_connection(Lane::Own));
+            join_all(Vec::from_iter(dials)).await;
+        }
+        let own = self.own_chain();
         Ok(Published {
-            clients: Authorities::new(&file.certificates().unwrap_or_default()),
+            clients,
             proxies: OuterProxies::new(&settings["data"], own.as_deref(), &self.proxy_names),
+            standing: ArcSwapOption::empty(),
         })
     }
 }

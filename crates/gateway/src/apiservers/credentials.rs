@@ -94,10 +94,10 @@ impl Credentials {
         })
     }
 
-    pub fn tls(&self, lane: Lane, protocol: &[u8]) -> Arc<ClientConfig> {
+    pub fn tls(&self, lane: Lane, protocol: &[u8]) -> ClientConfig {
         let mut config = self.configs[lane as usize].clone();
         config.alpn_protocols = vec![protocol.to_vec()];
-        Arc::new(config)
+        config
     }
 }
 

@@ -21,6 +21,8 @@ pub enum Progress {
     Unsent,
     /// Its connection was closing, and did not take it. The server may well be healthy.
     TurnedAway,
+    /// It was held back, because its caller's certificate has to be judged again.
+    Distrusted,
     /// The body that we were given for it broke off.
     BrokenBody,
     Unknown,

@@ -4,11 +4,12 @@ use anyhow::{Context, ensure};
 use axum::body::Body;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use http::header::HOST;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
-use hyper::client::conn::http2::SendRequest;
+use hyper::client::conn::{http1, http2};
 use serde_json::{Value, json};
 
-use super::server::{Answer, JSON, Query, Server, exchange};
+use super::server::{Answer, JSON, Query, Server, exchange, own_message, read_whole};
 use crate::caller::User;
 
 /// Where kube-apiserver publishes its `--client-ca-file` and `--requestheader-*` flags. It comes from
@@ -17,11 +18,37 @@ pub(super) const SETTINGS: &str = "/api/v1/namespaces/kube-system/configmaps/ext
 /// Every header that kubeadm and the documentation use starts with this.
 pub const USUAL_PREFIX: &str = "x-remote-";
 const NOBODY: &str = "tidemark:front-proxy-check";
-/// A path that no role grants to that user.
-const FORBIDDEN_PATH: &str = "/tidemark/front-proxy-check";
+/// A path that no role grants to that user, or to the cache's own.
+pub const FORBIDDEN_PATH: &str = "/tidemark/front-proxy-check";
 
-/// The names that one kube-apiserver reads, in lower case. The first of each list is written, and
-/// all are removed from what the caller sent.
+/// One connection with the front proxy's certificate. Behind a balancer each may lead to another process.
+pub enum Link<'a> {
+    Shared(&'a Server, &'a http2::SendRequest<Body>),
+    Unshared(&'a Server, &'a mut http1::SendRequest<Body>),
+}
+
+impl Link<'_> {
+    async fn ask(&mut self, query: Query<'_>, headers: HeaderMap) -> anyhow::Result<Answer> {
+        let mut request = own_message(&query)?;
+        request.headers_mut().extend(headers);
+        match self {
+            Self::Shared(server, sender) => {
+                *request.uri_mut() = server.uri(query.path.parse()?);
+                exchange(sender, request).await
+            }
+            Self::Unshared(server, sender) => {
+                (request.headers_mut()).insert(HOST, server.authority.as_str().try_into()?);
+                let answer = read_whole(async { Ok((sender.send_request(request).await?, None)) });
+                let answer = answer.await?;
+                sender.ready().await?;
+                Ok(answer)
+            }
+        }
+    }
+}
+
+/// The names that kube-apiserver has published, in lower case. The first of each list is written,
+/// and all are removed from what the caller sent. A process may read [more](super::unknown_headers).
 #[derive(Debug)]
 pub struct IdentityHeaders {
     users: Vec<String>,
@@ -31,50 +58,68 @@ pub struct IdentityHeaders {
 }
 
 impl IdentityHeaders {
-    /// Learns the names, and checks that they are honoured on this connection. If they were not,
-    /// every caller would run as whoever the certificate names.
-    pub(super) fn confirm<'a>(
+    /// Learns the names, and [confirms](Self::confirm) them for a new connection.
+    pub(super) fn learn<'a>(
         server: &'a Server,
-        sender: &'a SendRequest<Body>,
+        sender: &'a http2::SendRequest<Body>,
     ) -> BoxFuture<'a, anyhow::Result<Self>> {
-        let confirming = async move {
+        let learning = async move {
             let settings = server.ask(Query::get(SETTINGS, JSON)).await?.json();
             let settings: Value =
                 settings.context("cannot read kube-apiserver's front proxy settings")?;
             let names = Self::from_settings(&settings["data"])?;
-
-            let nobody = User {
-                name: NOBODY.into(),
-                ..User::default()
-            };
-            let ask = async |query: Query<'_>| {
-                let mut request = server.request(&query)?;
-                names.write(&nobody, request.headers_mut())?;
-                exchange(sender, request).await
-            };
-            let names_nobody = |answer: &Answer| {
-                matches!(answer.status, StatusCode::CREATED | StatusCode::FORBIDDEN)
-                    && String::from_utf8_lossy(&answer.body).contains(NOBODY)
-            };
-            // A refusal names the user. The review is only for servers that refuse nothing, because
-            // an admission webhook that is down can fail it.
-            let mut answer = ask(Query::get(FORBIDDEN_PATH, JSON)).await?;
-            if !names_nobody(&answer) {
-                let review =
-                    json!({"apiVersion": "authentication.k8s.io/v1", "kind": "SelfSubjectReview"});
-                let path = "/apis/authentication.k8s.io/v1/selfsubjectreviews";
-                answer = ask(Query::write(Method::POST, path, &review)).await?;
-            }
-            ensure!(
-                names_nobody(&answer),
-                "{} does not take --proxy-client-cert for a front proxy's ({}): it must come from \
-                 --requestheader-client-ca-file, with a name in --requestheader-allowed-names",
-                server.url,
-                answer.complaint()
-            );
+            names.confirm(&mut Link::Shared(server, sender)).await?;
             Ok(names)
         };
-        confirming.boxed()
+        learning.boxed()
+    }
+
+    /// Checks that the names are honoured on `link`. If they were not, every caller would run as
+    /// whoever the certificate names.
+    pub(super) async fn confirm(&self, link: &mut Link<'_>) -> anyhow::Result<()> {
+        let names_nobody = |answer: &Answer| {
+            matches!(answer.status, StatusCode::CREATED | StatusCode::FORBIDDEN)
+                && String::from_utf8_lossy(&answer.body).contains(NOBODY)
+        };
+        // A refusal names the user. The review is only for servers that refuse nothing, because
+        // an admission webhook that is down can fail it.
+        let as_nobody = self.as_nobody(HeaderMap::new())?;
+        let mut answer = link
+            .ask(Query::get(FORBIDDEN_PATH, JSON), as_nobody)
+            .await?;
+        if !names_nobody(&answer) {
+            answer = self.review_nobody(link, HeaderMap::new()).await?;
+        }
+        let (Link::Shared(server, _) | Link::Unshared(server, _)) = link;
+        ensure!(
+            names_nobody(&answer),
+            "{} does not take --proxy-client-cert for a front proxy's ({}): it must come from \
+             --requestheader-client-ca-file, with a name in --requestheader-allowed-names",
+            server.url,
+            answer.complaint()
+        );
+        Ok(())
+    }
+
+    /// Asks whom kube-apiserver takes a made-up user for, who also sends `headers`.
+    pub(super) async fn review_nobody(
+        &self,
+        link: &mut Link<'_>,
+        headers: HeaderMap,
+    ) -> anyhow::Result<Answer> {
+        let review = json!({"apiVersion": "authentication.k8s.io/v1", "kind": "SelfSubjectReview"});
+        let path = "/apis/authentication.k8s.io/v1/selfsubjectreviews";
+        let query = Query::write(Method::POST, path, &review);
+        link.ask(query, self.as_nobody(headers)?).await
+    }
+
+    fn as_nobody(&self, mut headers: HeaderMap) -> anyhow::Result<HeaderMap> {
+        let nobody = User {
+            name: NOBODY.into(),
+            ..User::default()
+        };
+        self.write(&nobody, &mut headers)?;
+        Ok(headers)
     }
 
     fn from_settings(data: &Value) -> anyhow::Result<Self> {
@@ -99,13 +144,15 @@ impl IdentityHeaders {
         Ok(names)
     }
 
+    pub fn includes(&self, name: &str) -> bool {
+        let mut exact = self.users.iter().chain(&self.groups).chain(&self.uids);
+        let mut prefixes = self.extra_prefixes.iter();
+        exact.any(|known| known == name) || prefixes.any(|prefix| name.starts_with(prefix))
+    }
+
     /// Makes `headers` name this user, and nobody else.
     pub fn write(&self, user: &User, headers: &mut HeaderMap) -> anyhow::Result<()> {
-        remove_headers(headers, |name| {
-            let mut exact = self.users.iter().chain(&self.groups).chain(&self.uids);
-            let mut prefixes = self.extra_prefixes.iter();
-            exact.any(|known| known == name) || prefixes.any(|prefix| name.starts_with(prefix))
-        });
+        remove_headers(headers, |name| self.includes(name));
         let mut append = |name: &str, value: &str| {
             let value = HeaderValue::from_bytes(value.as_bytes())?;
             headers.append(HeaderName::try_from(name)?, value);
@@ -123,6 +170,8 @@ impl IdentityHeaders {
         };
         for (key, values) in &user.extra {
             let key: String = form_urlencoded::byte_serialize(key.as_bytes()).collect();
+            // kube-apiserver decodes it as a path, where a plus sign is no space.
+            let key = key.replace('+', "%20");
             for value in values {
                 append(&format!("{prefix}{key}"), value)?;
             }
@@ -156,7 +205,7 @@ mod tests {
         let user = User {
             name: "ann".into(),
             groups: vec!["dev".into()],
-            extra: [("a/b".into(), vec!["c".into()])].into(),
+            extra: [("a/b c".into(), vec!["c".into()])].into(),
             ..User::default()
         };
         names.unwrap().write(&user, &mut headers).unwrap();
@@ -167,7 +216,7 @@ mod tests {
         lines.sort();
         assert_eq!(
             lines.join(" "),
-            r#"accept="forged" more-a%2fb="c" teams="dev" x-remote-user="ann""#
+            r#"accept="forged" more-a%2fb%20c="c" teams="dev" x-remote-user="ann""#
         );
     }
 }

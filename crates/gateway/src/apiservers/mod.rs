@@ -7,10 +7,12 @@ mod failure;
 mod front_proxy;
 mod health;
 mod kubeconfig;
+mod named_authorities;
 mod outer_proxies;
 mod pinned;
 mod process;
 mod server;
+mod unknown_headers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,15 +25,16 @@ use futures::future::join_all;
 use http::HeaderValue;
 use parking_lot::Mutex;
 use tidemark_net::Security;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
 
 pub use self::as_caller::AsCaller;
 pub use self::client_authorities::ClientAuthorities;
 pub use self::credentials::Lane;
 use self::credentials::{Credentials, Files};
-pub use self::front_proxy::{USUAL_PREFIX, remove_headers};
+pub use self::front_proxy::{FORBIDDEN_PATH, USUAL_PREFIX, remove_headers};
 pub use self::health::Reach;
+pub use self::named_authorities::{NamedAuthorities, Subjects};
 pub use self::pinned::Pinned;
 pub use self::server::{Answer, Connection, JSON, OUR_MARK, Query, Server};
 use crate::Options;
@@ -44,6 +47,7 @@ const CHECK_INTERVAL_WHILE_DOWN: Duration = Duration::from_millis(200);
 const RETURN_PATIENCE: Duration = Duration::from_millis(500);
 /// For each server. Above the 600 requests that kube-apiserver works on at once by default.
 const MAX_STRANGERS: usize = 1024;
+const STRANGER_PATIENCE: Duration = Duration::from_secs(3);
 
 /// One kube-apiserver's condition.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -61,8 +65,10 @@ pub struct ApiServers {
     /// The latest check of each server, in the same order.
     pub reports: watch::Sender<Vec<ServerReport>>,
     /// For the unanswered requests of callers whom we have not authenticated. Anyone can make
-    /// those, and each takes a file descriptor.
-    pub stranger_turns: Semaphore,
+    /// those, and each takes a file descriptor. Those with a body come second, and are counted
+    /// apart, since their clients decide how long they take.
+    stranger_turns: [Semaphore; 2],
+    pub named_authorities: Arc<NamedAuthorities>,
     turn: AtomicUsize,
     files: Files,
     credentials: Arc<ArcSwap<Credentials>>,
@@ -85,7 +91,11 @@ impl ApiServers {
             urls.push(credentials.contents.kubeconfig.server.clone());
         }
         let credentials = Arc::new(ArcSwap::from_pointee(credentials));
-        let server = |url: &String| Server::new(url, security.clone(), credentials.clone());
+        let named_authorities = Arc::<NamedAuthorities>::default();
+        let server = |url: &String| {
+            let named = named_authorities.clone();
+            Server::new(url, security.clone(), credentials.clone(), named)
+        };
         let servers: Vec<_> = urls.iter().map(server).collect::<Result<_, _>>()?;
         let unchecked = servers.iter().map(|server| ServerReport {
             url: server.url.clone(),
@@ -94,8 +104,9 @@ impl ApiServers {
         });
         Ok(Self {
             reports: watch::Sender::new(unchecked.collect()),
-            stranger_turns: Semaphore::new(MAX_STRANGERS * servers.len()),
+            stranger_turns: [(); 2].map(|()| Semaphore::new(MAX_STRANGERS * servers.len())),
             servers,
+            named_authorities,
             turn: AtomicUsize::new(0),
             files,
             credentials,
@@ -125,7 +136,16 @@ impl ApiServers {
 
     /// Whether a caller whom we have not authenticated might have to wait behind others like it.
     pub fn is_crowded(&self) -> bool {
-        self.stranger_turns.available_permits() == 0
+        (self.stranger_turns.iter()).any(|turns| turns.available_permits() == 0)
+    }
+
+    /// The right to pass on one request of such a caller. Hold it until the answer begins.
+    pub async fn stranger_turn(&self, has_body: bool) -> Result<SemaphorePermit<'_>, Refusal> {
+        let turns = &self.stranger_turns[usize::from(has_body)];
+        let turn = timeout(STRANGER_PATIENCE, turns.acquire()).await;
+        turn.ok().and_then(Result::ok).ok_or_else(|| {
+            Refusal::RetryLater("too many requests of unknown callers are unanswered".into())
+        })
     }
 
     /// Makes a request as the cache itself, at the first server that answers. It may be repeated.
@@ -194,6 +214,9 @@ impl ApiServers {
             // One failed check is too little to send a fleet away for.
             if reach != Reach::Gone || earlier == Reach::Gone {
                 *server.reach.lock() = reach;
+            }
+            if reach == Reach::Gone && earlier == Reach::Gone {
+                self.named_authorities.forget(&server.url);
             }
             earlier = reach;
             if report != self.reports.borrow()[index] {

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use http::{HeaderMap, HeaderValue};
 use percent_encoding::percent_decode_str;
-use rustls::pki_types::UnixTime;
+use rustls::pki_types::{CertificateDer, UnixTime};
 use serde_json::Value;
 use tidemark_net::{Authorities, Chain, PemFile, Subject};
 
@@ -37,10 +37,7 @@ impl OuterProxies {
         let pem = text("client-ca-file").unwrap_or_default();
         let file = PemFile::new("requestheader-client-ca-file".into(), pem.into());
         let mut roots = file.certificates().unwrap_or_default();
-        roots.retain(|root| {
-            let alone = Authorities::new(std::slice::from_ref(root));
-            own.is_some_and(|own| alone.vouch_for(own, UnixTime::now()).is_ok())
-        });
+        roots.retain(|root| own.is_some_and(|own| signs(root, own)));
         let (mut names, own_name) = (list("allowed-names"), own.and_then(name_of));
         let is_restricted = !names.is_empty();
         names.retain(|name| own_name.as_ref() == Some(name) || declared_names.contains(name));
@@ -83,7 +80,12 @@ impl OuterProxies {
     }
 }
 
-fn name_of(chain: &Chain) -> Option<String> {
+pub fn signs(root: &CertificateDer, chain: &Chain) -> bool {
+    let alone = Authorities::new(std::slice::from_ref(root));
+    alone.vouch_for(chain, UnixTime::now()).is_ok()
+}
+
+pub fn name_of(chain: &Chain) -> Option<String> {
     Some(Subject::of(chain.leaf()).ok()?.common_name)
 }
 

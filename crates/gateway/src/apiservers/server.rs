@@ -18,6 +18,7 @@ use hyper::body::Incoming;
 use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
+use rustls::client::Resumption;
 use rustls::pki_types::ServerName;
 use scopeguard::ScopeGuard;
 use serde::de::DeserializeOwned;
@@ -31,7 +32,9 @@ use super::Reach;
 use super::credentials::{Credentials, Lane};
 use super::failure::{Failed, MAX_TURNED_AWAY, Progress};
 use super::front_proxy::IdentityHeaders;
+use super::named_authorities::{NamedAuthorities, SubjectRecorder, Subjects};
 use super::process::Process;
+use super::unknown_headers::UnknownHeaders;
 
 /// In the `Via` header of all that we send, so that a cache can tell if it comes back.
 pub const OUR_MARK: HeaderValue = HeaderValue::from_static("1.1 tidemark");
@@ -64,6 +67,7 @@ pub struct Server {
     pub(super) transport_security: ArcSwapOption<HeaderValue>,
     security: Security,
     credentials: Arc<ArcSwap<Credentials>>,
+    named_authorities: Arc<NamedAuthorities>,
     /// By lane.
     pools: [Pool; 3],
     /// HTTP/1.1 connections with no certificate, each with the time since which it is unused.
@@ -89,6 +93,7 @@ pub struct Connection {
     pub sender: http2::SendRequest<Body>,
     /// On the front proxy's lane, the headers that this server was seen to honour.
     pub identity_headers: Option<IdentityHeaders>,
+    pub(super) unknown_headers: UnknownHeaders,
     /// On our own lane, the process at the other end.
     pub process: Option<Process>,
     /// How many requests were given up on it before their answer began.
@@ -167,6 +172,7 @@ impl Server {
         url: &str,
         security: Security,
         credentials: Arc<ArcSwap<Credentials>>,
+        named_authorities: Arc<NamedAuthorities>,
     ) -> anyhow::Result<Self> {
         // First, since the other errors quote the address.
         ensure!(
@@ -195,6 +201,7 @@ impl Server {
             transport_security: ArcSwapOption::empty(),
             security,
             credentials,
+            named_authorities,
             pools: Default::default(),
             idle: Arc::default(),
             unshared_end: Mutex::default(),
@@ -289,7 +296,7 @@ impl Server {
         Ok(request)
     }
 
-    pub(super) fn request(&self, query: &Query<'_>) -> anyhow::Result<Request<Body>> {
+    fn request(&self, query: &Query<'_>) -> anyhow::Result<Request<Body>> {
         let mut request = own_message(query)?;
         *request.uri_mut() = self.uri(query.path.parse()?);
         Ok(request)
@@ -321,9 +328,7 @@ impl Server {
         if let Some((_, why)) = failure.as_ref().filter(|(when, _)| *when >= asked) {
             return Err(anyhow!("{why}"));
         }
-        let dialed = timeout(CONNECT_TIMEOUT, Box::pin(self.dial(lane))).await;
-        let dialed = dialed.unwrap_or_else(|_| Err(anyhow!("{} does not answer", self.url)));
-        let connection = dialed.inspect_err(|why| {
+        let connection = self.new_connection(lane).await.inspect_err(|why| {
             *failure = Some((Instant::now(), format!("{why:#}")));
             self.is_ready.store(false, Relaxed);
         })?;
@@ -350,9 +355,23 @@ impl Server {
             .cloned()
     }
 
+    /// A connection outside the pools, to whichever process a client that dials now would reach.
+    pub async fn new_connection(&self, lane: Lane) -> anyhow::Result<Arc<Connection>> {
+        let dialed = timeout(CONNECT_TIMEOUT, Box::pin(self.dial(lane))).await;
+        dialed.unwrap_or_else(|_| Err(anyhow!("{} does not answer", self.url)))
+    }
+
+    /// Has callers' next requests dial anew, since a balancer no longer leads where it did.
+    pub fn retire_callers_connections(&self) {
+        for lane in [Lane::FrontProxy, Lane::Bare] {
+            self.pools[lane as usize].connections.lock().clear();
+        }
+        self.idle.lock().clear();
+    }
+
     async fn dial(&self, lane: Lane) -> anyhow::Result<Arc<Connection>> {
         let credentials = self.credentials.load_full();
-        let stream = self.open(&credentials, lane, b"h2").await?;
+        let (stream, named) = self.open(&credentials, lane, b"h2").await?;
         let (sender, mut driver) = http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
@@ -379,7 +398,7 @@ impl Server {
             outcome
         }));
         let identity_headers = match lane {
-            Lane::FrontProxy => Some(IdentityHeaders::confirm(self, &sender).await?),
+            Lane::FrontProxy => Some(IdentityHeaders::learn(self, &sender).await?),
             Lane::Own | Lane::Bare => None,
         };
         let process = match lane {
@@ -389,7 +408,12 @@ impl Server {
             }
             Lane::FrontProxy | Lane::Bare => None,
         };
+        // Only now is the other end known to be a kube-apiserver.
+        if let Some(named) = named {
+            self.named_authorities.note(&self.url, named);
+        }
         Ok(Arc::new(Connection {
+            unknown_headers: UnknownHeaders::default(),
             sender,
             process,
             max_streams,
@@ -401,7 +425,7 @@ impl Server {
     }
 
     /// An HTTP/1.1 connection, which carries one request at a time. With `like`, it shows the same
-    /// certificate as that connection, whose identity headers therefore hold for it.
+    /// certificate as that connection.
     pub async fn unshared_connection(
         &self,
         like: Option<&Connection>,
@@ -423,7 +447,10 @@ impl Server {
             .await
             .with_context(|| format!("{} does not answer", self.url))
             .flatten();
-        let stream = stream.inspect_err(|_| self.is_ready.store(false, Relaxed))?;
+        let (stream, named) = stream.inspect_err(|_| self.is_ready.store(false, Relaxed))?;
+        if let Some(named) = named {
+            self.named_authorities.note(&self.url, named);
+        }
         let mut settings = http1::Builder::new();
         settings
             .max_headers(MAX_ANSWER_HEADERS)
@@ -458,19 +485,29 @@ impl Server {
         });
     }
 
+    /// Also gives the client authorities that the server named, except on the bare lane. Only a full
+    /// handshake has those, and that lane dials often enough to need resumed ones.
     async fn open(
         &self,
         credentials: &Credentials,
         lane: Lane,
         protocol: &[u8],
-    ) -> anyhow::Result<impl Io + use<>> {
+    ) -> anyhow::Result<(impl Io + use<>, Option<Subjects>)> {
         let host = self.authority.host().trim_matches(['[', ']']);
         let name = credentials.contents.kubeconfig.server_name.as_deref();
         let name = ServerName::try_from(name.unwrap_or(host).to_owned())?;
         let socket = self.security.connect_tcp(&self.url).await?;
-        let connector = TlsConnector::from(credentials.tls(lane, protocol));
-        let stream = connector.connect(name, socket).await;
-        stream.with_context(|| format!("the TLS handshake with {} failed", self.url))
+        let mut config = credentials.tls(lane, protocol);
+        let recorder = (lane != Lane::Bare).then(|| {
+            let recorder = SubjectRecorder::new(config.client_auth_cert_resolver.clone());
+            config.client_auth_cert_resolver = recorder.clone();
+            config.resumption = Resumption::disabled();
+            recorder
+        });
+        let stream = TlsConnector::from(Arc::new(config)).connect(name, socket);
+        let stream = (stream.await)
+            .with_context(|| format!("the TLS handshake with {} failed", self.url))?;
+        Ok((stream, recorder.map(|it| it.named.lock().clone())))
     }
 }
 

@@ -148,6 +148,7 @@ impl Gateway {
         let errand = Errand {
             peer,
             caller,
+            judged_by: &visit.authorities,
             request: rewritten.as_ref().unwrap_or(request),
             is_known,
             watch,
@@ -321,6 +322,11 @@ impl Gateway {
         let Some(mut response) = self.rights.guard(caller, user, read, answering).await? else {
             return Ok(Outcome::pass_on("not allowed"));
         };
+        let named = &self.servers.named_authorities;
+        if matches!(caller, Credential::Certified(_)) && named.have_shrunk_since(&visit.authorities)
+        {
+            return Err(Refusal::AuthoritiesChanged);
+        }
         visit.is_allowed = true;
         // While the read waited, the kind may have been withdrawn, or the cache may have caught up
         // with a new definition of it.

@@ -97,11 +97,12 @@ impl Gateway {
         );
         let mut upkeep = JoinSet::new();
         let proxy_names = options.requestheader_allowed_names.clone();
-        let authorities = ClientAuthorities::new(port_authorities.to_owned(), proxy_names)?;
+        let authorities =
+            ClientAuthorities::new(servers.clone(), port_authorities.to_owned(), proxy_names)?;
         let authorities = Arc::new(authorities);
         let (checked, followed) = (servers.clone(), authorities.clone());
         upkeep.spawn(async move {
-            tokio::join!(checked.keep_checking(), followed.keep_reading(&checked));
+            tokio::join!(checked.keep_checking(), followed.keep_reading());
         });
         upkeep.spawn(crate::kinds::follow(
             servers.clone(),
@@ -170,6 +171,7 @@ impl Gateway {
         if let Some(problems) = problems {
             return Err(format!("cannot use kube-apiserver: {}", problems[0]));
         }
+        self.authorities.check()?;
         self.routes.check_started()
     }
 
@@ -187,14 +189,7 @@ impl Gateway {
     pub async fn respond(&self, peer: &Peer, request: Request<Body>) -> Response<Body> {
         let (request, body) = request.into_parts();
         let read = Attributes::of(&request);
-        let mut visit = Visit {
-            peer,
-            request: &request,
-            arrived: SystemTime::now(),
-            read: read.as_ref(),
-            user: None,
-            is_allowed: false,
-        };
+        let mut visit = self.visit(peer, &request, read.as_ref());
         if self.reach() == Reach::Gone {
             self.redirects.send_elsewhere(peer, &request);
         }
@@ -207,6 +202,23 @@ impl Gateway {
             drop(self.audit.begin(&visit, &mut response));
             self.complete(&visit, response)
         })
+    }
+
+    fn visit<'a>(
+        &self,
+        peer: &'a Peer,
+        request: &'a Parts,
+        read: Option<&'a Attributes>,
+    ) -> Visit<'a> {
+        Visit {
+            peer,
+            request,
+            arrived: SystemTime::now(),
+            read,
+            authorities: self.servers.named_authorities.current(),
+            user: None,
+            is_allowed: false,
+        }
     }
 
     /// Answers a health check that the cache has passed. The details are kube-apiserver's to give.
@@ -233,24 +245,33 @@ impl Gateway {
         _ = tokio::time::timeout(FLUSH_PATIENCE, self.audit.flush()).await;
     }
 
-    /// The refusal of a caller who may not see the cache's own metrics and status. As on a cache
-    /// that stands alone, any trusted certificate will do.
-    pub async fn guard_monitoring(&self, peer: &Peer, request: &Parts) -> Option<Response<Body>> {
-        let checking = async {
-            let caller = Credential::of(&self.authorities.judge_by_file(peer), &request.headers)?;
-            let is_allowed = match (&caller, self.rights.authenticate(&caller).await?) {
-                (Credential::Certified(_), _) => true,
-                (_, Some(_)) => {
-                    self.rights
-                        .reviews
-                        .may_get_path(&caller, "/metrics")
-                        .await?
-                }
-                (Credential::Bearer(_), None) => return Err(Refusal::Unauthorized),
-                (Credential::Anonymous, None) => false,
-            };
-            is_allowed.then_some(()).ok_or(Refusal::Forbidden)
+    /// Gives `page`, which is the cache's own metrics or status, to a caller who may see it.
+    pub async fn respond_to_monitoring(
+        &self,
+        peer: &Peer,
+        request: &Parts,
+        page: impl Future<Output = Response<Body>>,
+    ) -> Response<Body> {
+        let mut visit = self.visit(peer, request, None);
+        let mut response = match self.admit_to_monitoring(&mut visit).await {
+            Ok(()) => page.await,
+            Err(refusal) => refusal.into(),
         };
-        checking.await.err().map(Response::from)
+        drop(self.audit.begin(&visit, &mut response));
+        response
+    }
+
+    /// As on a cache that stands alone, any user with a trusted certificate will do.
+    async fn admit_to_monitoring(&self, visit: &mut Visit<'_>) -> Result<(), Refusal> {
+        let (peer, headers) = (visit.peer, &visit.request.headers);
+        let caller = (self.authorities.credential_for_monitoring(peer, headers)).await?;
+        visit.user = self.rights.authenticate(&caller).await?;
+        visit.is_allowed = match (&caller, &visit.user) {
+            (Credential::Certified(user), _) => user.is_authenticated(),
+            (_, Some(_)) => (self.rights.reviews.may_get_path(&caller, "/metrics")).await?,
+            (Credential::Bearer(_), None) => return Err(Refusal::Unauthorized),
+            (Credential::Anonymous, None) => false,
+        };
+        visit.is_allowed.then_some(()).ok_or(Refusal::Forbidden)
     }
 }

@@ -1,31 +1,40 @@
 //! Finds out which of kube-apiserver's authorizers the cache may apply itself, and which tokens it
 //! may verify.
 //!
-//! Only kube-apiserver's own flags prove that. A probe does not, since a webhook may deny just the
+//! Only kube-apiserver's own word proves that. A probe does not, since a webhook may deny just the
 //! read that was not tried. Flags are fixed for the life of a process, so they hold for as long as
-//! the connection on which they were read is open. journal/local-rules.md has the other options.
+//! the connection on which they were read is open. One address can lead to several processes, so it
+//! is dialled again and again. journal/local-rules.md has the other options.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{bail, ensure};
 use futures::future::join_all;
-use http_body_util::BodyExt;
+use http::StatusCode;
 use parking_lot::RwLock;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::service_accounts::{KEYS_PATH, Verifier};
 use crate::Authorizer;
-use crate::apiservers::{ApiServers, Connection, Query, Server};
+use crate::apiservers::{ApiServers, Connection, FORBIDDEN_PATH, Lane, Query, Server};
 
 /// How soon a closed connection is replaced. Reads are reviewed in between.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY: Duration = Duration::from_millis(200);
-/// The right to see the flags may be granted later, and a connection that is idle gets closed.
+/// Each new connection shows which process answers now, and which client authorities it trusts.
+const DIAL_INTERVAL: Duration = Duration::from_secs(2);
+/// The right to see the flags may be granted later, and the keys of tokens may change.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A process that no new connection has reached for this long has left its balancer.
+const FORGET_AFTER: Duration = Duration::from_secs(60);
+/// The first appears once a webhook has been asked, and the second with `--authorization-config`.
+const SIGNS_OF_A_WEBHOOK: [&str; 2] = [
+    "apiserver_authorization_webhook_",
+    "apiserver_authorization_config_controller_",
+];
 
 /// The authorizers whose yes is kube-apiserver's yes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -43,7 +52,7 @@ impl LocalRules {
     }
 }
 
-/// What a kube-apiserver's `/flagz` says about its authorizers.
+/// What a kube-apiserver says about its authorizers.
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Flags {
     proven: LocalRules,
@@ -82,21 +91,33 @@ fn flag<'a>(page: &'a str, name: &str) -> Option<&'a str> {
     rests.find_map(|rest| Some(rest.strip_prefix([':', '=', ' '])?.trim()))
 }
 
-/// The latest answer of one kube-apiserver.
+/// The latest answer of one kube-apiserver process.
+#[derive(Clone)]
 struct Finding {
+    /// The newest one that has led to it.
     connection: Arc<Connection>,
-    /// None if it does not show them, as by default before 1.36.
-    flags: Option<Flags>,
+    reached: Instant,
+    asked: Instant,
+    flags: Flags,
+    /// If it hides its flags, what its metrics have shown: whether it can have a webhook.
+    may_have_webhook: Option<bool>,
     /// None unless its flags and its keys prove which service accounts' tokens it accepts.
     verifier: Option<Arc<Verifier>>,
 }
 
+impl Finding {
+    /// Another process may have taken the place of one whose connection has closed.
+    fn holds(&self) -> bool {
+        !self.connection.sender.is_closed()
+    }
+}
+
 pub struct Authorizers {
-    /// The operator's word, which counts for a kube-apiserver that does not show its flags.
+    /// The operator's word, for a kube-apiserver that hides its flags and is seen to have no webhook.
     declared: LocalRules,
     servers: Arc<ApiServers>,
-    /// By URL.
-    findings: RwLock<BTreeMap<String, Finding>>,
+    /// By URL, one for each process behind it. The one that was reached last comes last.
+    findings: RwLock<BTreeMap<String, Vec<Finding>>>,
 }
 
 impl Authorizers {
@@ -114,28 +135,22 @@ impl Authorizers {
     /// The rules that hold at every kube-apiserver that is running now.
     pub fn local_rules(&self) -> LocalRules {
         let findings = self.findings.read();
-        let rules_of = |it: &Finding| it.flags.as_ref().map_or(self.declared, |it| it.proven);
-        // Another process may have taken the place of one whose connection has closed.
-        let former_rules_of = |it: &Finding| rules_of(it).and(self.declared);
-        let running = self.servers.all().filter_map(|server| {
-            let finding = findings.get(&server.url);
-            match finding.filter(|it| !it.connection.sender.is_closed()) {
-                Some(finding) => Some(rules_of(finding)),
-                None => (server.is_ready.load(Relaxed))
-                    .then(|| finding.map(former_rules_of).unwrap_or_default()),
-            }
-        });
-        let former = findings.values().map(former_rules_of);
-        let rules = running.reduce(LocalRules::and);
-        (rules.or_else(|| former.reduce(LocalRules::and))).unwrap_or_default()
+        let is_unknown = |server: &Server| {
+            let latest = findings.get(&server.url).and_then(|each| each.last());
+            server.is_ready.load(Relaxed) && !latest.is_some_and(Finding::holds)
+        };
+        if self.servers.all().any(is_unknown) {
+            return LocalRules::default();
+        }
+        let running = findings.values().flatten().filter(|it| it.holds());
+        let rules = running.map(|it| it.flags.proven).reduce(LocalRules::and);
+        rules.unwrap_or_default()
     }
 
     /// That of the kube-apiservers that are running now, if they all have the same.
     pub fn token_verifier(&self) -> Option<Arc<Verifier>> {
         let findings = self.findings.read();
-        let running = findings
-            .values()
-            .filter(|it| !it.connection.sender.is_closed());
+        let running = findings.values().flatten().filter(|it| it.holds());
         let mut verifiers = running.map(|finding| &finding.verifier);
         let first = verifiers.next()?;
         verifiers
@@ -147,7 +162,10 @@ impl Authorizers {
     pub fn refusal(&self) -> Option<String> {
         let findings = self.findings.read();
         let mut each = findings.iter();
-        each.find_map(|(url, finding)| self.refusal_by(url, finding.flags.as_ref()?))
+        each.find_map(|(url, processes)| {
+            let mut running = processes.iter().filter(|it| it.holds());
+            running.find_map(|it| self.refusal_by(url, &it.flags))
+        })
     }
 
     fn refusal_by(&self, url: &str, flags: &Flags) -> Option<String> {
@@ -170,8 +188,7 @@ impl Authorizers {
 
     async fn keep_reading_one(&self, server: &Server) {
         loop {
-            let asked = timeout(ANSWER_TIMEOUT, ask(server)).await;
-            let finding = match asked.context("it does not answer").flatten() {
+            let finding = match self.find(server).await {
                 Ok(finding) => finding,
                 Err(why) => {
                     tracing::debug!(server.url, %why, "cannot read kube-apiserver's flags");
@@ -179,61 +196,128 @@ impl Authorizers {
                     continue;
                 }
             };
-            let (sender, flags) = (finding.connection.sender.clone(), finding.flags.clone());
-            let earlier = self.findings.write().insert(server.url.clone(), finding);
-            if earlier.is_none_or(|earlier| earlier.flags != flags) {
-                self.log(&server.url, flags.as_ref());
-            }
-            let due = Instant::now() + ASK_AGAIN_AFTER;
-            while !sender.is_closed() && Instant::now() < due {
+            self.enter(server, finding.clone());
+            while finding.holds() && finding.reached.elapsed() < DIAL_INTERVAL {
                 sleep(POLL_INTERVAL).await;
             }
         }
     }
 
-    fn log(&self, url: &str, flags: Option<&Flags>) {
-        match flags {
-            Some(flags) if let Some(why) = self.refusal_by(url, flags) => tracing::error!("{why}"),
-            Some(Flags { proven, deciding }) => {
-                tracing::info!(url, deciding, ?proven, "read kube-apiserver's authorizers")
-            }
-            None => tracing::info!(
-                url,
-                declared = ?self.declared,
-                "kube-apiserver does not show its /flagz, so only --authorization-mode spares it a review for each read"
-            ),
+    /// What is true of the process that a new connection leads to.
+    async fn find(&self, server: &Server) -> anyhow::Result<Finding> {
+        let connection = server.new_connection(Lane::Own).await?;
+        let earlier = self.findings.read().get(&server.url).and_then(|each| {
+            let is_same = |it: &&Finding| it.connection.process == connection.process;
+            each.iter().find(is_same).cloned()
+        });
+        let may_have_webhook = earlier.as_ref().and_then(|it| it.may_have_webhook);
+        match earlier.filter(|it| it.holds() && it.asked.elapsed() < ASK_AGAIN_AFTER) {
+            Some(earlier) => Ok(Finding {
+                connection,
+                reached: Instant::now(),
+                ..earlier
+            }),
+            None => self.ask(server, connection, may_have_webhook).await,
         }
+    }
+
+    fn enter(&self, server: &Server, finding: Finding) {
+        let mut findings = self.findings.write();
+        let each = findings.entry(server.url.clone()).or_default();
+        let known = each.len();
+        let is_same = |it: &mut Finding| it.connection.process == finding.connection.process;
+        let earlier = each.extract_if(.., is_same).next();
+        each.retain(|it| it.reached.elapsed() < FORGET_AFTER);
+        // Otherwise reviews would go on being decided by a process that no other client reaches.
+        if known > 0 && (earlier.is_none() || each.len() + 1 < known) {
+            server.retire_callers_connections();
+        }
+        if earlier.is_none_or(|earlier| earlier.flags != finding.flags) {
+            let (url, Flags { proven, deciding }) = (&server.url, &finding.flags);
+            match self.refusal_by(url, &finding.flags) {
+                Some(why) => tracing::error!("{why}"),
+                None => tracing::info!(url, deciding, ?proven, "read kube-apiserver's authorizers"),
+            }
+        }
+        each.push(finding);
+    }
+
+    async fn ask(
+        &self,
+        server: &Server,
+        connection: Arc<Connection>,
+        mut may_have_webhook: Option<bool>,
+    ) -> anyhow::Result<Finding> {
+        let answer = (server.ask_on(&connection, Query::get("/flagz", "text/plain"))).await?;
+        let page = match answer.status.as_u16() {
+            200 => String::from_utf8_lossy(&answer.body),
+            403 | 404 => "".into(),
+            status => bail!("/flagz gives {status}"),
+        };
+        let mut verifier = Verifier::from_flags(|name| flag(&page, name));
+        if let Some(known) = &mut verifier {
+            let keys = server.ask_on(&connection, Query::get(KEYS_PATH, "*/*"));
+            match keys.await.and_then(|it| it.json()) {
+                Ok(keys) => known.keys = keys,
+                Err(why) => {
+                    tracing::debug!(server.url, %why, "cannot read the keys of service accounts' tokens")
+                }
+            }
+        }
+        let shown = Flags::parse(&page);
+        if shown.is_none() && may_have_webhook.is_none() && self.declared != LocalRules::default() {
+            may_have_webhook = look_for_webhook(server, &connection).await?;
+        }
+        Ok(Finding {
+            connection,
+            reached: Instant::now(),
+            asked: Instant::now(),
+            flags: shown.unwrap_or_else(|| self.hidden_flags(may_have_webhook)),
+            may_have_webhook,
+            verifier: verifier.map(Arc::new),
+        })
+    }
+
+    fn hidden_flags(&self, may_have_webhook: Option<bool>) -> Flags {
+        let none = LocalRules::default();
+        let (proven, deciding) = match may_have_webhook {
+            Some(false) => (self.declared, "hidden flags and no webhook"),
+            Some(true) => (
+                none,
+                "a webhook or --authorization-config, as its /metrics shows",
+            ),
+            None if self.declared == none => (
+                none,
+                "hidden flags, so only --authorization-mode spares it a review for each read",
+            ),
+            None => (
+                none,
+                "hidden flags, and only a user with exactly rights.yaml's rights can rule out a webhook",
+            ),
+        };
+        let deciding = deciding.into();
+        Flags { proven, deciding }
     }
 }
 
-async fn ask(server: &Server) -> anyhow::Result<Finding> {
-    let query = Query::get("/flagz", "text/plain");
-    let (response, connection) = server.open_stream(query).await?;
-    let status = response.status();
-    let page = response.into_body().collect().await?.to_bytes();
-    let page = match status.as_u16() {
-        200 => String::from_utf8_lossy(&page),
-        403 | 404 => "".into(),
-        _ => bail!("/flagz gives {status}"),
-    };
-    let mut verifier = Verifier::from_flags(|name| flag(&page, name));
-    if let Some(known) = &mut verifier {
-        match server
-            .ask_on(&connection, Query::get(KEYS_PATH, "*/*"))
-            .await
-            .and_then(|it| it.json())
-        {
-            Ok(keys) => known.keys = keys,
-            Err(why) => {
-                tracing::debug!(server.url, %why, "cannot read the keys of service accounts' tokens")
-            }
-        }
+/// Whether the process on `connection` has a webhook or can gain one, if we can tell. A request that
+/// is refused has been put to every authorizer, or was denied by a webhook. Either leaves a metric.
+async fn look_for_webhook(
+    server: &Server,
+    connection: &Connection,
+) -> anyhow::Result<Option<bool>> {
+    let ask = |path| server.ask_on(connection, Query::get(path, "text/plain"));
+    if ask(FORBIDDEN_PATH).await?.status != StatusCode::FORBIDDEN {
+        return Ok(None);
     }
-    Ok(Finding {
-        connection,
-        flags: Flags::parse(&page),
-        verifier: verifier.map(Arc::new),
-    })
+    let metrics = ask("/metrics").await?;
+    if matches!(metrics.status.as_u16(), 403 | 404) {
+        return Ok(None);
+    }
+    ensure!(metrics.status.is_success(), metrics.complaint());
+    let page = String::from_utf8_lossy(&metrics.body);
+    let is_sign = |line: &str| SIGNS_OF_A_WEBHOOK.iter().any(|it| line.starts_with(it));
+    Ok(Some(page.lines().any(is_sign)))
 }
 
 #[test]

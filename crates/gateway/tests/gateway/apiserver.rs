@@ -1,5 +1,6 @@
 //! A kube-apiserver with one built-in kind, which notes every request that it gets.
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -25,6 +26,16 @@ pub struct Script {
     pub release: String,
     /// The PEM of its client authorities.
     pub authorities: String,
+    /// The same for its front proxies.
+    pub proxy_authorities: String,
+    /// It takes the user's name from the first of these that a request has.
+    pub unpublished_user_headers: Vec<&'static str>,
+    /// The process that new connections lead to, as behind a balancer.
+    pub process: u64,
+    /// That of each connection, by the client's end.
+    pub processes: HashMap<SocketAddr, u64>,
+    pub denying_process: Option<u64>,
+    pub metrics: String,
     pub pods: Vec<Value>,
     /// How many pods each page says that there are after it.
     pub more_pods: u64,
@@ -120,9 +131,13 @@ async fn answer(script: &Mutex<Script>, url: &str, request: Request) -> Response
     if stalls || script.lock().frozen == url {
         return std::future::pending().await;
     }
+    let process = process_of(&mut script.lock(), &request);
     match request.uri.path() {
+        "/metrics" => return Response::new(script.lock().metrics.clone().into()),
         "/echo" => return Response::new(body),
-        "/metrics/slis" => return Response::new("process_start_time_seconds 1\n".into()),
+        "/metrics/slis" => {
+            return Response::new(format!("process_start_time_seconds {process}\n").into());
+        }
         PODS if request.uri.to_string().contains("?watch=1") => return silent_watch(),
         "/exec" => return switch_to_echo(),
         _ => {}
@@ -140,6 +155,14 @@ async fn answer(script: &Mutex<Script>, url: &str, request: Request) -> Response
         response = response.header("warning", warning);
     }
     response.body(document.to_string().into()).unwrap()
+}
+
+fn process_of(script: &mut Script, request: &Parts) -> u64 {
+    let peer: &Peer = request.extensions.get().unwrap();
+    *script
+        .processes
+        .entry(peer.address)
+        .or_insert(script.process)
 }
 
 /// The cache's own list, or its watch, which stays silent.
@@ -183,6 +206,9 @@ fn caller(request: &Parts) -> Option<&str> {
 
 fn document(script: &mut Script, request: &Parts) -> (u16, Value) {
     let (path, query) = (request.uri.path(), request.uri.query().unwrap_or_default());
+    let mut unpublished = script.unpublished_user_headers.iter();
+    let unpublished = unpublished.find_map(|name| request.headers.get(*name)?.to_str().ok());
+    let denies = Some(process_of(script, request)) == script.denying_process || script.denies;
     match path.rsplit('/').next().unwrap() {
         "version" => (200, json!({"gitVersion": script.release})),
         "readyz" if script.is_unready => (500, json!({})),
@@ -192,6 +218,7 @@ fn document(script: &mut Script, request: &Parts) -> (u16, Value) {
         "extension-apiserver-authentication" => {
             let data = json!({
                 "client-ca-file": script.authorities,
+                "requestheader-client-ca-file": script.proxy_authorities,
                 "requestheader-username-headers": r#"["X-Remote-User"]"#,
                 "requestheader-group-headers": r#"["X-Remote-Group","X-Teams"]"#,
             });
@@ -206,11 +233,11 @@ fn document(script: &mut Script, request: &Parts) -> (u16, Value) {
         "selfsubjectreviews" if script.ignores_identity_headers => {
             (201, json!({"username": "front-proxy"}))
         }
-        "selfsubjectreviews" => match caller(request) {
+        "selfsubjectreviews" => match unpublished.or(caller(request)) {
             Some(name) => (201, json!({"status": {"userInfo": {"username": name}}})),
             None => (401, json!({})),
         },
-        "selfsubjectaccessreviews" => (201, json!({"status": {"allowed": !script.denies}})),
+        "selfsubjectaccessreviews" => (201, json!({"status": {"allowed": !denies}})),
         "pods"
             if script
                 .unknown_field

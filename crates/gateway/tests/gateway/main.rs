@@ -2,9 +2,11 @@
 //! tests it with real ones.
 
 mod apiserver;
+mod audit;
 mod fallback;
 mod kinds;
 mod memory;
 mod passing;
+mod processes;
 mod rights;
 mod world;

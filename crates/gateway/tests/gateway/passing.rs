@@ -12,7 +12,7 @@ use tidemark_net::{Peer, Security, serve};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_util::sync::CancellationToken;
 
-use crate::world::{World, eventually, get, source, uncertified};
+use crate::world::{World, eventually, get, source, uncertified, within_a_minute};
 
 const FORGED: [(&str, &str); 4] = [
     ("authorization", "Bearer good"),
@@ -177,7 +177,7 @@ async fn an_upgraded_connection_carries_bytes_both_ways() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn strangers_who_never_finish_their_requests_do_not_hold_up_a_good_token() {
+async fn strangers_who_never_finish_their_requests_hold_up_neither_a_good_token_nor_a_read() {
     /// As many as one kube-apiserver is sent at once.
     const STRANGERS: usize = 1024;
     tidemark_net::raise_open_file_limit().unwrap();
@@ -199,4 +199,17 @@ async fn strangers_who_never_finish_their_requests_do_not_hold_up_a_good_token()
     let answer = answer.expect("it waits behind the strangers");
     assert_eq!(source(&answer), world.servers[0].url);
     assert_eq!(world.seen("/other")[0].certificate, None);
+
+    let read = within_a_minute(get(&gateway, &robot, "/other", &[])).await;
+    assert_eq!(source(&read), world.servers[0].url);
+    let upload = Request::post("/other").body("{}".into()).unwrap();
+    let upload = within_a_minute(gateway.respond(&robot, upload)).await;
+    assert_eq!(source(&upload), "429");
+}
+
+#[tokio::test]
+async fn a_request_that_asked_for_no_upgrade_gets_no_tunnel() {
+    let world = World::new(1);
+    let answer = get(&world.start(), &uncertified(), "/exec", &[]).await;
+    assert_eq!(source(&answer), "502");
 }

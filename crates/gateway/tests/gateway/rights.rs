@@ -128,12 +128,13 @@ async fn an_authority_that_only_the_port_trusts_vouches_for_nobody() {
 /// grow, so the removal shows in `--ca` alone.
 #[tokio::test]
 async fn a_removed_authority_stops_vouching_for_connections_that_are_still_open() {
-    let (world, retired) = (World::new(1), World::new(1));
+    let (mut world, retired) = (World::new(1), World::new(1));
     let (ann, old) = (world.certified("ann"), retired.certified("old"));
     let bundle = [&world, &retired].map(|world| world.script.lock().authorities.clone());
     let file = world.directory.path().join("bundle.crt");
     std::fs::write(&file, bundle.concat()).unwrap();
     world.script.lock().authorities = bundle.concat();
+    world.restart_trusting(&bundle.concat());
     let gateway = world.start_trusting(&file);
     assert_eq!(source(&get(&gateway, &old, PODS, &[]).await), "memory");
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use axum::body::Body;
 use http::{Request, Response};
 use parking_lot::Mutex;
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tempfile::TempDir;
@@ -70,6 +71,21 @@ users: [{name: u, user: {client-certificate: tidemark.crt, client-key: tidemark.
         }
     }
 
+    /// Replaces the kube-apiservers by one that names these client authorities in its handshakes.
+    pub fn restart_trusting(&mut self, authorities: &str) {
+        let mut files = (self
+            .authority
+            .issue(&Subject::cache("next", &["127.0.0.1".into()])))
+        .unwrap();
+        let file = files.ca.insert(self.directory.path().join("client-ca.crt"));
+        std::fs::write(file, authorities).unwrap();
+        self.servers = vec![ApiServer::start(
+            &files.load().unwrap(),
+            self.script.clone(),
+        )];
+        self.options.apiservers = vec![self.servers[0].url.clone()];
+    }
+
     pub fn start(&self) -> Arc<Gateway> {
         self.start_trusting(&self.directory.path().join("ca.crt"))
     }
@@ -100,6 +116,29 @@ users: [{name: u, user: {client-certificate: tidemark.crt, client-key: tidemark.
         }
     }
 
+    pub fn authority_name(&self) -> String {
+        let der = CertificateDer::from_pem_file(self.directory.path().join("ca.crt")).unwrap();
+        tidemark_net::Subject::of(&der).unwrap().common_name
+    }
+
+    /// The PEM of a new authority of this name, and one of its clients.
+    pub fn other_authority(name: &str) -> (String, Peer) {
+        let named = |name: &str| {
+            let mut params = CertificateParams::default();
+            params.distinguished_name.push(DnType::CommonName, name);
+            params
+        };
+        let (mut params, key) = (named(name), || KeyPair::generate().unwrap());
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let authority = CertifiedIssuer::self_signed(params, key()).unwrap();
+        let client = named("old").signed_by(&key(), &authority).unwrap();
+        let peer = Peer {
+            certificate: Chain::new(&[client.der().clone()]),
+            ..uncertified()
+        };
+        (authority.pem(), peer)
+    }
+
     /// The requests that kube-apiserver has had for exactly this path and query.
     pub fn seen(&self, uri: &str) -> Vec<Seen> {
         let script = self.script.lock();
@@ -116,19 +155,29 @@ pub fn uncertified() -> Peer {
     Peer::detached(Caller::new("nobody", []))
 }
 
+fn request(uri: &str, headers: &[(&str, &str)]) -> Request<Body> {
+    let add = |request: http::request::Builder, (name, value): &(&str, &str)| {
+        request.header(*name, *value)
+    };
+    let request = headers.iter().fold(Request::get(uri), add);
+    request.body(Body::empty()).unwrap()
+}
+
 pub async fn get(
     gateway: &Gateway,
     peer: &Peer,
     uri: &str,
     headers: &[(&str, &str)],
 ) -> Response<Body> {
-    let add = |request: http::request::Builder, (name, value): &(&str, &str)| {
-        request.header(*name, *value)
-    };
-    let request = headers.iter().fold(Request::get(uri), add);
-    gateway
-        .respond(peer, request.body(Body::empty()).unwrap())
-        .await
+    gateway.respond(peer, request(uri, headers)).await
+}
+
+/// The status of a request for the cache's own metrics.
+pub async fn metrics(gateway: &Gateway, peer: &Peer, headers: &[(&str, &str)]) -> u16 {
+    let (request, _) = request("/metrics", headers).into_parts();
+    let page = async { Response::new(Body::empty()) };
+    let response = gateway.respond_to_monitoring(peer, &request, page).await;
+    response.status().as_u16()
 }
 
 /// `memory`, a kube-apiserver's URL, or the status of the gateway's own refusal.

@@ -1,0 +1,144 @@
+//! What the gateway has learned of identities and authorizers belongs to one kube-apiserver process.
+
+use std::time::Duration;
+
+use tidemark_gateway::{Authorizer, Gateway};
+use tidemark_net::Peer;
+
+use crate::apiserver::PODS;
+use crate::world::{World, eventually, get, metrics, source, within_a_minute};
+
+async fn until_it_goes_to(gateway: &Gateway, peer: &Peer, uri: &str, expected: &str) {
+    within_a_minute(async {
+        while source(&get(gateway, peer, uri, &[]).await) != expected {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_header_that_the_process_reads_is_removed_before_it_is_published() {
+    let world = World::new(1);
+    world.script.lock().unpublished_user_headers = vec!["who", "who-else"];
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    // The second gets a connection of its own, because of its broken escape.
+    for uri in ["/shared", "/apart%"] {
+        let sent = [("who", "admin"), ("who-else", "admin"), ("cookie", "a")];
+        get(&gateway, &ann, uri, &sent).await;
+        let headers = &world.seen(uri)[0].headers;
+        let arrived = sent.map(|(name, _)| headers.contains_key(name));
+        assert_eq!(arrived, [false, false, true], "{uri}");
+    }
+}
+
+#[tokio::test]
+async fn an_unknown_header_is_removed_if_the_process_cannot_be_asked_about_it() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    for (uri, reviews_fail) in [("/first", true), ("/second", false)] {
+        world.script.lock().reviews_fail = reviews_fail;
+        get(
+            &gateway,
+            &ann,
+            uri,
+            &[("who", "admin"), ("user-agent", "a")],
+        )
+        .await;
+        let headers = &world.seen(uri)[0].headers;
+        assert_eq!(headers.contains_key("who"), !reviews_fail);
+        assert_eq!(headers["user-agent"], "a");
+    }
+}
+
+#[tokio::test]
+async fn reviews_follow_a_balancer_that_turns_to_another_process() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    eventually("its flags are read", || !world.seen("/flagz").is_empty()).await;
+    world.script.lock().process = 1;
+    world.script.lock().denying_process = Some(1);
+    until_it_goes_to(&gateway, &ann, PODS, &world.servers[0].url).await;
+}
+
+#[tokio::test]
+async fn declared_authorizers_are_refused_unless_the_metrics_rule_out_a_webhook() {
+    for (metric, is_refused) in [
+        ("apiserver_authorization_decisions_total", false),
+        ("apiserver_authorization_webhook_evaluations_total", true),
+        (
+            "apiserver_authorization_config_controller_last_config_info",
+            true,
+        ),
+    ] {
+        let mut world = World::new(1);
+        world.options.authorization_mode = vec![Authorizer::Rbac];
+        world.script.lock().metrics = format!("{metric}{{name=\"a\"}} 1\n");
+        let gateway = world.ready_gateway().await;
+        eventually("it is asked", || !world.seen("/flagz").is_empty()).await;
+        // Its answer has been taken in by the time that the next process is asked.
+        world.script.lock().process += 1;
+        eventually("the next is asked", || world.seen("/flagz").len() > 1).await;
+        assert_eq!(gateway.report().refused_flag.is_some(), is_refused);
+    }
+}
+
+/// Both the published list and `--ca` still hold it.
+#[tokio::test]
+async fn an_authority_that_the_handshake_no_longer_names_vouches_for_nobody() {
+    for (has_same_name, refusal) in [(false, "401"), (true, "429")] {
+        let mut world = World::new(1);
+        let name = if has_same_name {
+            world.authority_name()
+        } else {
+            "retired".into()
+        };
+        let (retired, old) = World::other_authority(&name);
+        let own = world.script.lock().authorities.clone();
+        let both = [&*own, &retired].concat();
+        let [at_apiserver, copy] =
+            ["client-ca.crt", "copy.crt"].map(|it| world.directory.path().join(it));
+        std::fs::write(&copy, &both).unwrap();
+        world.restart_trusting(&both);
+        world.script.lock().authorities = both;
+        let gateway = world.start_trusting(&copy);
+        assert_eq!(source(&get(&gateway, &old, PODS, &[]).await), "memory");
+
+        std::fs::write(&at_apiserver, &own).unwrap();
+        until_it_goes_to(&gateway, &old, "/other", refusal).await;
+        assert_eq!(source(&get(&gateway, &old, PODS, &[]).await), refusal);
+        assert_eq!(gateway.check_ready().is_err(), has_same_name);
+
+        std::fs::write(&copy, &own).unwrap();
+        until_it_goes_to(&gateway, &world.certified("ann"), PODS, "memory").await;
+        assert_eq!(gateway.check_ready(), Ok(()));
+    }
+}
+
+#[tokio::test]
+async fn a_front_proxys_certificate_opens_the_metrics_only_to_a_user_whom_it_names() {
+    let world = World::new(1);
+    let own = std::mem::take(&mut world.script.lock().authorities);
+    // Only `--ca` takes this authority for that of clients.
+    world.script.lock().proxy_authorities = own;
+    let (gateway, proxy) = (world.ready_gateway().await, world.certified("front-proxy"));
+    until_it_goes_to(&gateway, &proxy, PODS, "401").await;
+    for (user, expected) in [("ann", 200), ("", 401), ("system:anonymous", 403)] {
+        let status = metrics(&gateway, &proxy, &[("x-remote-user", user)]).await;
+        assert_eq!(status, expected, "{user}");
+    }
+}
+
+#[tokio::test]
+async fn without_kube_apiserver_the_metrics_are_open_to_clients_but_not_to_a_front_proxy() {
+    let mut world = World::new(1);
+    world.servers.clear();
+    let gateway = world.start();
+    for (name, expected) in [("ann", 200), ("front-proxy", 401)] {
+        assert_eq!(
+            metrics(&gateway, &world.certified(name), &[]).await,
+            expected
+        );
+    }
+}
