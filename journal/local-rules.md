@@ -1,7 +1,8 @@
 # When the cache applies Node and RBAC itself
 
 **Result.** It does so by default wherever the `/flagz` of every running kube-apiserver that it uses proves them right. `--authorization-mode` now speaks only for a
-kube-apiserver that hides its flags, and is refused where they contradict it.
+kube-apiserver that hides its flags, and is refused where they contradict it. [A later fix](bugs/denying_webhook_is_skipped.md) superseded what this entry says about metrics, balancers,
+and the time in which no kube-apiserver runs.
 
 **Problem.** The flag was the operator's word, and the shipped static pod gave it. With `--authorization-mode=Webhook,Node,RBAC` at kube-apiserver, a user whom the
 webhook denied could read secrets at the cache. Without the flag each read costs a review, which limits a fleet's return. This is a matter of right answers, so only the chosen option was built.

@@ -26,7 +26,7 @@ libfuzzer_sys::fuzz_target!(|input: &str| {
         );
         let mut table = Vec::new();
         if renderer.object(&mut table, stored, 0).is_ok() {
-            serde_json::from_slice::<&serde_json::value::RawValue>(&table).unwrap();
+            serde_json::from_str::<serde::de::IgnoredAny>(str::from_utf8(&table).unwrap()).unwrap();
         }
     }
 });

@@ -22,7 +22,7 @@ use crate::apiservers::{
 };
 use crate::attributes::has_broken_escape;
 use crate::caller::Credential;
-use crate::passed_watch::PassedWatch;
+use crate::passed_watch::{PassedWatch, StateCheck, state_check};
 use crate::refusal::Refusal;
 use crate::turns::{Limits, Taker, Turns};
 
@@ -100,7 +100,11 @@ impl Cancellations {
 }
 
 impl Errand<'_> {
-    pub async fn forward(&self, servers: &ApiServers, body: Body) -> Result<Forwarded, Refusal> {
+    pub async fn forward(
+        &self,
+        servers: &Arc<ApiServers>,
+        body: Body,
+    ) -> Result<Forwarded, Refusal> {
         let request = AsCaller {
             caller: self.caller,
             judged_by: self.judged_by,
@@ -122,7 +126,12 @@ impl Errand<'_> {
             let why = "kube-apiserver switched protocols, which the request did not ask for";
             return Err(Refusal::OutcomeUnknown(why.into()));
         }
-        Ok((self.relay(response), stream))
+        Ok((self.relay(servers, response), stream))
+    }
+
+    pub fn state_check(&self, servers: &Arc<ApiServers>) -> Option<StateCheck> {
+        let is_needed = self.watch.is_some_and(|watch| watch.may_need_state_check);
+        is_needed.then(|| state_check(servers, self.caller, self.request))
     }
 
     fn is_upgrade(&self) -> bool {
@@ -172,7 +181,7 @@ impl Errand<'_> {
         Ok(head)
     }
 
-    fn relay(&self, mut response: Response<Incoming>) -> Response<Body> {
+    fn relay(&self, servers: &Arc<ApiServers>, mut response: Response<Incoming>) -> Response<Body> {
         let is_switching = response.status() == StatusCode::SWITCHING_PROTOCOLS;
         let switch = is_switching.then(|| hyper::upgrade::on(&mut response));
         let (head, body) = response.into_parts();
@@ -193,6 +202,7 @@ impl Errand<'_> {
             self.watch.filter(|_| is_websocket),
             self.peer.connection.clone(),
         );
+        let check = self.state_check(servers);
         let tunnel = Upgrade::new(async move |mut caller| {
             let Ok(mut server) = switch.await.map(TokioIo::new) else {
                 return;
@@ -200,7 +210,7 @@ impl Errand<'_> {
             match watch {
                 Some(watch) => {
                     watch
-                        .relay_websocket(caller, server, connection.reaches(watch.leaves_at))
+                        .relay_websocket(caller, server, check, connection.reaches(watch.leaves_at))
                         .await
                 }
                 // Either end may hang up in any way, and the other learns of it by being closed.

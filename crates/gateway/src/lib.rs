@@ -35,4 +35,6 @@ pub use gateway::{Gateway, Report, Withdrawn};
 pub use kinds::{KindReport, Way};
 pub use memory::{Kind, KindFailing, KindName, Memory, OwnToken, Position, State};
 pub use options::{Authorizer, Options};
-pub use showing::{Archive, Ending, List, Loss, Replayed, Showing, Supply, Unfetched, Version};
+pub use showing::{
+    Archive, Ending, List, Loss, Replayed, Showing, StoredDefinition, Supply, Unfetched, Version,
+};

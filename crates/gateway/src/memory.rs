@@ -109,11 +109,15 @@ pub trait Memory: Send + Sync + 'static {
     /// until the future ends or is dropped.
     async fn follow(&self, kind: &Kind, supply: Supply) -> Ending;
 
-    /// Waits a little for a followed kind's history to hold every write acknowledged before this call.
-    async fn catch_up(&self, kind: &KindName);
+    /// For a kind that is no longer served, so that its watches cannot resume. Waits a little for its
+    /// history to hold every write acknowledged before this call, or else ends those watches with 410.
+    async fn finish(&self, kind: &KindName);
 
     /// The newest state. There is none while the cache fills, or has lost touch with the store.
     fn state(&self) -> Option<Box<dyn State>>;
+
+    /// The same, however long ago the cache lost touch.
+    fn last_state(&self) -> Option<Box<dyn State>>;
 
     /// Waits until the state holds every write that was acknowledged before this call.
     async fn prove_fresh(&self) -> anyhow::Result<()>;

@@ -14,7 +14,7 @@ pub enum Refusal {
     Unauthorized,
     /// The caller may not see the cache's own metrics and status.
     Forbidden,
-    /// The list was begun by a cache, and this one now passes the kind on.
+    /// The list was begun by a cache, and cannot go on as it began.
     ContinueExpired,
     /// Nothing was done. On a 429, Kubernetes' clients ask again without listing again.
     RetryLater(String),

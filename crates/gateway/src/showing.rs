@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 /// One version of an object.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -107,6 +107,18 @@ pub struct Supply {
     /// A watcher at an earlier revision may hold objects as an earlier definition or earlier defaults
     /// showed them. It has to list again, as it would at kube-apiserver.
     pub defined_at: oneshot::Receiver<i64>,
+    /// Only a custom kind has one.
+    pub definition: Option<StoredDefinition>,
+}
+
+/// Where the store has a kind's definition. The kind's history must not pass a write of it that may
+/// have changed its meaning, or a bookmark would take watchers past the change.
+#[derive(Clone)]
+pub struct StoredDefinition {
+    /// Below the root of all keys.
+    pub key: String,
+    /// Up to this revision the definition is known to mean what it did.
+    pub unchanged_through: watch::Receiver<i64>,
 }
 
 /// Why the cache has stopped following a kind.
@@ -114,6 +126,8 @@ pub struct Supply {
 pub enum Ending {
     /// Its history has a gap, so it has to start over.
     Broken,
+    /// kube-apiserver now shows some version otherwise than it did, so no earlier watch may resume.
+    Redefined,
     /// kube-apiserver and the store disagree about its keys or revisions.
     Elsewhere,
     /// The cache cannot serve a kind that is defined like this.

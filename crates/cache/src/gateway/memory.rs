@@ -16,16 +16,14 @@ use tidemark_mirror::selection::Selection;
 use tidemark_mirror::{Era, Need, Settings, View};
 use tidemark_net::Peer;
 use tidemark_net::threads::run_apart;
-use tokio::time::timeout;
 
 use super::defaults_record;
 use super::shown::{Shown, follow};
 use crate::Cache;
-use crate::http::{ShownKind, Wanted};
+use crate::http::ShownKind;
 
 /// Rights are decided from the state, so this bounds how long a revoked one can go on working.
 const MAX_STALENESS: Duration = Duration::from_secs(2);
-const CATCH_UP_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Every kind that is built into Kubernetes.
 fn built_in(root: &str) -> impl Iterator<Item = Definition> {
@@ -161,7 +159,10 @@ impl Memory for GatewayMemory {
         self.built_in.clone()
     }
 
-    async fn follow(&self, kind: &Kind, supply: Supply) -> Ending {
+    async fn follow(&self, kind: &Kind, mut supply: Supply) -> Ending {
+        if let Some(definition) = &mut supply.definition {
+            definition.key.insert_str(0, &self.root);
+        }
         let catalog = match catalog_of(&self.root, [definition_of(kind)].into_iter()) {
             Ok(catalog) => catalog,
             Err(why) => return Ending::Unsupported(why.to_string()),
@@ -179,16 +180,20 @@ impl Memory for GatewayMemory {
         .await
     }
 
-    async fn catch_up(&self, kind: &KindName) {
+    async fn finish(&self, kind: &KindName) {
         if let Some(shown) = self.cache.shown_kinds.get(kind) {
-            _ = timeout(CATCH_UP_PATIENCE, shown.fresh_view(Wanted::Changes)).await;
+            shown.finish().await;
         }
     }
 
     fn state(&self) -> Option<Box<dyn State>> {
+        let is_current = self.cache.mirror.is_current_within(MAX_STALENESS);
+        self.last_state().filter(|_| is_current)
+    }
+
+    fn last_state(&self) -> Option<Box<dyn State>> {
         let mirror = &self.cache.mirror;
-        let is_current = mirror.is_current_within(MAX_STALENESS);
-        let view = Some(mirror.history().view()).filter(|view| is_current && view.has_state)?;
+        let view = Some(mirror.history().view()).filter(|view| view.has_state)?;
         Some(Box::new(Stored {
             view,
             catalog: mirror.catalog(),

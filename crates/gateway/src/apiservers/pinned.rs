@@ -8,6 +8,7 @@ use axum::body::Body;
 use http::header::HOST;
 use http::{Request, Response};
 use hyper::body::Incoming;
+use tokio::sync::watch;
 
 use super::process::Process;
 use super::server::read_whole;
@@ -15,6 +16,8 @@ use super::{Answer, ApiServers, Connection, Lane, Query, Server};
 
 /// A balancer that takes its servers in turn comes round within this many connections.
 const MAX_DIALS: usize = 6;
+/// One that picks among three at random misses a server this often in a row once in 300 million times.
+const MISSES_OF_ONE_THAT_LEFT: usize = 48;
 
 /// A response with its body unread. Hold the connection while reading it.
 type Opened = (Response<Incoming>, Arc<Connection>);
@@ -24,6 +27,8 @@ pub struct Pinned {
     servers: Arc<ApiServers>,
     position: usize,
     process: Process,
+    /// How many dials in a row have led to another process.
+    misses: watch::Sender<usize>,
 }
 
 impl Pinned {
@@ -38,6 +43,7 @@ impl Pinned {
             servers: servers.clone(),
             position: position.expect("it is one of them"),
             process: process.expect("our own connections name their process"),
+            misses: watch::Sender::new(0),
         })
     }
 
@@ -64,6 +70,13 @@ impl Pinned {
         !is_ready(self.server()) && self.servers.servers.iter().any(is_ready)
     }
 
+    /// Returns once requests cannot reach the process, because only others answer at its address. One
+    /// that is shutting down keeps its open watches for a minute after that.
+    pub async fn has_left_its_address(&self) {
+        let mut misses = self.misses.subscribe();
+        _ = misses.wait_for(|it| *it >= MISSES_OF_ONE_THAT_LEFT).await;
+    }
+
     async fn connection(&self) -> anyhow::Result<Arc<Connection>> {
         for _ in 0..MAX_DIALS {
             if let Some(found) = self
@@ -71,8 +84,10 @@ impl Pinned {
                 .connection_to(Lane::Own, Some(&self.process))
                 .await?
             {
+                self.misses.send_if_modified(|it| std::mem::take(it) > 0);
                 return Ok(found);
             }
+            self.misses.send_modify(|misses| *misses += 1);
         }
         bail!("another process answers at {}", self.server().url)
     }

@@ -19,7 +19,7 @@ use crate::fallback::{URGENT_PATIENCE, as_consistent_read, is_urgent, wait_for_r
 use crate::form;
 use crate::forward::Errand;
 use crate::kinds::{Route, Way};
-use crate::memory::KindFailing;
+use crate::memory::{KindFailing, OwnToken};
 use crate::pages::with_their_token;
 use crate::passed_watch::PassedWatch;
 use crate::refusal::Refusal;
@@ -175,7 +175,8 @@ impl Gateway {
                     _ => pending().await,
                 }
             };
-            response = watch.relay(response, turn.take(), async move {
+            let check = errand.state_check(&self.servers);
+            response = watch.relay(response, turn.take(), check, async move {
                 tokio::select! {
                     () = is_memory_better => {}
                     () = connection.reaches(watch.leaves_at) => {}
@@ -335,6 +336,9 @@ impl Gateway {
             Some(Route::PassOn { until }) => return Ok(Outcome::pass_on_kind(until)),
             _ => return Err(Refusal::KindChanged),
         }
+        if (self.own_token(request)).is_some_and(|it| it.revision < self.routes.defined_at(read)) {
+            return Err(Refusal::ContinueExpired);
+        }
         if response.extensions().get::<KindFailing>().is_some() {
             return Err(Refusal::KindChanged);
         }
@@ -358,14 +362,17 @@ impl Gateway {
         })))
     }
 
+    fn own_token(&self, request: &Parts) -> Option<OwnToken> {
+        continue_token(request).and_then(|token| self.memory.own_token(&token))
+    }
+
     /// The request to pass on in place of one that has a cache's continue token. If there is none,
     /// the token has expired, since only that makes clients start over.
     fn continued(&self, visit: &Visit<'_>) -> Result<Option<Parts>, Refusal> {
-        let token = continue_token(visit.request).and_then(|token| self.memory.own_token(&token));
-        let (Some(read), Some(token)) = (visit.read, token) else {
+        let (Some(read), Some(token)) = (visit.read, self.own_token(visit.request)) else {
             return Ok(None);
         };
-        let prefix = self.routes.prefix_of(read);
+        let prefix = self.routes.prefix_for_page(read, token.revision);
         let request =
             prefix.and_then(|prefix| with_their_token(visit.request, read, &prefix, &token));
         request.map(Some).ok_or(Refusal::ContinueExpired)

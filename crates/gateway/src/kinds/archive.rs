@@ -1,6 +1,7 @@
 //! Asks kube-apiserver for the versions that a kind's own watch and list do not bring.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
@@ -39,6 +40,13 @@ impl KindArchive {
         server.open_stream(query).await
     }
 
+    fn is_ready(&self) -> bool {
+        match &*self.source.load() {
+            Some(source) => source.server().is_ready.load(Relaxed),
+            None => !self.servers.is_none_ready(),
+        }
+    }
+
     /// A list with a selector for one name reads one key, and unlike a get it can be exact.
     async fn list_one(&self, path: &str) -> Result<Version, Unfetched> {
         let (response, _connection) = self.open(path).await.or(Err(Unfetched::Failed))?;
@@ -48,6 +56,8 @@ impl KindArchive {
             StatusCode::TOO_MANY_REQUESTS
             | StatusCode::SERVICE_UNAVAILABLE
             | StatusCode::GATEWAY_TIMEOUT => return Err(Unfetched::Failed),
+            // A starting server refuses what it will soon allow.
+            _ if !self.is_ready() => return Err(Unfetched::Failed),
             _ => return Err(Unfetched::Refused),
         }
         let items = Wire::new(response).page().and_then(Page::items).await;

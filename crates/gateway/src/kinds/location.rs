@@ -84,7 +84,7 @@ pub async fn locate(
         let (response, _connection) = server.open_stream(Query::get(&path, kind.accept())).await?;
         Failure::unless_ok(response.status(), "list", server)?;
         let warnings = Vec::from_iter(response.headers().get_all(WARNING).iter().cloned());
-        let page = Wire::new(response).page().await?;
+        let page = Wire::new(response).page().await.map_err(Failure::Refused)?;
         let (revision, is_large) = (page.revision, page.remaining >= LARGE_KIND_OBJECTS);
         page.items().await?;
         // A consistent list bears its etcd's current revision. This also holds for an empty kind.

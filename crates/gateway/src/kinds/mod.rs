@@ -8,6 +8,7 @@ mod archive;
 mod defaults;
 mod definitions;
 mod discovery;
+mod json;
 mod listing;
 mod location;
 mod reason;
@@ -24,6 +25,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde_json::Value;
 use tidemark_net::threads::run_apart;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -33,10 +35,10 @@ use self::discovery::{SERVICES_PREFIX, foreign_services, listable_kinds, service
 use self::reason::Reason;
 pub use self::routes::{KindReport, Route, Routes, Way};
 use self::supplier::Supplier;
-pub use self::wire::PROTOBUF;
+pub use self::wire::{Event, PROTOBUF, Wire, parse_event};
 use crate::apiservers::ApiServers;
 use crate::memory::SharedMemory;
-use crate::{Kind, KindName, Position};
+use crate::{Kind, KindName, Position, StoredDefinition};
 
 /// A survey is also made whenever a kube-apiserver comes or goes, or a definition or APIService changes.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(30);
@@ -45,7 +47,8 @@ const SURVEY_RETRY: Duration = Duration::from_millis(200);
 const HOLD_WHILE_FAILING: Duration = Duration::from_secs(4);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// kube-apiserver applies a changed definition a moment after storing it. If it takes longer than
-/// this, it ends our watch when it does, and the kind is listed once more.
+/// this, it ends our watch when it does, and the kind is listed once more. If that list differs
+/// from the first, the kind's watchers are told to list again.
 const DEFINITION_SETTLING: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -103,8 +106,15 @@ pub async fn follow(servers: Arc<ApiServers>, memory: SharedMemory, routes: Arc<
 struct Surveyor {
     shared: Arc<Shared>,
     definitions: Definitions,
-    /// The plans that have been put into effect, with their suppliers.
-    running: BTreeMap<KindName, (Plan, Option<AbortOnDropHandle<()>>)>,
+    running: BTreeMap<KindName, Running>,
+}
+
+/// A plan that has been put into effect.
+struct Running {
+    plan: Plan,
+    supplier: Option<AbortOnDropHandle<()>>,
+    /// The other end of [`StoredDefinition::unchanged_through`].
+    unchanged_through: watch::Sender<i64>,
 }
 
 impl Surveyor {
@@ -172,7 +182,7 @@ impl Surveyor {
         let built_in = BTreeMap::from_iter(built_in);
         // These go ahead, since a cluster's definitions may take a while to fetch.
         for plan in built_in.values() {
-            self.apply(plan.clone()).await;
+            self.apply(plan.clone(), revision).await;
         }
         routes.built_in_surveyed.store(revision, SeqCst);
 
@@ -197,11 +207,11 @@ impl Surveyor {
         // The watchers of a deleted kind cannot resume, so they need its last deletions first.
         // Discovery may still name it, and then it only gets another plan.
         let running = self.running.iter();
-        let ending = running.filter(|(name, (plan, _))| plans.get(name) != Some(plan));
-        join_all(Vec::from_iter(
-            ending.map(|(name, _)| memory.catch_up(name)),
-        ))
-        .await;
+        let ending = running.filter(|(name, running)| {
+            let is_defined = plans.get(name).is_some_and(|it| it.definition.is_some());
+            running.plan.definition.is_some() && !is_defined
+        });
+        join_all(Vec::from_iter(ending.map(|(name, _)| memory.finish(name)))).await;
         for (name, _) in self
             .running
             .extract_if(.., |name, _| !plans.contains_key(name))
@@ -209,51 +219,66 @@ impl Surveyor {
             routes.remove(&name);
         }
         for plan in plans.into_values() {
-            self.apply(plan).await;
+            self.apply(plan, revision).await;
         }
         routes.all_surveyed.store(revision, SeqCst);
         Ok(())
     }
 
-    async fn apply(&mut self, plan: Plan) {
+    /// `plan` reflects all that was written up to `revision`.
+    async fn apply(&mut self, plan: Plan, revision: i64) {
         let (name, routes) = (plan.kind.name(), &self.shared.routes);
-        if self.running.get(&name).is_some_and(|(old, _)| *old == plan) {
+        if let Some(running) = self.running.get(&name).filter(|it| it.plan == plan) {
+            running.unchanged_through.send_replace(revision);
             return;
         }
-        let earlier = self.running.remove(&name).map(|(_, supplier)| supplier);
-        let is_redefined = earlier.is_some();
+        let mut earlier = self.running.remove(&name);
         // It must have stopped, or it could still announce what it had found.
-        if let Some(supplier) = earlier.flatten() {
+        if let Some(supplier) = earlier.as_mut().and_then(|it| it.supplier.take()) {
             supplier.abort();
             _ = supplier.await;
         }
+        let was_ever_changed = plan.definition.as_ref().is_some_and(|it| it.generation > 1);
+        let has_new_plan = earlier.is_some();
+        // One that was deleted and made again, or restored, can be in its first generation.
+        let is_redefined = earlier.is_some_and(|earlier| {
+            let old = earlier.plan.definition;
+            was_ever_changed || old.is_some() && old != plan.definition
+        });
+        let written = self.definitions.0.get(&name.0).filter(|_| was_ever_changed);
+        let defined_at = written.map_or(0, |(revision, _)| *revision);
         let reason = plan.obstacle.clone().unwrap_or(Reason::Unused);
         routes.define(&plan.kind, plan.definition.as_ref(), reason);
-        let was_ever_changed = plan.definition.as_ref().is_some_and(|it| it.generation > 1);
-        let written = self.definitions.0.get(&name.0).filter(|_| was_ever_changed);
+        routes.note_defined_at(&plan.kind, defined_at);
+        let unchanged_through = watch::Sender::new(revision);
         let supplier = plan.obstacle.is_none().then(|| {
             let mut supplier = Supplier {
-                defined_at: written.map_or(0, |(revision, _)| *revision),
+                defined_at,
                 shared: self.shared.clone(),
                 kind: plan.kind.clone(),
-                is_custom: plan.definition.is_some(),
+                definition: plan.definition.as_ref().map(|_| StoredDefinition {
+                    key: [DEFINITIONS_PREFIX, &name.0].concat(),
+                    unchanged_through: unchanged_through.subscribe(),
+                }),
                 defaults: Mutex::default(),
             };
             AbortOnDropHandle::new(tokio::spawn(async move {
-                if is_redefined {
+                if has_new_plan {
                     sleep(DEFINITION_SETTLING).await;
                 }
-                // Watches under the old definition went on for a moment after it was replaced.
-                if is_redefined
-                    && was_ever_changed
-                    && let Ok(revision) = supplier.shared.memory.store_revision().await
-                {
-                    supplier.defined_at = revision + 1;
+                // kube-apiserver's watches under the old definition went on for a moment after it was replaced.
+                if is_redefined {
+                    supplier.expire_the_past().await;
                 }
                 supplier.run().await;
             }))
         });
-        self.running.insert(name, (plan, supplier));
+        let running = Running {
+            plan,
+            supplier,
+            unchanged_through,
+        };
+        self.running.insert(name, running);
     }
 }
 

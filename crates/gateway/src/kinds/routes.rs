@@ -92,6 +92,8 @@ struct Entry {
     reason: Reason,
     /// When the kind was last located. An earlier state may have been shown by another process.
     located_at: i64,
+    /// Before this revision its objects may have had another form.
+    defined_at: i64,
     /// That of the kube-apiserver that shows the kind.
     conduct: Conduct,
     /// Cancelled once the kind's first list may begin.
@@ -196,9 +198,7 @@ impl Routes {
         let built_in_surveyed = self.built_in_surveyed.load(SeqCst);
         let all_surveyed = self.all_surveyed.load(SeqCst);
         // The store shows a change before a survey has read it from kube-apiserver.
-        let stored = |prefix: &str, key: &str| {
-            Some(self.memory.state()?.revision_of(&[prefix, key].concat()))
-        };
+        let stored = |prefix, name| self.stored_revision(prefix, name);
         let Some(entry) = self.entry(&name) else {
             let is_coming = built_in_surveyed == 0
                 || read.group.contains('.')
@@ -241,7 +241,8 @@ impl Routes {
         } else {
             built_in_surveyed
         });
-        let service = stored(SERVICES_PREFIX, &service_name(&read.group, &read.version));
+        let service =
+            self.stored_revision(SERVICES_PREFIX, &service_name(&read.group, &read.version));
         let is_redefined = |written: Option<i64>| written.is_none() || written > surveyed;
         if service.flatten() > surveyed
             || entry.is_custom && stored(DEFINITIONS_PREFIX, &name.0).is_some_and(is_redefined)
@@ -260,15 +261,30 @@ impl Routes {
         })
     }
 
-    /// What the keys of a read's kind start with, if its revisions are those of our store.
-    pub fn prefix_of(&self, read: &Attributes) -> Option<String> {
+    /// When the store last wrote a definition or an APIService, if the cache has a state. Even a stale
+    /// one will do, since no kind's history is ahead of it.
+    fn stored_revision(&self, prefix: &str, name: &str) -> Option<Option<i64>> {
+        let state = self.memory.last_state()?;
+        Some(state.revision_of(&[prefix, name].concat()))
+    }
+
+    /// The revision before which the objects of a read's kind may have had another form.
+    pub fn defined_at(&self, read: &Attributes) -> i64 {
+        (self.entry(&read.kind())).map_or(0, |entry| entry.borrow().defined_at)
+    }
+
+    /// What the keys of a read's kind start with, if kube-apiserver can go on with a list that
+    /// memory began at `revision`: in our store, and with objects of the same form.
+    pub fn prefix_for_page(&self, read: &Attributes, revision: i64) -> Option<String> {
         let entry = self.entry(&read.kind())?;
         let entry = entry.borrow();
-        let is_ours = !matches!(
-            entry.reason,
-            Reason::Unknown | Reason::Aggregated | Reason::Elsewhere
-        );
-        is_ours.then(|| entry.prefix.clone())
+        // A kind that only discovery names has no prefix, whatever its reason is.
+        let is_ours = !entry.prefix.is_empty()
+            && !matches!(entry.reason, Reason::Aggregated | Reason::Elsewhere);
+        let written = || self.stored_revision(DEFINITIONS_PREFIX, &read.resource());
+        let is_unchanged = entry.defined_at <= revision
+            && (!entry.is_custom || written().flatten().is_some_and(|it| it <= revision));
+        (is_ours && is_unchanged).then(|| entry.prefix.clone())
     }
 
     fn entry(&self, name: &KindName) -> Option<SharedEntry> {
@@ -289,6 +305,7 @@ impl Routes {
                 is_converted_by_webhook,
                 reason: reason.clone(),
                 located_at: 0,
+                defined_at: 0,
                 conduct: Conduct::default(),
                 list_delay: CancellationToken::new(),
                 unlisted_reads: 0.into(),
@@ -336,6 +353,10 @@ impl Routes {
         self.modify(kind, |entry| {
             (entry.located_at, entry.conduct) = (revision, conduct)
         });
+    }
+
+    pub(super) fn note_defined_at(&self, kind: &Kind, revision: i64) {
+        self.modify(kind, |entry| entry.defined_at = revision);
     }
 
     fn modify(&self, kind: &Kind, change: impl FnOnce(&mut Entry)) {

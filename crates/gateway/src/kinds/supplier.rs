@@ -22,7 +22,7 @@ use super::reason::Reason;
 use super::wire::{Event, Wire};
 use crate::Kind;
 use crate::apiservers::{Pinned, Query, Server};
-use crate::showing::{Ending, Loss, Showing, Supply};
+use crate::showing::{Ending, Loss, Showing, StoredDefinition, Supply};
 
 /// A kube-apiserver needs seconds to get ready, so its return is noticed before it is.
 const RETRY: Duration = Duration::from_millis(200);
@@ -39,13 +39,14 @@ const LIST_TIMEOUT: Duration = Duration::from_secs(120);
 const LIST_DELAY_SECONDS: Range<f64> = 10.0..30.0;
 const UNREADY_SECONDS: u32 = 3;
 const WATCH_SECONDS: u64 = 365 * 24 * 3600;
-/// Room for the changes that are made while a starting cache copies the store.
+/// The cache always reads them, and counts their bytes. This is room for a moment in which it is busy.
 const MAX_UNREAD_SHOWINGS: usize = 100_000;
 
 pub struct Supplier {
     pub shared: Arc<Shared>,
     pub kind: Kind,
-    pub is_custom: bool,
+    /// Only a custom kind has one.
+    pub definition: Option<StoredDefinition>,
     /// When its definition last changed, or zero.
     pub defined_at: i64,
     /// The name of the defaults that the kind's watchers have been shown, and since when they hold.
@@ -63,14 +64,26 @@ struct Run<'a> {
 }
 
 impl Supplier {
+    /// Lets no watch resume, and no list go on, from a revision that exists now.
+    pub async fn expire_the_past(&mut self) {
+        self.defined_at = loop {
+            match self.shared.memory.store_revision().await {
+                Ok(revision) => break revision + 1,
+                Err(_) => sleep(RETRY).await,
+            }
+        };
+        (self.shared.routes).note_defined_at(&self.kind, self.defined_at);
+    }
+
     /// Waits for the kind's first read, and then keeps its way true for good.
-    pub async fn run(self) {
+    pub async fn run(mut self) {
+        let shared = self.shared.clone();
         let Shared {
             routes,
             memory,
             servers,
             ..
-        } = &*self.shared;
+        } = &*shared;
         routes.wait_for_use(&self.kind).await;
         let mut pause = FIRST_RETRIAL;
         loop {
@@ -92,12 +105,18 @@ impl Supplier {
                 showings,
                 archive,
                 defined_at,
+                definition: self.definition.clone(),
             };
             let began = Instant::now();
+            let mut is_redefined = false;
             let reason = tokio::select! {
                 biased;
                 ending = memory.follow(&self.kind, supply) => match ending {
                     Ending::Broken => Reason::Checking,
+                    Ending::Redefined => {
+                        is_redefined = true;
+                        Reason::Checking
+                    }
                     Ending::Elsewhere => Reason::Elsewhere,
                     Ending::Unsupported(why) => Reason::Unsupported(why),
                 },
@@ -106,6 +125,9 @@ impl Supplier {
             };
             if reason == Reason::Checking {
                 routes.set(&self.kind, reason);
+                if is_redefined {
+                    self.expire_the_past().await;
+                }
                 sleep(RETRY).await;
                 continue;
             }
@@ -156,7 +178,12 @@ impl Run<'_> {
                         sleep(RETRY.saturating_sub(began.elapsed())).await;
                         break;
                     }
-                    Err(Failure::Found(reason)) => return reason,
+                    Err(Failure::Found(reason)) => {
+                        if reason == Reason::NotServed {
+                            shared.memory.finish(&kind.name()).await;
+                        }
+                        return reason;
+                    }
                     Err(Failure::Unanswered(why)) => why,
                     Err(Failure::Refused(why)) => {
                         loss = Loss::Refused;
@@ -204,7 +231,7 @@ impl Run<'_> {
             // A server opens no watch until its own cache is filled, which a list would also need.
             opened.notified().await;
             // Without the list, each write to a custom object would cost a fetch.
-            let seconds = if self.supplier.is_custom {
+            let seconds = if self.supplier.definition.is_some() {
                 0.0
             } else {
                 rand::random_range(LIST_DELAY_SECONDS)
@@ -219,6 +246,7 @@ impl Run<'_> {
             Err(failure) = listing => Err(failure),
             Err(why) = self.check_defaults(&source) => Err(Failure::Refused(why)),
             () = stays_unready(&source) => Ok(()),
+            () = source.has_left_its_address() => Ok(()),
         };
         self.source.store(None);
         outcome
@@ -252,7 +280,9 @@ impl Run<'_> {
         };
         *defaults.lock() = Some((current, since));
         if let Some(announcer) = self.defined_at.lock().take() {
-            _ = announcer.send(since.max(self.supplier.defined_at));
+            let defined_at = since.max(self.supplier.defined_at);
+            (shared.routes).note_defined_at(&self.supplier.kind, defined_at);
+            _ = announcer.send(defined_at);
         }
         Ok(())
     }
@@ -278,7 +308,7 @@ impl Run<'_> {
     /// Passes on the changes after `after`, until `source` will show no more.
     async fn watch(&self, source: &Pinned, mut after: i64, opened: &Notify) -> Result<(), Failure> {
         let Supplier {
-            kind, is_custom, ..
+            kind, definition, ..
         } = self.supplier;
         let open = async |after| {
             let path = kind.watch_path(after, WATCH_SECONDS);
@@ -311,7 +341,7 @@ impl Run<'_> {
                 }
             }
             // kube-apiserver ends the watches of a custom kind once it goes by a new definition.
-            if *is_custom {
+            if definition.is_some() {
                 return Ok(());
             }
             sleep(RETRY.saturating_sub(began.elapsed())).await;

@@ -9,8 +9,9 @@ use http_body_util::BodyExt;
 use prost::Message;
 use prost::encoding::decode_varint;
 use serde::Deserialize;
-use serde_json::value::RawValue;
+use serde::de::IgnoredAny;
 
+use super::json::Json;
 use crate::protobuf::{bytes, fields, text, unwrap_envelope};
 use crate::showing::Version;
 
@@ -217,21 +218,26 @@ fn protobuf_version(object: Bytes) -> anyhow::Result<Version> {
     })
 }
 
-fn json_version(object: Bytes) -> anyhow::Result<Version> {
-    version(serde_json::from_slice::<Head>(&object)?.metadata, object)
+fn json_list(body: Bytes) -> anyhow::Result<(Metadata, Vec<Version>)> {
+    let (mut metadata, mut items) = (None, Vec::new());
+    Json(&body).object(|json, name| match name {
+        "metadata" => json.value().map(|(found, _)| metadata = found),
+        "items" => json.array(|json| {
+            let (Head { metadata }, object) = json.value()?;
+            items.push(version(metadata, body.slice_ref(object))?);
+            Ok(())
+        }),
+        _ => json.value::<IgnoredAny>().map(drop),
+    })?;
+    Ok((metadata.context("a list has no metadata")?, items))
 }
 
-fn json_list(body: Bytes) -> anyhow::Result<(Metadata, Vec<Version>)> {
-    #[derive(Deserialize)]
-    struct Whole<'a> {
-        metadata: Metadata,
-        #[serde(borrow)]
-        items: Option<Vec<&'a RawValue>>,
+/// One event without its framing, in either encoding.
+pub fn parse_event(event: Bytes) -> anyhow::Result<Event> {
+    match event.first() {
+        Some(&FIRST) => protobuf_event(event),
+        _ => json_event(event),
     }
-    let Whole { metadata, items } = serde_json::from_slice(&body)?;
-    let item = |item: &RawValue| json_version(body.slice_ref(item.get().as_bytes()));
-    let items = items.into_iter().flatten().map(item);
-    Ok((metadata, items.collect::<Result<_, _>>()?))
 }
 
 fn protobuf_event(frame: Bytes) -> anyhow::Result<Event> {
@@ -247,18 +253,18 @@ fn protobuf_event(frame: Bytes) -> anyhow::Result<Event> {
 }
 
 fn json_event(line: Bytes) -> anyhow::Result<Event> {
-    #[derive(Deserialize)]
-    struct Line<'a> {
-        r#type: String,
-        #[serde(borrow)]
-        object: &'a RawValue,
-    }
-    let Line { r#type, object } = serde_json::from_slice(&line)?;
-    match r#type.as_str() {
+    let (mut kind, mut found) = (String::new(), None);
+    Json(&line).object(|json, name| match name {
+        "type" => json.value().map(|(found, _)| kind = found),
+        "object" => json.value().map(|object| found = Some(object)),
+        _ => json.value::<IgnoredAny>().map(drop),
+    })?;
+    let (Head { metadata }, object) = found.context("an event has no object")?;
+    match kind.as_str() {
         "ERROR" => Ok(Event::Failure(
-            serde_json::from_str(object.get()).map(Failure::code)?,
+            serde_json::from_slice(object).map(Failure::code)?,
         )),
-        kind => event(kind, json_version(line.slice_ref(object.get().as_bytes()))?),
+        kind => event(kind, version(metadata, line.slice_ref(object))?),
     }
 }
 
@@ -372,8 +378,9 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn json_is_kept_byte_for_byte_however_deep_it_is() {
-        let spec = "[".repeat(9000) + &"]".repeat(9000);
+    async fn json_is_kept_byte_for_byte_however_deep_it_is_and_whatever_its_keys() {
+        let spec =
+            "[".repeat(9000) + r#"{"$serde_json::private::RawValue":"x"}"# + &"]".repeat(9000);
         let object =
             format!(r#"{{"metadata":{{"name":"w","resourceVersion":"3"}},"spec":{spec}}}"#);
         let list = format!(r#"{{"items":[{object}],"metadata":{{"resourceVersion":"4"}}}}"#);

@@ -3,6 +3,8 @@
 use bytes::{Bytes, BytesMut};
 
 use super::PassedWatch;
+use super::state_check::MAX_CHECKED_OBJECTS;
+use crate::kinds::{Event, parse_event};
 
 /// The first byte of a WebSocket's closing frame.
 pub const CLOSE: u8 = 0x88;
@@ -57,6 +59,8 @@ pub struct Events {
     pub has_sent: bool,
     /// A state consists of ADDED events, so any other kind of event shows that it is over.
     pub is_in_state: bool,
+    /// The revisions of the state's objects so far, for as long as a list could confirm them.
+    pub state: Option<Vec<i64>>,
     /// Whether a WebSocket's closing frame has come. That is not passed on.
     pub has_closed: bool,
 }
@@ -69,6 +73,7 @@ impl Events {
             partial: BytesMut::new(),
             has_sent: false,
             is_in_state: watch.begins_with_state,
+            state: watch.may_need_state_check.then(Vec::new),
             has_closed: false,
         }
     }
@@ -87,6 +92,14 @@ impl Events {
             self.is_in_state &= !["MODIFIED", "DELETED", "BOOKMARK", "ERROR"]
                 .into_iter()
                 .any(is);
+            self.state = self.state.take().and_then(|mut state| {
+                let has_room = self.is_in_state && state.len() < MAX_CHECKED_OBJECTS;
+                match has_room.then(|| parse_event(Bytes::copy_from_slice(&event[start..])))? {
+                    Ok(Event::Written(version)) => state.push(version.revision),
+                    _ => return None,
+                }
+                Some(state)
+            });
             if !(self.drops_bookmarks && is("BOOKMARK")) {
                 self.has_sent = true;
                 whole.unsplit(event);

@@ -5,6 +5,7 @@
 //! Everywhere else a clean end is worth having, since a reset makes an informer list again.
 
 mod events;
+mod state_check;
 #[cfg(test)]
 mod tests;
 
@@ -24,10 +25,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::io::ReaderStream;
 
 use self::events::{CLOSE, Events, Framing};
+pub use self::state_check::{StateCheck, state_check};
 use crate::attributes::{is_true, is_watch, option, wants_table};
 use crate::turns::Turn;
 
-/// kube-apiserver sends a state without a pause, so one that it ends after such a pause was whole.
+/// kube-apiserver sends a state without a pause, so after one it is no longer busy with that.
 const PAUSE_AFTER_STATE: Duration = Duration::from_millis(500);
 /// client-go lists again after a watch that ends within a second and brought nothing.
 const MIN_LIFETIME: Duration = Duration::from_millis(1200);
@@ -44,6 +46,8 @@ pub struct PassedWatch {
     pub begins_with_state: bool,
     /// Only a bookmark marks the end of a state, so we ask for those that the client does not want.
     pub adds_bookmarks: bool,
+    /// Whether its state may be whole although no bookmark has said so.
+    pub may_need_state_check: bool,
     /// The state of its connection at which it ends. A client that takes no bookmarks may not expect
     /// to resume, so it is not moved only to even out the load.
     pub leaves_at: State,
@@ -60,14 +64,19 @@ impl PassedWatch {
         let names_no_revision = revision.bytes().all(|digit| digit == b'0');
         let begins_with_state = flag("sendInitialEvents").unwrap_or(names_no_revision);
         let accept = request.headers.get(ACCEPT).and_then(|it| it.to_str().ok());
+        let takes_bookmarks = flag("allowWatchBookmarks") == Some(true);
+        // The first event of a table names the columns, even if it is a bookmark. In CBOR we
+        // would not find the bookmarks again.
+        let adds_bookmarks = begins_with_state
+            && !takes_bookmarks
+            && !wants_table(request)
+            && !accept.is_some_and(|accept| accept.contains("cbor"));
+        let is_bookmark_due =
+            flag("sendInitialEvents") == Some(true) && (takes_bookmarks || adds_bookmarks);
         Some(Self {
             begins_with_state,
-            // The first event of a table names the columns, even if it is a bookmark. In CBOR we
-            // would not find the bookmarks again.
-            adds_bookmarks: begins_with_state
-                && flag("allowWatchBookmarks") != Some(true)
-                && !wants_table(request)
-                && !accept.is_some_and(|accept| accept.contains("cbor")),
+            adds_bookmarks,
+            may_need_state_check: begins_with_state && !is_bookmark_due,
             leaves_at: match flag("allowWatchBookmarks") {
                 Some(true) => State::Closing,
                 _ => State::Dismissed,
@@ -81,6 +90,7 @@ impl PassedWatch {
         self,
         response: Response<Body>,
         turn: Option<Turn>,
+        check: Option<StateCheck>,
         should_move: impl Future<Output = ()> + Send + 'static,
     ) -> Response<Body> {
         let Some(framing) = framing_of(&response) else {
@@ -88,7 +98,13 @@ impl PassedWatch {
         };
         let events = Events::new(self, framing);
         response.map(|body| {
-            Body::from_stream(follow(events, body.into_data_stream(), turn, should_move))
+            Body::from_stream(follow(
+                events,
+                body.into_data_stream(),
+                turn,
+                check,
+                should_move,
+            ))
         })
     }
 
@@ -97,6 +113,7 @@ impl PassedWatch {
         self,
         client: impl Io,
         server: impl Io,
+        check: Option<StateCheck>,
         should_move: impl Future<Output = ()>,
     ) {
         let (mut from_client, mut to_client) = tokio::io::split(client);
@@ -112,6 +129,7 @@ impl PassedWatch {
                 events,
                 ReaderStream::new(from_server),
                 None,
+                check,
                 should_move
             ));
             while let Some(frames) = frames.next().await {
@@ -135,6 +153,7 @@ fn follow<E>(
     mut events: Events,
     chunks: impl Stream<Item = Result<Bytes, E>>,
     mut turn: Option<Turn>,
+    mut check: Option<StateCheck>,
     should_move: impl Future<Output = ()>,
 ) -> impl Stream<Item = io::Result<Bytes>> {
     let began = Instant::now();
@@ -143,21 +162,38 @@ fn follow<E>(
             should_move.await;
             sleep_until(began + MIN_LIFETIME).await;
         });
-        let (mut chunks, mut has_paused) = (pin!(chunks), false);
+        // Once it should move: when to check its state next, and how long to wait after that.
+        let (mut chunks, mut next_check) = (pin!(chunks), None);
         let was_ended_by_server = loop {
-            let asked = Instant::now();
+            check.take_if(|_| events.state.is_none());
+            if next_check.is_some() && !events.is_in_state {
+                return;
+            }
+            let (check_at, pause) = next_check.unwrap_or((began, MIN_LIFETIME));
             turn.take_if(|_| !events.is_in_state);
             let chunk = tokio::select! {
                 biased;
-                () = &mut should_move, if !events.is_in_state => return,
+                () = &mut should_move, if next_check.is_none() => {
+                    next_check = Some((check_at, pause));
+                    continue;
+                }
+                () = sleep_until(check_at), if next_check.is_some() && check.is_some() => {
+                    let checking = check.as_ref().zip(events.state.clone());
+                    if let Some(checking) = checking.map(|(check, state)| check(state))
+                        && checking.await
+                    {
+                        return;
+                    }
+                    next_check = Some((Instant::now() + pause, 2 * pause));
+                    continue;
+                }
                 chunk = chunks.next() => chunk,
                 // The bookmark after a plain watch's state can be a minute away.
                 () = sleep(PAUSE_AFTER_STATE), if turn.is_some() => {
-                    (turn, has_paused) = (None, has_paused || events.has_sent);
+                    turn = None;
                     continue;
                 }
             };
-            has_paused |= events.has_sent && asked.elapsed() >= PAUSE_AFTER_STATE;
             match chunk {
                 Some(Ok(chunk)) if events.partial.len() < MAX_EVENT_BYTES => {
                     yield Ok(events.whole_ones(&chunk));
@@ -170,7 +206,15 @@ fn follow<E>(
             }
         };
         // kube-apiserver's own timeout or shutdown can fall inside the state too.
-        if events.is_in_state && !(was_ended_by_server && (!events.has_sent || has_paused)) {
+        let can_resume = match check.zip(events.state) {
+            _ if !events.is_in_state => true,
+            _ if !was_ended_by_server => false,
+            // The client has no revision yet, so it starts over.
+            _ if !events.has_sent => true,
+            Some((check, state)) => check(state).await,
+            None => false,
+        };
+        if !can_resume {
             yield Err(io::Error::other("the watch ended inside its initial state"));
         }
     }

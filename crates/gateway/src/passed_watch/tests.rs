@@ -67,7 +67,7 @@ async fn wherever_a_stream_is_cut_it_ends_cleanly_only_after_the_state() {
             chunks.extend(is_broken.then(|| Err(io::ErrorKind::BrokenPipe.into())));
             let watch = watch("/api/v1/pods?watch=1").unwrap();
             let (got, is_clean) =
-                read(watch.relay(response(content_type, chunks), None, pending())).await;
+                read(watch.relay(response(content_type, chunks), None, None, pending())).await;
             let arrived = (1..=4).filter(|count| events[..*count].concat().len() <= cut);
             let added = arrived.filter(|count| *count != 3).count();
             assert_eq!(got, events[0].repeat(added), "cut at {cut}");
@@ -82,7 +82,47 @@ async fn a_watch_that_should_move_first_finishes_its_state() {
     let events = ["ADDED", "ADDED", "BOOKMARK", "ADDED"].map(|name| event(JSON, name));
     let watch = watch("/api/v1/pods?watch=1&allowWatchBookmarks=1").unwrap();
     let chunks = events.iter().cloned().map(Ok).collect();
-    let relayed = watch.relay(response(JSON, chunks), None, ready(()));
+    let relayed = watch.relay(response(JSON, chunks), None, None, ready(()));
     tokio::time::sleep(2 * MIN_LIFETIME).await;
     assert_eq!(read(relayed).await, (events[..3].concat(), true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_proves_nothing_and_only_a_list_lets_a_bare_state_end_cleanly() {
+    let added = r#"{"type":"ADDED","object":{"metadata":{"resourceVersion":"7"}}}"#;
+    for (options, listed, is_safe) in [
+        ("", vec![7], true),
+        ("", vec![7, 8], false),
+        ("&sendInitialEvents=true", vec![7], false),
+    ] {
+        let chunks = async_stream::stream! {
+            yield io::Result::Ok(format!("{added}\n"));
+            sleep(10 * PAUSE_AFTER_STATE).await;
+        };
+        let response = response(JSON, Vec::new()).map(|_| Body::from_stream(chunks));
+        let check: StateCheck = Box::new(move |sent| Box::pin(ready(sent == listed)));
+        let watch = watch(&format!("/api/v1/pods?watch=1{options}")).unwrap();
+        let (_, is_clean) = read(watch.relay(response, None, Some(check), pending())).await;
+        assert_eq!(is_clean, is_safe, "{options}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_that_gets_no_bookmark_moves_once_a_list_shows_its_state_to_be_whole() {
+    let added = |revision| {
+        format!(r#"{{"type":"ADDED","object":{{"metadata":{{"resourceVersion":"{revision}"}}}}}}"#)
+            + "\n"
+    };
+    let chunks = async_stream::stream! {
+        yield io::Result::Ok(added(7));
+        sleep(10 * MIN_LIFETIME).await;
+        yield Ok(added(8));
+        pending::<()>().await;
+    };
+    let response = response(JSON, Vec::new()).map(|_| Body::from_stream(chunks));
+    let check: StateCheck = Box::new(|sent| Box::pin(ready(sent == [7, 8])));
+    let watch = watch("/api/v1/events?watch=1").unwrap();
+    let reading = read(watch.relay(response, None, Some(check), ready(())));
+    let got = tokio::time::timeout(100 * MIN_LIFETIME, reading).await;
+    assert_eq!(got, Ok(((added(7) + &added(8)).into_bytes(), true)));
 }

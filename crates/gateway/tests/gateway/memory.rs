@@ -103,11 +103,15 @@ impl Memory for FakeMemory {
         Ending::Broken
     }
 
-    async fn catch_up(&self, _: &KindName) {}
+    async fn finish(&self, _: &KindName) {}
 
     fn state(&self) -> Option<Box<dyn State>> {
         let contents = self.0.lock().clone();
         (!contents.is_filling).then(|| Box::new(contents) as _)
+    }
+
+    fn last_state(&self) -> Option<Box<dyn State>> {
+        self.state()
     }
 
     async fn prove_fresh(&self) -> anyhow::Result<()> {

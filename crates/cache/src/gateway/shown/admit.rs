@@ -109,6 +109,16 @@ impl Admitter {
         })
     }
 
+    /// Whether two records of one version give readers the same object.
+    pub fn are_alike(&self, one: &Arc<Record>, other: &Arc<Record>) -> bool {
+        Arc::ptr_eq(one, other) || {
+            let values = [one, other].map(|it| it.value.to_bytes());
+            values[0] == values[1]
+                || self.is_served_as(one, &values[1])
+                || self.is_served_as(other, &values[0])
+        }
+    }
+
     /// Whether a get that is answered from `stored` would give exactly `value`.
     fn is_served_as(&self, stored: &Record, value: &[u8]) -> bool {
         let format = Format {

@@ -9,7 +9,9 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
-use tidemark_gateway::{Archive, Ending, Loss, Replayed, Showing, Supply, Unfetched, Version};
+use tidemark_gateway::{
+    Archive, Ending, Loss, Replayed, Showing, StoredDefinition, Supply, Unfetched, Version,
+};
 use tidemark_history::{Cursor, Flow, History, KeyRange, Revision, Topic};
 use tidemark_mirror::{Era, Index, Need, Settings};
 use tidemark_net::threads::run_pooled;
@@ -17,9 +19,10 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, sleep};
 
 use super::admit::{Admitter, Listed};
-use super::matcher::{Matcher, Want};
+use super::definition;
+use super::matcher::{BUSY_TICKS, EVENT_OVERHEAD_BYTES, Matcher, Want, backlog_limit};
 use super::past::{self, Past};
-use super::{Reach, Shown, Standing};
+use super::{PATIENCE_AT_THE_END, Reach, Shown, Standing};
 
 const TICK: Duration = Duration::from_millis(250);
 /// For each kind, however many clients wait.
@@ -37,7 +40,12 @@ struct Follower {
     matcher: Matcher,
     /// In the mirror's history.
     cursor: Cursor<Index>,
+    definition: Option<StoredDefinition>,
+    /// For how long the cursor has stood before a write of the definition, if it does.
+    held_ticks: Option<usize>,
     archive: Arc<dyn Archive>,
+    /// How many fetches have failed since the last tick. A server that is away is not asked without end.
+    failed_fetches: usize,
     fetches: FuturesUnordered<BoxFuture<'static, (Want, Result<Version, Unfetched>)>>,
     admitting: Option<BoxFuture<'static, Listed>>,
     looking_back: Option<BoxFuture<'static, Past>>,
@@ -65,6 +73,7 @@ pub async fn follow(
         mut showings,
         archive,
         defined_at,
+        definition,
     }: Supply,
 ) -> Ending {
     let start = loop {
@@ -75,13 +84,22 @@ pub async fn follow(
         }
     };
     let mirror = shown.mirror.clone();
-    while mirror.fresh_view(Need::Everything).await.is_err() {
-        sleep(TICK).await;
-    }
-    let Ok(defined_at) = defined_at.await else {
+    let starting = async {
+        while mirror.fresh_view(Need::Everything).await.is_err() {
+            sleep(TICK).await;
+        }
+        Some((defined_at.await.ok()?, mirror.reach_back(start).await))
+    };
+    let (mut news, limit) = (Vec::new(), backlog_limit(settings.window_limit(0)));
+    let started = tokio::select! {
+        started = starting => started,
+        () = gather(&mut showings, &mut news, limit) => None,
+    };
+    let Some((defined_at, view)) = started else {
         return Ending::Broken;
     };
-    let view = mirror.reach_back(start).await;
+    let created_at = (definition.as_ref()).map(|it| definition::created_at(it, &view));
+    let defined_at = defined_at.max(created_at.unwrap_or_default().0);
     if !(view.floor..=view.revision()).contains(&start) {
         return Ending::Broken;
     }
@@ -97,7 +115,10 @@ pub async fn follow(
         settings,
         admitter,
         keys,
+        definition,
+        held_ticks: None,
         archive,
+        failed_fetches: 0,
         fetches: FuturesUnordered::new(),
         admitting: None,
         looking_back: None,
@@ -118,44 +139,68 @@ pub async fn follow(
     drop(view);
     follower.matcher.limit_past(Revision(defined_at.max(1) - 1));
     let packing = run_pooled(tidemark_kv::keep_packed(follower.shown.history.clone()));
+    let give_up = follower.shown.give_up.clone();
     let ending = tokio::select! {
-        Err(ending) = follower.run(&mut showings) => ending,
+        Err(ending) = follower.run(&mut showings, news) => ending,
+        () = give_up.cancelled() => Ending::Broken,
         never = packing => match never {},
     };
-    if ending == Ending::Broken {
+    if matches!(ending, Ending::Broken | Ending::Redefined) {
         let resource = follower.admitter.collection().resource();
-        tracing::warn!(resource, "a kind's history cannot go on; listing it again");
+        tracing::warn!(
+            resource,
+            ?ending,
+            "a kind's history cannot go on; listing it again"
+        );
         follower.shown.end();
         follower.matcher.abandon();
     }
     ending
 }
 
+/// Keeps the news that comes before a history can begin, until its events take more than `limit` bytes.
+async fn gather(showings: &mut mpsc::Receiver<Showing>, news: &mut Vec<Showing>, limit: usize) {
+    let mut bytes = 0;
+    while bytes <= limit
+        && let Some(showing) = showings.recv().await
+    {
+        if let Showing::Written(version) | Showing::Deleted(version) = &showing {
+            bytes += version.object.len() + EVENT_OVERHEAD_BYTES;
+        }
+        news.push(showing);
+    }
+}
+
 impl Follower {
-    async fn run(&mut self, showings: &mut mpsc::Receiver<Showing>) -> Result<Infallible, Ending> {
+    async fn run(
+        &mut self,
+        showings: &mut mpsc::Receiver<Showing>,
+        mut news: Vec<Showing>,
+    ) -> Result<Infallible, Ending> {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut news = Vec::new();
         loop {
             self.read_mirror()?;
             // Before anything is fetched, since the news may make that needless.
             news.extend(std::iter::from_fn(|| showings.try_recv().ok()).take(SHOWINGS_AT_ONCE));
             news.drain(..).try_for_each(|showing| self.take(showing))?;
+            news.shrink_to(SHOWINGS_AT_ONCE + 1);
             self.matcher.advance()?;
             self.publish();
             self.ask();
             tokio::select! {
                 showing = showings.recv() => news.push(showing.ok_or(Ending::Broken)?),
-                () = self.cursor.ready() => {}
+                () = self.cursor.ready(), if self.held_ticks.is_none() => {}
+                () = definition::confirmation(&mut self.definition) => {}
                 () = self.shown.nudge.notified() => {}
-                Some((want, fetched)) = self.fetches.next() => self.matcher.take_fetched(want, fetched)?,
+                Some((want, fetched)) = self.fetches.next() => {
+                    self.failed_fetches += usize::from(matches!(fetched, Err(Unfetched::Failed)));
+                    self.matcher.take_fetched(want, fetched)?;
+                }
                 listed = outcome(&mut self.admitting) => self.matcher.take_list(listed),
                 past = outcome(&mut self.looking_back) => self.take_past(past),
                 replayed = next_of(&mut self.replay) => self.take_replayed(replayed),
-                _ = ticks.tick() => {
-                    self.matcher.tick()?;
-                    self.trim();
-                }
+                _ = ticks.tick() => self.tick()?,
             }
             tokio::task::coop::consume_budget().await;
         }
@@ -163,12 +208,24 @@ impl Follower {
 
     fn read_mirror(&mut self) -> Result<(), Ending> {
         let (view, mut events) = (self.shown.mirror.history().view(), Vec::new());
-        let read = self.cursor.read_through(view.revision(), |event| {
+        let limit = (self.definition.as_mut()).map(|it| definition::limit(it, &view));
+        let through = limit.unwrap_or(view.revision());
+        let is_held = through < view.revision();
+        if is_held && through <= self.matcher.stored().revision {
+            self.held_ticks.get_or_insert(0);
+            return Ok(());
+        }
+        self.held_ticks = is_held.then_some(0);
+        let read = self.cursor.read_through(through, |event| {
             events.extend(self.keys.contains(&event.record.key).then(|| event.clone()));
             Flow::More
         });
         read.or(Err(Ending::Broken))?;
-        self.matcher.name(events, view.head.clone());
+        let stored = match is_held {
+            true => view.snapshot_at(through).or(Err(Ending::Broken))?,
+            false => view.head.clone(),
+        };
+        self.matcher.name(events, stored);
         Ok(())
     }
 
@@ -298,7 +355,7 @@ impl Follower {
             let wanted = self.shown.wanted_past.lock().take();
             self.looking_back = wanted.and_then(|wanted| self.look_back(wanted));
         }
-        while self.fetches.len() < FETCHES_AT_ONCE {
+        while self.fetches.len() < FETCHES_AT_ONCE && self.failed_fetches < FETCHES_AT_ONCE {
             let wants = [false, true].map(|is_for_past| self.matcher.next_want(is_for_past));
             if wants == [None, None] {
                 break;
@@ -328,9 +385,23 @@ impl Follower {
         may_be_quiet.then(|| past::at_apiserver(archive, wanted, quiet.from - 1).boxed())
     }
 
-    fn trim(&mut self) {
-        let (now, view) = (Instant::now(), self.matcher.draft());
+    fn tick(&mut self) -> Result<(), Ending> {
+        (self.failed_fetches, self.held_ticks) = (0, self.held_ticks.map(|ticks| ticks + 1));
+        // Its watches must not outlast this and end cleanly, since they could resume nowhere.
+        let is_deleted = |it| definition::is_deleted(it, self.matcher.stored());
+        let is_hopeless = self.definition.as_ref().is_some_and(is_deleted)
+            && TICK * self.matcher.stalled_ticks() as u32 > PATIENCE_AT_THE_END;
+        if is_hopeless || self.held_ticks > Some(BUSY_TICKS) {
+            return Err(Ending::Broken);
+        }
+        self.matcher.tick()?;
         let limit = self.settings.window_limit(self.matcher.stored().bytes());
+        self.trim(limit);
+        self.matcher.check_backlog(limit)
+    }
+
+    fn trim(&mut self, limit: usize) {
+        let (now, view) = (Instant::now(), self.matcher.draft());
         let mut floor = view.floor_to_fit(limit);
         let is_old = |(at, _): &mut (Instant, Revision)| now - *at >= self.settings.window_age;
         while let Some((_, aged)) = self.ages.pop_front_if(is_old) {

@@ -50,6 +50,7 @@ impl Drop for Entered<'_> {
     fn drop(&mut self) {
         if let Some(shown) = self.kinds.0.write().remove(&self.name) {
             shown.end();
+            shown.has_stopped.cancel();
         }
     }
 }

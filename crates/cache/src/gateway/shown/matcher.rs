@@ -20,15 +20,19 @@ use super::quiet::Quiet;
 /// An event that the watch has not shown after this many ticks is fetched by itself, unless the
 /// watch is still bringing earlier ones. Fetches would only slow a busy kube-apiserver further.
 pub const OVERDUE_TICKS: usize = 4;
-/// How long a working kube-apiserver may fail to show one event, before the history starts over
+/// How long kube-apiserver may refuse to show one event, before the history starts over
 /// or its past ends there.
 pub const STALLED_TICKS: usize = 40;
 const MAX_PENDING_EVENTS: usize = 500_000;
-/// How long a kube-apiserver may be too busy to show one event. Starting over would cost it a list,
+/// How long kube-apiserver may be away, or too busy to show one event. Starting over would cost it a list,
 /// and every watcher one too.
 pub const BUSY_TICKS: usize = 1200;
 /// The most events from before its start that a history takes on. Each may cost two fetches.
 pub const MAX_PAST_EVENTS: usize = 50_000;
+/// What an event that waits takes besides its object.
+pub const EVENT_OVERHEAD_BYTES: usize = 384;
+/// Even with a small window, this much may wait for the other source.
+const MIN_BACKLOG_BYTES: usize = 64 << 20;
 
 /// A version, or a deletion.
 type Id = (Revision, Key);
@@ -83,6 +87,8 @@ pub struct Matcher {
     is_window_wanted: bool,
     /// Whether kube-apiserver has refused a fetch since the history last took an event.
     was_refused: bool,
+    /// The same for the past.
+    was_past_refused: bool,
     asked: HashSet<Id>,
     /// How many of `pending` from the front, and of `past` from the back, need nothing more asked for.
     searched: (usize, usize),
@@ -91,6 +97,8 @@ pub struct Matcher {
     /// For how long the oldest of `pending` and the newest of `past` have been waiting.
     stalled_ticks: usize,
     past_stalled_ticks: usize,
+    /// How much of the former has passed since `was_refused`.
+    refused_ticks: usize,
     has_changed: bool,
 }
 
@@ -124,11 +132,13 @@ impl Matcher {
             is_supplied: false,
             is_window_wanted: false,
             was_refused: false,
+            was_past_refused: false,
             asked: HashSet::new(),
             searched: (0, 0),
             named_at_ticks: VecDeque::new(),
             stalled_ticks: 0,
             past_stalled_ticks: 0,
+            refused_ticks: 0,
             has_changed: false,
         }
     }
@@ -173,6 +183,11 @@ impl Matcher {
     /// Whether the state is that of the kube-apiserver which now shows the kind.
     pub fn is_listed(&self) -> bool {
         self.is_supplied && self.listed.is_none()
+    }
+
+    /// For how long the history has been waiting for its next change to be shown.
+    pub fn stalled_ticks(&self) -> usize {
+        self.stalled_ticks
     }
 
     /// Whether kube-apiserver has refused to show the change that the history needs next.
@@ -284,7 +299,8 @@ impl Matcher {
             Err(Unfetched::Compacted) => return Err(Ending::Broken),
             // It is asked for again after the next tick.
             Err(Unfetched::Failed) => {}
-            Err(Unfetched::Refused) => self.was_refused |= !want.is_for_past,
+            Err(Unfetched::Refused) if want.is_for_past => self.was_past_refused = true,
+            Err(Unfetched::Refused) => self.was_refused = true,
         }
         Ok(())
     }
@@ -358,7 +374,8 @@ impl Matcher {
             }
             self.searched.0 = self.searched.0.saturating_sub(1);
         }
-        (self.has_changed, self.stalled_ticks, self.was_refused) = (true, 0, false);
+        (self.has_changed, self.was_refused) = (true, false);
+        (self.stalled_ticks, self.refused_ticks) = (0, 0);
         true
     }
 
@@ -374,12 +391,17 @@ impl Matcher {
             // Newest first, since a deletion may be all that shows the version before it.
             let changes = Vec::from_iter(shown.iter().rev().map(|event| self.admit(event, true)));
             self.history.prepend(floor, changes.into_iter().rev());
-            (self.has_changed, self.past_stalled_ticks) = (true, 0);
+            (
+                self.has_changed,
+                self.past_stalled_ticks,
+                self.was_past_refused,
+            ) = (true, 0, false);
         }
         is_lower
     }
 
-    /// Makes the list the state, if it names the same keys and revisions as the store.
+    /// Makes the list the state, if it names the same keys and revisions as the store, and shows each
+    /// object as the watchers have been shown it.
     fn install(&mut self) -> Result<(), Ending> {
         let Listed {
             mut state,
@@ -405,6 +427,10 @@ impl Matcher {
             .eq(state.records().iter().map(|it| id_of(it)))
         {
             return Err(Ending::Elsewhere);
+        }
+        let mut pairs = view.head.records().iter().zip(state.records().iter());
+        if !pairs.all(|(held, listed)| self.admitter.are_alike(held, listed)) {
+            return Err(Ending::Redefined);
         }
         index.era = view.indexes.era;
         index.take_over_window(&view.indexes);
@@ -524,22 +550,42 @@ impl Matcher {
         self.last_watched = (self.last_watched)
             .map(|(revision, ticks)| (revision, ticks + 1))
             .filter(|(_, ticks)| *ticks <= OVERDUE_TICKS);
-        self.stalled_ticks = match self.is_supplied && !self.pending.is_empty() {
-            true => self.stalled_ticks + 1,
-            false => 0,
-        };
-        self.past_stalled_ticks = match self.is_supplied && !self.past.is_empty() {
-            true => self.past_stalled_ticks + 1,
-            false => 0,
-        };
+        let count = |ticks: usize, is_waiting: bool| if is_waiting { ticks + 1 } else { 0 };
+        self.stalled_ticks = count(self.stalled_ticks, !self.pending.is_empty());
+        self.refused_ticks = count(self.refused_ticks, self.is_stuck_on_a_refusal());
+        self.was_past_refused &= !self.past.is_empty();
+        let is_answering = self.is_supplied || self.was_past_refused;
+        self.past_stalled_ticks = count(
+            self.past_stalled_ticks,
+            is_answering && !self.past.is_empty(),
+        );
         if self.past_stalled_ticks > STALLED_TICKS {
             self.limit_past(self.draft().floor);
         }
-        let patience = match self.was_refused {
-            true => STALLED_TICKS,
-            false => BUSY_TICKS,
-        };
-        match self.stalled_ticks > patience || self.pending.len() > MAX_PENDING_EVENTS {
+        let has_waited_enough =
+            self.stalled_ticks > BUSY_TICKS || self.refused_ticks > STALLED_TICKS;
+        match has_waited_enough || self.pending.len() > MAX_PENDING_EVENTS {
+            true => Err(Ending::Broken),
+            false => Ok(()),
+        }
+    }
+
+    /// Fails if too much is held for one source while the other is away: the store's events that
+    /// have not been shown, versions that the store has not named, and a window that awaits its list.
+    pub fn check_backlog(&self, window_limit: usize) -> Result<(), Ending> {
+        let view = self.draft();
+        let unshown = self.pending.iter().map(|event| event.record.value.len());
+        let unnamed = self
+            .shown
+            .range((view.revision() + 1, Key::from(&[][..]))..);
+        let unnamed = unnamed.map(|(_, shown)| match shown {
+            Shown::Bytes(object) => object.len(),
+            Shown::Admitted(record) => record.value.len(),
+        });
+        let waiting = unshown.chain(unnamed).map(|it| it + EVENT_OVERHEAD_BYTES);
+        let untrimmed =
+            (self.list_from).map_or(0, |_| view.window_bytes.saturating_sub(window_limit));
+        match waiting.sum::<usize>() + untrimmed > backlog_limit(window_limit) {
             true => Err(Ending::Broken),
             false => Ok(()),
         }
@@ -559,6 +605,11 @@ impl Matcher {
             self.has_changed = true;
         }
     }
+}
+
+/// How many bytes may wait beside a window of this limit.
+pub fn backlog_limit(window_limit: usize) -> usize {
+    window_limit.max(MIN_BACKLOG_BYTES)
 }
 
 fn id_of(record: &Record) -> Id {

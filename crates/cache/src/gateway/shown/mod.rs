@@ -4,6 +4,7 @@
 //! mirror's barrier as usual, and then waits for the kind's history to reach the barrier's revision.
 
 mod admit;
+mod definition;
 mod follower;
 mod kinds;
 mod matcher;
@@ -24,6 +25,7 @@ use tidemark_kube::Catalog;
 use tidemark_mirror::{Era, Index, Mirror, Need, View};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 pub use self::follower::follow;
 pub use self::kinds::ShownKinds;
@@ -33,6 +35,8 @@ use crate::http::{ShownKind, Unshown, Wanted};
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A get costs kube-apiserver little, so it does not wait out a long list.
 const PATIENCE_OF_A_GET: Duration = Duration::from_secs(1);
+/// How long kube-apiserver has to show the last changes of a kind that is gone.
+const PATIENCE_AT_THE_END: Duration = Duration::from_secs(3);
 
 /// Whether the history's state may be served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,6 +78,10 @@ pub struct Shown {
     /// Has the follower look at the mirror and at the readers' wishes. It is woken by the kind's
     /// own events, but not by those of the others.
     nudge: Notify,
+    /// Has the follower end the history, and tell every watcher that it is too old.
+    give_up: CancellationToken,
+    /// Cancelled once the follower has returned.
+    has_stopped: CancellationToken,
 }
 
 impl Shown {
@@ -98,6 +106,8 @@ impl Shown {
             wanted_past: Mutex::default(),
             is_window_wanted: false.into(),
             nudge: Notify::new(),
+            give_up: CancellationToken::new(),
+            has_stopped: CancellationToken::new(),
         };
         (Arc::new(shown), history)
     }
@@ -105,6 +115,16 @@ impl Shown {
     /// Returns once kube-apiserver is failing to show the kind, as one unreadable object makes it.
     pub async fn failing(&self) {
         _ = self.is_failing.subscribe().wait_for(|it| *it).await;
+    }
+
+    /// See [`tidemark_gateway::Memory::finish`].
+    pub async fn finish(&self) {
+        let has_begun = self.history.view().revision() > Revision(0);
+        let catching_up = timeout(PATIENCE_AT_THE_END, self.fresh_view(Wanted::Changes));
+        if has_begun && !matches!(catching_up.await, Ok(Ok(_))) {
+            self.give_up.cancel();
+            self.has_stopped.cancelled().await;
+        }
     }
 
     /// Releases all who wait, now that nothing writes the history any more.

@@ -31,7 +31,15 @@ pub async fn in_store(
     wanted: Revision,
     through: Revision,
 ) -> Past {
-    let view = mirror.reach_back(wanted).await;
+    let mut asked = wanted;
+    let view = loop {
+        let (view, oldest) = (mirror.reach_back(asked).await, mirror.oldest());
+        // The mirror fetches nothing for a revision that is too old, though it has later ones to give.
+        if !(asked < oldest && oldest < view.floor.min(through)) {
+            break view;
+        }
+        asked = oldest;
+    };
     let floor = view.floor.clamp(wanted, through);
     let events = view.events_on(Topic::of_range(&keys), floor, through);
     let events = events.filter(|event| keys.contains(&event.record.key));

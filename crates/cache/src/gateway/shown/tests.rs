@@ -404,29 +404,65 @@ fn an_event_that_the_store_does_not_have_shows_the_kind_to_lie_elsewhere() {
 }
 
 #[test]
-fn another_process_replaces_the_state_and_keeps_the_window() {
-    let mut cluster = Cluster::new();
-    let mut matcher = cluster.follow_with_state();
-    let revision = cluster.put("y");
-    matcher.await_list(revision);
-    assert_eq!(cluster.fetch_all(&mut matcher), ["y@11"]);
-    assert!(!matcher.is_listed());
-    let mut list = cluster.list(revision);
-    list.items[0].object = "{}".into();
-    cluster.give(&mut matcher, list);
-    cluster.step(&mut matcher).unwrap();
-    assert!(matcher.is_listed());
-    assert_eq!(matcher.draft().floor, Revision(10));
-    assert_eq!(
-        matcher
-            .draft()
-            .head
-            .get(&key("x"))
-            .unwrap()
-            .value
-            .to_bytes(),
-        "{}"
-    );
+fn another_process_keeps_the_window_unless_it_shows_a_version_otherwise() {
+    for (is_alike, expected) in [(true, Ok(11)), (false, Err(Ending::Redefined))] {
+        let mut cluster = Cluster::new();
+        let mut matcher = cluster.follow_with_state();
+        let revision = cluster.put("y");
+        matcher.await_list(revision);
+        assert_eq!(cluster.fetch_all(&mut matcher), ["y@11"]);
+        assert!(!matcher.is_listed());
+        let mut list = cluster.list(revision);
+        if !is_alike {
+            list.items[0].object = "{}".into();
+        }
+        cluster.give(&mut matcher, list);
+        assert_eq!(cluster.step(&mut matcher), expected);
+        assert!(matcher.is_listed() || !is_alike);
+        assert_eq!(matcher.draft().floor, Revision(10));
+        cluster.check(&matcher);
+    }
+}
+
+#[test]
+fn what_waits_for_either_source_is_bounded_in_bytes() {
+    const MIB: usize = 1 << 20;
+    let object = bytes::Bytes::from(vec![b' '; MIB]);
+    for is_store_away in [true, false] {
+        let mut cluster = Cluster::new();
+        let mut matcher = cluster.follow_with_state();
+        let overflow = (1..100).find(|count| {
+            match is_store_away {
+                true => matcher.take_event(Version {
+                    revision: 10 + count,
+                    object: object.clone(),
+                    ..cluster.event(Revision(2)).unwrap()
+                }),
+                false => _ = cluster.put_decoded("x", &object),
+            }
+            cluster.step(&mut matcher).unwrap();
+            matcher.check_backlog(MIB) == Err(Ending::Broken)
+        });
+        assert_eq!(overflow, Some(64));
+    }
+}
+
+#[test]
+fn a_change_is_not_awaited_for_ever_while_no_kube_apiserver_lists_the_kind() {
+    for (outcome, patience) in [
+        (Unfetched::Refused, STALLED_TICKS),
+        (Unfetched::Failed, BUSY_TICKS),
+    ] {
+        let mut cluster = Cluster::new();
+        let mut matcher = cluster.follow_with_state();
+        matcher.lose_supply();
+        cluster.put("unshown");
+        cluster.step(&mut matcher).unwrap();
+        let want = matcher.next_want(false).unwrap();
+        matcher.take_fetched(want, Err(outcome)).unwrap();
+        assert!((0..patience).all(|_| matcher.tick().is_ok()));
+        assert_eq!(matcher.tick(), Err(Ending::Broken));
+    }
 }
 
 #[test]

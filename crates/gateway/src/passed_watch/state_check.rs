@@ -1,0 +1,148 @@
+//! Finds out whether a watch that is about to end has sent its whole initial state.
+//!
+//! Only a later event marks the end of a state, and silence proves nothing: a kube-apiserver that
+//! pauses until the watch's timeout ends it cleanly wherever it stands. So the same objects are listed.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::ensure;
+use axum::body::Body;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use http::header::{ACCEPT, AUTHORIZATION, USER_AGENT, VIA};
+use http::request::Parts;
+use http::{HeaderMap, Request, Uri};
+use percent_encoding::percent_decode_str;
+use tokio::time::timeout;
+
+use crate::apiservers::{ApiServers, AsCaller, OUR_MARK};
+use crate::caller::Credential;
+use crate::kinds::Wire;
+use crate::showing::Version;
+
+/// A larger state is not worth a list. Its watch is broken off.
+pub const MAX_CHECKED_OBJECTS: usize = 10_000;
+/// Room in the list for objects that were created a moment ago.
+const MAX_NEWCOMERS: usize = 100;
+const PATIENCE: Duration = Duration::from_secs(3);
+const METADATA: &str =
+    "application/json;as=PartialObjectMetadataList;g=meta.k8s.io;v=v1,application/json";
+
+/// Takes the revisions of the objects that were sent, and says whether the state had no others.
+pub type StateCheck = Box<dyn Fn(Vec<i64>) -> BoxFuture<'static, bool> + Send + Sync>;
+
+/// The check for the watch that `request` has just opened. It lists as the watch's caller.
+pub fn state_check(servers: &Arc<ApiServers>, caller: &Credential, request: &Parts) -> StateCheck {
+    let (servers, caller, list) = (servers.clone(), caller.clone(), list_of(&request.uri));
+    let headers = request.headers.iter().filter(|(name, _)| {
+        [AUTHORIZATION, USER_AGENT].contains(name) || name.as_str().starts_with("impersonate-")
+    });
+    let headers = HeaderMap::from_iter(headers.map(|(name, value)| (name.clone(), value.clone())));
+    let opened = SystemTime::now();
+    Box::new(move |sent| {
+        let (servers, caller, headers) = (servers.clone(), caller.clone(), headers.clone());
+        let list = format!("{list}&limit={}", sent.len() + MAX_NEWCOMERS);
+        let listing = async move {
+            let request = Request::get(list);
+            let request = request.header(ACCEPT, METADATA).header(VIA, OUR_MARK);
+            let (mut head, ()) = request.body(())?.into_parts();
+            head.headers.extend(headers);
+            let request = AsCaller {
+                caller: &caller,
+                judged_by: &servers.named_authorities.current(),
+                head,
+                is_known: false,
+                needs_http1: false,
+                is_repeatable: true,
+            };
+            let (response, _stream) = request.send(&servers, Body::empty()).await?;
+            ensure!(response.status().is_success(), "the list fails");
+            let page = Wire::new(response).page().await?;
+            Ok(page.token.is_empty() && covers(sent, opened, &page.items().await?))
+        };
+        let outcome = timeout(PATIENCE, listing);
+        outcome.map(|it| matches!(it, Ok(Ok(true)))).boxed()
+    })
+}
+
+/// Whether each listed object has been sent, or was no part of the state. The revisions make sure
+/// that a resume brings the latter, even if the clocks disagree.
+fn covers(sent: Vec<i64>, opened: SystemTime, listed: &[Version]) -> bool {
+    let (newest, sent) = (sent.iter().copied().max(), HashSet::<i64>::from_iter(sent));
+    let created = |it: &Version| {
+        let object: serde_json::Value = serde_json::from_slice(&it.object).ok()?;
+        humantime::parse_rfc3339(object["metadata"]["creationTimestamp"].as_str()?).ok()
+    };
+    let is_newcomer = |it: &Version| Some(it.revision) > newest && created(it) > Some(opened);
+    (listed.iter()).all(|it| sent.contains(&it.revision) || is_newcomer(it))
+}
+
+/// The path and the selectors of the list whose objects a watch is about.
+fn list_of(watch: &Uri) -> String {
+    let mut segments = Vec::from_iter(watch.path().trim_matches('/').split('/'));
+    let options = form_urlencoded::parse(watch.query().unwrap_or_default().as_bytes());
+    let mut selectors = Vec::from_iter(options.filter(|(name, _)| name.ends_with("Selector")));
+    // The old form has this word after the version, and may end in an object's name.
+    let after_version = if segments[0] == "api" { 2 } else { 3 };
+    if segments.get(after_version) == Some(&"watch") {
+        segments.remove(after_version);
+        if let [_, name] | [_, _, _, name] = segments[after_version..] {
+            let name = percent_decode_str(name).decode_utf8_lossy();
+            let by_name = format!("metadata.name={name}");
+            selectors.insert(0, ("fieldSelector".into(), by_name.into()));
+            segments.pop();
+        }
+    }
+    let mut query = form_urlencoded::Serializer::new(String::new());
+    format!(
+        "/{}?{}",
+        segments.join("/"),
+        query.extend_pairs(selectors).finish()
+    )
+}
+
+#[test]
+fn the_list_has_the_watchs_selectors_and_none_of_its_other_options() {
+    for (watch, list) in [
+        (
+            "/api/v1/pods?watch=1&labelSelector=a&resourceVersion=0",
+            "/api/v1/pods?labelSelector=a",
+        ),
+        (
+            "/apis/a/v1/watch/namespaces/n/things",
+            "/apis/a/v1/namespaces/n/things?",
+        ),
+        (
+            "/api/v1/watch/namespaces/n",
+            "/api/v1/namespaces?fieldSelector=metadata.name%3Dn",
+        ),
+    ] {
+        assert_eq!(list_of(&watch.parse().unwrap()), list);
+    }
+}
+
+#[test]
+fn only_an_object_that_came_after_the_watch_and_its_events_may_be_missing() {
+    let opened = humantime::parse_rfc3339("2030-01-01T00:00:00Z").unwrap();
+    for (revision, year, is_covered) in [
+        (7, 2029, true),
+        (8, 2029, false),
+        (6, 2031, false),
+        (8, 2031, true),
+    ] {
+        let object = format!(r#"{{"metadata":{{"creationTimestamp":"{year}-01-01T00:00:00Z"}}}}"#);
+        let listed = Version {
+            namespace: String::new(),
+            name: Vec::new(),
+            revision,
+            object: object.into(),
+        };
+        assert_eq!(
+            covers(vec![7], opened, &[listed]),
+            is_covered,
+            "{revision} {year}"
+        );
+    }
+}
