@@ -2,13 +2,14 @@
 
 use std::fs;
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::path::Path;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, openat, renameat, unlinkat};
 
 use super::{Disk, File, MayRest};
 
@@ -17,8 +18,10 @@ const FREE_STEP_BYTES: u64 = 1 << 20;
 const FREE_STEP_REST: Duration = Duration::from_millis(2);
 
 /// A data directory, locked against other processes for as long as this value lives.
+///
+/// Files are reached through the locked handle. If the directory is moved away, its path may come
+/// to hold another member's data, or a restore's.
 pub struct Directory {
-    path: PathBuf,
     handle: fs::File,
 }
 
@@ -41,49 +44,46 @@ impl Directory {
                 path.display()
             ))
         })?;
-        Ok(Self { path, handle })
+        Ok(Self { handle })
     }
 
-    fn open_file(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
-        let mut options = fs::OpenOptions::new();
-        options
-            .read(true)
-            .write(true)
-            .create(create)
-            .truncate(create)
-            .mode(0o600);
-        Ok(Box::new(options.open(self.path.join(name))?))
+    fn open_file(&self, name: &str, flags: OFlags) -> io::Result<fs::File> {
+        let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
+        Ok(openat(&self.handle, name, flags, Mode::RUSR | Mode::WUSR)?.into())
     }
 }
 
 #[async_trait]
 impl Disk for Directory {
     fn list(&self) -> io::Result<Vec<String>> {
-        let mut names = fs::read_dir(&self.path)?
+        let mut names = Dir::read_from(&self.handle)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect::<io::Result<Vec<_>>>()?;
+        names.retain(|name| name != "." && name != "..");
         names.sort();
         Ok(names)
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.open_file(name, true)
+        Ok(Box::new(
+            self.open_file(name, OFlags::CREATE | OFlags::TRUNC)?,
+        ))
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.open_file(name, false)
+        Ok(Box::new(self.open_file(name, OFlags::empty())?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))
+        Ok(renameat(&self.handle, from, &self.handle, to)?)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        Ok(unlinkat(&self.handle, name, AtFlags::empty())?)
     }
 
     async fn remove_gently(&self, name: &str, may_rest: MayRest<'_>) -> io::Result<()> {
-        let file = fs::File::options().write(true).open(self.path.join(name))?;
+        let file = self.open_file(name, OFlags::empty())?;
         self.remove(name)?;
         self.sync_names().await?;
         // A hard link elsewhere is somebody's copy.
