@@ -5,6 +5,7 @@
 
 pub mod answer;
 pub mod block;
+mod cost;
 mod error;
 mod outcome;
 pub mod packed;
@@ -15,6 +16,7 @@ pub mod replaced;
 pub mod secrets;
 pub mod validate;
 
+pub use cost::Cost;
 pub use error::Error;
 pub use outcome::{StepResult, TxnOutcome};
 pub use packing::{Packer, directory_of, keep_packed, keep_packed_by};

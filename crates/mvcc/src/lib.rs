@@ -20,3 +20,4 @@ pub use leases::{Lease, LeaseId, Leases};
 pub use machine::{Machine, Outcome, Published, State};
 pub use outlines::packer;
 pub use prepared::{Drift, Prepared};
+pub use txn::growth_by_overwriting;

@@ -189,10 +189,20 @@ impl Machine {
 
 /// Notes beside a damaged value [what it replaced](Value::replaced), which compaction would take away.
 fn noting_replaced(value: Value, old: &Record) -> Value {
+    let note = note_beside(&value.read(), old);
+    value.replacing(note)
+}
+
+fn note_beside(value: &[u8], old: &Record) -> Option<Arc<[u8]>> {
     // A secret must not outlive its replacement.
     if SECRETS.contains(&old.key) {
-        return value;
+        return None;
     }
-    let note = note_for(&old.key, &value.read(), &old.value, old.version);
-    value.replacing(note)
+    note_for(&old.key, value, &old.value, old.version)
+}
+
+/// How much the live data grows if `value` is written over `old`, with the notes that both keep.
+pub fn growth_by_overwriting(old: &Record, value: &[u8]) -> usize {
+    let new_bytes = value.len() + note_beside(value, old).map_or(0, |note| note.len());
+    new_bytes.saturating_sub(old.value.len() + old.value.replaced().map_or(0, |note| note.len()))
 }

@@ -41,7 +41,7 @@ pub const HTTP_PORT: u16 = 8080;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const NEVER_FORGET: Forgetting = Forgetting {
     history_age: Duration::from_secs(3600),
-    history_bytes: 1 << 30,
+    history_bytes: Some(1 << 30),
     window_age: Duration::from_secs(3600),
     window_bytes: 1 << 30,
     has_compactor: false,
@@ -83,7 +83,7 @@ impl Boot {
         } = scenario.forgetting.unwrap_or(NEVER_FORGET);
         let limits = Limits {
             history_age,
-            history_bytes,
+            history_bytes: Some(history_bytes),
             quota_bytes: 1 << 30,
         };
         let dialer = self.network.dialer(self.host);

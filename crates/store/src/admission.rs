@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
 use tidemark_etcd::Error;
-use tidemark_history::{KeyRange, Snapshot};
-use tidemark_mvcc::{Published, State};
+use tidemark_history::Snapshot;
+use tidemark_kv::Cost;
+use tidemark_mvcc::{Published, State, growth_by_overwriting};
 use tidemark_proto::etcdserverpb::TxnRequest;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -22,10 +23,9 @@ const CONGESTED_AFTER: Duration = Duration::from_millis(500);
 const WAITING_BYTES_IF_CONGESTED: usize = 32 << 20;
 /// What a waiting request holds besides its keys and values: its task, stream and buffers.
 const BYTES_PER_WAITING_REQUEST: usize = 8 << 10;
-/// The most keys that a writing transaction may read or compare, unless the store has more keys
-/// than this. Its reads do not count as large reads, a sorted read holds its order in memory, and
-/// its compares hold up every later write on every member.
-const MAX_ROWS_READ: usize = 2 << 20;
+/// What a visit to a key counts for while its transaction waits. Each transaction is limited, but
+/// they are decided one after another, and only about eight of the costliest may wait together.
+const BYTES_PER_VISIT: usize = 16;
 /// What a key or a lease counts for besides its contents; close to what `Record::bytes` adds.
 pub(crate) const BYTES_PER_ITEM: usize = 144;
 
@@ -50,7 +50,6 @@ struct Demand {
     exact: bool,
     carried_bytes: usize,
     growth_bytes: usize,
-    rows_read: usize,
 }
 
 impl Admission {
@@ -74,10 +73,9 @@ impl Admission {
             ..Demand::default()
         };
         demand.add(head, request);
-        if demand.rows_read > MAX_ROWS_READ.max(head.records().len()) {
-            return Err(Error::RequestTooLarge);
-        }
-        self.admit(demand.carried_bytes, demand.growth_bytes)
+        let visits = Cost::of_txn(&state.view, request)?.visits();
+        let work_bytes = (visits * BYTES_PER_VISIT).min(WAITING_BYTES_IF_CONGESTED);
+        self.admit(demand.carried_bytes + work_bytes, demand.growth_bytes)
     }
 
     /// Writes that add nothing pass even a full store, so deletes and heartbeats go on. A member
@@ -106,7 +104,6 @@ impl Admission {
             promised_bytes: &self.promised_bytes,
         };
         if growth_bytes > 0 && live_bytes(&self.published.state()) + promised > self.quota_bytes {
-            self.refused_for_space.inc();
             return Err(Error::NoSpace);
         }
         Ok(admitted)
@@ -141,10 +138,6 @@ impl Demand {
     fn add(&mut self, head: &Snapshot, request: &TxnRequest) {
         for compare in &request.compare {
             self.carried_bytes += prost::Message::encoded_len(compare);
-            if !compare.range_end.is_empty() {
-                let keys = KeyRange::from_etcd(&compare.key, &compare.range_end);
-                self.rows_read += head.positions(&keys).len();
-            }
         }
         for operation in request.success.iter().chain(&request.failure) {
             match &operation.request {
@@ -154,19 +147,10 @@ impl Demand {
                 }
                 Some(Request::RequestPut(put)) => {
                     self.growth_bytes += match self.exact.then(|| head.get(&put.key)).flatten() {
-                        Some(old) => put.value.len().saturating_sub(old.value.len()),
+                        Some(_) if put.ignore_value => 0,
+                        Some(old) => growth_by_overwriting(old, &put.value),
                         None => BYTES_PER_ITEM + put.key.len() + put.value.len(),
                     };
-                }
-                Some(Request::RequestRange(range)) if range.range_end.is_empty() => {
-                    self.rows_read += 1
-                }
-                Some(Request::RequestRange(range)) if !range.count_only => {
-                    let rows = head
-                        .positions(&KeyRange::from_etcd(&range.key, &range.range_end))
-                        .len();
-                    let limit = usize::try_from(range.limit).ok().filter(|&limit| limit > 0);
-                    self.rows_read += rows.min(limit.unwrap_or(rows));
                 }
                 _ => {}
             }

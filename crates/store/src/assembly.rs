@@ -7,10 +7,12 @@ use std::time::Duration;
 use axum::Router;
 use prometheus_client::registry::Registry;
 use tidemark_consensus::{Config, Disk, Fatal, Node};
-use tidemark_net::{Dialer, monitoring};
+use tidemark_etcd::Error;
+use tidemark_net::{Caller, Dialer, Peer, monitoring};
 use tidemark_proto::tidemark::v1::operator_server::OperatorServer;
 use tokio_util::sync::CancellationToken;
-use tonic::service::Routes;
+use tonic::service::interceptor::InterceptedService;
+use tonic::service::{Interceptor, Routes};
 
 use crate::member::Member;
 use crate::replica::Replica;
@@ -24,8 +26,9 @@ use crate::{expiry, metrics, retention};
 pub struct Limits {
     /// History older than this is compacted.
     pub history_age: Duration,
-    /// The oldest history is compacted once it takes more memory than this.
-    pub history_bytes: usize,
+    /// The oldest history is compacted once it takes more memory than this. By default that
+    /// grows with the live data, as a cache's window does.
+    pub history_bytes: Option<usize>,
     /// Writes that would grow the live data beyond this are refused.
     pub quota_bytes: usize,
 }
@@ -62,8 +65,11 @@ pub fn assemble(
         &mut registry,
         stopped.clone(),
     ))
-    .add_service(member.node.peer_service())
-    .add_service(OperatorServer::from_arc(member.clone()))
+    .add_service(only_for(Caller::is_member, member.node.peer_service()))
+    .add_service(only_for(
+        Caller::is_admin,
+        OperatorServer::from_arc(member.clone()),
+    ))
     .into_axum_router()
     .merge(monitoring::routes(registry, move || {
         probed.clone().readiness()
@@ -89,4 +95,18 @@ pub fn assemble(
         }
     };
     (routes, run)
+}
+
+/// Refuses other callers before their request is read. A tonic service holds a whole message, with
+/// no budget and no deadline, before its handler can look at the caller.
+fn only_for<S>(
+    has_role: fn(&Caller) -> bool,
+    service: S,
+) -> InterceptedService<S, impl Interceptor + Clone> {
+    InterceptedService::new(service, move |request: tonic::Request<()>| {
+        match request.extensions().get::<Peer>() {
+            Some(peer) if has_role(&peer.caller) => Ok(request),
+            _ => Err(Error::PermissionDenied.into()),
+        }
+    })
 }

@@ -27,9 +27,9 @@ pub struct Options {
     /// Compact history that is older than this
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, default_value = "10m")]
     history_age: Duration,
-    /// Compact the oldest history once it takes more memory than this
-    #[arg(long, value_name = "SIZE", default_value = "2GiB")]
-    history_bytes: ByteSize,
+    /// Compact the oldest history once it takes more memory than this [default: half the live data, and at least 2GiB]
+    #[arg(long, value_name = "SIZE")]
+    history_bytes: Option<ByteSize>,
     /// Refuse writes that would grow the live data beyond this
     #[arg(long, value_name = "SIZE", default_value = "16GiB")]
     quota_bytes: ByteSize,
@@ -116,7 +116,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
         "--quota-bytes 0 would refuse every write: leave it out for the default"
     );
     ensure!(
-        !options.history_age.is_zero() && options.history_bytes.as_u64() > 0,
+        !options.history_age.is_zero() && options.history_bytes != Some(ByteSize(0)),
         "a --history-age or --history-bytes of 0 would keep no history: to keep more, give a large value"
     );
     // In a virtual machine the first touch of a huge page takes up to 10 ms, and all writes wait
@@ -138,7 +138,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     config.first_command = options.first_revision.command()?;
     let limits = Limits {
         history_age: options.history_age,
-        history_bytes: options.history_bytes.as_u64() as usize,
+        history_bytes: options.history_bytes.map(|it| it.as_u64() as usize),
         quota_bytes: options.quota_bytes.as_u64() as usize,
     };
     let disk = Arc::new(options.member.open_disk()?);

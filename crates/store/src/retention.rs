@@ -24,6 +24,13 @@ const EVENTS_PER_TRIM: usize = 1024;
 /// How far history may pass its limit while it waits for [`TRIM_DELAY`]. That is reached at about
 /// 60 MB of overwrites a second. Anything beyond it is trimmed without that delay.
 const OVERDRAFT_BYTES: usize = 192 << 20;
+const LEAST_DEFAULT_HISTORY_BYTES: usize = 2 << 30;
+
+/// A restarted cache fetches its window from here, and by default that holds half the live data.
+fn history_bytes(limits: &Limits, live_bytes: usize) -> usize {
+    let default = LEAST_DEFAULT_HISTORY_BYTES.max(live_bytes / 2);
+    limits.history_bytes.unwrap_or(default)
+}
 
 /// Walking the window takes milliseconds, so this runs apart from the threads that serve writes.
 pub(crate) async fn run(member: Arc<Member>, limits: Limits) -> Infallible {
@@ -63,17 +70,16 @@ async fn compact_and_trim(member: &Member, limits: Limits) -> Infallible {
             if member.leading_term().is_none() {
                 continue;
             }
+            let history_bytes = history_bytes(&limits, view.head.bytes());
             let beyond_floor = |floor: Revision| Some(floor).filter(|&floor| floor > view.floor);
             // Compacting keeps the events of its own revision.
-            let too_large = beyond_floor(kept.floor_to_fit(&view, limits.history_bytes))
+            let too_large = beyond_floor(kept.floor_to_fit(&view, history_bytes))
                 .map_or(Revision(0), |floor| view.revision().min(floor + 1));
             let compact_at =
                 Some(too_old.max(too_large)).filter(|&at| at > view.compacted.max(view.floor + 1));
             // A large delete moves data into history without taking more memory, and its watchers
             // need their time more than any others.
-            let allowed = limits
-                .history_bytes
-                .saturating_add(OVERDRAFT_BYTES + deleted_bytes);
+            let allowed = history_bytes.saturating_add(OVERDRAFT_BYTES + deleted_bytes);
             let overdrawn_through =
                 beyond_floor(view.floor_to_fit(allowed)).filter(|&floor| floor < view.revision());
             (
@@ -137,7 +143,8 @@ struct Newest {
 }
 
 impl Newest {
-    /// The lowest floor at which the window would hold at most `max_bytes`, which must not vary.
+    /// The lowest floor at which the window would hold at most `max_bytes`. It does not fall
+    /// again when that grows, since what lies below it has been compacted.
     fn floor_to_fit(&mut self, view: &View, max_bytes: usize) -> Revision {
         let is_same_window = self.origin.replace(view.origin()) == Some(view.origin());
         if is_same_window && self.floor > view.floor {
@@ -224,6 +231,19 @@ mod tests {
                 assert_eq!(newest.floor_to_fit(view, 8000), view.floor_to_fit(8000));
             }
         }
+    }
+
+    #[test]
+    fn the_default_history_keeps_up_with_a_caches_window() {
+        let mut limits = Limits {
+            history_age: Duration::MAX,
+            history_bytes: None,
+            quota_bytes: usize::MAX,
+        };
+        assert_eq!(history_bytes(&limits, 0), 2 << 30);
+        assert_eq!(history_bytes(&limits, 6 << 30), 3 << 30);
+        limits.history_bytes = Some(1);
+        assert_eq!(history_bytes(&limits, 6 << 30), 1);
     }
 
     #[test]

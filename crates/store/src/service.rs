@@ -26,7 +26,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tonic::Status;
 
-use crate::admission::{Admission, BYTES_PER_ITEM, live_bytes};
+use crate::admission::{Admission, Admitted, BYTES_PER_ITEM, live_bytes};
 use crate::backup;
 use crate::expiry::Countdowns;
 use crate::member::Member;
@@ -174,7 +174,7 @@ impl Store for Requests {
         &self,
         mut request: pb::LeaseGrantRequest,
     ) -> Result<pb::LeaseGrantResponse, Status> {
-        let _waiting = self.admission.admit(0, BYTES_PER_ITEM)?;
+        let _waiting = self.admit(|it| it.admit(0, BYTES_PER_ITEM)).await?;
         if request.id == 0 {
             request.id = self.lease_ids.lock().random_range(1..=i64::MAX);
         }
@@ -394,14 +394,31 @@ impl Requests {
         self.member.status.borrow().phase == Phase::Serving && !self.proposals.is_closed()
     }
 
+    /// This member may lag behind a delete that was confirmed, so it catches up before it refuses a
+    /// write for what the store holds.
+    async fn admit<'a>(
+        &'a self,
+        attempt: impl Fn(&'a Admission) -> Result<Admitted<'a>, Error>,
+    ) -> Result<Admitted<'a>, Status> {
+        match attempt(&self.admission) {
+            Err(Error::NoSpace | Error::RequestTooLarge) => Box::pin(self.member.barrier()).await?,
+            outcome => return Ok(outcome?),
+        }
+        let outcome = attempt(&self.admission);
+        if matches!(outcome, Err(Error::NoSpace)) {
+            self.admission.refused_for_space.inc();
+        }
+        Ok(outcome?)
+    }
+
     async fn transact(
         &self,
         patience: Patience,
         request: pb::TxnRequest,
     ) -> Result<TxnOutcome, Status> {
         let started = Instant::now();
-        let _waiting = self.admission.admit_txn(&request)?;
         let _under_way = self.proposals.token();
+        let _waiting = self.admit(|it| it.admit_txn(&request)).await?;
         let proposal = self.member.propose_with(patience, Command::Txn(request));
         let Outcome::Txn(outcome) = proposal.await?? else {
             unreachable!("a transaction has a transaction's outcome");

@@ -32,7 +32,7 @@ async fn start_member() -> Channel {
     let config = Config::new("a", [("a".into(), url)].into(), 1);
     let limits = Limits {
         history_age: Duration::from_secs(3600),
-        history_bytes: 1 << 30,
+        history_bytes: Some(1 << 30),
         quota_bytes: 1 << 30,
     };
     let disk = Arc::new(MemoryDisk::default());

@@ -27,7 +27,7 @@ use tonic::Status;
 
 const LIMITS: Limits = Limits {
     history_age: Duration::from_secs(600),
-    history_bytes: 1 << 30,
+    history_bytes: Some(1 << 30),
     quota_bytes: 1 << 30,
 };
 
@@ -242,7 +242,7 @@ async fn fast_overwrites_keep_history_and_log_within_their_bounds() {
         ..config(1)
     };
     let limits = Limits {
-        history_bytes: 8 << 20,
+        history_bytes: Some(8 << 20),
         ..LIMITS
     };
     let member = Member::start_with(&disk, config, limits).await;

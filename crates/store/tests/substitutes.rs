@@ -17,7 +17,7 @@ use tonic::transport::Channel;
 
 const LIMITS: Limits = Limits {
     history_age: Duration::from_secs(600),
-    history_bytes: 1 << 30,
+    history_bytes: Some(1 << 30),
     quota_bytes: 1 << 30,
 };
 

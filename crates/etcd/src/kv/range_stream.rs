@@ -5,6 +5,7 @@
 
 use prost::Message;
 use tidemark_history::View;
+use tidemark_kv::Cost;
 use tidemark_kv::answer::KVS;
 use tidemark_kv::protobuf::{field_len, key_value_field_len, put_field, put_key_value_head};
 use tidemark_kv::query::{self, Selection};
@@ -12,7 +13,7 @@ use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::RangeResponse;
 use tonic::Status;
 
-use super::read::{SMALL_KEYS, fresh_view, in_turn, range_request, select, visits};
+use super::read::{SMALL_KEYS, fresh_view, in_turn, range_request, select};
 use crate::backend::Backend;
 use crate::bulk;
 use crate::call::Call;
@@ -42,7 +43,7 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     let memory = streams.take(&call.peer, STREAM_BYTES).await?;
     let view = fresh_view(&call.front, request.serializable, request.revision).await?;
     let is_ordered_by_hand = query::sorts(&request) || query::filters(&request);
-    let is_large = visits(&view, &request, &keys) > SMALL_KEYS;
+    let is_large = Cost::of_range(&view, &request).visits() > SMALL_KEYS;
     let choose = move |front: &Front<B>, view: &View<B::Indexes>| {
         let selection = select(front, view, &request)?;
         let summary = selection.summary(front.header(view.identity, view.revision()));

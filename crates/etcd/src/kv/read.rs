@@ -5,9 +5,8 @@ use std::sync::Arc;
 use tidemark_history::{Indexes, KeyRange, Revision, View};
 use tidemark_kv::answer::{Answer, Operation};
 use tidemark_kv::query::{self, Selection};
-use tidemark_kv::{Error, validate};
+use tidemark_kv::{Cost, Error, validate};
 use tidemark_net::threads;
-use tidemark_proto::etcdserverpb::range_request::SortTarget;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
     RangeRequest, RequestOp, ResponseHeader, TxnRequest, TxnResponse,
@@ -25,8 +24,6 @@ use crate::grpc::Reply;
 /// A read that visits more keys than this, or returns more bytes, is a large one.
 pub const SMALL_KEYS: usize = 2048;
 const SMALL_BYTES: usize = 2 << 20;
-/// Rewinding to a past revision searches and copies part of the tree for each event since.
-const VISITS_PER_UNDO: usize = 8;
 
 type Note<B> = <<B as Backend>::Indexes as Indexes>::Note;
 
@@ -46,7 +43,7 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
         return call.pipe(&*upstream, request).await;
     }
     let view = fresh_view(&call.front, request.serializable, request.revision).await?;
-    let visits = visits(&view, &request, &keys);
+    let visits = Cost::of_range(&view, &request).visits();
     respond(&call, view, visits, move |front, view| {
         range_answer(
             front,
@@ -79,15 +76,10 @@ pub async fn txn<B: Backend>(call: &Call<B>, request: TxnRequest, footprint: Foo
     let may_be_stale =
         is_serializable(&request) && Revision(newest) <= call.front.view().revision();
     let view = fresh_view(&call.front, may_be_stale, oldest).await?;
-    let visits = match footprint.revisions.is_empty() {
-        true => footprint
-            .keys
-            .iter()
-            .map(|keys| view.head.positions(keys).len())
-            .sum(),
-        false => usize::MAX,
-    };
+    let visits = Cost::of_txn(&view, &request)?.visits();
     respond(call, view, visits, move |front, view| {
+        // A large read gets a later view, in which its ranges may have grown.
+        Cost::of_txn(view, &request)?;
         txn_answer(
             front,
             view,
@@ -179,27 +171,6 @@ async fn catch_up_with_client<B: Backend>(front: &Front<B>, named: Revision) -> 
     Ok(())
 }
 
-/// About how many keys answering a Range will look at.
-pub fn visits<I: Indexes>(view: &View<I>, request: &RangeRequest, keys: &KeyRange) -> usize {
-    let undone = match request.revision {
-        ..=0 => 0,
-        past => view.events(Revision(past), view.revision()).len(),
-    };
-    let scans = query::filters(request) || request.sort_target() != SortTarget::Key;
-    let limit = usize::try_from(request.limit)
-        .ok()
-        .filter(|&limit| limit > 0 && !scans);
-    let read = match request.count_only || keys.single_key().is_some() {
-        true => 1,
-        false => view
-            .head
-            .positions(keys)
-            .len()
-            .min(limit.unwrap_or(usize::MAX)),
-    };
-    read + undone * VISITS_PER_UNDO
-}
-
 /// Sends the answer that `plan` lays out: at once if it is small, and otherwise in its turn, piece
 /// by piece, from a later view.
 async fn respond<B: Backend>(
@@ -240,9 +211,10 @@ pub async fn in_turn<B: Backend, T: Send + 'static>(
         if view.identity != identity || view.revision() < revision {
             return Err(Error::LeaderChanged.into());
         }
-        work(&front, &view)
+        // The work cannot be interrupted, so it keeps the slot even if the caller has gone.
+        Ok((work(&front, &view)?, slot))
     });
-    Ok((done.await?, slot))
+    done.await
 }
 
 pub fn select<B: Backend>(

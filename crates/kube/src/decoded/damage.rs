@@ -25,6 +25,10 @@ const UNKNOWN: &[u8] = b"?";
 /// A note is no longer than the largest value, but for its header.
 const MAX_NOTE_BYTES: usize = 3 << 20;
 
+/// Each version has its own copy of a note. A longer one than this is not handed on to a much
+/// shorter value, or a key that once held JSON would fill the history with a few tiny writes.
+const ALWAYS_INHERITED_BYTES: usize = 16 << 10;
+
 /// Pods under any prefix.
 static PODS: LazyLock<Collection> = LazyLock::new(|| {
     let definition = Definition::built_in("", "pods").expect("it is built in");
@@ -112,7 +116,11 @@ pub fn note_for(key: &[u8], value: &[u8], old: &Value, version: i64) -> Option<A
         return None;
     }
     let before = &*old.read();
-    let earlier = |is_for_pods| version_in(note_of(old, version).unwrap_or(UNKNOWN), is_for_pods);
+    let is_worth_keeping = |note: &&[u8]| {
+        note.len() <= ALWAYS_INHERITED_BYTES.max(4 * value.len()) || lies_among_pods(key)
+    };
+    let inherited = note_of(old, version).filter(is_worth_keeping);
+    let earlier = |is_for_pods| version_in(inherited.unwrap_or(UNKNOWN), is_for_pods);
     let old_reading = Reading::of(key, before);
     let pod = match old_reading.is_damaged_pod(earlier(true)) {
         true => earlier(true),

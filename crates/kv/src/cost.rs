@@ -1,0 +1,122 @@
+//! What it takes to answer a read or to decide a transaction, worked out before any of it is done.
+
+use std::collections::BTreeSet;
+
+use tidemark_history::{Indexes, KeyRange, Revision, View};
+use tidemark_proto::etcdserverpb::compare::CompareTarget;
+use tidemark_proto::etcdserverpb::range_request::SortTarget;
+use tidemark_proto::etcdserverpb::request_op::Request;
+use tidemark_proto::etcdserverpb::{RangeRequest, TxnRequest};
+
+use crate::validate::{MAX_OPERATIONS, MAX_VALUE_BYTES};
+use crate::{Error, query};
+
+/// The most keys that a transaction may visit, unless the store has more keys than this. A sorted or
+/// filtered read holds its order in memory, and the compares of a write hold up every later write on
+/// every member.
+const MAX_KEYS: usize = 2 << 20;
+/// The most bytes of values that a transaction may compare or sort by, since each may have to be
+/// unpacked. A transaction that is not nested can compare a value of any size in each compare.
+const MAX_VALUE_BYTES_READ: usize = 512 << 20;
+/// What reading a value counts for besides its length.
+const BYTES_PER_VALUE: usize = 1 << 10;
+/// A range may grow between this estimate and its use, so a compare of its values is never free.
+const LEAST_BYTES_PER_RANGE: usize = MAX_VALUE_BYTES_READ / MAX_OPERATIONS;
+/// Rewinding to a past revision searches and copies part of the tree for each event since.
+const KEYS_PER_UNDO: usize = 8;
+/// Checkpoints bound a rewind. At this price each operation of a branch can name its own revision.
+const MOST_KEYS_PER_REWIND: usize = 15_000;
+
+/// An estimate from above, whichever branches are taken.
+#[derive(Default)]
+pub struct Cost {
+    keys: usize,
+    /// Counted only until it passes its limit.
+    value_bytes: usize,
+    /// A past state is made once, and shared by the reads of that revision.
+    rewound: BTreeSet<i64>,
+}
+
+impl Cost {
+    /// Of a Range on its own, which has no limit: it visits the store at most once.
+    pub fn of_range<I: Indexes>(view: &View<I>, request: &RangeRequest) -> Self {
+        let mut cost = Self::default();
+        cost.add_range(view, request);
+        cost
+    }
+
+    /// Of a transaction's compares and reads. Fails if that is over the limits.
+    pub fn of_txn<I: Indexes>(view: &View<I>, request: &TxnRequest) -> Result<Self, Error> {
+        let mut cost = Self::default();
+        cost.add_txn(view, request);
+        let is_within = cost.keys <= MAX_KEYS.max(view.head.records().len())
+            && cost.value_bytes <= MAX_VALUE_BYTES_READ;
+        is_within.then_some(cost).ok_or(Error::RequestTooLarge)
+    }
+
+    /// As one number: the keys that could be visited in the same time.
+    pub fn visits(&self) -> usize {
+        self.keys + self.value_bytes / BYTES_PER_VALUE
+    }
+
+    fn add_txn<I: Indexes>(&mut self, view: &View<I>, request: &TxnRequest) {
+        for compare in &request.compare {
+            let keys = || KeyRange::from_etcd(&compare.key, &compare.range_end);
+            let is_range = !compare.range_end.is_empty();
+            self.keys += match is_range {
+                true => view.head.positions(&keys()).len(),
+                false => 1,
+            };
+            if compare.target() == CompareTarget::Value {
+                let least = self.value_bytes + usize::from(is_range) * LEAST_BYTES_PER_RANGE;
+                self.add_values(view, &keys());
+                self.value_bytes = self.value_bytes.max(least);
+            }
+        }
+        for operation in request.success.iter().chain(&request.failure) {
+            match &operation.request {
+                Some(Request::RequestRange(range)) => self.add_range(view, range),
+                Some(Request::RequestTxn(nested)) => self.add_txn(view, nested),
+                // However many deletes cover a key, it is deleted once.
+                _ => {}
+            }
+        }
+    }
+
+    fn add_range<I: Indexes>(&mut self, view: &View<I>, request: &RangeRequest) {
+        let undone = match request.revision {
+            ..=0 => 0,
+            past => view.events(Revision(past), view.revision()).len(),
+        };
+        if undone > 0 && self.rewound.insert(request.revision) {
+            self.keys += MOST_KEYS_PER_REWIND.min(undone * KEYS_PER_UNDO);
+        }
+        let sorts_by_value = request.sort_target() == SortTarget::Value && !request.count_only;
+        let keys = || KeyRange::from_etcd(&request.key, &request.range_end);
+        let is_range = !request.range_end.is_empty();
+        if sorts_by_value {
+            self.add_values(view, &keys());
+            self.value_bytes += view.window_bytes.min(undone * MAX_VALUE_BYTES);
+        }
+        if request.count_only || !is_range {
+            self.keys += 1;
+            return;
+        }
+        // Each event since may have deleted a key that the range had then.
+        let in_range = view.head.positions(&keys()).len() + undone;
+        let scans = query::filters(request) || request.sort_target() != SortTarget::Key;
+        let limit = usize::try_from(request.limit)
+            .ok()
+            .filter(|&limit| limit > 0 && !scans);
+        self.keys += in_range.min(limit.unwrap_or(usize::MAX));
+    }
+
+    fn add_values<I: Indexes>(&mut self, view: &View<I>, keys: &KeyRange) {
+        for record in view.head.records().slice(view.head.positions(keys)) {
+            if self.value_bytes > MAX_VALUE_BYTES_READ {
+                return;
+            }
+            self.value_bytes += BYTES_PER_VALUE + record.value.len();
+        }
+    }
+}
