@@ -194,23 +194,24 @@ func TestImportFailsWhileEtcdTakesWritesButNotWhileLeasesEnd(t *testing.T) {
 	require.Error(t, err, report)
 	assert.Contains(t, report, "busy changed during the copy")
 
-	var leases []clientv3.LeaseID
+	// Leases of five to seven seconds expire during one import or another.
 	for i := range 300 {
-		lease, err := client.Grant(t.Context(), 600)
+		lease, err := client.Grant(t.Context(), int64(5+i%3))
 		require.NoError(t, err)
 		_, err = client.Put(t.Context(), fmt.Sprint("event/", i), "", clientv3.WithLease(lease.ID))
 		require.NoError(t, err)
-		leases = append(leases, lease.ID)
 	}
-	report, err = during(func(round int) (err error) {
-		if round < len(leases) {
-			_, err = client.Revoke(t.Context(), leases[round])
-		}
-		// A running cache answers the end of a lease with this write.
-		_, advanced := client.Put(t.Context(), "tidemark_advance_key", "")
-		return errors.Join(err, advanced)
-	})
-	require.NoError(t, err, report)
+	for left := int64(1); left > 0; {
+		report, err = during(func(int) error {
+			// A running cache answers the end of a lease with this write.
+			_, err := client.Put(t.Context(), "tidemark_advance_key", "")
+			return err
+		})
+		require.NoError(t, err, report)
+		events, err := client.Get(t.Context(), "event/", clientv3.WithPrefix(), clientv3.WithCountOnly())
+		require.NoError(t, err)
+		left = events.Count
+	}
 }
 
 // kube-apiserver and a stock informer run throughout. Each source is cut off from its writers by

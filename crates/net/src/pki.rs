@@ -9,8 +9,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use rcgen::{
-    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose,
+    BasicConstraints, Certificate, CertificateParams, DistinguishedName, DnType,
+    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
 use rustls::pki_types::CertificateDer;
 use x509_parser::extensions::GeneralName;
@@ -209,8 +209,7 @@ impl Authority {
             params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
             params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
             let pair = generate_key()?;
-            write_private(&key, &pair.serialize_pem())?;
-            write_public(&cert, &params.self_signed(&pair)?.pem())?;
+            write_pair(&key, &pair, &cert, &params.self_signed(&pair)?)?;
         }
         let (certificates, private_key) = (
             PemFile::read(&cert)?.certificates()?,
@@ -274,8 +273,7 @@ impl Authority {
                 .push(ExtendedKeyUsagePurpose::ServerAuth);
         }
         let pair = generate_key()?;
-        write_private(&key, &pair.serialize_pem())?;
-        write_public(&cert, &params.signed_by(&pair, &self.issuer)?.pem())?;
+        write_pair(&key, &pair, &cert, &params.signed_by(&pair, &self.issuer)?)?;
         Ok(SecurityArgs {
             ca: Some(self.directory.join("ca.crt")),
             cert: Some(cert),
@@ -334,26 +332,32 @@ fn parameters(
     Ok(params)
 }
 
-fn write_private(path: &Path, pem: &str) -> anyhow::Result<()> {
-    replace(path, pem, 0o600)
-}
-
-fn write_public(path: &Path, pem: &str) -> anyhow::Result<()> {
-    replace(path, pem, 0o644)
-}
-
-/// Renames into place, because running servers read these files at any moment.
-fn replace(path: &Path, contents: &str, mode: u32) -> anyhow::Result<()> {
-    let temporary = path.with_added_extension("new");
+/// Renames into place, because running servers read these files at any moment. Both are on the disk
+/// before either is replaced, so that a full disk or a power cut does not cost a working key.
+fn write_pair(
+    key: &Path,
+    pair: &KeyPair,
+    cert: &Path,
+    certificate: &Certificate,
+) -> anyhow::Result<()> {
+    let files = [
+        (key, pair.serialize_pem(), 0o600),
+        (cert, certificate.pem(), 0o644),
+    ];
     let write = || {
-        let mut file = fs::File::options()
-            .write(true)
-            .create(true)
-            .truncate(true)
-            .mode(mode)
-            .open(&temporary)?;
-        file.write_all(contents.as_bytes())?;
-        fs::rename(&temporary, path)
+        for (path, contents, mode) in &files {
+            let mut file = fs::File::options()
+                .write(true)
+                .create(true)
+                .truncate(true)
+                .mode(*mode)
+                .open(path.with_added_extension("new"))?;
+            file.write_all(contents.as_bytes())?;
+            file.sync_all()?;
+        }
+        [key, cert]
+            .iter()
+            .try_for_each(|path| fs::rename(path.with_added_extension("new"), path))
     };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    write().with_context(|| format!("cannot write {} and {}", key.display(), cert.display()))
 }

@@ -91,11 +91,13 @@ pub enum Command {
     #[command(
         after_help = "Example:\n  tidemark restore monday.backup --name a --data-dir /var/lib/tidemark \\\n      --members a=https://10.0.0.1:7400,b=https://10.0.0.2:7400,c=https://10.0.0.3:7400"
     )]
+    #[command(mut_arg("revision", for_this_call))]
     Restore(tidemark_store::restore::Options),
     /// Found a new cluster from a running etcd whose writers are stopped. Run it for one member
     #[command(
         after_help = "Example:\n  tidemark import --config /etc/tidemark/tidemark.toml --etcd-servers https://127.0.0.1:2379 \\\n      --etcd-cafile etcd/ca.crt --etcd-certfile apiserver-etcd-client.crt --etcd-keyfile apiserver-etcd-client.key"
     )]
+    #[command(mut_arg("revision", for_this_call))]
     Import(migrate::Import),
     /// Copy the store's keys and leases into an empty etcd, while writers are stopped
     #[command(
@@ -106,6 +108,7 @@ pub enum Command {
     #[command(
         after_help = "Example:\n  tidemark overrule --endpoints https://10.0.0.1:7400 --accept-data-loss"
     )]
+    #[command(mut_arg("revision", for_this_call))]
     Overrule(operate::Overrule),
 }
 
@@ -146,4 +149,9 @@ mod tests {
         }
         check(&Cli::command(), "tidemark");
     }
+}
+
+/// A revision that was left in the settings would start a later history at numbers already used.
+fn for_this_call(argument: clap::Arg) -> clap::Arg {
+    argument.help_heading(config::REQUEST)
 }

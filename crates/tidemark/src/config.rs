@@ -388,6 +388,15 @@ mod tests {
     }
 
     #[test]
+    fn no_setting_chooses_where_a_history_starts() {
+        for command in ["restore f", "import", "overrule"] {
+            let line = format!("tidemark {command}");
+            assert_eq!(added(&line, "", &[("revision", "5")]).unwrap(), "");
+            assert!(added(&line, "revision = 5", &[]).is_err());
+        }
+    }
+
+    #[test]
     fn a_switch_takes_a_value_as_in_go_and_still_wins_over_the_environment() {
         let line = "tidemark up --tls=false --demo=True --store-arg --insecure=false";
         let environment = [("tls".to_owned(), "yes".to_owned())].into();

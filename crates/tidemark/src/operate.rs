@@ -103,7 +103,7 @@ async fn download(options: Backup) -> anyhow::Result<()> {
         options.overwrite || !options.file.exists(),
         "{name} exists: choose another name, or give --overwrite to replace it"
     );
-    let mut client = MaintenanceClient::new(options.cluster.locate()?.connect().await?)
+    let mut client = MaintenanceClient::new(options.cluster.locate()?.connect_to_copy().await?)
         .max_decoding_message_size(usize::MAX);
     let mut pieces = client
         .snapshot(pb::SnapshotRequest {})
@@ -215,6 +215,8 @@ impl Existing {
     async fn find(self) -> anyhow::Result<(Members, u64)> {
         let members = Members::of(self.cluster).await?;
         let wanted = self.member;
+        // That is the name of every member that has not started, and what an unset variable gives.
+        ensure!(!wanted.is_empty(), "give the member's name, URL or id");
         let url = parse_url(&wanted).unwrap_or_default();
         let id = u64::from_str_radix(wanted.trim_start_matches("0x"), 16).ok();
         let matches = |member: &&pb::Member| {

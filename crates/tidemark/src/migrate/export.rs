@@ -3,7 +3,7 @@
 //! etcd's API cannot set a key's revisions, so every key gets new ones. The etcd must already count
 //! above the store: then no revision that a client still holds can mean something else there.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::io::{Write, stdout};
 
 use anyhow::{Context, ensure};
@@ -15,8 +15,8 @@ use tidemark_proto::etcdserverpb::{
 use tidemark_proto::mvccpb::KeyValue;
 use tonic::Code;
 
-use super::remote::{CALLS_AT_ONCE, EtcdArgs, Extent, Remote};
-use super::verify::{ensure_unwritten_since, verify};
+use super::remote::{CALLS_AT_ONCE, EtcdArgs, Extent, Leases, Remote};
+use super::verify::Verifier;
 use crate::endpoints::{Endpoints, explain};
 
 /// etcd's default `--max-txn-ops`.
@@ -35,7 +35,7 @@ pub struct Export {
 }
 
 pub async fn export(options: Export) -> anyhow::Result<()> {
-    let store = Remote::new(options.cluster.locate()?.connect().await?);
+    let store = Remote::new(options.cluster.locate()?.connect_to_copy().await?);
     let etcd = options.etcd.connect().await?;
     let (source, target) = (store.extent().await?, etcd.extent().await?);
     ensure!(
@@ -45,20 +45,17 @@ pub async fn export(options: Export) -> anyhow::Result<()> {
     );
     ensure_above(target, source.revision)?;
 
-    let ttls = store.leases().await?;
-    grant(&etcd, &ttls).await?;
+    let leases = store.leases().await?;
+    grant(&etcd, &leases).await?;
     copy(&store, source, &etcd).await?;
 
     let copied = etcd.extent().await?;
     let live = etcd.leases().await?;
-    let ended: HashSet<_> = ttls
-        .keys()
-        .copied()
-        .filter(|id| !live.contains_key(id))
-        .collect();
     let is_same =
         |one: &KeyValue, other: &KeyValue| one.value == other.value && one.lease == other.lease;
-    let compared = verify(&store, etcd.pairs(copied, "reading back"), ended, is_same).await?;
+    let mut verifier = Verifier::new(&store, &leases);
+    let read_back = etcd.pairs(copied, "reading back");
+    let compared = verifier.compare(read_back, is_same).await?;
     // A watch from one of the store's revisions must hear "too old", and not the copy as changes.
     let compaction = CompactionRequest {
         revision: copied.revision,
@@ -67,7 +64,7 @@ pub async fn export(options: Export) -> anyhow::Result<()> {
     if copied.revision > target.revision {
         etcd.kv().compact(compaction).await.map_err(explain)?;
     }
-    ensure_above(target, ensure_unwritten_since(&store, compared).await?)?;
+    ensure_above(target, verifier.check_since(compared).await?)?;
     Ok(writeln!(
         stdout(),
         "exported and verified {} keys and {} leases from revision {}; the etcd is at revision {}",
@@ -90,10 +87,11 @@ fn ensure_above(etcd: Extent, store_revision: i64) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn grant(etcd: &Remote, ttls: &BTreeMap<i64, i64>) -> anyhow::Result<()> {
-    stream::iter(ttls)
+async fn grant(etcd: &Remote, leases: &Leases) -> anyhow::Result<()> {
+    stream::iter(leases)
         .map(Ok)
-        .try_for_each_concurrent(CALLS_AT_ONCE, async |(&id, &ttl)| {
+        .try_for_each_concurrent(CALLS_AT_ONCE, async |(&id, lease)| {
+            let ttl = lease.granted_ttl;
             let granted = etcd
                 .lease()
                 .lease_grant(LeaseGrantRequest { id, ttl })
@@ -135,7 +133,7 @@ async fn put_all(etcd: &Remote, mut batch: Vec<KeyValue>) -> anyhow::Result<()> 
         if refusal.code() == Code::NotFound {
             let leases: HashSet<_> = batch.iter().map(|pair| pair.lease).collect();
             for lease in leases.into_iter().filter(|&lease| lease != 0) {
-                if etcd.granted_ttl(lease).await?.is_none() {
+                if etcd.live_lease(lease).await?.is_none() {
                     batch.retain(|pair| pair.lease != lease);
                 }
             }

@@ -1,6 +1,6 @@
 //! Founds a store from a running etcd.
 
-use std::collections::HashSet;
+use std::collections::BTreeMap;
 use std::io::{Write, stdout};
 use std::sync::Arc;
 
@@ -13,8 +13,8 @@ use tidemark_mvcc::{Machine, State};
 use tidemark_proto::mvccpb::KeyValue;
 use tidemark_store::restore::{Founder, Restored};
 
-use super::remote::{EtcdArgs, Remote};
-use super::verify::{ensure_unwritten_since, verify};
+use super::remote::{EtcdArgs, Leases, Remote};
+use super::verify::Verifier;
 
 /// A refusal names this many keys, and this much of each.
 const NAMED_KEYS: usize = 20;
@@ -32,7 +32,7 @@ pub struct Import {
 pub async fn import(options: Import) -> anyhow::Result<()> {
     let founding = options.founder.begin().await?;
     let etcd = options.etcd.connect().await?;
-    let copied = copy(&etcd).await.context("cannot read the etcd")?;
+    let (copied, leases) = copy(&etcd).await.context("cannot read the etcd")?;
     ensure_writable(&copied)?;
     // What is verified has been through the format in which it will be stored.
     let mut machine = Machine::default();
@@ -41,9 +41,10 @@ pub async fn import(options: Import) -> anyhow::Result<()> {
     let state = machine.state();
     let records = state.view.head.records().iter();
     let pairs = stream::iter(records.map(|record| Ok(to_pair(record))));
-    let compared = verify(&etcd, pairs.boxed(), HashSet::new(), KeyValue::eq).await?;
+    let mut verifier = Verifier::new(&etcd, &leases);
+    let compared = verifier.compare(pairs.boxed(), KeyValue::eq).await?;
     let last_check = async |start: Revision| {
-        let reached = ensure_unwritten_since(&etcd, compared).await?;
+        let reached = verifier.check_since(compared).await?;
         ensure!(
             reached < start.0,
             "the etcd has reached revision {reached} meanwhile: give a higher --revision"
@@ -67,7 +68,7 @@ pub async fn import(options: Import) -> anyhow::Result<()> {
     )?)
 }
 
-async fn copy(etcd: &Remote) -> anyhow::Result<State> {
+async fn copy(etcd: &Remote) -> anyhow::Result<(State, Leases)> {
     let extent = etcd.extent().await?;
     let records = etcd.pairs(extent, "copying").map_ok(to_record);
     let records: Vec<_> = records.try_collect().await?;
@@ -75,13 +76,15 @@ async fn copy(etcd: &Remote) -> anyhow::Result<State> {
         records.is_sorted_by(|one, next| one.key < next.key),
         "it sent its keys out of order"
     );
-    let mut ttls = etcd.leases().await?;
+    let leases = etcd.leases().await?;
+    let mut ttls = BTreeMap::from_iter(leases.iter().map(|(&id, lease)| (id, lease.granted_ttl)));
     // A lease that has ended since the keys were read gets the shortest TTL, and so ends here too.
     for record in records.iter().filter(|record| record.lease != 0) {
         ttls.entry(record.lease).or_insert(0);
     }
     let head = Snapshot::from_sorted(Revision(extent.revision), records);
-    Ok(State::imported(head, &ttls).expect("every key's lease has a TTL"))
+    let state = State::imported(head, &ttls).expect("every key's lease has a TTL");
+    Ok((state, leases))
 }
 
 /// An etcd with a raised limit may hold keys that the store would never let anyone write again.

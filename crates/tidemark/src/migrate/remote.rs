@@ -14,8 +14,8 @@ use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{
-    LeaseLeasesRequest, LeaseTimeToLiveRequest, RangeRequest, RangeResponse, WatchCreateRequest,
-    WatchRequest,
+    LeaseLeasesRequest, LeaseStatus, LeaseTimeToLiveRequest, RangeRequest, RangeResponse,
+    WatchCreateRequest, WatchRequest,
 };
 use tidemark_proto::mvccpb::{Event, KeyValue};
 use tokio::time::timeout;
@@ -70,7 +70,7 @@ impl EtcdArgs {
             caches: Vec::new(),
             security: security.load_for_dialing()?,
         };
-        Ok(Remote::new(cluster.connect().await?))
+        Ok(Remote::new(cluster.connect_to_copy().await?))
     }
 }
 
@@ -82,6 +82,15 @@ pub type Pairs<'a> = BoxStream<'a, anyhow::Result<KeyValue>>;
 pub struct Extent {
     pub revision: i64,
     pub keys: i64,
+}
+
+pub type Leases = BTreeMap<i64, Lease>;
+
+pub struct Lease {
+    /// In seconds.
+    pub granted_ttl: i64,
+    /// It cannot expire before this. If it ends sooner, a client has revoked it.
+    pub lasts_until: Instant,
 }
 
 pub struct Remote {
@@ -190,11 +199,11 @@ impl Remote {
         Ok(events)
     }
 
-    /// The TTL in seconds that each live lease was granted, by id.
-    pub async fn leases(&self) -> anyhow::Result<BTreeMap<i64, i64>> {
+    /// The live leases, by id.
+    pub async fn leases(&self) -> anyhow::Result<Leases> {
         let listed = self.lease().lease_leases(LeaseLeasesRequest {}).await;
         stream::iter(listed.map_err(explain)?.into_inner().leases)
-            .map(async |lease| Ok(self.granted_ttl(lease.id).await?.map(|ttl| (lease.id, ttl))))
+            .map(async |LeaseStatus { id }| Ok(self.live_lease(id).await?.map(|lease| (id, lease))))
             .buffer_unordered(CALLS_AT_ONCE)
             .try_filter_map(async |live| Ok(live))
             .try_collect()
@@ -202,10 +211,14 @@ impl Remote {
     }
 
     /// `None` once the lease has ended.
-    pub async fn granted_ttl(&self, id: i64) -> anyhow::Result<Option<i64>> {
-        let request = LeaseTimeToLiveRequest { id, keys: false };
+    pub async fn live_lease(&self, id: i64) -> anyhow::Result<Option<Lease>> {
+        let (request, asked) = (LeaseTimeToLiveRequest { id, keys: false }, Instant::now());
         let answer = self.lease().lease_time_to_live(request).await;
-        Ok(Some(answer.map_err(explain)?.into_inner().granted_ttl).filter(|&ttl| ttl > 0))
+        let answer = answer.map_err(explain)?.into_inner();
+        Ok((answer.granted_ttl > 0).then(|| Lease {
+            granted_ttl: answer.granted_ttl,
+            lasts_until: asked + Duration::from_secs(answer.ttl.clamp(0, u32::MAX.into()) as u64),
+        }))
     }
 }
 

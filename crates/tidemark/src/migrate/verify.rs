@@ -3,90 +3,128 @@
 use std::cmp::Ordering;
 use std::collections::HashSet;
 use std::future::ready;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use futures::TryStreamExt;
 use tidemark_cache::HttpApi;
 use tidemark_proto::mvccpb::KeyValue;
 use tidemark_proto::mvccpb::event::EventType;
+use tokio::time::sleep;
 
-use super::remote::{Pairs, Remote};
+use super::remote::{Leases, Pairs, Remote};
 
-/// Checks that `copy` has exactly the keys that `source` has now, each `is_same` as the original,
-/// and returns the source's revision.
+/// A lease that nobody renews can end in the copy this much sooner than at the source.
+const EXPIRY_SLACK: Duration = Duration::from_secs(3);
+const EXPIRY_POLL: Duration = Duration::from_millis(100);
+
+/// Finds writes to a source whose writers should be stopped.
 ///
-/// Leases go on ending while writers are stopped. So a key may be missing on one side if its lease
-/// has ended at the source, or is in `ended`, the leases known to have ended in the copy.
-pub async fn verify(
-    source: &Remote,
-    copy: Pairs<'_>,
-    mut ended: HashSet<i64>,
-    is_same: fn(&KeyValue, &KeyValue) -> bool,
-) -> anyhow::Result<i64> {
-    let extent = source.extent().await?;
-    // Caches may keep running, and the end of a lease can make one write its own key.
-    let is_data = |pair: &KeyValue| ready(pair.key != HttpApi::ADVANCE_KEY);
-    let mut originals = source.pairs(extent, "verifying").try_filter(is_data);
-    let mut copy = copy.try_filter(is_data);
-    let (mut original, mut copied) = (originals.try_next().await?, copy.try_next().await?);
-    loop {
-        let order = match (&original, &copied) {
-            (None, None) => break,
-            (Some(original), Some(copied)) => original.key.cmp(&copied.key),
-            (Some(_), None) => Ordering::Less,
-            (None, Some(_)) => Ordering::Greater,
-        };
-        match (order, &original, &copied) {
-            (Ordering::Equal, Some(original), Some(copied)) if is_same(original, copied) => {}
-            (Ordering::Less, Some(original), _) if ended.contains(&original.lease) => {}
-            (Ordering::Greater, _, Some(copied)) if copied.lease != 0 => {
-                let has_ended = ended.contains(&copied.lease)
-                    || source.granted_ttl(copied.lease).await?.is_none();
-                ensure!(has_ended, changed(copied));
-                ended.insert(copied.lease);
-            }
-            (Ordering::Greater, _, Some(pair)) | (_, Some(pair), _) => bail!(changed(pair)),
-            _ => unreachable!("the side that sorts first has a key"),
-        }
-        if order.is_le() {
-            original = originals.try_next().await?;
-        }
-        if order.is_ge() {
-            copied = copy.try_next().await?;
-        }
-    }
-    Ok(extent.revision)
+/// Leases go on expiring meanwhile, so a key may be missing on one side if its lease has expired
+/// at the source. A revocation or a renewal is a write like any other, which the copy would undo.
+pub struct Verifier<'a> {
+    source: &'a Remote,
+    /// As they were copied.
+    leases: &'a Leases,
+    expired: HashSet<i64>,
 }
 
-/// Checks that nothing but the end of a lease has changed `source` after the revision `compared`,
-/// and returns its revision now.
-///
-/// A comparison takes as long as the copy and sees one revision. The events since then take a moment.
-pub async fn ensure_unwritten_since(source: &Remote, compared: i64) -> anyhow::Result<i64> {
-    let reached = source.extent().await?.revision;
-    let events = source.events(compared, reached).await;
-    let mut ended = HashSet::new();
-    for event in events.context("cannot tell whether the source was written during the copy")? {
-        let is_deletion = event.r#type() == EventType::Delete;
-        let pair = event.kv.unwrap_or_default();
-        let lease = event.prev_kv.map_or(0, |previous| previous.lease);
-        let may_have_expired = is_deletion && lease != 0;
-        if may_have_expired && !ended.contains(&lease) && source.granted_ttl(lease).await?.is_none()
-        {
-            ended.insert(lease);
+impl<'a> Verifier<'a> {
+    pub fn new(source: &'a Remote, leases: &'a Leases) -> Self {
+        Self {
+            source,
+            leases,
+            expired: HashSet::new(),
         }
-        let has_expired = may_have_expired && ended.contains(&lease);
-        ensure!(
-            has_expired || pair.key == HttpApi::ADVANCE_KEY,
-            changed(&pair)
-        );
     }
-    Ok(reached)
+
+    /// Checks that `copy` has exactly the keys that the source has now, each `is_same` as the
+    /// original, and returns the source's revision.
+    pub async fn compare(
+        &mut self,
+        copy: Pairs<'_>,
+        is_same: fn(&KeyValue, &KeyValue) -> bool,
+    ) -> anyhow::Result<i64> {
+        let extent = self.source.extent().await?;
+        let is_data = |pair: &KeyValue| ready(is_data(pair));
+        let mut originals = self.source.pairs(extent, "verifying").try_filter(is_data);
+        let mut copy = copy.try_filter(is_data);
+        let (mut original, mut copied) = (originals.try_next().await?, copy.try_next().await?);
+        loop {
+            let order = match (&original, &copied) {
+                (None, None) => break,
+                (Some(original), Some(copied)) => original.key.cmp(&copied.key),
+                (Some(_), None) => Ordering::Less,
+                (None, Some(_)) => Ordering::Greater,
+            };
+            match (order, &original, &copied) {
+                (Ordering::Equal, Some(original), Some(copied)) => {
+                    ensure!(is_same(original, copied), changed(original))
+                }
+                (Ordering::Less, Some(alone), _) | (Ordering::Greater, _, Some(alone)) => {
+                    ensure!(self.has_expired(alone.lease).await?, changed(alone))
+                }
+                _ => unreachable!("the side that sorts first has a key"),
+            }
+            if order.is_le() {
+                original = originals.try_next().await?;
+            }
+            if order.is_ge() {
+                copied = copy.try_next().await?;
+            }
+        }
+        Ok(extent.revision)
+    }
+
+    /// Checks the source's events after the revision `compared`, and returns its revision now.
+    ///
+    /// A comparison takes as long as the copy and sees one revision. The events take a moment.
+    pub async fn check_since(&mut self, compared: i64) -> anyhow::Result<i64> {
+        let reached = self.source.extent().await?.revision;
+        let events = self.source.events(compared, reached).await;
+        for event in events.context("cannot tell whether the source was written during the copy")? {
+            let is_deletion = event.r#type() == EventType::Delete;
+            let pair = event.kv.unwrap_or_default();
+            let lease = event.prev_kv.map_or(0, |previous| previous.lease);
+            ensure!(
+                !is_data(&pair) || (is_deletion && self.has_expired(lease).await?),
+                changed(&pair)
+            );
+        }
+        Ok(reached)
+    }
+
+    async fn has_expired(&mut self, id: i64) -> anyhow::Result<bool> {
+        if id == 0 {
+            return Ok(false);
+        }
+        let give_up_at = Instant::now() + EXPIRY_SLACK;
+        while !self.expired.contains(&id) && Instant::now() < give_up_at {
+            if self.source.live_lease(id).await?.is_some() {
+                sleep(EXPIRY_POLL).await;
+            } else if (self.leases.get(&id)).is_some_and(|it| Instant::now() < it.lasts_until) {
+                break;
+            } else {
+                self.expired.insert(id);
+            }
+        }
+        Ok(self.expired.contains(&id))
+    }
+}
+
+/// Caches may keep running, and the end of a lease can make one write its own key.
+fn is_data(pair: &KeyValue) -> bool {
+    pair.key != HttpApi::ADVANCE_KEY
 }
 
 fn changed(pair: &KeyValue) -> String {
+    let what = if pair.lease == 0 {
+        ""
+    } else {
+        ", or its lease was renewed or revoked"
+    };
     format!(
-        "{} changed during the copy: stop every writer, and start again",
+        "{} changed during the copy{what}: stop every writer, and start again",
         pair.key.escape_ascii()
     )
 }

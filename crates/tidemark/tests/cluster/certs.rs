@@ -183,3 +183,26 @@ async fn nothing_is_renewed_under_another_authority() {
     assert!(error.contains("is not from an authority"), "{error}");
     assert!(read() == before);
 }
+
+#[tokio::test]
+async fn a_serving_certificate_is_not_signed_by_another_authority_of_the_same_name() {
+    let (old, new) = (authority().await, authority().await);
+    Output::of(certs(old.path(), &["--store=s=a.example"]))
+        .await
+        .success();
+    let flag = format!("--serving-like={}", old.path().join("s.crt").display());
+    let error = Output::of(certs(new.path(), &[&flag])).await.failure();
+    assert!(error.contains("is not from the authority"), "{error}");
+}
+
+#[tokio::test]
+async fn a_renewal_that_cannot_write_its_certificate_keeps_the_working_key() {
+    let pki = authority().await;
+    let issue = || Output::of(certs(pki.path(), &["--reader=a"]));
+    issue().await.success();
+    let key = || fs::read(pki.path().join("a.key")).unwrap();
+    let before = key();
+    fs::create_dir(pki.path().join("a.crt.new")).unwrap();
+    issue().await.failure();
+    assert!(key() == before);
+}

@@ -19,20 +19,41 @@ const REVOKE: Write = |etcd, id| {
     async move { _ = etcd.lease().lease_revoke(request).await.unwrap() }.boxed()
 };
 
-/// A way to `source` on which `write` happens just before the comparison's page is read. That is
-/// the last of the five Ranges that a probe, a copy and a comparison of a small store make.
-async fn written_during_comparison(source: &Cluster, write: Write) -> String {
-    let etcd = source.stores[0].etcd();
-    let lease = etcd.grant(1000).await;
+const EXPIRE: Write = |etcd, _| {
+    async move {
+        while etcd.get("/late").await.is_some() {
+            tokio::time::sleep(std::time::Duration::from_millis(25)).await;
+        }
+    }
+    .boxed()
+};
+
+/// Of the five Ranges that a probe, a copy and a comparison of a small store make, these read the
+/// copy's page, the revision to compare, and the comparison's page.
+const COPY: usize = 2;
+const BEFORE_COMPARISON: usize = 3;
+const COMPARISON: usize = 4;
+
+/// A way to `source`, which gets one key with a lease of `ttl`. Just before Range number `moment`,
+/// `write` is done to the store of `written`.
+async fn written_at(
+    moment: usize,
+    source: &Cluster,
+    ttl: i64,
+    write: Write,
+    written: &Cluster,
+) -> String {
+    let (etcd, written) = (source.stores[0].etcd(), written.stores[0].etcd());
+    let lease = etcd.grant(ttl).await;
     put_on_lease(&etcd, "/late", lease).await;
     let ranges = Arc::new(AtomicUsize::new(0));
     go_between(source, move |request| {
-        if !request.uri().path().ends_with("/Range") || ranges.fetch_add(1, SeqCst) != 4 {
+        if !request.uri().path().ends_with("/Range") || ranges.fetch_add(1, SeqCst) != moment {
             return Continue(request);
         }
-        let etcd = etcd.clone();
+        let (etcd, written) = (etcd.clone(), written.clone());
         let answer = async move {
-            write(etcd.clone(), lease).await;
+            write(written, lease).await;
             etcd.channel.oneshot(request).await.unwrap()
         };
         Break(answer.boxed())
@@ -41,11 +62,18 @@ async fn written_during_comparison(source: &Cluster, write: Write) -> String {
 }
 
 #[tokio::test]
-async fn an_import_fails_unless_it_was_only_the_end_of_a_lease() {
-    for (write, is_harmless) in [(PUT, false), (DELETE, false), (REVOKE, true)] {
+async fn an_import_fails_unless_it_was_only_the_expiry_of_a_lease() {
+    for (moment, ttl, write, is_harmless) in [
+        (COMPARISON, 1000, PUT, false),
+        (COMPARISON, 1000, DELETE, false),
+        (COMPARISON, 1000, REVOKE, false),
+        (BEFORE_COMPARISON, 1000, REVOKE, false),
+        (COMPARISON, 2, EXPIRE, true),
+        (BEFORE_COMPARISON, 2, EXPIRE, true),
+    ] {
         let source = stores(1, &[]).await;
         let directory = source.path().join("imported");
-        let url = written_during_comparison(&source, write).await;
+        let url = written_at(moment, &source, ttl, write, &source).await;
         let output = tidemark([
             "import".into(),
             format!("--etcd-servers={url}"),
@@ -63,7 +91,17 @@ async fn an_import_fails_unless_it_was_only_the_end_of_a_lease() {
 async fn an_export_fails() {
     let source = stores(1, &["--first-revision=1"]).await;
     let target = stores(1, &[]).await;
-    let url = written_during_comparison(&source, PUT).await;
+    let url = written_at(COMPARISON, &source, 1000, PUT, &source).await;
+    let etcd = &target.stores[0].url;
+    let output = tidemark(["export", "--endpoints", &url, "--etcd-servers", etcd]).await;
+    assert!(output.failure().contains("/late changed"));
+}
+
+#[tokio::test]
+async fn an_export_fails_if_a_lease_ends_only_in_the_copy() {
+    let source = stores(1, &["--first-revision=1"]).await;
+    let target = stores(1, &[]).await;
+    let url = written_at(COPY, &source, 1000, REVOKE, &target).await;
     let etcd = &target.stores[0].url;
     let output = tidemark(["export", "--endpoints", &url, "--etcd-servers", etcd]).await;
     assert!(output.failure().contains("/late changed"));

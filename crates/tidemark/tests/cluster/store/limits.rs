@@ -146,3 +146,49 @@ async fn a_long_log_keeps_only_its_newest_segment_open() {
     store.restart().await;
     assert!(open() <= 2, "{} are open after a restart", open());
 }
+
+#[tokio::test]
+async fn a_member_that_lags_behind_a_delete_does_not_refuse_for_space() {
+    let cluster = stores(3, &["--quota-bytes=1MiB", "--election-timeout=5s"]).await;
+    let leader = cluster.leader().await;
+    let (follower, value) = (cluster.stores_except(leader)[0], noise(600_000));
+    follower.etcd().put("/first", &value).await;
+    cluster.link(follower, leader, Link::Frozen);
+    cluster.link(leader, follower, Link::Frozen);
+    leader.etcd().delete("/first").await;
+    let etcd = follower.etcd();
+    let mut put = std::pin::pin!(etcd.try_put("/second", &value));
+    let early = tokio::time::timeout(std::time::Duration::from_millis(500), &mut put).await;
+    assert!(early.is_err(), "{early:?}");
+    cluster.heal();
+    put.await.unwrap();
+}
+
+fn json_of(bytes: usize) -> String {
+    format!(r#"{{"x":"{}"}}"#, "x".repeat(bytes))
+}
+
+#[tokio::test]
+async fn the_version_that_is_kept_beside_a_damaged_value_counts_against_the_quota() {
+    let cluster = stores(1, &["--quota-bytes=1MiB"]).await;
+    let etcd = cluster.stores[0].etcd();
+    etcd.put("/app/a", json_of(600_000)).await;
+    let refusal = etcd
+        .try_put("/app/a", "x".repeat(600_000))
+        .await
+        .unwrap_err();
+    assert!(Error::NoSpace.is(&refusal), "{refusal}");
+    etcd.put("/app/a", json_of(600_000)).await;
+    etcd.put("/app/a", "").await;
+}
+
+#[tokio::test]
+async fn tiny_writes_to_a_key_that_once_held_much_json_add_little_history() {
+    let cluster = stores(1, &[]).await;
+    let (store, etcd) = (&cluster.stores[0], cluster.stores[0].etcd());
+    etcd.put("/registry/app/state", json_of(1_000_000)).await;
+    for count in 0..20 {
+        etcd.put("/registry/app/state", count.to_string()).await;
+    }
+    assert!(store.metric("tidemark_store_history_bytes").await < 3e6);
+}

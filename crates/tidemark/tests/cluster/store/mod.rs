@@ -2,6 +2,7 @@
 
 mod backups;
 mod chosen_revisions;
+mod costly_requests;
 mod durability;
 mod formats;
 mod guarded_revokes;
@@ -9,8 +10,11 @@ mod late_writes;
 mod leases;
 mod limits;
 mod membership;
+mod moved_directory;
 pub mod new_history;
+mod stray_endpoints;
 mod unfinished_restores;
+mod unnamed_members;
 
 use std::cell::Cell;
 
