@@ -41,7 +41,7 @@ pub const HTTP_PORT: u16 = 8080;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const NEVER_FORGET: Forgetting = Forgetting {
     history_age: Duration::from_secs(3600),
-    history_bytes: Some(1 << 30),
+    history_bytes: 1 << 30,
     window_age: Duration::from_secs(3600),
     window_bytes: 1 << 30,
     has_compactor: false,

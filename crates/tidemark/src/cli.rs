@@ -123,6 +123,11 @@ impl Cli {
     }
 }
 
+/// A revision that was left in the settings would start a later history at numbers already used.
+fn for_this_call(argument: clap::Arg) -> clap::Arg {
+    argument.help_heading(config::REQUEST)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -149,9 +154,4 @@ mod tests {
         }
         check(&Cli::command(), "tidemark");
     }
-}
-
-/// A revision that was left in the settings would start a later history at numbers already used.
-fn for_this_call(argument: clap::Arg) -> clap::Arg {
-    argument.help_heading(config::REQUEST)
 }
