@@ -1,5 +1,7 @@
 # Knowing that upstream still has the cache's history
 
+[trust](trust.md) has replaced the verdicts below. The replay of the latest events stands, as the first step of a comparison.
+
 ## The problem
 
 etcd derives its cluster id from its flags, so a restore without `--initial-cluster-token` keeps it. The cache

@@ -1,7 +1,7 @@
 # Which history a cache believes
 
 **Result.** A cache takes on a history only when most addresses in `--upstream` serve it, or when one member records the cache's
-history as its predecessor. The decision stands.
+history as its predecessor. [trust](trust.md) has replaced it for a running cache, and for caches beside members.
 
 ## The problem
 

@@ -39,7 +39,7 @@ majority. A voter's *seat* is taken by a history in two ways:
 - That history answers at the address where the voter last answered, or at the one that the cluster lists for it. An address loses its seat when its member is removed or moves.
 - That history lists the voter's address as a member. It has answered a linearizable read, so most of its members are up. Those outside the old cluster are subtracted.
 
-So a stray takes at most one seat, and former addresses take none, however many of `--upstream` they are. One member is still enough for a history that an overrule made from the cache's.
+So a stray takes at most one seat, and former addresses take none, however many of `--upstream` they are. The history must also answer at a configured address, as before. One member is still enough for a history that an overrule made from the cache's.
 
 A cache that knows no voters counts the addresses in `--upstream`, silent ones too: at its start, behind caches, and if etcd hides its members.
 
@@ -53,4 +53,5 @@ failed to answer once, so that a slow member is recognised first.
 | --- | --- |
 | Compare keys and revisions, but not values | Two histories can write the same keys in the same order |
 | A random id for each Raft term, which a probe could ask about | It would be exact, and free. It needs a new format of the log and of snapshots, and does nothing for etcd |
+| Try a member at its listed address whenever its configured one fails | It went round the proxies that some tests put before the store, as it would round an operator's. It is now done only for a member that has moved |
 | An edge starts over whenever it has lost every member | Every restart of a store of one would make all its watchers list again |

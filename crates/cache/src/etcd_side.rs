@@ -132,6 +132,10 @@ impl Backend for EtcdSide {
         self.cache.mirror.era().0
     }
 
+    fn run_id(&self) -> u64 {
+        self.cache.mirror.run_id()
+    }
+
     fn has_right_prefix(&self) -> bool {
         self.cache.mirror.has_right_prefix()
     }

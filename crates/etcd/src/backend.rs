@@ -80,6 +80,12 @@ pub trait Backend: Send + Sync + 'static {
         1
     }
 
+    /// Tells this process from all others, so that a cache need not compare its history again on a
+    /// new connection. Zero says nothing.
+    fn run_id(&self) -> u64 {
+        0
+    }
+
     /// Whether it is a cache that has keys, and misses no objects among them.
     fn has_right_prefix(&self) -> bool {
         false

@@ -19,7 +19,7 @@ use crate::refill::Refill;
 use crate::slices::fetch_slices;
 use crate::timing::{MAX_BACKFILL_REST, REFILL_DELAY, TRIM_INTERVAL};
 use crate::trimmed::Trimmed;
-use crate::upstream::{Backfill, Batch, Compacted, Copy, Found, Past, Upstream, Witness, intake};
+use crate::upstream::{Backfill, Batch, Compacted, Copy, Found, Past, Upstream, intake};
 
 /// A mirror that is catching up publishes at least this often, and lets other tasks run.
 const MAX_UNPUBLISHED_EVENTS: usize = 512;
@@ -112,7 +112,7 @@ impl<'a> Ingest<'a> {
         start: Probed,
     ) -> Self {
         let (upstream, slices) = (&mirror.upstream, &mirror.slices);
-        *upstream.members.witness.lock() = Witness::new(start.era, start.revision);
+        (upstream.members.witness.lock()).begin(start.era, start.revision);
         *mirror.trimmed.lock() = Trimmed::default();
         let refills = !matches!(course.phase, Phase::Edge(_));
         let mut trims = tokio::time::interval(TRIM_INTERVAL);
@@ -152,7 +152,7 @@ impl<'a> Ingest<'a> {
     async fn follow(&mut self) -> Input {
         let mut reach = self.mirror.reach.subscribe();
         loop {
-            self.copy = (self.refill.as_mut()).and_then(|refill| refill.finish(self.through));
+            self.copy = self.finish_refill();
             if self.copy.is_some() {
                 return Input::Refilled(self.through);
             }
@@ -186,6 +186,20 @@ impl<'a> Ingest<'a> {
                 },
             }
         }
+    }
+
+    /// The copy, if it is whole now. One that may have parts of another history is begun again.
+    fn finish_refill(&mut self) -> Option<Copy> {
+        let refill = self.refill.as_mut()?;
+        let mut witness = self.upstream.members.witness.lock();
+        if std::mem::take(&mut witness.is_doubted) {
+            let mut start = self.start;
+            start.revision = self.through;
+            *refill = Refill::begin(self.upstream, start);
+        }
+        let copy = refill.finish(self.through)?;
+        witness.copied_at = Some(self.through);
+        Some(copy)
     }
 
     /// Publishes a history that does not continue the last one.
@@ -247,8 +261,10 @@ impl<'a> Ingest<'a> {
             events += batch.changes.len();
             match self.phase {
                 Phase::Edge(_) => self.end_watches_of_dropped_slices(),
-                // An edge sees only some of the events, so it could not compare a replay with them.
-                _ => self.upstream.members.witness.lock().extend(&batch),
+                Phase::Whole(_) if self.upstream.members.witness.lock().is_doubted => {
+                    return Err(Compacted);
+                }
+                _ => {}
             }
             self.change_all(batch.changes);
             self.through = batch.through;

@@ -32,6 +32,7 @@ pub struct Mirror {
     /// When the window was last lost to compaction, within the present history.
     pub(crate) window_lost: watch::Sender<Option<Instant>>,
     old_states: Arc<OldStates>,
+    first_run_id: u64,
 }
 
 impl Mirror {
@@ -47,12 +48,15 @@ impl Mirror {
         let index = Index::assemble(Arc::new(catalog), Vec::new());
         let history = History::without_state(HistoryId(0), Revision(0), index);
         let home = random.random_range(0..settings.upstream.len());
-        let upstream = Arc::new(Upstream::new(settings, history.reader(), dialer, home)?);
+        let slices = Arc::new(Slices::new(history.reader(), settings.edge));
+        let upstream = Upstream::new(settings, history.reader(), slices.clone(), dialer, home);
+        let upstream = Arc::new(upstream?);
         if upstream.settings.allow_empty_prefix {
             upstream.proof.prefix.send_replace(Prefix::Right);
         }
         let mirror = Arc::new(Self {
-            slices: Arc::new(Slices::new(history.reader(), upstream.settings.edge)),
+            slices,
+            first_run_id: SmallRng::seed_from_u64(!seed).random(),
             old_states: Arc::new(OldStates::new(upstream.clone())),
             upstream,
             reach: Reach::default(),
@@ -109,6 +113,12 @@ impl Mirror {
     /// The era of the published history. Clients may still have revisions of earlier ones.
     pub fn era(&self) -> Era {
         self.history().view().indexes.era.max(Era::FIRST)
+    }
+
+    /// Tells this process from others. It changes when the mirror goes on in the same era without
+    /// proof that the history is the same, so that the mirrors behind it compare theirs.
+    pub fn run_id(&self) -> u64 {
+        (self.first_run_id).wrapping_add(self.upstream.members.doubts())
     }
 
     /// Whether it holds only slices, and never refills.

@@ -22,7 +22,11 @@ pub const HEARTBEAT: Ticks = 2;
 pub const HEDGE_DELAY: Duration = Duration::from_millis(50);
 /// A connection that leaves a probe unanswered for this long is given up.
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a new connection may take to replay the mirror's latest events.
+/// How long the servers that were trusted get to vouch for an unknown one, before it is compared.
+pub const VOUCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often the watch that goes with a connection to etcd is used, so that no proxy ends it as idle.
+pub const SENTINEL_KEEP_ALIVE: Duration = Duration::from_secs(5);
+/// How long an unknown server may take at first for one step of a comparison.
 pub const REPLAY_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often the mirror tries its home member again, and connects to those that it has lost.
 pub const HOMECOMING_INTERVAL: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(20);
@@ -35,6 +39,9 @@ pub const ROSTER_INTERVAL: Duration = Duration::from_secs(1);
 pub const FEED_SILENCE: Duration = Duration::from_millis(300);
 /// A member that does deliver gets this many times as long to reach that revision.
 pub const TRICKLE_FACTOR: u32 = 5;
+/// A new connection gets this many round trips beyond that: for TCP, TLS, HTTP/2 and its first call,
+/// and as much again for a queue that grows.
+pub const OPENING_ROUND_TRIPS: u32 = 8;
 /// A member that was also beaten to the latest probe is probably frozen, and gets this fraction.
 pub const SUSPECT_DIVISOR: u32 = 6;
 /// How long a starting mirror spends on receiving what one revision replaced. It leaves the reads
@@ -87,6 +94,8 @@ pub const SLICE_REVIEW: Ticks = seconds(20);
 pub const DECLINE_MEMORY: Duration = Duration::from_millis(500);
 /// How long a reader pauses when no member can cut its slice yet.
 pub const NOT_YET_PAUSE: Duration = Duration::from_millis(100);
+/// A source sends something on a stream of slices each second.
+pub const MISSED_HEARTBEAT: Duration = Duration::from_millis(1_200);
 /// A stream that fetches slices is closed when nobody has needed it for this long.
 pub const IDLE_STREAM: Duration = Duration::from_secs(2);
 /// How often a reader that waits for a slice checks that the mirror still hears from the store.

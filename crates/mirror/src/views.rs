@@ -228,6 +228,7 @@ impl Mirror {
                 if let Some(refusal) = too_old() {
                     return Ok(Err(refusal));
                 }
+                let doubts = self.upstream.members.doubts();
                 // A slice catches up with the window, so the proof need not wait for it.
                 let proof = self.own_view(Wants::Window, age).map_ok(drop);
                 let lease = self.slices.lease(&slice, want).map(Ok);
@@ -243,7 +244,9 @@ impl Mirror {
                 let window = self.history().view();
                 // The history may have been replaced meanwhile.
                 let is_usable = |view: &Arc<View>| {
-                    want.after.is_none_or(|after| view.floor <= after) && too_old().is_none()
+                    want.after.is_none_or(|after| view.floor <= after)
+                        && too_old().is_none()
+                        && doubts == self.upstream.members.doubts()
                 };
                 if let Some(view) = lease.view(&window, &slice, read).filter(is_usable) {
                     return Ok(Ok(view));

@@ -33,8 +33,8 @@ use crate::member::Member;
 use crate::replica::Reply;
 use crate::substitutes::Substitutes;
 
-/// Caches read the members once a second. The removal of one of two voters waits this long, since
-/// the other may be so new that no cache knows of it yet.
+/// Caches read the members once a second. The removal of a voter waits this long, since those that
+/// remain may be so new that no cache knows of them yet.
 const TIME_FOR_CACHES_TO_LEARN: Duration = Duration::from_secs(2);
 
 /// The first version of a member that can read [`Command::GuardedRevoke`].
@@ -51,6 +51,7 @@ pub(crate) struct Requests {
     pub write_seconds: Histogram,
     countdowns: Mutex<Countdowns>,
     lease_ids: Mutex<SmallRng>,
+    run_id: u64,
     substitutes: Arc<Substitutes>,
     /// Clients' proposals that have no outcome yet. It is closed once the member is told to stop.
     proposals: TaskTracker,
@@ -70,6 +71,7 @@ impl Service {
             write_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 15)),
             countdowns: Mutex::default(),
             lease_ids: Mutex::new(SmallRng::seed_from_u64(seed)),
+            run_id: SmallRng::seed_from_u64(!seed).random(),
             substitutes,
             proposals: TaskTracker::new(),
             stopping: CancellationToken::new(),
@@ -114,6 +116,10 @@ impl Backend for Service {
 
     async fn barrier(&self) -> Result<(), Status> {
         self.0.member.barrier().await
+    }
+
+    fn run_id(&self) -> u64 {
+        self.0.run_id
     }
 
     fn predecessors(&self) -> Vec<u64> {
@@ -310,7 +316,7 @@ impl Store for Requests {
         request: pb::MemberRemoveRequest,
     ) -> Result<pb::MemberRemoveResponse, Status> {
         let voters = Vec::from_iter(self.members().into_iter().filter(|it| !it.is_learner));
-        if voters.len() == 2 && voters.iter().any(|it| it.id == request.id) {
+        if voters.len() > 1 && voters.iter().any(|it| it.id == request.id) {
             tokio::time::sleep(TIME_FOR_CACHES_TO_LEARN).await;
         }
         let ((), members) = self

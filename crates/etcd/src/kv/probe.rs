@@ -4,10 +4,12 @@
 use tidemark_history::{Indexes, KeyRange, Revision, View};
 use tidemark_kv::validate;
 use tidemark_proto::tidemark::v1::{ProbeRequest, ProbeResponse};
+use tonic::{Code, Status};
 
 use crate::access;
 use crate::backend::Backend;
 use crate::call::Call;
+use crate::front::Front;
 use crate::grpc::Reply;
 
 /// About 0.1 ms. A cache that is further behind asks its watch for progress.
@@ -24,29 +26,56 @@ pub async fn probe<B: Backend>(mut call: Call<B>) -> Reply {
             header: call.front.header(call.front.view().identity, Revision(0)),
             has_same_prefix: call.front.is_cache() && call.front.backend.keys() == keys,
             has_right_prefix: call.front.backend.has_right_prefix(),
+            era: call.front.backend.era(),
+            run_id: call.front.backend.run_id(),
             ..ProbeResponse::default()
         },
+        None => own_answer(&call.front, Some((&keys, Revision(request.known)))).await?,
+        // The caller has to learn of this cache's histories, so the answer is still its own. Upstream
+        // only adds since when the keys have been quiet.
         Some(upstream) => {
-            call.ask_upstream(&*upstream, call.method.path, request)
-                .await?
-        }
-        None => {
-            // Only the window is read, so a cache that is starting can answer.
-            call.front.backend.barrier_for_watches().await?;
-            let view = call.front.view();
-            ProbeResponse {
-                header: call.front.header(view.identity, view.revision()),
-                quiet_after: quiet_after(&view, &keys, Revision(request.known)).0,
-                names_history: call.front.backend.names_history(),
-                era: call.front.backend.era(),
-                predecessors: call.front.backend.predecessors(),
-                is_cache: call.front.is_cache(),
-                has_same_prefix: false,
-                has_right_prefix: false,
+            let mut answer = own_answer(&call.front, None).await?;
+            let asking = call.ask_upstream(&*upstream, call.method.path, request);
+            match asking.await {
+                Ok(ProbeResponse {
+                    header: Some(theirs),
+                    quiet_after,
+                    ..
+                }) if answer.header.is_some_and(|own| {
+                    own.cluster_id == theirs.cluster_id && own.revision <= theirs.revision
+                }) =>
+                {
+                    answer.quiet_after = answer.quiet_after.min(quiet_after);
+                }
+                Err(failure) if failure.code() != Code::Unimplemented => return Err(failure),
+                _ => {}
             }
+            answer
         }
     };
     call.reply(answer).await
+}
+
+/// `held` is the range and the caller's revision, if this server holds those keys.
+async fn own_answer<B: Backend>(
+    front: &Front<B>,
+    held: Option<(&KeyRange, Revision)>,
+) -> Result<ProbeResponse, Status> {
+    // Only the window is read, so a cache that is starting can answer.
+    front.backend.barrier_for_watches().await?;
+    let view = front.view();
+    let quiet = held.map(|(keys, known)| quiet_after(&view, keys, known));
+    Ok(ProbeResponse {
+        header: front.header(view.identity, view.revision()),
+        quiet_after: quiet.unwrap_or(view.revision()).0,
+        names_history: front.backend.names_history(),
+        era: front.backend.era(),
+        run_id: front.backend.run_id(),
+        predecessors: front.backend.predecessors(),
+        is_cache: front.is_cache(),
+        has_same_prefix: false,
+        has_right_prefix: false,
+    })
 }
 
 /// A revision after which `keys` did not change. It reads events, since a deletion leaves no trace

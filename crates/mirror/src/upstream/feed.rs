@@ -19,8 +19,8 @@ use crate::change::{Change, Changes};
 use crate::slices::{Decline, SliceStream};
 use crate::slices::{Route, Slices};
 use crate::timing::{
-    BULK_SILENCE, ETCD_PAST_SILENCE, FEED_SILENCE, HUGE_REVISION_PATIENCE, RETRY_PAUSE,
-    TRICKLE_FACTOR,
+    BULK_SILENCE, ETCD_PAST_SILENCE, FEED_SILENCE, HUGE_REVISION_PATIENCE, OPENING_ROUND_TRIPS,
+    RETRY_PAUSE, TRICKLE_FACTOR,
 };
 use crate::upstream::Upstream;
 
@@ -62,6 +62,7 @@ pub fn feed<'a>(
             lag: Lag::new(start.revision, silence),
             member: upstream.members.preferred(),
             channel: None,
+            fences: 0,
             link: None,
             failures: Failures::default(),
         };
@@ -87,6 +88,8 @@ struct Feed<'a> {
     lag: Lag,
     member: &'a Member,
     channel: Option<Channel>,
+    /// The witness's count when `channel` was opened.
+    fences: u64,
     link: Option<Link>,
     /// Those since the last update.
     failures: Failures,
@@ -158,6 +161,7 @@ impl Feed<'_> {
         };
         let outcome = self.wait(&mut link).await?;
         if let Ok(batch) = &outcome {
+            (self.upstream.members.witness.lock()).extend(batch, self.fences)?;
             self.link = Some(link);
             self.lag.deliver(batch.through);
             self.failures.reset();
@@ -167,16 +171,22 @@ impl Feed<'_> {
 
     async fn open(&mut self, with_previous: bool) -> anyhow::Result<Result<Link, Compacted>> {
         // Another member may be reachable at once, so an outage must not leave this patience long.
-        let mut patience = Patience(self.lag.patience.0.min(FEED_SILENCE * TRICKLE_FACTOR));
+        let usual = self.lag.patience.0.min(FEED_SILENCE * TRICKLE_FACTOR);
+        let mut patience =
+            Patience(usual + self.upstream.members.round_trip() * OPENING_ROUND_TRIPS);
+        let allowed = patience.0;
         let (upstream, start, after) = (self.upstream, self.start, self.lag.position);
         let opened = async {
             let channel = match self.channel.take() {
                 Some(channel) => channel,
-                None => {
-                    upstream
-                        .connect(self.member, start.era, &mut patience)
-                        .await?
-                }
+                None => loop {
+                    self.fences = upstream.members.witness.lock().fences;
+                    let connecting = upstream.connect(self.member, start.era, &mut patience);
+                    let channel = connecting.await?;
+                    if upstream.members.witness.lock().fences == self.fences {
+                        break channel;
+                    }
+                },
             };
             self.channel = Some(channel.clone());
             if !upstream.settings.edge {
@@ -201,7 +211,9 @@ impl Feed<'_> {
             Ok(rejoined.map(|()| Link::Slices(stream.into())))
         };
         let opened = opened.await;
-        self.lag.patience.0 = self.lag.patience.0.max(patience.0);
+        if patience.0 > allowed {
+            self.lag.patience.0 = self.lag.patience.0.max(Patience(usual).doubled().0);
+        }
         self.lag.reopen();
         opened
     }
@@ -209,6 +221,7 @@ impl Feed<'_> {
     /// Waits for an update, for as long as the member keeps pace with the probes.
     async fn wait(&mut self, link: &mut Link) -> anyhow::Result<Result<Batch, Compacted>> {
         let members = &self.upstream.members;
+        self.lag.round_trip = members.round_trip();
         self.lag.listen(Instant::now());
         let mut activity = link.activity();
         // Every wait ends with the revision that was unfinished at its start.
@@ -278,6 +291,10 @@ impl Feed<'_> {
                     return Ok(outcome);
                 },
                 () = pause => {}
+                // An edge's readers wait for this member even while it owes no revision.
+                () = members.has_frozen(self.member), if self.upstream.settings.edge => {
+                    bail!("it has fallen silent");
+                }
             }
         }
     }

@@ -39,6 +39,8 @@ pub struct Lag {
     /// Grows with each member that is left, and is reset once the feed is level again.
     pub patience: Patience,
     first_patience: Patience,
+    /// What the link adds to each wait.
+    pub round_trip: Duration,
 }
 
 impl Lag {
@@ -49,6 +51,7 @@ impl Lag {
             position,
             patience: Patience(silence),
             first_patience: Patience(silence),
+            round_trip: Duration::ZERO,
         }
     }
 
@@ -73,8 +76,9 @@ impl Lag {
                 ask_at,
             } => {
                 let divisor = if is_suspect { SUSPECT_DIVISOR } else { 1 };
-                let is_silent = now - *last_heard > self.patience.0 / divisor;
-                if is_silent || now - *since > self.patience.0 * TRICKLE_FACTOR {
+                let is_silent = now - *last_heard > self.patience.0 / divisor + self.round_trip;
+                if is_silent || now - *since > (self.patience.0 + self.round_trip) * TRICKLE_FACTOR
+                {
                     self.patience = self.patience.doubled();
                     return Step::Leave(*owed);
                 }

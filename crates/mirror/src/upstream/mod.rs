@@ -19,7 +19,7 @@ mod watch;
 pub use backfill::{Backfill, Found, Past};
 pub use feed::{Batch, Compacted};
 pub use intake::intake;
-pub use members::{Answer, Members, Witness};
+pub use members::{Answer, Members};
 pub use old_states::OldStates;
 pub use refill::{Copy, refill};
 pub use replaced::{ReplacedVersions, could_be_anybodys};
@@ -40,6 +40,7 @@ use tonic::{Code, Status};
 
 use crate::index::{Index, View};
 use crate::proof::Proof;
+use crate::slices::Slices;
 use crate::throttle::Congestion;
 use crate::{Metrics, Settings};
 
@@ -64,11 +65,12 @@ impl Upstream {
     pub fn new(
         settings: Settings,
         history: Reader<Index>,
+        slices: Arc<Slices>,
         dialer: Dialer,
         home: usize,
     ) -> anyhow::Result<Self> {
         Ok(Self {
-            members: Members::new(&settings, history.clone(), dialer, home)?,
+            members: Members::new(&settings, history.clone(), slices, dialer, home)?,
             proof: Proof::new(settings.max_waiting_reads),
             catalog: history.view().indexes.catalog.clone(),
             settings,

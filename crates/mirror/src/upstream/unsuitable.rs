@@ -34,6 +34,11 @@ pub enum Unsuitable {
          give --upstream etcd or Tidemark's store"
     )]
     Imitation { url: String, breach: Breach },
+    #[error(
+        "--upstream names both a cache ({cache}) and a member of the store ({member}), so a stray member \
+         could not be told from the cluster; name only members, or only caches"
+    )]
+    Mixed { cache: String, member: String },
 }
 
 /// Something that the mirror relies on, and that etcd never gets wrong.

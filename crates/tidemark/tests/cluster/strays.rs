@@ -1,5 +1,7 @@
 //! One member leaves its cluster and serves a history of its own, at the address that caches know.
 
+use std::time::Duration;
+
 use crate::harness::*;
 
 const PODS: &str = "/api/v1/pods";
@@ -24,7 +26,7 @@ async fn split_off(cluster: &Cluster) {
     store.ready().await;
 }
 
-async fn names_once_served(cache: &Node) -> Vec<String> {
+pub async fn names_once_served(cache: &Node) -> Vec<String> {
     let list = eventually("a consistent list", async || {
         Some(cache.http().get(PODS).await).filter(|list| list.status == 200)
     });
@@ -76,40 +78,58 @@ async fn a_member_that_is_named_twice_has_one_vote() {
     assert_eq!(list.status, 429, "{}", list.text());
 }
 
+/// Whichever of the two is late, the other must not decide alone.
 #[tokio::test]
-async fn a_cache_that_serves_another_history_counts_against_the_only_member() {
-    let mut cluster = Cluster::start(3, 1).await;
-    cluster.stores[1].etcd().put_pod("a", "n1").await;
-    let (first, stray) = (&cluster.caches[0], &cluster.stores[0]);
-    let both = [&*first.proxied_etcd_url, &stray.proxied_url].join(",");
-    cluster.add_cache(&both, &[]).start();
-    cluster.ready().await;
-    // Otherwise another member would stand in for the one that leaves.
-    cluster.separate(&cluster.caches[1], &cluster.stores[1..], Link::Cut);
-    split_off(&cluster).await;
-    assert_eq!(names_once_served(&cluster.caches[0]).await, ["a"]);
+async fn an_upstream_that_names_a_cache_and_a_member_is_refused_before_anything_is_served() {
+    let mut cluster = Cluster::start(1, 1).await;
+    let both = [
+        &*cluster.caches[0].proxied_etcd_url,
+        &cluster.stores[0].proxied_url,
+    ];
+    cluster.add_cache(&both.join(","), &[]);
     let cache = &cluster.caches[1];
-    until("the alert", async || cache.metric(STRAYS).await == 1.0).await;
-    assert_eq!(names_once_served(cache).await, ["a"]);
-
-    // A cache that can prove nothing for now still holds its history.
-    cluster.separate(&cluster.caches[0], &cluster.stores[1..], Link::Cut);
-    for _ in 0..3 {
-        let list = cache.http().get(PODS).await;
-        assert_eq!(list.status, 429, "{}", list.text());
+    for late in [&cluster.stores[0], &cluster.caches[0]] {
+        cluster.link(cache, late, Link::Frozen);
+        cache.start();
+        cache.listening().await;
+        let http = cache.http();
+        let list = tokio::time::timeout(Duration::from_secs(1), http.get(PODS)).await;
+        assert!(list.is_err(), "it has answered a list");
+        cluster.heal();
+        assert!(!cache.exited().await.success());
+        assert!(cache.log().contains("name only members, or only caches"));
     }
-    cluster.separate(&cluster.caches[0], &cluster.stores[1..], Link::Open);
-    assert_eq!(names_once_served(cache).await, ["a"]);
+}
 
-    cache.kill();
-    cache.start();
-    cache.listening().await;
+#[tokio::test]
+async fn a_stray_at_the_only_address_does_not_replace_the_members_that_a_cache_knows() {
+    let mut cluster = Cluster::start(3, 0).await;
+    cluster.stores[1].etcd().put_pod("a", "n1").await;
+    let only = cluster.stores[0].proxied_url.clone();
+    cluster.add_cache(&only, &[]).start();
+    cluster.ready().await;
+    let (cache, good) = (&cluster.caches[0], &cluster.stores[1..]);
+    cluster.separate(cache, good, Link::Cut);
+    split_off(&cluster).await;
+    until("the stray's answer", async || {
+        cache.log().contains("serves another history")
+    })
+    .await;
     let list = cache.http().get(PODS).await;
-    // It refuses, unless the other cache has answered before the stray.
-    if list.status != 429 {
-        assert_eq!(name_of(&list.json()["items"][0]), "a");
-    }
-    cluster.stores[0].kill();
+    assert_eq!(list.status, 429, "{}", list.text());
+    cluster.separate(cache, good, Link::Open);
+    assert_eq!(names_once_served(cache).await, ["a"]);
+}
+
+#[tokio::test]
+async fn a_cache_with_a_wider_prefix_starts_while_one_of_its_two_caches_is_down() {
+    let mut cluster = Cluster::start(1, 2).await;
+    cluster.stores[0].etcd().put_pod("a", "n1").await;
+    cluster.caches[1].kill();
+    let both = [0, 1].map(|at| cluster.caches[at].proxied_etcd_url.clone());
+    let cache = cluster.add_cache(&both.join(","), &["--prefix="]);
+    cache.start();
+    cache.ready().await;
     assert_eq!(names_once_served(cache).await, ["a"]);
 }
 

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Decline, SliceStream};
 use crate::barrier::Probed;
 use crate::slices::{Route, Slices};
-use crate::timing::{BULK_SILENCE, IDLE_STREAM, RETRY_PAUSE};
+use crate::timing::{BULK_SILENCE, IDLE_STREAM, OPENING_ROUND_TRIPS, RETRY_PAUSE};
 use crate::upstream::Upstream;
 use crate::upstream::{Failures, Patience};
 
@@ -108,6 +108,11 @@ async fn serve(
         let now = Instant::now();
         if next.is_some() || !was_owed {
             heard = now;
+        }
+        // A small answer does not show that the wait is long enough for the large ones behind it.
+        if stream.total_asks() > 0 && stream.asks() == 0 {
+            *patience =
+                Patience(BULK_SILENCE + upstream.members.round_trip() * OPENING_ROUND_TRIPS);
         }
         patience.check(now - heard)?;
         if stream.asks() > 0 || stream.total_asks() != needed.0 {

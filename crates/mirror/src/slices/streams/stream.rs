@@ -48,6 +48,8 @@ pub struct SliceStream {
     start: Probed,
     /// The position of its member.
     member: usize,
+    /// The witness's count when it was opened.
+    fences: u64,
     /// What its slices' histories start from.
     blank: View,
     meter: Arc<AtomicUsize>,
@@ -80,6 +82,7 @@ impl SliceStream {
         after: Revision,
         route: Route,
     ) -> anyhow::Result<Self> {
+        let fences = upstream.members.witness.lock().fences;
         let (requests, outgoing) = mpsc::unbounded();
         let mut client = SlicesClient::new(channel).max_decoding_message_size(usize::MAX);
         let index = Index::of_slices(upstream.catalog.clone(), start.era);
@@ -94,6 +97,7 @@ impl SliceStream {
             slices: slices.clone(),
             start,
             member,
+            fences,
             blank: blank.draft().clone(),
             meter: slices.with(|table| table.meter()),
             requests,
@@ -367,6 +371,10 @@ impl SliceStream {
             Update::More(piece) => piece,
         };
         if let Some(answered) = self.joins.add(piece, &mut self.leaves)? {
+            if let Err(failure) = (self.upstream.members.witness.lock()).check_fences(self.fences) {
+                self.slices.with(|table| table.put_back(&answered.ask));
+                return Err(failure);
+            }
             let contents = SliceHistory::new(&self.blank, answered.delivered, self.meter.clone());
             self.upstream.metrics.slice_joins.inc();
             self.upstream.members.sources.lock().forgive(self.member);

@@ -11,14 +11,13 @@ use bytes::Bytes;
 use tidemark_history::KeyRange;
 use tidemark_proto::etcdserverpb::RangeRequest;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
-use tidemark_proto::tidemark::v1::ProbeRequest;
-use tidemark_proto::tidemark::v1::barrier_client::BarrierClient;
 use tokio::time::{Instant, sleep_until};
 use tonic::{Code, Status};
 
 use crate::barrier::Probed;
 use crate::proof::Prefix;
 use crate::timing::{MAX_PREFIX_REST, MISPLACED_PAUSE, PREFIX_REST_FACTOR};
+use crate::upstream::members::greet;
 use crate::upstream::source::Source;
 use crate::upstream::{Batch, Upstream, revision_in};
 
@@ -141,16 +140,10 @@ impl PrefixCheck {
     }
 
     async fn is_right_upstream(&mut self) -> anyhow::Result<bool> {
-        let (key, range_end) = self.source.upstream.keys().to_etcd();
-        let greeting = ProbeRequest {
-            key,
-            range_end,
-            known: i64::MAX,
-            is_greeting: true,
-        };
-        let mut client = BarrierClient::new(self.source.channel().await?);
-        let answer = self.source.patience.wait(client.probe(greeting)).await?;
-        Ok(answer.get_ref().has_same_prefix && answer.get_ref().has_right_prefix)
+        let (channel, upstream) = (self.source.channel().await?, self.source.upstream.clone());
+        let greeting = greet(&channel, upstream.keys());
+        let answer = self.source.patience.wait(greeting).await?;
+        Ok(answer.has_same_prefix && answer.has_right_prefix)
     }
 
     /// A key in `range` that would be in one of the collections, if the prefix were another.

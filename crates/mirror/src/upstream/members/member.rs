@@ -2,28 +2,23 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use tidemark_history::{HistoryId, KeyRange, Revision};
 use tidemark_net::Dialer;
-use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
-use tidemark_proto::etcdserverpb::kv_client::KvClient;
-use tidemark_proto::etcdserverpb::{MemberListRequest, MemberListResponse, RangeRequest};
-use tidemark_proto::tidemark::v1::barrier_client::BarrierClient;
-use tidemark_proto::tidemark::v1::{ProbeRequest, ProbeResponse};
-use tokio::time::timeout;
-use tonic::Code;
+use tidemark_proto::etcdserverpb::ResponseHeader;
+use tokio::time::error::Elapsed;
+use tokio::time::{Instant, timeout};
 use tonic::transport::Channel;
 
+use super::connection::{Connection, Run, explain, is_broken};
 use super::learning::Place;
-use super::roster::Roster;
 use super::version::check_version;
 use crate::Era;
-use crate::timing::{PROBE_TIMEOUT, REPLAY_TIMEOUT};
-use crate::upstream::absent_key;
-use crate::upstream::retry::Patience;
-use crate::upstream::unsuitable::{Unsuitable, check_identity, check_members};
+use crate::timing::PROBE_TIMEOUT;
+use crate::upstream::unsuitable::{Unsuitable, check_identity};
 
 /// What a member said to a probe.
 #[derive(Clone, Copy, Debug)]
@@ -37,28 +32,10 @@ pub struct Answer {
     /// Whether the member is a cache, and no member of the store.
     pub is_cache: bool,
     pub member_id: u64,
-    /// Such a cache's own era.
-    pub member_era: Era,
+    pub run: Run,
+    pub round_trip: Duration,
     /// Whether the history is known, or has to be assumed, to be another under the same identity.
     pub is_replaced: bool,
-}
-
-/// One connection. It fails rather than reconnect, since it might then reach another history.
-pub struct Connection {
-    pub channel: Channel,
-    pub url: String,
-    /// Counts the mirror's connections, in the order in which they were made.
-    pub serial: u64,
-    /// The mirror's era and the member's, when a probe on it was last trusted.
-    pub trusted_at: Mutex<Option<(Era, Era)>>,
-    /// How long it may take to show which history it leads to.
-    pub patience: Mutex<Patience>,
-    /// The members of the cluster that it leads to, unless it leads to a cache or they are kept secret.
-    pub roster: Mutex<Option<Roster>>,
-    /// The histories that the member's has replaced, as of its latest answer.
-    pub predecessors: Mutex<Vec<HistoryId>>,
-    /// The member does not know Tidemark's own probe, as etcd does not.
-    lacks_probe: AtomicBool,
 }
 
 type Control = Mutex<Option<Arc<Connection>>>;
@@ -73,14 +50,16 @@ pub struct Member {
     connections: Arc<AtomicU64>,
     /// For probes alone, so that none queues behind a stream or a client's calls.
     pub(super) control: Arc<Control>,
+    /// It outlasts `control`, and can still vouch for its successor unless it has broken.
+    pub(super) last_trusted: Control,
     passing_on: Mutex<Channel>,
     /// It has answered with a history other than the mirror's, and not with the mirror's since.
     pub(super) has_diverged: AtomicBool,
     /// Its latest answer was a vote for a history that the mirror does not follow.
     pub(super) is_stray: AtomicBool,
     pub(super) is_cache: AtomicBool,
-    /// The identity of the history that a cache held when it was greeted, or zero.
-    pub(super) held_when_greeted: AtomicU64,
+    /// Whether the first server to answer here was a cache.
+    pub(super) began_as_cache: OnceLock<bool>,
     /// It is a cache that follows exactly the same keys.
     pub has_same_prefix: AtomicBool,
     /// What it has sent that no etcd would. It is never asked again.
@@ -105,10 +84,11 @@ impl Member {
             connections: connections.clone(),
             passing_on: Mutex::new(channel_for_clients(dialer, url, &control)?),
             control,
+            last_trusted: Mutex::default(),
             has_diverged: false.into(),
             is_stray: false.into(),
             is_cache: false.into(),
-            held_when_greeted: 0.into(),
+            began_as_cache: OnceLock::new(),
             has_same_prefix: false.into(),
             disqualified: OnceLock::new(),
             is_failing: false.into(),
@@ -134,6 +114,14 @@ impl Member {
     /// Whether its latest answer came from another history than the mirror's.
     pub fn is_stray(&self) -> bool {
         self.is_stray.load(Relaxed) || self.has_diverged.load(Relaxed)
+    }
+
+    /// Notes that `answer` has come over `connection` from the history of `era`.
+    pub(super) fn trust(&self, connection: &Arc<Connection>, era: Era, answer: Answer) {
+        *connection.trusted_at.lock() = Some((era, answer.run));
+        *self.last_trusted.lock() = Some(connection.clone());
+        self.has_diverged.store(false, Relaxed);
+        self.note_seat(connection, answer.member_id);
     }
 
     /// Stops all use of the member, if `failure` shows that it is no true etcd.
@@ -166,11 +154,12 @@ impl Member {
             .expect("the URL was accepted before")
     }
 
-    /// A new connection, to a server whose version is safe.
-    pub(super) async fn connect(&self) -> anyhow::Result<Connection> {
+    /// A new connection to a server whose version is safe, and its serial number.
+    pub(super) async fn connect(&self) -> anyhow::Result<(Channel, u64)> {
         let (channel, url) = self.open()?;
+        // A channel connects at its first call, so it gets its number only after that.
         check_version(&url, &channel).await?;
-        Ok(self.number(channel, url))
+        Ok((channel, self.connections.fetch_add(1, SeqCst) + 1))
     }
 
     fn open(&self) -> anyhow::Result<(Channel, String)> {
@@ -179,61 +168,26 @@ impl Member {
         Ok((self.dialer.single_connection(&url)?, url))
     }
 
-    /// A channel connects at its first call, so it must have been answered once.
-    fn number(&self, channel: Channel, url: String) -> Connection {
-        Connection {
-            channel,
-            url,
-            serial: self.connections.fetch_add(1, SeqCst) + 1,
-            trusted_at: Mutex::default(),
-            patience: Mutex::new(Patience(REPLAY_TIMEOUT)),
-            roster: Mutex::default(),
-            predecessors: Mutex::default(),
-            lacks_probe: false.into(),
-        }
-    }
-
     /// The connection for probes, made anew if it was lost.
     pub(super) async fn control(&self, keys: &KeyRange) -> anyhow::Result<Arc<Connection>> {
         if let Some(control) = self.control.lock().clone() {
             return Ok(control);
         }
         let (channel, url) = self.open()?;
-        let (key, range_end) = keys.to_etcd();
-        let greeting = ProbeRequest {
-            key,
-            range_end,
-            known: i64::MAX,
-            is_greeting: true,
-        };
-        let greeted = BarrierClient::new(channel.clone()).probe(greeting).await;
-        let lacks_probe = (greeted.as_ref()).is_err_and(|it| it.code() == Code::Unimplemented);
-        match greeted {
-            // A cache has checked its own upstream. It would pass Status on, perhaps back to here.
-            Ok(answer) => {
-                let answer = answer.get_ref();
-                let held = answer.header.map_or(0, |header| header.cluster_id);
-                self.held_when_greeted.store(held, Relaxed);
-                self.is_cache.store(answer.is_cache, Relaxed);
-                self.has_same_prefix.store(answer.has_same_prefix, Relaxed);
-            }
-            Err(refusal) if is_broken(&refusal) => Err(refusal)?,
-            Err(refusal) if refusal.code() == Code::PermissionDenied => Err(explain(refusal))?,
-            Err(_) => check_version(&url, &channel).await?,
-        }
-        ensure!(url == self.address(), "it is sought elsewhere by now");
-        let connection = Arc::new(self.number(channel, url));
-        connection.lacks_probe.store(lacks_probe, Relaxed);
+        let connection = Connection::open(channel, url, keys, &self.connections).await?;
+        ensure!(
+            connection.url == self.address(),
+            "it is sought elsewhere by now"
+        );
+        let greeted = &connection.greeted;
+        // Before 0.4.0 a greeting is answered like any probe, and a cache shows by having no id.
+        let has_no_id = |it: ResponseHeader| it.member_id == 0 && it.revision > 0;
+        let is_cache = greeted.is_cache || greeted.header.is_some_and(has_no_id);
+        self.is_cache.store(is_cache, Relaxed);
+        _ = self.began_as_cache.set(is_cache);
+        (self.has_same_prefix).store(greeted.has_same_prefix, Relaxed);
+        let connection = Arc::new(connection);
         Ok(self.control.lock().get_or_insert(connection).clone())
-    }
-
-    /// Brings the roster of `connection` up to date. A server that refuses to give it keeps the last.
-    pub(super) async fn read_roster(&self, connection: &Connection) -> anyhow::Result<()> {
-        if let Some(members) = connection.list_members().await? {
-            check_members(&connection.url, &members)?;
-            *connection.roster.lock() = Some(Roster::new(members.members));
-        }
-        Ok(())
     }
 
     /// Reads the revision linearizably, and returns the connection that it came over. That has a fresh
@@ -247,20 +201,19 @@ impl Member {
         let probing = async {
             self.check_qualified()?;
             let control = self.control(keys).await?;
-            let answer = control.probe(keys, applied).await.inspect_err(|failure| {
-                if is_broken(failure) {
-                    self.control
-                        .lock()
-                        .take_if(|held| Arc::ptr_eq(held, &control));
-                }
-            });
+            let sent = Instant::now();
+            let answer = timeout(PROBE_TIMEOUT, control.probe(applied)).await?;
+            let round_trip = sent.elapsed();
+            if answer.as_ref().is_err_and(is_broken) {
+                (self.control.lock()).take_if(|held| Arc::ptr_eq(held, &control));
+            }
             let answer = answer.map_err(explain)?;
             let header = answer.header.context("a response has no header")?;
             check_identity(&control.url, &header)?;
-            let is_cache = header.member_id == 0;
-            self.is_cache.store(is_cache, Relaxed);
-            if !is_cache && (wants_roster || control.trusted_at.lock().is_none()) {
-                self.read_roster(&control).await?;
+            let (run, is_cache) = (Run::of(&answer), self.is_cache.load(Relaxed));
+            let is_new = control.trusted_at.lock().is_none_or(|it| it.1 != run);
+            if !is_cache && (wants_roster || is_new) {
+                control.read_roster().await?;
             }
             *control.predecessors.lock() = answer.predecessors.into_iter().map(HistoryId).collect();
             let answer = Answer {
@@ -272,14 +225,18 @@ impl Member {
                     || !(is_cache || control.lacks_probe.load(Relaxed)),
                 is_cache,
                 member_id: header.member_id,
-                // A server that does not count them gives zero.
-                member_era: Era(answer.era).max(Era::FIRST),
+                run,
+                round_trip,
                 is_replaced: false,
             };
-            Ok((answer, control))
+            anyhow::Ok((answer, control))
         };
+        let outcome = probing.await;
         // The connections may have died without a reset.
-        (timeout(PROBE_TIMEOUT, probing).await).inspect_err(|_| self.disconnect())?
+        if outcome.as_ref().is_err_and(anyhow::Error::is::<Elapsed>) {
+            self.disconnect();
+        }
+        outcome
     }
 }
 
@@ -299,82 +256,4 @@ fn channel_for_clients(
             timeout(PROBE_TIMEOUT, trusted.check_alive()).await?
         }
     })
-}
-
-impl Connection {
-    /// Any answer will do, also a refusal.
-    async fn check_alive(&self) -> anyhow::Result<()> {
-        let greeting = ProbeRequest {
-            is_greeting: true,
-            ..ProbeRequest::default()
-        };
-        let mut client = BarrierClient::new(self.channel.clone());
-        match client.probe(greeting).await {
-            Err(failure) if is_broken(&failure) => bail!("it may have been restarted"),
-            _ => Ok(()),
-        }
-    }
-
-    /// `None` if the server refuses.
-    pub async fn list_members(&self) -> tonic::Result<Option<MemberListResponse>> {
-        let mut cluster = ClusterClient::new(self.channel.clone());
-        match cluster.member_list(MemberListRequest::default()).await {
-            Ok(members) => Ok(Some(members.into_inner())),
-            Err(refusal) => match refusal.code() {
-                Code::PermissionDenied | Code::Unauthenticated | Code::Unimplemented => Ok(None),
-                _ => Err(refusal),
-            },
-        }
-    }
-
-    pub async fn probe(&self, keys: &KeyRange, applied: Revision) -> tonic::Result<ProbeResponse> {
-        let (key, range_end) = keys.to_etcd();
-        if !self.lacks_probe.load(Relaxed) {
-            let request = ProbeRequest {
-                key,
-                range_end,
-                known: applied.0,
-                is_greeting: false,
-            };
-            match BarrierClient::new(self.channel.clone())
-                .probe(request)
-                .await
-            {
-                Err(refusal) if refusal.code() == Code::Unimplemented => {
-                    self.lacks_probe.store(true, Relaxed)
-                }
-                answer => return answer.map(tonic::Response::into_inner),
-            }
-        }
-        let request = RangeRequest {
-            key: absent_key(keys),
-            count_only: true,
-            ..RangeRequest::default()
-        };
-        let header = KvClient::new(self.channel.clone())
-            .range(request)
-            .await?
-            .into_inner()
-            .header;
-        Ok(ProbeResponse {
-            header,
-            quiet_after: header.map_or(0, |header| header.revision),
-            ..ProbeResponse::default()
-        })
-    }
-}
-
-fn explain(failure: tonic::Status) -> anyhow::Error {
-    match failure.code() {
-        Code::PermissionDenied => anyhow::anyhow!(
-            "this cache's certificate or user may not read the keys under its --prefix ({})",
-            failure.message()
-        ),
-        _ => failure.into(),
-    }
-}
-
-/// A refusal from the server has no source. Anything else has broken the connection.
-pub fn is_broken(failure: &tonic::Status) -> bool {
-    std::error::Error::source(failure).is_some()
 }

@@ -1,30 +1,36 @@
 //! The upstream servers, and which of them to ask.
 
+mod connection;
 mod continuity;
 mod learning;
 mod member;
 mod probing;
 mod roster;
+mod sentinel;
+mod slice_continuity;
 mod trust;
 mod version;
 mod vote;
+mod witness;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidemark_history::{HistoryId, KeyRange, Reader};
 use tidemark_net::Dialer;
 use tokio::sync::{Notify, watch};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-pub use self::continuity::Witness;
-use self::member::Connection;
+use self::connection::Connection;
+pub use self::connection::greet;
 pub use self::member::{Answer, Member};
 use self::trust::Vouched;
-use crate::slices::Sources;
-use crate::timing::PROBE_TIMEOUT;
+use self::witness::Witness;
+use crate::slices::{Slices, Sources};
+use crate::timing::{BULK_SILENCE, MISSED_HEARTBEAT, TRICKLE_FACTOR};
 use crate::{Era, Index, Settings};
 
 pub struct Members {
@@ -45,9 +51,17 @@ pub struct Members {
     believed: Mutex<Option<Arc<Connection>>>,
     /// The latest survey found that the history of this era is to be replaced.
     outvoted: Mutex<Era>,
-    /// What a new connection is compared with: the latest events, and else the state.
+    /// With the next two, what an unknown server is compared with.
     history: Reader<Index>,
+    slices: Arc<Slices>,
     pub witness: Mutex<Witness>,
+    is_edge: bool,
+    /// Held during such a comparison.
+    comparing: tokio::sync::Mutex<()>,
+    /// See [`Members::doubts`].
+    doubts: AtomicU64,
+    /// How long the last few probes took that were believed.
+    round_trips: Mutex<[Duration; 4]>,
     pub sources: Mutex<Sources>,
     /// The mirrored keys.
     pub keys: KeyRange,
@@ -57,6 +71,7 @@ impl Members {
     pub fn new(
         settings: &Settings,
         history: Reader<Index>,
+        slices: Arc<Slices>,
         dialer: Dialer,
         home: usize,
     ) -> anyhow::Result<Self> {
@@ -75,6 +90,11 @@ impl Members {
             believed: Mutex::default(),
             outvoted: Mutex::default(),
             history,
+            slices,
+            is_edge: settings.edge,
+            comparing: tokio::sync::Mutex::default(),
+            doubts: 0.into(),
+            round_trips: Mutex::default(),
             witness: Mutex::default(),
             sources: Mutex::new(Sources::new(urls.len())),
             keys: settings.keys(),
@@ -95,6 +115,15 @@ impl Members {
 
     pub fn home(&self) -> &Member {
         &self.all[self.home]
+    }
+
+    /// The length of the link to upstream. It is the least of several, since an election delays one.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trips
+            .lock()
+            .into_iter()
+            .min()
+            .unwrap_or_default()
     }
 
     /// Every member in turn, without end, from the preferred one.
@@ -136,12 +165,28 @@ impl Members {
     /// so that a move to another member has nothing to prove.
     pub async fn connect_all(&self) {
         let connecting = self.all.iter().map(|member| async {
-            match timeout(PROBE_TIMEOUT, member.control(&self.keys)).await {
-                Ok(Ok(_)) => member.is_failing.store(false, Relaxed),
-                _ => self.try_elsewhere(member),
+            match member.control(&self.keys).await {
+                Ok(_) => member.is_failing.store(false, Relaxed),
+                Err(_) => self.try_elsewhere(member),
             }
         });
         join_all(connecting).await;
+    }
+
+    /// Completes if `member` misses a heartbeat of its stream of slices, and does not answer a greeting
+    /// either. A large message on a thin link delays only the first. Drop it whenever a message comes.
+    pub async fn has_frozen(&self, member: &Member) {
+        loop {
+            sleep(MISSED_HEARTBEAT).await;
+            let Some(control) = member.control.lock().clone() else {
+                return;
+            };
+            let limit = BULK_SILENCE + self.round_trip() * TRICKLE_FACTOR;
+            let greeting = timeout(limit, greet(&control.channel, &self.keys));
+            if greeting.await.is_err() {
+                return;
+            }
+        }
     }
 
     /// Completes when a stream on `member` should move to the preferred one. Cancelling it loses

@@ -6,12 +6,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::join_all;
 use futures::stream::select_all;
 use futures::{Stream, StreamExt};
-use tidemark_history::HistoryId;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Members;
-use super::member::{Answer, Connection, Member};
-use super::vote::{Lineage, Vote, Voter, winner};
+use super::connection::Connection;
+use super::member::{Answer, Member};
+use super::vote::{Election, Lineage, Vote};
 use crate::Era;
 use crate::barrier::Probe;
 use crate::timing::{HEDGE_DELAY, PROBE_TIMEOUT, REPLAY_TIMEOUT};
@@ -20,6 +20,8 @@ use crate::upstream::unsuitable::Unsuitable;
 /// A member's answer to a probe, and where it came from.
 #[derive(Clone)]
 pub(super) struct Reply {
+    /// That of its member.
+    pub position: usize,
     pub answer: Answer,
     pub connection: Arc<Connection>,
     /// Which history it comes from, unless that is the mirror's.
@@ -37,7 +39,9 @@ impl Members {
             // The first history needs a vote, so nobody's answer can be spared.
             Box::pin(self.keep_asking(member, probe, if is_first { 0 } else { turn }))
         }));
-        let mut dissent: Vec<Option<Reply>> = vec![None; self.count()];
+        // The latest vote from each address. One place may try several.
+        let mut dissent = Vec::<Reply>::new();
+        let mut was_tried = vec![false; self.count()];
         let mut unsuitable = vec![false; self.count()];
         let began = Instant::now();
         // Without this, all mirrors would start on the quickest member and not on their own.
@@ -52,29 +56,38 @@ impl Members {
             };
             let next = timeout_at(Instant::now() + patience, replies.next()).await;
             awaits_home &= began.elapsed() < HEDGE_DELAY;
-            if let Ok(Some((member, reply))) = next {
+            self.check_unmixed()?;
+            let mut voter = None;
+            if let Ok(Some((member, url, reply))) = next {
                 awaits_home &= member.position != order[0].position;
+                was_tried[member.position] = true;
                 unsuitable[member.position] = reply.as_ref().is_err_and(|it| it.is::<Unsuitable>());
-                dissent[member.position] = match reply {
-                    Ok(reply) if reply.vote.is_some() => Some(reply),
+                let url = reply.as_ref().map_or(&url, |reply| &reply.connection.url);
+                dissent.retain(|earlier| earlier.connection.url != *url);
+                match reply {
+                    Ok(reply) if reply.vote.is_some() => {
+                        voter = Some(member);
+                        dissent.push(reply);
+                    }
                     // The survey's result gets the time to be confirmed.
-                    Ok(_) if is_outvoted && began.elapsed() < REPLAY_TIMEOUT => None,
+                    Ok(_) if is_outvoted && began.elapsed() < REPLAY_TIMEOUT => {}
                     Ok(reply) => return Ok(self.believe(member, &reply)),
                     Err(error) => match error.downcast() {
                         Ok(why) if is_first || !unsuitable.contains(&false) => return Err(why),
-                        _ => None,
+                        _ => {}
                     },
-                };
+                }
             }
-            match self.winner_of(probe, &dissent) {
+            let winner = self.winner_of(probe, &dissent, !was_tried.contains(&false));
+            if let (None, Some(stray)) = (winner, voter) {
+                self.try_elsewhere(stray);
+            }
+            match winner {
                 Some(winner) if !awaits_home => return Ok(self.adopt(probe, &dissent, winner)),
-                None if !has_warned
-                    && began.elapsed() > PROBE_TIMEOUT
-                    && dissent.iter().any(Option::is_some) =>
-                {
+                None if !has_warned && began.elapsed() > PROBE_TIMEOUT && !dissent.is_empty() => {
                     has_warned = true;
                     tracing::error!(
-                        "too few members of --upstream serve the same history, so none is believed; start the others, or correct --upstream"
+                        "too few members serve the same history, so none is believed; start the others, or restart this cache with an --upstream that names the right ones"
                     );
                 }
                 _ => {}
@@ -84,7 +97,7 @@ impl Members {
 
     /// Asks every member. That finds strays, and a history that should replace the mirror's although
     /// some member still serves that. It also returns to the home member, unless that is a cache:
-    /// two that name each other would keep forming a cycle.
+    /// two that name each other and a third would keep forming a cycle.
     pub async fn survey(&self, probe: Probe) {
         if probe.era == Era::NONE {
             return;
@@ -95,10 +108,10 @@ impl Members {
                 self.believe(member, &reply);
                 self.home_answered.notify_one();
             }
-            Some(reply)
+            reply.vote.is_some().then_some(reply)
         });
-        let replies = join_all(asking).await;
-        if self.winner_of(probe, &replies).is_some() {
+        let dissent = Vec::from_iter(join_all(asking).await.into_iter().flatten());
+        if self.winner_of(probe, &dissent, true).is_some() {
             *self.outvoted.lock() = probe.era;
         }
     }
@@ -108,13 +121,13 @@ impl Members {
         member: &'a Member,
         probe: Probe,
         turn: u32,
-    ) -> impl Stream<Item = (&'a Member, anyhow::Result<Reply>)> + Send {
+    ) -> impl Stream<Item = (&'a Member, String, anyhow::Result<Reply>)> + Send {
         async_stream::stream! {
             if turn > 0 {
                 sleep(HEDGE_DELAY * turn).await;
             }
             loop {
-                yield (member, self.ask(member, probe, false).await);
+                yield (member, member.address(), self.ask(member, probe, false).await);
                 sleep(HEDGE_DELAY).await;
             }
         }
@@ -123,15 +136,7 @@ impl Members {
     async fn ask(&self, member: &Member, probe: Probe, is_survey: bool) -> anyhow::Result<Reply> {
         let reply = async {
             let (answer, connection) = member.probe(&self.keys, probe.applied, is_survey).await?;
-            let reply = self.verify(member, connection, probe, answer).await?;
-            let is_configured = reply.connection.url == member.url;
-            if reply.vote.is_some() && !is_configured {
-                member.disconnect();
-                anyhow::bail!("it serves another history");
-            } else if reply.vote.is_none() && is_configured {
-                member.place.lock().own_id = Some(answer.member_id);
-            }
-            Ok(reply)
+            self.verify(member, connection, probe, answer).await
         };
         let reply = reply.await;
         let was_failing = member.is_failing.swap(reply.is_err(), Relaxed);
@@ -145,7 +150,7 @@ impl Members {
             Err(_) => {}
             Ok(reply) => self.note_stray(member, reply.vote.is_some(), probe),
         }
-        if reply.is_err() && member.control.lock().is_none() {
+        if reply.is_err() && (member.control.lock().is_none() || self.is_at_learner(member)) {
             self.try_elsewhere(member);
         }
         reply
@@ -155,7 +160,7 @@ impl Members {
         if member.is_stray.swap(is_stray, Relaxed) != is_stray && is_stray && probe.era != Era::NONE
         {
             tracing::warn!(
-                member = member.url,
+                member = member.address(),
                 "it serves another history than this cache's, and is not used unless most members do"
             );
         }
@@ -166,42 +171,47 @@ impl Members {
         }
     }
 
-    fn winner_of(&self, probe: Probe, replies: &[Option<Reply>]) -> Option<usize> {
-        // A first history need not wait for a cache that holds the same, or none. Two starting
-        // caches that name each other would otherwise wait for good.
-        let has_no_other = |member: &Member| {
-            let held = HistoryId(member.held_when_greeted.load(Relaxed));
-            held == HistoryId(0)
-                || replies
-                    .iter()
-                    .flatten()
-                    .all(|it| it.answer.identity == held)
+    /// A cache that follows a stray beside a healthy member cannot be told from the reverse.
+    fn check_unmixed(&self) -> Result<(), Unsuitable> {
+        let first = |is_cache| {
+            let is_such = |member: &&Arc<Member>| member.began_as_cache.get() == Some(&is_cache);
+            self.all.iter().find(is_such)
         };
-        let voters = self.all.iter().zip(replies).map(|(member, reply)| Voter {
-            url: &member.url,
-            is_cache: member.is_cache.load(Relaxed),
-            abstains: probe.era == Era::NONE && reply.is_none() && has_no_other(member),
-            vote: reply.as_ref().and_then(|reply| reply.vote.as_ref()),
-        });
-        let held = (probe.era != Era::NONE).then(|| Lineage {
-            identity: probe.identity,
-            predecessors: self.predecessors(),
-        });
-        winner(held.as_ref(), &Vec::from_iter(voters))
+        match first(true).zip(first(false)) {
+            Some((cache, member)) => Err(Unsuitable::Mixed {
+                cache: cache.url.clone(),
+                member: member.url.clone(),
+            }),
+            None => Ok(()),
+        }
+    }
+
+    /// All replies in `dissent` are votes.
+    fn winner_of(&self, probe: Probe, dissent: &[Reply], has_tried_all: bool) -> Option<usize> {
+        let roster = self.roster();
+        let election = Election {
+            addresses: &Vec::from_iter(self.all.iter().map(|member| &*member.url)),
+            has_tried_all,
+            held: (probe.era != Era::NONE).then(|| Lineage {
+                identity: probe.identity,
+                predecessors: self.predecessors(),
+            }),
+            roster: roster.as_deref(),
+            votes: &Vec::from_iter(dissent.iter().flat_map(|reply| &reply.vote)),
+        };
+        election.winner()
     }
 
     /// Takes on the history of the `winner`. The barrier begins a new era for its answer.
-    fn adopt(&self, probe: Probe, replies: &[Option<Reply>], winner: usize) -> Answer {
-        let won = replies[winner].as_ref().expect("it has voted");
-        let mut preferred = winner;
-        for (member, reply) in self.all.iter().zip(replies) {
-            let Some(reply) = reply else { continue };
+    fn adopt(&self, probe: Probe, dissent: &[Reply], winner: usize) -> Answer {
+        let won = &dissent[winner];
+        let mut preferred = won.position;
+        for reply in dissent {
             let votes = reply.vote.as_ref().zip(won.vote.as_ref());
             if votes.is_some_and(|(own, won)| own.agrees_with(won)) {
-                *reply.connection.trusted_at.lock() =
-                    Some((probe.era.next(), reply.answer.member_era));
+                let member = &self.all[reply.position];
+                member.trust(&reply.connection, probe.era.next(), reply.answer);
                 member.is_stray.store(false, Relaxed);
-                member.place.lock().own_id = Some(reply.answer.member_id);
                 if member.position == self.home {
                     preferred = self.home;
                 }
@@ -213,6 +223,9 @@ impl Members {
     fn believe(&self, member: &Member, reply: &Reply) -> Answer {
         self.preferred.store(member.position, Relaxed);
         *self.believed.lock() = Some(reply.connection.clone());
+        let mut round_trips = self.round_trips.lock();
+        round_trips.rotate_right(1);
+        round_trips[0] = reply.answer.round_trip;
         reply.answer
     }
 }

@@ -2,39 +2,56 @@
 
 use tidemark_proto::etcdserverpb::Member;
 
-/// Each voting member's id and client URLs.
+/// A member's id and client URLs. It is another seat once the member has moved.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Seat {
+    pub id: u64,
+    pub urls: Vec<String>,
+}
+
+impl Seat {
+    pub fn is_at(&self, url: &str) -> bool {
+        self.urls.iter().any(|own| is_same_address(own, url))
+    }
+}
+
 #[derive(Clone, Debug, Default)]
-pub struct Roster(Vec<(u64, Vec<String>)>);
+pub struct Roster {
+    pub voters: Vec<Seat>,
+    pub learners: Vec<Seat>,
+}
 
 impl Roster {
     pub fn new(members: Vec<Member>) -> Self {
-        let voters = members.into_iter().filter(|member| !member.is_learner);
-        Self(voters.map(|it| (it.id, it.client_ur_ls)).collect())
+        let mut roster = Self::default();
+        for member in members {
+            let (id, urls) = (member.id, member.client_ur_ls);
+            match member.is_learner {
+                true => roster.learners.push(Seat { id, urls }),
+                false => roster.voters.push(Seat { id, urls }),
+            }
+        }
+        roster
     }
 
-    #[cfg(test)]
-    pub fn of<'a>(members: impl Iterator<Item = (u64, &'a str)>) -> Self {
-        Self(members.map(|(id, url)| (id, vec![url.into()])).collect())
-    }
-
-    /// Whether it has at least half of the members of an `earlier` one. A cluster changes one member
+    /// Whether it has at least half of the voters of an `earlier` one. A cluster changes one member
     /// at a time, while a member that has split off lists only itself.
     pub fn continues(&self, earlier: &Self) -> bool {
-        let is_kept = |(id, _): &&(u64, _)| self.has(*id);
-        2 * earlier.0.iter().filter(is_kept).count() >= earlier.0.len()
+        let is_kept = |seat: &&Seat| self.voters.iter().any(|own| own.id == seat.id);
+        2 * earlier.voters.iter().filter(is_kept).count() >= earlier.voters.len()
     }
 
-    pub fn has(&self, id: u64) -> bool {
-        self.0.iter().any(|(own, _)| *own == id)
+    pub fn seats(&self) -> impl Iterator<Item = &Seat> {
+        self.voters.iter().chain(&self.learners)
     }
 
+    pub fn seat_of(&self, id: u64) -> Option<&Seat> {
+        self.seats().find(|seat| seat.id == id)
+    }
+
+    /// Whether a voter is at `url`.
     pub fn lists(&self, url: &str) -> bool {
-        self.addresses().any(|(_, own)| is_same_address(own, url))
-    }
-
-    /// Each URL, with the id of its member.
-    pub fn addresses(&self) -> impl Iterator<Item = (u64, &str)> {
-        (self.0.iter()).flat_map(|(id, urls)| urls.iter().map(|url| (*id, &**url)))
+        self.voters.iter().any(|seat| seat.is_at(url))
     }
 }
 

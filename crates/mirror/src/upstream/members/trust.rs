@@ -1,25 +1,31 @@
-//! Decides whether a connection leads to the history that the mirror holds.
+//! Decides whether an answer comes from the history that the mirror holds.
 //!
-//! A history is replaced only while its servers are down, so one connection sees one history. A
-//! connection is trusted if a trusted one answered a probe after it was made, or else once it has
-//! replayed the mirror's latest events. A single member can also split off while the others run.
-//! Ours then has another identity. etcd may not, so it must also list the cluster's members.
+//! A history is replaced only while its servers are down, so one run of a server has one history. A
+//! run is trusted if a trusted one answers a probe after it was seen, or else once it has shown that it
+//! has all that the mirror holds. A single member can also split off while the others run. Ours then
+//! has another identity. etcd may not, so it must also list the cluster's members. journal/trust.md
+//! has the argument.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use anyhow::{bail, ensure};
-use tokio::time::timeout;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::Channel;
 
 use super::Members;
-use super::continuity::{Verdict, compare_state};
-use super::member::{Answer, Connection, Member, is_broken};
+use super::connection::{Connection, Run, is_broken, read_roster};
+use super::continuity::{Verdict, compare_events, compare_state};
+use super::member::{Answer, Member};
 use super::probing::Reply;
+use super::roster::Roster;
+use super::slice_continuity::contradicts_slices;
 use super::vote::{Lineage, Vote};
 use crate::Era;
 use crate::barrier::Probe;
-use crate::timing::{PROBE_TIMEOUT, REPLAY_TIMEOUT};
+use crate::timing::{PROBE_TIMEOUT, RETRY_PAUSE, VOUCH_TIMEOUT};
 use crate::upstream::Upstream;
 use crate::upstream::retry::Patience;
 use crate::upstream::watch::WatchOptions;
@@ -31,6 +37,16 @@ pub struct Vouched {
     /// The serial numbers above `after` and up to `through`.
     after: u64,
     through: u64,
+}
+
+/// What the runs that were trusted before say now.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Trusted {
+    /// One of them still serves the mirror's history.
+    Vouch,
+    /// None does, but one may yet.
+    AreSilent,
+    AreGone,
 }
 
 impl Members {
@@ -55,6 +71,12 @@ impl Members {
         });
     }
 
+    /// How often the mirror has gone on without proof that the history is still its own, after
+    /// dropping what it had copied.
+    pub fn doubts(&self) -> u64 {
+        self.doubts.load(SeqCst)
+    }
+
     /// Finds out whether an answer comes from the mirror's history, or is a vote for another.
     pub(super) async fn verify(
         &self,
@@ -64,127 +86,226 @@ impl Members {
         mut answer: Answer,
     ) -> anyhow::Result<Reply> {
         if probe.era != Era::NONE && answer.identity == probe.identity {
-            let verdict = self.compare(member, &connection, probe, answer).await?;
-            answer.is_replaced = match verdict {
-                Verdict::Same => false,
-                // Our store never goes back under one identity, so this member is at fault.
-                Verdict::Differs if answer.names_history => {
-                    *connection.trusted_at.lock() = None;
-                    let fault = "its history is not the one that this cache has followed";
-                    if !member.has_diverged.swap(true, Relaxed) {
-                        let (member, known, revision) =
-                            (&connection.url, probe.known.0, answer.revision.0);
-                        tracing::error!(
-                            member,
-                            known,
-                            revision,
-                            "{fault}, so it proves nothing; if the store was set back on purpose, restart the cache and its clients"
-                        );
-                    }
-                    bail!(fault);
-                }
-                Verdict::Differs => true,
-                Verdict::Unknown if answer.names_history => member.has_diverged.load(Relaxed),
-                Verdict::Unknown if self.has_outlasted(probe).await? => false,
-                Verdict::Unknown => {
-                    let others = (self.all.iter())
-                        .filter(|other| other.position != member.position && !other.is_stray());
-                    let mut others = others.filter_map(|other| other.control.lock().clone());
-                    ensure!(
-                        !others.any(|other| self.is_trusted(&other, probe.era, Era::FIRST)),
-                        "its history cannot be checked before another member has answered"
-                    );
-                    if !member.is_stray() {
-                        tracing::warn!(
-                            member = connection.url,
-                            "it has compacted all that this cache could compare, so a restore cannot be ruled out"
-                        );
-                    }
-                    true
-                }
-            };
+            answer.is_replaced = !self.is_same(member, &connection, probe, answer).await?;
         }
         // A survey runs beside the probes, and may have judged by a history that is gone.
         let era = self.vouched.borrow().era;
         ensure!(era == probe.era, "the history was replaced meanwhile");
         let is_same =
             probe.era != Era::NONE && answer.identity == probe.identity && !answer.is_replaced;
-        *connection.trusted_at.lock() = is_same.then_some((probe.era, answer.member_era));
-        member.has_diverged.fetch_and(!is_same, Relaxed);
+        match is_same {
+            true => member.trust(&connection, probe.era, answer),
+            false => *connection.trusted_at.lock() = None,
+        }
         let vote = (!is_same).then(|| Vote {
+            url: connection.url.clone(),
+            displaced: (member.place.lock().own.clone()).filter(|_| connection.url == member.url),
             lineage: Lineage {
                 identity: answer.identity,
                 predecessors: connection.predecessors.lock().clone(),
             },
             revision: answer.revision,
+            is_cache: answer.is_cache,
             member_id: answer.member_id,
             roster: connection.roster.lock().clone(),
         });
         Ok(Reply {
+            position: member.position,
             answer,
             connection,
             vote,
         })
     }
 
-    /// Whether the connection that was believed last still proves the mirror's history. It may have
-    /// been given up only for being slow. Fails while it neither answers nor breaks.
-    async fn has_outlasted(&self, probe: Probe) -> anyhow::Result<bool> {
-        let believed = self.believed.lock().clone();
-        let Some(believed) = believed else {
-            return Ok(false);
-        };
-        let Some((_, member_era)) = *believed.trusted_at.lock() else {
-            return Ok(false);
-        };
-        match timeout(PROBE_TIMEOUT, believed.probe(&self.keys, probe.applied)).await? {
-            Ok(answer) => {
-                let header = answer.header.unwrap_or_default();
-                Ok(header.cluster_id == probe.identity.0
-                    && header.revision >= probe.known.0
-                    && Era(answer.era).max(Era::FIRST) == member_era)
-            }
-            Err(failure) if is_broken(&failure) => Ok(false),
-            Err(refusal) => Err(refusal.into()),
-        }
-    }
-
-    /// Whether `connection` leads to a cluster that lacks most members of the mirror's.
-    fn has_split_off(&self, connection: &Connection) -> bool {
-        let theirs = connection.roster.lock().clone();
-        (theirs.zip(self.roster())).is_some_and(|(theirs, own)| !theirs.continues(&own))
-    }
-
-    async fn compare(
+    /// Whether an answer with the mirror's identity comes from its history. It fails if that cannot
+    /// be told yet, or if the member is at fault.
+    async fn is_same(
         &self,
         member: &Member,
         connection: &Connection,
         probe: Probe,
         answer: Answer,
-    ) -> anyhow::Result<Verdict> {
+    ) -> anyhow::Result<bool> {
+        let this_run = Some((probe.era, answer.run));
         // A member that lags cannot answer a probe, so a lower revision is no lag.
-        if answer.revision < probe.known {
-            return Ok(Verdict::Differs);
+        if answer.revision < probe.known || *connection.differed_at.lock() == this_run {
+            return self.has_gone_back(member, connection, probe, answer);
         }
-        let has_diverged = || {
-            self.all
-                .iter()
-                .any(|member| member.has_diverged.load(Relaxed))
+        if *connection.trusted_at.lock() == this_run {
+            return Ok(true);
+        }
+        let roster = connection.roster.lock().clone();
+        if !answer.names_history && self.has_split_off(roster.as_deref()) {
+            return Ok(false);
+        }
+        let mut trusted = self.trusted(probe.era);
+        if answer.run.id != 0 && trusted.any(|(_, run)| run == answer.run) {
+            return Ok(true);
+        }
+        // It has had another history under this identity, so running beside the others proves nothing.
+        let is_suspect =
+            member.has_diverged.load(Relaxed) || (member.is_stray() && !answer.names_history);
+        if !is_suspect && self.is_vouched(connection, probe.era, answer.run) {
+            return Ok(true);
+        }
+        // All members would otherwise send their whole state at once.
+        let _turn = self.comparing.lock().await;
+        let trusted = self.ask_trusted(probe).await;
+        if trusted == Trusted::Vouch && !is_suspect {
+            return Ok(true);
+        }
+        let (verdict, was_whole) = self.compare(connection, probe, answer, trusted).await?;
+        match verdict {
+            Verdict::Same => Ok(true),
+            // The store's members decide, as after a restore. An edge cannot wait for the right
+            // disk, since two releases may put a damaged value in different slices.
+            Verdict::Differs if self.is_edge => Ok(false),
+            Verdict::Differs => self.has_gone_back(member, connection, probe, answer),
+            Verdict::Unknown if trusted == Trusted::Vouch && !was_whole => Ok(true),
+            Verdict::Unknown if was_whole && (is_suspect || !answer.names_history) => {
+                ensure!(
+                    trusted == Trusted::AreGone,
+                    "its history cannot be checked before another member has answered"
+                );
+                if !member.is_stray() {
+                    tracing::warn!(
+                        member = connection.url,
+                        "it has compacted all that this cache could compare, so a restore cannot be ruled out"
+                    );
+                }
+                Ok(false)
+            }
+            Verdict::Unknown => self.doubt(was_whole).map(|()| true),
+        }
+    }
+
+    /// The outcome for a server that lacks a part of the mirror's history.
+    fn has_gone_back(
+        &self,
+        member: &Member,
+        connection: &Connection,
+        probe: Probe,
+        answer: Answer,
+    ) -> anyhow::Result<bool> {
+        *connection.trusted_at.lock() = None;
+        *connection.differed_at.lock() = Some((probe.era, answer.run));
+        if !answer.names_history {
+            return Ok(false);
+        }
+        // Our store never goes back under one identity, so this member is at fault.
+        let fault = "its history is not the one that this cache has followed";
+        if !member.has_diverged.swap(true, Relaxed) {
+            tracing::error!(
+                member = connection.url,
+                known = probe.known.0,
+                revision = answer.revision.0,
+                "{fault}, so it proves nothing; if the store was set back on purpose, restart the cache and its clients"
+            );
+        }
+        bail!(fault)
+    }
+
+    /// Each member's connection that was last trusted in `era`, with its run. One may have been given
+    /// up only for being slow.
+    fn trusted(&self, era: Era) -> impl Iterator<Item = (Arc<Connection>, Run)> {
+        self.all.iter().filter_map(move |member| {
+            let connection = member.last_trusted.lock().clone()?;
+            let (_, run) = (*connection.trusted_at.lock()).filter(|it| it.0 == era)?;
+            Some((connection, run))
+        })
+    }
+
+    async fn ask_trusted(&self, probe: Probe) -> Trusted {
+        let asking = self.trusted(probe.era).map(|(connection, run)| async move {
+            match timeout(VOUCH_TIMEOUT, connection.probe(probe.applied)).await {
+                Ok(Ok(answer)) => {
+                    let header = answer.header.unwrap_or_default();
+                    let is_same = header.cluster_id == probe.identity.0
+                        && header.revision >= probe.known.0
+                        && Run::of(&answer) == run;
+                    match is_same {
+                        true => Trusted::Vouch,
+                        false => Trusted::AreGone,
+                    }
+                }
+                Ok(Err(failure)) if is_broken(&failure) => Trusted::AreGone,
+                _ => Trusted::AreSilent,
+            }
+        });
+        let (mut answers, mut outcome) = (FuturesUnordered::from_iter(asking), Trusted::AreGone);
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Trusted::Vouch => return answer,
+                Trusted::AreSilent => outcome = answer,
+                Trusted::AreGone => {}
+            }
+        }
+        outcome
+    }
+
+    /// Whether the connection has led to this run since before a probe that was believed.
+    fn is_vouched(&self, connection: &Connection, era: Era, run: Run) -> bool {
+        let vouched = *self.vouched.borrow();
+        vouched.era == era
+            && (vouched.after + 1..=vouched.through).contains(&connection.serial)
+            && Run::of(&connection.greeted) == run
+    }
+
+    /// Whether a cluster with these members lacks most members of the mirror's.
+    fn has_split_off(&self, theirs: Option<&Roster>) -> bool {
+        (theirs.zip(self.roster())).is_some_and(|(theirs, own)| !theirs.continues(&own))
+    }
+
+    /// Compares all that the mirror holds, and says whether that was a whole copy. Nothing less can
+    /// show that the history is the same.
+    async fn compare(
+        &self,
+        connection: &Connection,
+        probe: Probe,
+        answer: Answer,
+        trusted: Trusted,
+    ) -> anyhow::Result<(Verdict, bool)> {
+        let mut witness = {
+            let mut witness = self.witness.lock();
+            ensure!(witness.era == probe.era, "this cache is starting over");
+            witness.fences += u64::from(trusted != Trusted::Vouch);
+            witness.clone()
         };
-        let is_checked = *connection.trusted_at.lock() == Some((probe.era, answer.member_era));
-        if is_checked {
-            return Ok(Verdict::Same);
+        let is_whole = witness.copied_at.is_some();
+        // The ingest takes a moment to apply what the feed has passed on. It takes for good if it
+        // waits for a check of the prefix, and the replay then covers the rest.
+        let began = Instant::now();
+        while (is_whole || self.is_edge)
+            && self.history.view().revision() < witness.through
+            && began.elapsed() < VOUCH_TIMEOUT
+        {
+            sleep(RETRY_PAUSE).await;
         }
-        if !answer.names_history && self.has_split_off(connection) {
-            return Ok(Verdict::Differs);
+        let view = self.history.view();
+        if view.indexes.era == probe.era {
+            // Probes carry the mirror past revisions that change none of its keys.
+            witness.through = witness.through.max(view.revision());
         }
-        let is_suspect = member.is_stray() || has_diverged();
-        if self.is_trusted(connection, probe.era, answer.member_era) && !is_suspect {
-            return Ok(Verdict::Same);
+        // The feed may have gone beyond the answer, so only a later one can be too low.
+        let later = timeout(PROBE_TIMEOUT, connection.probe(probe.applied)).await??;
+        let reached = crate::upstream::revision_in(later.header.as_ref(), probe.identity)?;
+        ensure!(Run::of(&later) == answer.run, "it has been restarted");
+        if reached < witness.through {
+            return Ok((Verdict::Differs, is_whole));
         }
-        let witness = self.witness.lock().clone();
-        if witness.era != probe.era {
-            return Ok(Verdict::Unknown);
+        let is_published = view.indexes.era == probe.era
+            && (witness.copied_at).is_none_or(|at| view.has_state && view.revision() >= at);
+        ensure!(
+            is_published || !(is_whole || self.is_edge),
+            "this cache is starting over"
+        );
+        if self.is_edge {
+            let (held, max_bytes) = self.slices.with(|table| table.held());
+            let comparing = contradicts_slices(connection, &view, &witness, held, max_bytes);
+            return Ok(match comparing.await? {
+                true => (Verdict::Differs, false),
+                false => (Verdict::Unknown, false),
+            });
         }
         let options = WatchOptions {
             keys: self.keys.clone(),
@@ -192,39 +313,34 @@ impl Members {
             with_previous: false,
             is_etcd: !answer.names_history && !answer.is_cache,
         };
-        let replay = witness.compare(&connection.channel, options, answer.revision);
-        // Our store is believed unless it is shown to differ.
-        if answer.names_history {
-            let verdict = timeout(REPLAY_TIMEOUT, replay).await;
-            return verdict.unwrap_or(Ok(Verdict::Unknown));
-        }
-        let comparing = async {
-            let verdict = replay.await?;
-            let view = Some(self.history.view()).filter(|view| view.indexes.era == probe.era);
-            match view
-                .filter(|view| view.has_state)
-                .map(|view| view.head.clone())
-            {
-                Some(state) if verdict == Verdict::Unknown => {
-                    compare_state(&connection.channel, &self.keys, &state).await
-                }
-                _ => Ok(verdict),
+        let replay = compare_events(&connection.channel, options, &witness, reached);
+        let verdict = match connection.step(replay).await? {
+            Verdict::Differs => Verdict::Differs,
+            _ if is_whole => {
+                tracing::info!(
+                    member = connection.url,
+                    "no server that this cache has trusted answers; comparing its state with this one's"
+                );
+                compare_state(connection, &self.keys, view.head.clone()).await?
             }
+            _ => Verdict::Unknown,
         };
-        // A server that is slow, such as a cache that is starting, has not said that it differs.
-        let mut patience = *connection.patience.lock();
-        let verdict = patience.wait(comparing).await;
-        *connection.patience.lock() = patience;
-        verdict
+        Ok((verdict, is_whole))
     }
 
-    /// A cache upstream can take on another history without closing its connections, and counts those.
-    fn is_trusted(&self, connection: &Connection, era: Era, member_era: Era) -> bool {
-        let vouched = *self.vouched.borrow();
-        let is_vouched = vouched.era == era
-            && (vouched.after + 1..=vouched.through).contains(&connection.serial);
-        *connection.trusted_at.lock() == Some((era, member_era))
-            || (is_vouched && member_era == Era::FIRST)
+    /// Drops all that was copied from a history which may be gone, so that the mirror can go on as
+    /// one that has just started.
+    fn doubt(&self, was_whole: bool) -> anyhow::Result<()> {
+        let mut witness = self.witness.lock();
+        ensure!(
+            witness.copied_at.is_some() == was_whole,
+            "this cache's copy has changed meanwhile"
+        );
+        witness.is_doubted = true;
+        drop(witness);
+        self.slices.with(|table| table.drop_contents());
+        self.doubts.fetch_add(1, SeqCst);
+        Ok(())
     }
 }
 
@@ -242,18 +358,19 @@ impl Upstream {
         era: Era,
         patience: &mut Patience,
     ) -> anyhow::Result<Channel> {
-        let connection = patience.wait(member.connect()).await?;
+        let (channel, serial) = patience.wait(member.connect()).await?;
         if self.is_etcd(member) {
-            patience.wait(member.read_roster(&connection)).await?;
-            let has_split_off = self.members.has_split_off(&connection);
+            let url = member.address();
+            let roster = patience.wait(read_roster(&url, &channel)).await?;
+            let has_split_off = self.members.has_split_off(roster.as_ref());
             ensure!(!has_split_off, "it has left this cache's cluster");
         }
         let mut vouched = self.members.vouched.subscribe();
         self.proof.request_probe();
         _ = vouched
-            .wait_for(|vouched| vouched.era == era && vouched.through >= connection.serial)
+            .wait_for(|vouched| vouched.era == era && vouched.through >= serial)
             .await;
         ensure!(!member.is_stray(), "its history is not this cache's");
-        Ok(connection.channel)
+        Ok(channel)
     }
 }

@@ -1,11 +1,15 @@
 //! Decides when a mirror takes on a history that it does not hold: its first, or a replacement.
 //!
 //! One member's word is not enough. A member that lost its disk can come back as a cluster of its
-//! own, and its empty history would tell every client that its objects are gone.
+//! own, and its empty history would tell every client that its objects are gone. journal/trust.md
+//! has the argument.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
 
 use tidemark_history::{HistoryId, Revision};
 
-use super::roster::Roster;
+use super::roster::{Roster, Seat};
 
 /// A history, and those that it has replaced.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -14,25 +18,30 @@ pub struct Lineage {
     pub predecessors: Vec<HistoryId>,
 }
 
-/// One of the configured addresses.
-pub struct Voter<'a> {
-    pub url: &'a str,
-    /// Whether it is known to be a cache, and no member of the store.
-    pub is_cache: bool,
-    /// Whether it is known to hold no other history than the one on offer, although it is silent.
-    pub abstains: bool,
-    /// `None` if it is silent, or serves the history that the mirror holds.
-    pub vote: Option<&'a Vote>,
-}
-
 /// An answer to a probe, from a history that the mirror does not hold.
 #[derive(Clone, Debug, Default)]
 pub struct Vote {
+    pub url: String,
+    /// The member of the mirror's own cluster that last answered at that address.
+    pub displaced: Option<Seat>,
     pub lineage: Lineage,
     pub revision: Revision,
-    /// The member that answered. A cache gives zero.
+    pub is_cache: bool,
     pub member_id: u64,
-    pub roster: Option<Roster>,
+    pub roster: Option<Arc<Roster>>,
+}
+
+/// What the mirror knows as it counts the votes.
+pub struct Election<'a> {
+    /// The configured addresses.
+    pub addresses: &'a [&'a str],
+    /// Whether each of them has answered, or has failed to.
+    pub has_tried_all: bool,
+    pub held: Option<Lineage>,
+    /// The members of the cluster that serves `held`.
+    pub roster: Option<&'a Roster>,
+    /// At most one from each address.
+    pub votes: &'a [&'a Vote],
 }
 
 impl Vote {
@@ -45,61 +54,106 @@ impl Vote {
     }
 
     fn is_by_same_member(&self, other: &Self) -> bool {
-        self.member_id != 0 && self.member_id == other.member_id && self.agrees_with(other)
+        !self.is_cache && self.member_id == other.member_id && self.agrees_with(other)
+    }
+
+    fn is_in(&self, seat: &Seat) -> bool {
+        seat.is_at(&self.url) || self.displaced.as_ref() == Some(seat)
     }
 }
 
-/// The position of the voter whose answer replaces the `held` history, if there is one.
-pub fn winner(held: Option<&Lineage>, voters: &[Voter]) -> Option<usize> {
-    // A cache only repeats what members say, so it speaks for a history only where there are none.
-    let only_caches = (voters.iter()).all(|voter| voter.is_cache || voter.vote.is_none());
-    let counts = |voter: &&Voter| only_caches || !voter.is_cache;
-    let mut electorate = Vec::<&Voter>::new();
-    for voter in voters.iter().filter(counts) {
-        // Two addresses may lead to one member, which still has only one vote.
-        let mut earlier = electorate.iter().filter_map(|it| it.vote.zip(voter.vote));
-        if !earlier.any(|(other, own)| own.is_by_same_member(other)) {
-            electorate.push(voter);
+impl Election<'_> {
+    /// The position of the vote whose history the mirror takes on, if there is one.
+    pub fn winner(&self) -> Option<usize> {
+        let succeeds_held = |vote: &Vote| {
+            (self.held.as_ref()).is_some_and(|it| vote.lineage.predecessors.contains(&it.identity))
+        };
+        (self.votes.iter().enumerate())
+            .filter(|(_, vote)| succeeds_held(vote) || self.is_won_by(vote))
+            // Should a stray pass for one of the cluster, it is the one that has fallen behind.
+            .max_by_key(|&(at, vote)| (succeeds_held(vote), vote.revision, Reverse(at)))
+            .map(|(at, _)| at)
+    }
+
+    fn is_won_by(&self, vote: &Vote) -> bool {
+        let mut predecessors = self.held.iter().flat_map(|it| &it.predecessors);
+        // Members that have not heard of an overrule must not lead the mirror back.
+        if predecessors.any(|it| *it == vote.lineage.identity) {
+            let agrees = |url| (self.votes.iter()).any(|it| it.url == url && it.agrees_with(vote));
+            return self.addresses.iter().copied().all(agrees);
+        }
+        match self.roster {
+            // An address that was only learned may have been given to another cluster since.
+            Some(roster) => {
+                self.addresses.contains(&&*vote.url)
+                    && 2 * self.seats_taken(roster, vote) > roster.voters.len()
+            }
+            None => self.has_most_addresses(vote),
         }
     }
-    let succeeds_held =
-        |vote: &Vote| held.is_some_and(|it| vote.lineage.predecessors.contains(&it.identity));
-    let wins = |vote: &Vote| {
-        let votes = electorate.iter().filter_map(|voter| voter.vote);
-        let agreeing = votes.filter(|other| other.agrees_with(vote)).count();
-        // A cache that serves another history, or may yet say so, counts against this one.
-        let objects = |voter: &&Voter| {
-            !counts(voter) && !voter.abstains && !voter.vote.is_some_and(|it| it.agrees_with(vote))
-        };
-        let counted = electorate.len() + voters.iter().filter(objects).count();
-        // Members that have not heard of an overrule must not lead the mirror back.
-        if held.is_some_and(|it| it.predecessors.contains(&vote.lineage.identity)) {
-            return agreeing == counted;
-        }
+
+    /// How many of the voters in `own` are known to have made way for the history of `vote`.
+    fn seats_taken(&self, own: &Roster, vote: &Vote) -> usize {
+        let agreeing = self.votes.iter().filter(|it| it.agrees_with(vote));
+        let mut answering = once_each(agreeing.copied());
+        let answered = seats_matched(own, &mut answering, |vote, seat| vote.is_in(seat));
+        // It has answered a probe, so most of its own voters are up.
+        let listed = vote.roster.as_ref().map_or(0, |theirs| {
+            let mut elsewhere = Vec::from_iter(&theirs.voters);
+            seats_matched(own, &mut elsewhere, |it, seat| {
+                it.urls.iter().any(|url| seat.is_at(url))
+            });
+            (theirs.voters.len() / 2 + 1).saturating_sub(elsewhere.len())
+        });
+        answered.max(listed)
+    }
+
+    fn has_most_addresses(&self, vote: &Vote) -> bool {
+        let voters = once_each(self.votes.iter().copied());
+        let counted = self.addresses.len() - (self.votes.len() - voters.len());
+        let agreeing = voters.iter().filter(|it| it.agrees_with(vote)).count();
         // Two addresses have no majority while one is down. A cluster that lists both as its
         // members is the one that was meant, and a cache has held this vote itself.
         let breaks_tie = match &vote.roster {
-            Some(roster) => {
-                counted == electorate.len()
-                    && electorate.iter().all(|voter| roster.lists(voter.url))
+            Some(roster) => self.addresses.iter().all(|url| roster.lists(url)),
+            None => {
+                let is_unopposed = self.has_tried_all && agreeing == voters.len();
+                vote.is_cache && self.held.is_none() && is_unopposed
             }
-            None => only_caches && held.is_none(),
         };
         2 * agreeing + usize::from(breaks_tie) > counted
-    };
-    let votes = (0..voters.len()).filter_map(|at| Some((at, voters[at].vote?)));
-    votes
-        .filter(|(_, vote)| succeeds_held(vote) || wins(vote))
-        // Should a stray pass for one of the cluster, it is the one that has fallen behind.
-        .max_by_key(|&(at, vote)| (succeeds_held(vote), vote.revision, std::cmp::Reverse(at)))
-        .map(|(at, _)| at)
+    }
+}
+
+/// Two addresses may lead to one member, which still has only one vote.
+fn once_each<'a>(votes: impl Iterator<Item = &'a Vote>) -> Vec<&'a Vote> {
+    let mut kept = Vec::<&Vote>::new();
+    for vote in votes {
+        if !kept.iter().any(|earlier| earlier.is_by_same_member(vote)) {
+            kept.push(vote);
+        }
+    }
+    kept
+}
+
+/// Takes one of the `claimants` out for each voter's seat that it `fits`, and counts those.
+fn seats_matched<T>(
+    roster: &Roster,
+    claimants: &mut Vec<T>,
+    fits: impl Fn(&T, &Seat) -> bool,
+) -> usize {
+    let taken = roster.voters.iter().filter_map(|seat| {
+        let at = claimants.iter().position(|it| fits(it, seat))?;
+        Some(claimants.swap_remove(at))
+    });
+    taken.count()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    const URLS: [&str; 3] = ["http://a:1", "b:1", "http://c:1"];
+    const URLS: [&str; 6] = ["http://a:1", "b:1", "http://c:1", "d:1", "e:1", "f:1"];
 
     fn lineage(identity: u64, predecessors: &[u64]) -> Lineage {
         Lineage {
@@ -108,94 +162,128 @@ mod tests {
         }
     }
 
-    /// From a cluster whose members are at these of [`URLS`].
-    fn member(lineage: Lineage, members: &[usize]) -> Option<Vote> {
-        let members = members.iter().map(|&at| (at as u64, URLS[at]));
-        Some(Vote {
+    /// A cluster whose members are at these of [`URLS`].
+    fn roster(members: &[usize]) -> Roster {
+        let seat = |&at: &usize| Seat {
+            id: at as u64,
+            urls: vec![URLS[at].into()],
+        };
+        Roster {
+            voters: members.iter().map(seat).collect(),
+            learners: Vec::new(),
+        }
+    }
+
+    fn member(at: usize, lineage: Lineage, members: &[usize]) -> Vote {
+        Vote {
+            url: URLS[at].into(),
             lineage,
-            revision: Revision(1),
-            member_id: 0,
-            roster: Some(Roster::of(members)),
-        })
-    }
-
-    fn cache(identity: u64) -> Option<Vote> {
-        Some(Vote {
-            lineage: lineage(identity, &[]),
+            member_id: at as u64,
+            roster: Some(roster(members).into()),
             ..Vote::default()
-        })
+        }
     }
 
-    /// The first `caches` voters are caches.
-    fn count(held: Option<Lineage>, caches: usize, votes: &[Option<Vote>]) -> Option<usize> {
-        let voters = votes.iter().enumerate().map(|(at, vote)| Voter {
-            url: URLS[at],
-            is_cache: at < caches,
-            abstains: vote.is_none(),
-            vote: vote.as_ref(),
-        });
-        winner(held.as_ref(), &Vec::from_iter(voters))
+    fn cache(at: usize, identity: u64) -> Vote {
+        Vote {
+            url: URLS[at].into(),
+            lineage: lineage(identity, &[]),
+            is_cache: true,
+            ..Vote::default()
+        }
+    }
+
+    /// The mirror is configured with the first `addresses` of [`URLS`].
+    fn count(
+        addresses: usize,
+        held: Option<Lineage>,
+        members: Option<&[usize]>,
+        votes: &[Vote],
+    ) -> Option<usize> {
+        let election = Election {
+            addresses: &URLS[..addresses],
+            has_tried_all: true,
+            held,
+            roster: None,
+            votes: &Vec::from_iter(votes),
+        };
+        let own = members.map(roster);
+        let roster = own.as_ref();
+        Election { roster, ..election }.winner()
     }
 
     #[test]
-    fn a_history_needs_most_members_and_one_of_one_counts() {
+    fn where_no_members_are_known_a_history_needs_most_addresses_and_one_of_one_counts() {
         for held in [None, Some(lineage(1, &[]))] {
-            let count = |votes: &[_]| count(held.clone(), 0, votes);
-            let stray = |at| member(lineage(9, &[]), &[at]);
-            let good = || member(lineage(2, &[]), &[0, 1, 2]);
-            assert_eq!(count(&[stray(0), None, None]), None);
-            assert_eq!(count(&[stray(0), good(), None]), None);
-            assert_eq!(count(&[stray(0), good(), good()]), Some(1));
-            assert_eq!(count(&[stray(0), stray(1), None]), None);
-            assert_eq!(count(&[stray(0), None]), None);
-            assert_eq!(count(&[None, good()]), Some(1));
-            assert_eq!(count(&[stray(0)]), Some(0));
+            let count = |addresses, votes: &[_]| count(addresses, held.clone(), None, votes);
+            let stray = |at| member(at, lineage(9, &[]), &[at]);
+            let good = |at| member(at, lineage(2, &[]), &[0, 1, 2]);
+            assert_eq!(count(3, &[stray(0)]), None);
+            assert_eq!(count(3, &[stray(0), good(1)]), None);
+            assert_eq!(count(3, &[stray(0), good(1), good(2)]), Some(1));
+            assert_eq!(count(3, &[stray(0), stray(1)]), None);
+            assert_eq!(count(2, &[stray(0)]), None);
+            assert_eq!(count(2, &[good(1)]), Some(0));
+            assert_eq!(count(1, &[stray(0)]), Some(0));
         }
     }
 
     #[test]
     fn a_stray_with_the_clusters_identity_does_not_count_towards_it() {
-        let stray = || member(lineage(2, &[]), &[0]);
-        let good = || member(lineage(2, &[]), &[0, 1, 2]);
-        assert_eq!(count(None, 0, &[stray(), good(), None]), None);
-        assert_eq!(count(None, 0, &[stray(), good(), good()]), Some(1));
+        let stray = || member(0, lineage(2, &[]), &[0]);
+        let good = |at| member(at, lineage(2, &[]), &[0, 1, 2]);
+        assert_eq!(count(3, None, None, &[stray(), good(1)]), None);
+        assert_eq!(count(3, None, None, &[stray(), good(1), good(2)]), Some(1));
     }
 
     #[test]
     fn one_successor_is_enough_and_only_all_members_lead_back() {
-        let old = || member(lineage(1, &[]), &[0, 1, 2]);
-        let new = || member(lineage(2, &[1]), &[0, 1, 2]);
-        let holding = |held, votes: &[_]| count(Some(held), 0, votes);
-        assert_eq!(holding(lineage(1, &[]), &[None, None, new()]), Some(2));
-        assert_eq!(holding(lineage(7, &[]), &[None, None, new()]), None);
-        assert_eq!(holding(lineage(2, &[1]), &[old(), old(), None]), None);
-        assert_eq!(holding(lineage(2, &[1]), &[old(), old(), old()]), Some(0));
+        let old = |at| member(at, lineage(1, &[]), &[0, 1, 2]);
+        let new = || member(2, lineage(2, &[1]), &[2]);
+        let holding = |held, votes: &[_]| count(3, Some(held), Some(&[0, 1, 2]), votes);
+        assert_eq!(holding(lineage(1, &[]), &[new()]), Some(0));
+        assert_eq!(holding(lineage(7, &[]), &[new()]), None);
+        assert_eq!(holding(lineage(2, &[1]), &[old(0), old(1)]), None);
+        assert_eq!(holding(lineage(2, &[1]), &[0, 1, 2].map(old)), Some(0));
     }
 
     #[test]
-    fn a_cache_counts_against_a_member_unless_it_agrees_or_abstains() {
-        let store = || member(lineage(2, &[]), &[1, 2]);
-        assert_eq!(count(None, 1, &[cache(1), store()]), None);
-        assert!(count(None, 1, &[cache(2), store()]).is_some());
-        assert_eq!(count(None, 1, &[cache(1), store(), store()]), Some(1));
-        let vote = store();
-        let voters = [(0, None), (1, vote.as_ref())].map(|(at, vote)| Voter {
-            url: URLS[at],
-            is_cache: at == 0,
-            abstains: false,
-            vote,
-        });
-        assert_eq!(winner(None, &voters), None);
-        assert_eq!(winner(Some(&lineage(1, &[])), &voters), None);
+    fn a_running_mirror_counts_the_members_that_it_knows_and_not_its_addresses() {
+        let count = |addresses, members: &[usize], votes: &[_]| {
+            count(addresses, Some(lineage(1, &[])), Some(members), votes)
+        };
+        let other = |at, members: &[usize]| member(at, lineage(2, &[]), members);
+        assert_eq!(count(1, &[0, 1, 2], &[other(0, &[0])]), None);
+        assert_eq!(count(1, &[0], &[other(0, &[0])]), Some(0));
+        let former = [0, 1, 2].map(|at| other(at, &[0, 1, 2]));
+        assert_eq!(count(3, &[3, 4, 5], &former), None);
+        assert_eq!(count(3, &[3, 4, 5], &[other(4, &[3, 4, 5])]), None);
+        // One member proves a quorum of its cluster, but not that those are the known ones.
+        assert_eq!(count(1, &[0, 1, 2], &[other(0, &[0, 1, 2])]), Some(0));
+        assert_eq!(count(1, &[0, 1, 2], &[other(0, &[0, 1, 3])]), None);
+        let both = [0, 1].map(|at| other(at, &[0, 1, 3]));
+        assert_eq!(count(3, &[0, 1, 2], &both), Some(0));
+        // An address that the cluster does not list has the seat of the member that answered there.
+        let mut proxied = other(0, &[0]);
+        assert_eq!(count(1, &[3], &[proxied.clone()]), None);
+        proxied.displaced = roster(&[3]).voters.pop();
+        assert_eq!(count(1, &[3], &[proxied]), Some(0));
     }
 
     #[test]
-    fn caches_elect_only_among_themselves_and_half_of_them_replace_nothing() {
-        let (held, store) = (Some(lineage(1, &[])), member(lineage(2, &[]), &[1]));
-        assert_eq!(count(None, 1, &[None, store.clone()]), Some(1));
-        assert_eq!(count(None, 1, &[cache(2), store, None]), None);
-        assert_eq!(count(None, 1, &[cache(2), None]), Some(0));
-        assert_eq!(count(held.clone(), 1, &[cache(2), None]), None);
-        assert_eq!(count(held, 2, &[cache(2), cache(2)]), Some(0));
+    fn half_of_the_caches_give_a_first_history_if_unopposed_and_replace_none() {
+        let held = || Some(lineage(1, &[]));
+        assert_eq!(count(2, None, None, &[cache(0, 2)]), Some(0));
+        assert_eq!(count(2, None, None, &[cache(0, 2), cache(1, 3)]), None);
+        assert_eq!(count(2, held(), None, &[cache(0, 2)]), None);
+        assert_eq!(count(2, held(), None, &[cache(0, 2), cache(1, 2)]), Some(0));
+        let hasty = Election {
+            addresses: &URLS[..2],
+            has_tried_all: false,
+            held: None,
+            roster: None,
+            votes: &[&cache(0, 2)],
+        };
+        assert_eq!(hasty.winner(), None);
     }
 }

@@ -171,16 +171,16 @@ async fn leases_and_status_pass_through() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn caches_that_name_each_other_settle_on_the_store() {
-    let cluster = Cluster::builder().caches(2).build();
-    let store = &cluster.stores[0];
-    for (cache, other) in cluster.caches.iter().zip(cluster.caches.iter().rev()) {
+    let cluster = Cluster::builder().caches(3).build();
+    let (store, (inner, ring)) = (&cluster.stores[0], cluster.caches.split_first().unwrap());
+    for (cache, other) in ring.iter().zip(ring.iter().rev()) {
         let mut arguments = cache.arguments.lock();
         let upstream = arguments
             .iter()
             .position(|argument| argument == "--upstream")
             .unwrap()
             + 1;
-        arguments[upstream] = format!("{},{}", other.proxied_etcd_url, store.proxied_url);
+        arguments[upstream] = format!("{},{}", other.proxied_etcd_url, inner.proxied_etcd_url);
     }
     cluster.nodes().for_each(|node| node.start());
     cluster.ready().await;

@@ -1,0 +1,228 @@
+//! One connection for probes, and which run of which server it leads to.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
+
+use anyhow::ensure;
+use parking_lot::Mutex;
+use tidemark_history::{HistoryId, KeyRange, Revision};
+use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
+use tidemark_proto::etcdserverpb::kv_client::KvClient;
+use tidemark_proto::etcdserverpb::{MemberListRequest, MemberListResponse, RangeRequest};
+use tidemark_proto::tidemark::v1::barrier_client::BarrierClient;
+use tidemark_proto::tidemark::v1::{ProbeRequest, ProbeResponse};
+use tokio::time::timeout;
+use tonic::transport::Channel;
+use tonic::{Code, Status};
+
+use super::roster::Roster;
+use super::sentinel::Sentinel;
+use super::version::check_version;
+use crate::Era;
+use crate::timing::{PROBE_TIMEOUT, REPLAY_TIMEOUT};
+use crate::upstream::absent_key;
+use crate::upstream::retry::Patience;
+use crate::upstream::unsuitable::check_members;
+
+/// One server process, for as long as it holds one history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Run {
+    /// Zero if the server gives none. Its run is then known only on one connection.
+    pub id: u64,
+    /// A cache can take on another history without closing its connections, and counts those.
+    era: Era,
+}
+
+impl Run {
+    pub fn of(answer: &ProbeResponse) -> Self {
+        Self {
+            id: answer.run_id,
+            era: Era(answer.era).max(Era::FIRST),
+        }
+    }
+}
+
+/// It fails rather than reconnect, since it might then reach another history.
+pub struct Connection {
+    pub channel: Channel,
+    pub url: String,
+    /// Counts the mirror's connections, in the order in which they were made.
+    pub serial: u64,
+    /// What the server said of itself before the connection got its number.
+    pub greeted: ProbeResponse,
+    /// The mirror's era and the server's run, when a probe on it was last trusted.
+    pub trusted_at: Mutex<Option<(Era, Run)>>,
+    /// The same, when its contents were found to differ from the mirror's.
+    pub differed_at: Mutex<Option<(Era, Run)>>,
+    /// How long each step of a comparison may take.
+    pub patience: Mutex<Patience>,
+    /// The members of the cluster that it leads to, unless it leads to a cache or they are kept secret.
+    pub roster: Mutex<Option<Arc<Roster>>>,
+    /// The histories that the member's has replaced, as of its latest answer.
+    pub predecessors: Mutex<Vec<HistoryId>>,
+    /// The member does not know Tidemark's own probe, as etcd does not.
+    pub lacks_probe: AtomicBool,
+    keys: KeyRange,
+    /// Only a server that lacks the probe has one.
+    sentinel: Mutex<Option<Sentinel>>,
+    has_broken: AtomicBool,
+}
+
+impl Connection {
+    /// Greets the server. Each step has its own time limit, since a long link makes all of them slow.
+    pub async fn open(
+        channel: Channel,
+        url: String,
+        keys: &KeyRange,
+        connections: &AtomicU64,
+    ) -> anyhow::Result<Self> {
+        let (mut sentinel, mut greeted) = (None, ProbeResponse::default());
+        match timeout(PROBE_TIMEOUT, greet(&channel, keys)).await? {
+            // A cache has checked its own upstream. It would pass Status on, perhaps back to here.
+            Ok(answer) => greeted = answer,
+            Err(refusal) if is_broken(&refusal) || refusal.code() != Code::Unimplemented => {
+                return Err(explain(refusal));
+            }
+            Err(_) => {
+                timeout(PROBE_TIMEOUT, check_version(&url, &channel)).await??;
+                let opening = timeout(PROBE_TIMEOUT, Sentinel::open(channel.clone(), keys));
+                sentinel = Some(opening.await?.map_err(explain)?);
+            }
+        }
+        Ok(Self {
+            channel,
+            url,
+            serial: connections.fetch_add(1, SeqCst) + 1,
+            greeted,
+            trusted_at: Mutex::default(),
+            differed_at: Mutex::default(),
+            patience: Mutex::new(Patience(REPLAY_TIMEOUT)),
+            roster: Mutex::default(),
+            predecessors: Mutex::default(),
+            lacks_probe: sentinel.is_some().into(),
+            keys: keys.clone(),
+            sentinel: Mutex::new(sentinel),
+            has_broken: false.into(),
+        })
+    }
+
+    /// Succeeds if the run that was trusted is still there. It need not have a leader.
+    pub async fn check_alive(&self) -> anyhow::Result<()> {
+        let answer = greet(&self.channel, &self.keys).await;
+        let trusted = self.trusted_at.lock().map(|(_, run)| run.id);
+        let is_alive = match self.unless_broken(answer) {
+            Ok(answer) => Some(answer.run_id) == trusted,
+            Err(refusal) => !is_broken(&refusal),
+        };
+        ensure!(is_alive, "it may have been restarted");
+        Ok(())
+    }
+
+    /// Brings the roster up to date. A server that refuses to give it keeps the last.
+    pub async fn read_roster(&self) -> anyhow::Result<()> {
+        let roster = timeout(PROBE_TIMEOUT, read_roster(&self.url, &self.channel)).await??;
+        if let Some(roster) = roster {
+            *self.roster.lock() = Some(Arc::new(roster));
+        }
+        Ok(())
+    }
+
+    /// Reads the revision linearizably.
+    pub async fn probe(&self, applied: Revision) -> tonic::Result<ProbeResponse> {
+        self.unless_broken(self.ask_for_revision(applied).await)
+    }
+
+    /// A proxy keeps a connection open although its server has gone, so one sign of that is final.
+    fn unless_broken<T>(&self, answer: tonic::Result<T>) -> tonic::Result<T> {
+        let mut sentinel = self.sentinel.lock();
+        let is_lost = answer.as_ref().is_err_and(is_broken);
+        if is_lost || sentinel.as_mut().is_some_and(Sentinel::has_ended) {
+            self.has_broken.store(true, Relaxed);
+            *sentinel = None;
+        }
+        match self.has_broken.load(Relaxed) && !is_lost {
+            true => Err(Status::from_error("it may have been restarted".into())),
+            false => answer,
+        }
+    }
+
+    async fn ask_for_revision(&self, applied: Revision) -> tonic::Result<ProbeResponse> {
+        if !self.lacks_probe.load(Relaxed) {
+            let (key, range_end) = self.keys.to_etcd();
+            let request = ProbeRequest {
+                key,
+                range_end,
+                known: applied.0,
+                is_greeting: false,
+            };
+            let mut client = BarrierClient::new(self.channel.clone());
+            match client.probe(request).await {
+                // A cache of 0.4.0 passes a probe for keys that it lacks on to etcd.
+                Err(refusal) if refusal.code() == Code::Unimplemented && self.greeted.is_cache => {
+                    self.lacks_probe.store(true, Relaxed)
+                }
+                answer => return answer.map(tonic::Response::into_inner),
+            }
+        }
+        let request = RangeRequest {
+            key: absent_key(&self.keys),
+            count_only: true,
+            ..RangeRequest::default()
+        };
+        let answer = KvClient::new(self.channel.clone()).range(request).await?;
+        let header = answer.into_inner().header;
+        Ok(ProbeResponse {
+            header,
+            quiet_after: header.map_or(0, |header| header.revision),
+            ..ProbeResponse::default()
+        })
+    }
+}
+
+/// Asks a server what it is. It answers at once.
+pub async fn greet(channel: &Channel, keys: &KeyRange) -> tonic::Result<ProbeResponse> {
+    let (key, range_end) = keys.to_etcd();
+    let greeting = ProbeRequest {
+        key,
+        range_end,
+        known: i64::MAX,
+        is_greeting: true,
+    };
+    let answer = BarrierClient::new(channel.clone()).probe(greeting).await;
+    answer.map(tonic::Response::into_inner)
+}
+
+/// `None` if the server refuses.
+pub async fn read_roster(url: &str, channel: &Channel) -> anyhow::Result<Option<Roster>> {
+    let mut cluster = ClusterClient::new(channel.clone());
+    let members: MemberListResponse = match cluster.member_list(MemberListRequest::default()).await
+    {
+        Ok(members) => members.into_inner(),
+        Err(failure) if is_broken(&failure) => return Err(failure.into()),
+        Err(refusal) => match refusal.code() {
+            Code::PermissionDenied | Code::Unauthenticated | Code::Unimplemented => {
+                return Ok(None);
+            }
+            _ => return Err(refusal.into()),
+        },
+    };
+    check_members(url, &members)?;
+    Ok(Some(Roster::new(members.members)))
+}
+
+pub fn explain(failure: Status) -> anyhow::Error {
+    match failure.code() {
+        Code::PermissionDenied => anyhow::anyhow!(
+            "this cache's certificate or user may not read the keys under its --prefix ({})",
+            failure.message()
+        ),
+        _ => failure.into(),
+    }
+}
+
+/// Whether the failure is not the server's own word. Those of the transport have a source. tonic
+/// makes up others without one: for a proxy's HTTP error, missing trailers, and a message that is cut short.
+pub fn is_broken(failure: &Status) -> bool {
+    let is_made_up = ["grpc-status", "Unexpected EOF"].map(|it| failure.message().contains(it));
+    std::error::Error::source(failure).is_some() || is_made_up.contains(&true)
+}

@@ -1,0 +1,65 @@
+//! A watch that shows that etcd is still the same process.
+//!
+//! An HTTP/2 proxy keeps a connection open while etcd restarts, but it has to end this stream. That end
+//! comes before the answer to any later call on the connection.
+
+use futures::FutureExt;
+use futures::channel::mpsc;
+use tidemark_history::KeyRange;
+use tidemark_proto::etcdserverpb::watch_client::WatchClient;
+use tidemark_proto::etcdserverpb::watch_create_request::FilterType;
+use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
+use tidemark_proto::etcdserverpb::{
+    WatchCreateRequest, WatchProgressRequest, WatchRequest, WatchResponse,
+};
+use tokio::time::Instant;
+use tonic::Streaming;
+use tonic::transport::Channel;
+
+use crate::timing::SENTINEL_KEEP_ALIVE;
+use crate::upstream::absent_key;
+
+pub struct Sentinel {
+    requests: mpsc::Sender<WatchRequest>,
+    responses: Streaming<WatchResponse>,
+    last_request: Instant,
+}
+
+impl Sentinel {
+    /// Returns once the server has answered on it.
+    pub async fn open(channel: Channel, keys: &KeyRange) -> tonic::Result<Self> {
+        let create = WatchCreateRequest {
+            key: absent_key(keys),
+            filters: vec![FilterType::Noput.into(), FilterType::Nodelete.into()],
+            ..WatchCreateRequest::default()
+        };
+        let (mut requests, outgoing) = mpsc::channel(1);
+        let request_union = Some(RequestUnion::CreateRequest(create));
+        (requests.try_send(WatchRequest { request_union })).expect("the queue is empty");
+        let responses = WatchClient::new(channel)
+            .watch(outgoing)
+            .await?
+            .into_inner();
+        Ok(Self {
+            requests,
+            responses,
+            last_request: Instant::now(),
+        })
+    }
+
+    /// Looks at what has arrived, and waits for nothing.
+    pub fn has_ended(&mut self) -> bool {
+        if self.last_request.elapsed() > SENTINEL_KEEP_ALIVE {
+            self.last_request = Instant::now();
+            let request_union = Some(RequestUnion::ProgressRequest(WatchProgressRequest {}));
+            _ = self.requests.try_send(WatchRequest { request_union });
+        }
+        loop {
+            match self.responses.message().now_or_never() {
+                None => return false,
+                Some(Ok(Some(_))) => {}
+                Some(_) => return true,
+            }
+        }
+    }
+}

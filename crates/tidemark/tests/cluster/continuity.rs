@@ -1,0 +1,241 @@
+//! A cache that has lost touch finds its store on another history, under the same identity.
+
+use std::ops::ControlFlow::Continue;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use tempfile::TempDir;
+use tonic::Status;
+
+use crate::harness::*;
+use crate::strays::names_once_served;
+
+const PODS: &str = "/api/v1/pods";
+const ON_N1: &str = "/api/v1/pods?fieldSelector=spec.nodeName=n1";
+
+/// Writes the pod `old`, and copies the only store's disk.
+async fn old_disk(cluster: &Cluster) -> TempDir {
+    let store = &cluster.stores[0];
+    store.etcd().put_pod("old", "n1").await;
+    store.kill();
+    let disk = store.copy_disk();
+    store.restart().await;
+    disk
+}
+
+async fn go_back(store: &Node, disk: &TempDir) {
+    store.restore_disk(disk);
+    store.start();
+    store.ready().await;
+}
+
+/// More events than a cache replays.
+async fn write_the_same_again(store: &Etcd) {
+    for nth in 0..70 {
+        store.put(&format!("/registry/same/{nth}"), "").await;
+    }
+}
+
+async fn node_of_moved(cache: &Node) -> Option<String> {
+    let list = Some(cache.http().get(PODS).await).filter(|list| list.status == 200)?;
+    let node = &list.json()["items"][0]["spec"]["nodeName"];
+    Some(node.as_str().unwrap().to_owned())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_that_has_seen_no_event_takes_no_proof_from_an_older_disk() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    let disk = old_disk(&cluster).await;
+    store.etcd().put_pod("lost", "n1").await;
+    cache.restart().await;
+    cluster.isolate(cache, Link::Cut);
+    go_back(store, &disk).await;
+    store.etcd().put_pod("new", "n1").await;
+    cluster.heal();
+    let list = cache.http().get(PODS).await;
+    assert_eq!(list.status, 429, "{}", list.text());
+    until("the reason", async || {
+        cache.log().contains("is not the one")
+    })
+    .await;
+}
+
+/// The histories have the same keys and revisions. The server that hides Tidemark's calls is also an
+/// HTTP/2 proxy, which keeps the paused cache's connections open.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_other_value_behind_the_same_events_is_another_history() {
+    for is_etcd in [false, true] {
+        let cluster = match is_etcd {
+            true => start_as_if_on_etcd(&[]).await,
+            false => Cluster::start(1, 1).await,
+        };
+        let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+        let disk = old_disk(&cluster).await;
+        store.etcd().put_pod("moved", "n1").await;
+        write_the_same_again(&store.etcd()).await;
+        assert_eq!(names_once_served(cache).await, ["moved", "old"]);
+        cache.pause();
+        go_back(store, &disk).await;
+        store.etcd().put_pod("moved", "n2").await;
+        write_the_same_again(&store.etcd()).await;
+        cache.resume();
+        let node = match is_etcd {
+            true => Some(eventually("a list", async || node_of_moved(cache).await).await),
+            false => node_of_moved(cache).await,
+        };
+        assert_eq!(node.as_deref(), is_etcd.then_some("n2"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edge_starts_over_if_its_slice_differs_in_an_event_or_in_its_state() {
+    // When the edge begins to follow the slice, and the nodes of the pods that differ.
+    for (follows_early, lost_on, new_on) in [
+        (true, "n1", "n2"),
+        (true, "n2", "n1"),
+        (false, "n1", "n2"),
+        (false, "n2", "n1"),
+    ] {
+        let mut cluster = Cluster::start(1, 0).await;
+        let disk = old_disk(&cluster).await;
+        cluster.add_edge(0, &[]).start();
+        cluster.ready().await;
+        let (store, edge) = (&cluster.stores[0], &cluster.caches[0]);
+        if follows_early {
+            edge.http().names(ON_N1).await;
+        }
+        store.etcd().put_pod("lost", lost_on).await;
+        write_the_same_again(&store.etcd()).await;
+        let listed = revision_of(&edge.http().json(ON_N1).await);
+        let path = format!("{ON_N1}&watch=true&resourceVersion={listed}");
+        let mut watch = edge.http().watch(&path).await;
+        cluster.isolate(edge, Link::Cut);
+        go_back(store, &disk).await;
+        store.etcd().put_pod("new", new_on).await;
+        write_the_same_again(&store.etcd()).await;
+        cluster.heal();
+        let list = eventually("a list", async || {
+            Some(edge.http().get(ON_N1).await).filter(|list| list.status == 200)
+        });
+        let list = list.await.json();
+        let names = Vec::from_iter(list["items"].as_array().unwrap().iter().map(name_of));
+        assert_eq!(names, ["new", "old"][usize::from(new_on != "n1")..]);
+        assert!(edge.log().contains("starting over"));
+        while let Some(event) = watch.try_next().await.unwrap() {
+            assert_eq!(event["object"]["code"], 410, "{event}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restart_of_the_only_member_costs_no_copy_and_no_watch() {
+    let mut cluster = Cluster::start(1, 1).await;
+    cluster.add_edge(0, &[]).start();
+    cluster.ready().await;
+    let (store, mut watches) = (&cluster.stores[0], Vec::new());
+    store.etcd().put_pod("a", "n1").await;
+    for cache in &cluster.caches {
+        let listed = revision_of(&cache.http().json(ON_N1).await);
+        let path = format!("{ON_N1}&watch=true&resourceVersion={listed}");
+        watches.push(cache.http().watch(&path).await);
+    }
+    store.etcd().delete(&pod_key("a")).await;
+    for watch in &mut watches {
+        assert_eq!(watch.next_change().await["type"], "DELETED");
+    }
+    store.restart().await;
+    store.etcd().put_pod("b", "n1").await;
+    for watch in &mut watches {
+        assert_eq!(name_of(&watch.next_change().await["object"]), "b");
+    }
+    let refills = cluster.caches[0].metric("tidemark_cache_refills_total");
+    assert_eq!(refills.await, 1.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_with_a_wider_prefix_learns_that_the_one_before_it_has_started_over() {
+    let mut cluster = start_as_if_on_etcd(&[]).await;
+    let disk = old_disk(&cluster).await;
+    let upstream = cluster.caches[0].proxied_etcd_url.clone();
+    cluster.add_cache(&upstream, &["--prefix="]).start();
+    cluster.ready().await;
+    let (store, first, last) = (&cluster.stores[0], &cluster.caches[0], &cluster.caches[1]);
+    store.etcd().put_pod("lost", "n1").await;
+    assert_eq!(names_once_served(last).await, ["lost", "old"]);
+    last.pause();
+    go_back(store, &disk).await;
+    store.etcd().put_pod("new", "n1").await;
+    until("the first to start over", async || {
+        names_once_served(first).await == ["new", "old"]
+    })
+    .await;
+    last.resume();
+    assert_eq!(names_once_served(last).await, ["new", "old"]);
+}
+
+/// The URL of a server that makes the store pass for etcd.
+async fn as_if_etcd(
+    cluster: &Cluster,
+    refuses: impl Fn(&str) -> bool + Clone + Send + 'static,
+) -> String {
+    go_between(cluster, move |request| match request.uri().path() {
+        path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
+        path if refuses(path) => refuse(Status::unavailable("")),
+        _ => Continue(request),
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_follows_its_two_caches_when_both_start_over() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let etcd = as_if_etcd(&cluster, |_| false).await;
+    let both = [(); 2].map(|()| cluster.add_cache(&etcd, &[]).proxied_etcd_url.clone());
+    cluster.add_cache(&both.join(","), &[]);
+    cluster.caches.iter().for_each(Node::start);
+    cluster.ready().await;
+    let (store, inner, last) = (&cluster.stores[0], &cluster.caches[..2], &cluster.caches[2]);
+    inner.iter().for_each(Node::pause);
+    store.restart().await;
+    store.etcd().put_pod("a", "n1").await;
+    store.etcd().put_pod("a", "n1").await;
+    store
+        .etcd()
+        .compact(store.etcd().put_pod("a", "n1").await)
+        .await;
+    inner.iter().for_each(Node::resume);
+    assert_eq!(names_once_served(last).await, ["a"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_that_loses_etcd_while_it_copies_assumes_no_restore() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let held = cluster.stores[0].etcd().put_pod("a", "n1").await;
+    cluster.stores[0].etcd().put_pod("b", "n1").await;
+    // Every connection begins with a call for the status. Only the one for probes gets through.
+    let allowed = Arc::new(AtomicUsize::new(1));
+    let left = allowed.clone();
+    let take_one = move || left.try_update(SeqCst, SeqCst, |it| it.checked_sub(1));
+    let etcd = as_if_etcd(&cluster, move |path| {
+        path.ends_with("/Status") && take_one().is_err()
+    });
+    let etcd = etcd.await;
+    cluster.add_cache(&etcd, &[]).start();
+    let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    until("the copy to begin", async || {
+        cache.log().contains("cannot survey the keys")
+    })
+    .await;
+    store.kill();
+    until("the loss", async || {
+        cache.log().contains("no answer to a revision probe")
+    })
+    .await;
+    allowed.store(usize::MAX, SeqCst);
+    store.start();
+    cluster.ready().await;
+    let resume = format!("{PODS}?watch=true&resourceVersion={held}");
+    let event = cache.http().watch(&resume).await.next_change().await;
+    assert_eq!(event["object"]["metadata"]["name"], "b", "{event}");
+}

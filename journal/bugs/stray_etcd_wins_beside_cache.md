@@ -1,0 +1,17 @@
+# A stray etcd with the cluster id wins beside a cache
+
+Status: fixed.
+
+**Found by** a model tester who reproduced the known faults.
+
+**How it showed.** After `--force-new-cluster` on one etcd, caches that named it and a healthy cache listed one of ten pods.
+
+**Cause.** A cache's answer has no list of members, so it agreed with any etcd of the same cluster id.
+
+**Fix.** A cache exits with a message once it finds both a cache and a member in `--upstream`. Until then a silent address counts against every history, and half of the caches win only after the others have failed to answer. [The argument](../trust.md).
+
+**Test.** `strays::an_upstream_that_names_a_cache_and_a_member_is_refused_before_anything_is_served`.
+
+**Cost.** Such an `--upstream` has to be changed. A start behind two caches, of which one is frozen, waits 3 s for it.
+
+**Tried and failed.** Nothing.
