@@ -21,6 +21,7 @@ mod machine;
 mod membership;
 mod metrics;
 mod node;
+mod parts;
 mod recovery;
 mod runner;
 mod service;

@@ -115,6 +115,8 @@ pub(crate) enum Request<R> {
     Change(change::Body, ChangeReplier<MemberRecord>),
     Overrule(FirstCommand, ChangeReplier<u64>),
     HandOver(MemberId, ChangeReplier<()>),
+    /// Stop waiting for this learner.
+    Excuse(MemberId),
     Subscribe(Subscription, mpsc::Sender<Frame>),
     SendSnapshot(mpsc::Sender<SnapshotPiece>),
 }
@@ -260,7 +262,23 @@ impl<R: Send + 'static> Node<R> {
     }
 
     /// Removes a member, which then stops. Refused if the rest would have no live majority.
+    ///
+    /// A sole voter takes this also while it waits for that member at its start.
     pub async fn remove_member(&self, id: MemberId) -> Result<(), ChangeError> {
+        let mut status = self.status();
+        let waits_for_learner = |status: &Status| {
+            matches!(status.phase, Phase::Waiting(_))
+                && status
+                    .members
+                    .iter()
+                    .all(|it| it.is_learner != (it.id == status.id))
+                && status.members.iter().any(|it| it.is_learner && it.id == id)
+        };
+        if waits_for_learner(&status.borrow()) {
+            self.send(Request::Excuse(id))?;
+            let serves = status.wait_for(|status| status.phase == Phase::Serving);
+            drop(tokio::time::timeout(self.shared.config.request_timeout, serves).await);
+        }
         self.change(change::Body::Remove(id)).await.map(drop)
     }
 

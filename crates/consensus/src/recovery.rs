@@ -61,6 +61,8 @@ pub struct Poll<'a> {
     pub waited: bool,
     /// The generation that this process has claimed, or zero.
     pub generation: u64,
+    /// Learners that the operator is removing, and so vouches were never promoted.
+    pub excused: &'a [MemberId],
 }
 
 impl Poll<'_> {
@@ -130,8 +132,12 @@ impl Poll<'_> {
         let mut absent = absent;
         absent.sort_unstable();
         absent.dedup();
+        let hint = match self.membership.voters().eq([self.me]) {
+            true => "if they never became voters, `tidemark member remove` them",
+            false => OVERRULE_HINT,
+        };
         Err(format!(
-            "waiting for {}: this member's disk could be an old copy, and only they could tell; {OVERRULE_HINT}",
+            "waiting for {}: this member's disk could be an old copy, and only they could tell; {hint}",
             self.membership.names(absent)
         ))
     }
@@ -143,7 +149,7 @@ impl Poll<'_> {
         let needed: Vec<_> = membership
             .members
             .iter()
-            .filter(|member| alone || member.votes())
+            .filter(|member| member.votes() || alone && !self.excused.contains(&member.id))
             .map(|member| member.id)
             .collect();
         // A report counts only if it was made after every untrusted member had started. Otherwise
@@ -262,6 +268,7 @@ mod tests {
             reports,
             waited: true,
             generation: 0,
+            excused: &[],
         }
         .conclude()?;
         Ok((

@@ -2,15 +2,18 @@
 
 use std::sync::atomic::Ordering;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use prost::Message;
 use tokio::sync::mpsc;
 use tonic::{Request, Response, Status};
 
+use crate::parts::{self, PART_BYTES};
 use crate::wire::peer_server::{Peer, PeerServer};
 use crate::wire::{
-    Change, ChangeOutcome, DescribeRequest, Description, Frame, SnapshotPiece, SnapshotRequest,
-    Subscription,
+    Change, ChangeOutcome, DescribeRequest, Description, Frame, Part, SnapshotPiece,
+    SnapshotRequest, Subscription, frame, snapshot_piece,
 };
 use crate::{Node, Phase, node};
 
@@ -45,20 +48,34 @@ impl<R: Send + 'static> PeerHandler<R> {
         &self,
         capacity: usize,
         request: impl FnOnce(mpsc::Sender<T>) -> node::Request<R>,
-    ) -> Result<Response<Stream<T>>, Status> {
+    ) -> Result<BoxStream<'static, T>, Status> {
         let (sender, mut receiver) = mpsc::channel(capacity);
         self.0
             .send(request(sender))
             .map_err(|error| Status::unavailable(error.to_string()))?;
-        Ok(Response::new(
-            futures::stream::poll_fn(move |context| receiver.poll_recv(context))
-                .map(Ok)
-                .boxed(),
-        ))
+        Ok(futures::stream::poll_fn(move |context| receiver.poll_recv(context)).boxed())
     }
 }
 
 type Stream<T> = BoxStream<'static, Result<T, Status>>;
+
+/// Sends each message as it is, unless `large` gives bytes to send in parts in its place.
+fn in_parts<T: Send + 'static>(
+    messages: BoxStream<'static, T>,
+    large: impl Fn(&T) -> Option<Bytes> + Send + 'static,
+    wrap: fn(Part) -> T,
+) -> Response<Stream<T>> {
+    let messages = messages.flat_map(move |message| {
+        let bytes = large(&message);
+        let whole = bytes.is_none().then_some(message);
+        futures::stream::iter(
+            parts::split(bytes.unwrap_or_default())
+                .map(wrap)
+                .chain(whole),
+        )
+    });
+    Response::new(messages.map(Ok).boxed())
+}
 
 #[tonic::async_trait]
 impl<R: Send + 'static> Peer for PeerHandler<R> {
@@ -87,17 +104,42 @@ impl<R: Send + 'static> Peer for PeerHandler<R> {
         request: Request<Subscription>,
     ) -> Result<Response<Stream<Frame>>, Status> {
         let subscription = self.admit(request)?;
-        self.stream(OUTBOX_FRAMES, |sender| {
+        let takes_parts = subscription.takes_parts;
+        let frames = self.stream(OUTBOX_FRAMES, |sender| {
             node::Request::Subscribe(subscription, sender)
-        })
+        })?;
+        Ok(in_parts(
+            frames,
+            move |frame| {
+                let is_large = takes_parts && frame.encoded_len() > PART_BYTES;
+                is_large.then(|| frame.encode_to_vec().into())
+            },
+            |part| Frame {
+                body: Some(frame::Body::Part(part)),
+            },
+        ))
     }
 
     async fn fetch_snapshot(
         &self,
         request: Request<SnapshotRequest>,
     ) -> Result<Response<Stream<SnapshotPiece>>, Status> {
-        self.admit(request)?;
-        self.stream(SNAPSHOT_PIECES, node::Request::SendSnapshot)
+        let takes_parts = self.admit(request)?.takes_parts;
+        let pieces = self.stream(SNAPSHOT_PIECES, node::Request::SendSnapshot)?;
+        Ok(in_parts(
+            pieces,
+            move |piece| match &piece.body {
+                Some(snapshot_piece::Body::Chunk(chunk))
+                    if takes_parts && chunk.len() > PART_BYTES =>
+                {
+                    Some(chunk.clone())
+                }
+                _ => None,
+            },
+            |part| SnapshotPiece {
+                body: Some(snapshot_piece::Body::Part(part)),
+            },
+        ))
     }
 
     async fn change_members(

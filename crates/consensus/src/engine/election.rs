@@ -201,6 +201,9 @@ impl<R: Send + 'static> Engine<R> {
             {
                 return;
             }
+            MsgAppendResponse if message.reject && term == self.raft.term => {
+                self.prepare_for_rejection(&message)
+            }
             MsgAppend if !message.entries.is_empty() && self.is_backlogged() => return,
             _ => {}
         }

@@ -108,6 +108,7 @@ impl<R: Send + 'static> Engine<R> {
             reports,
             waited,
             generation: self.generations.own,
+            excused: &self.changes.excused,
         };
         let has_just_claimed =
             self.generations.own != 0 && self.now <= self.generations.claimed_at + HEARTBEAT_TICKS;

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use prost::Message;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tonic::{Code, Status};
@@ -10,7 +11,9 @@ use tonic::{Code, Status};
 use super::Event;
 use crate::MemberId;
 use crate::node::Shared;
-use crate::wire::Subscription;
+use crate::parts::Joiner;
+use crate::wire::frame::Body;
+use crate::wire::{Frame, Subscription};
 
 pub struct Link {
     pub shared: Arc<Shared>,
@@ -56,12 +59,19 @@ impl Link {
         let mut client = self.shared.dial(&self.url)?;
         let opened = timeout(limit, client.subscribe(self.subscription.clone())).await;
         let mut frames = opened.map_err(silent)??.into_inner();
+        let mut joiner = Joiner::default();
         loop {
             let frame = timeout(limit, frames.message()).await.map_err(silent)??;
-            let frame = frame.ok_or_else(|| Status::unavailable("it closed the stream"))?;
+            let mut frame = frame.ok_or_else(|| Status::unavailable("it closed the stream"))?;
+            if let Some(Body::Part(part)) = &mut frame.body
+                && let Some(whole) = joiner.push(std::mem::take(part))?
+            {
+                frame =
+                    Frame::decode(whole).map_err(|error| Status::internal(error.to_string()))?;
+            }
             // A kind of frame from a later version is skipped.
             let Some(body) = frame.body else { continue };
-            if matches!(&body, crate::wire::frame::Body::Report(report) if report.id != self.peer) {
+            if matches!(&body, Body::Report(report) if report.id != self.peer) {
                 return Err(Status::failed_precondition(
                     "another member answers at its address",
                 ));

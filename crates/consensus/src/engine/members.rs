@@ -27,6 +27,8 @@ pub struct Changes {
     recent_commits: VecDeque<u64>,
     /// Whether this process has proposed any membership.
     has_proposed: bool,
+    /// Learners for which this sole voter does not wait, because the operator is removing them.
+    pub excused: Vec<MemberId>,
     pub saved_membership_index: u64,
     pub is_saved_as_blank: bool,
     /// Writes the identity file, in order.

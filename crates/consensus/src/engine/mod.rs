@@ -7,6 +7,7 @@ mod cached_log;
 mod comparison;
 mod election;
 mod generations;
+mod lagging;
 mod lifecycle;
 mod link;
 mod members;
@@ -368,6 +369,7 @@ impl<R: Send + 'static> Engine<R> {
                 drop(replier.send(self.hand_over_to(successor)))
             }
             Request::Overrule(command, replier) => self.begin_overrule(command, replier),
+            Request::Excuse(learner) => self.changes.excused.push(learner),
             Request::Subscribe(subscription, outbox) => self.subscribe(subscription, outbox),
             Request::SendSnapshot(sender) => self.send_snapshot(sender),
         }

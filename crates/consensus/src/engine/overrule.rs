@@ -94,8 +94,10 @@ impl<R: Send + 'static> Engine<R> {
             ..Entry::with_commands(0, 0, vec![command])
         });
 
-        let mut membership = self.membership.clone();
-        if self.is_removed() {
+        // A change of members in the log may have been confirmed, like any write there.
+        let logged = self.proposed_memberships().pop();
+        let mut membership = logged.unwrap_or_else(|| self.membership.clone());
+        if membership.member(self.id).is_none() {
             let config = &self.shared.config;
             let url = config.members[&config.name].clone();
             membership

@@ -35,6 +35,10 @@ impl Race {
         applied.saturating_sub(self.matched_bytes.load(Ordering::Relaxed))
     }
 
+    pub fn is_overrun(&self) -> bool {
+        self.lead_bytes() > max_lead_bytes(&self.shared)
+    }
+
     /// The bytes of `chunks`, counted as they are read. The race ends when they are dropped.
     pub fn track(self: Arc<Self>, chunks: Chunks) -> impl Iterator<Item = Bytes> + Send {
         chunks.map(move |chunk| {
@@ -63,7 +67,7 @@ impl Races {
     /// Whether the member must take no more entries for now.
     pub fn is_any_overrun(&self) -> bool {
         let mut races = self.0.iter().filter_map(Weak::upgrade);
-        races.any(|race| race.lead_bytes() > max_lead_bytes(&race.shared))
+        races.any(|race| race.is_overrun())
     }
 }
 

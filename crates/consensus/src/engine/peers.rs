@@ -28,6 +28,11 @@ pub struct Peer {
     /// The latest report on our stream from it, which names its current incarnation.
     pub report: Option<Report>,
     heard_at: u64,
+    /// The tick at which a part of a large frame last arrived from it.
+    part_heard_at: Option<u64>,
+    /// The last large append that it was sent as a probe, by term and index, and the last tick at
+    /// which that was on its way.
+    pub large_probe: Option<((u64, u64), u64)>,
     /// What the others know of its version. That is all there is to go by, if it has been down
     /// since before this member started.
     version_by_hearsay: u32,
@@ -95,6 +100,7 @@ impl<R: Send + 'static> Engine<R> {
                 id: self.id,
                 incarnation: self.incarnation,
                 url: own_url,
+                takes_parts: true,
             },
             peer: id,
             url: url.clone(),
@@ -116,6 +122,8 @@ impl<R: Send + 'static> Engine<R> {
                 claimant: None,
                 report: None,
                 heard_at: self.now,
+                part_heard_at: None,
+                large_probe: None,
                 version_by_hearsay: 0,
                 is_compatible: true,
                 objection: None,
@@ -131,6 +139,7 @@ impl<R: Send + 'static> Engine<R> {
             id,
             incarnation,
             url,
+            ..
         }: Subscription,
         outbox: mpsc::Sender<Frame>,
     ) {
@@ -238,6 +247,9 @@ impl<R: Send + 'static> Engine<R> {
             generations: self.generations.highest.clone(),
             has_leader: self.leader().is_some(),
             clock: self.shared.clock(),
+            receiving_from: Vec::from_iter(self.peers.iter().filter_map(|(id, peer)| {
+                (self.now < peer.part_heard_at? + ELECTION_TICKS).then_some(*id)
+            })),
         }
     }
 
@@ -311,6 +323,10 @@ impl<R: Send + 'static> Engine<R> {
         match body {
             frame::Body::Report(report) => self.handle_report(*report),
             _ if !peer.is_compatible => {}
+            frame::Body::Part(_) => {
+                peer.part_heard_at = Some(self.now);
+                self.note_slow_transfer(from);
+            }
             frame::Body::Raft(message) => self.handle_raft(from, message),
             frame::Body::Forward(entry) => self.handle_forwarded(entry),
             frame::Body::Probe(probe) => self.answer_probe(from, probe),
@@ -397,6 +413,7 @@ impl<R: Send + 'static> Engine<R> {
             if is_newer && (!self.trust.is_trusted() || self.leader().is_none()) {
                 self.adopt_membership(membership);
             }
+            self.note_followers_report(&report);
             if self.is_leader() && needs_term > self.raft.term {
                 self.renew_term();
             }

@@ -331,7 +331,9 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     pub(super) fn send_raft(&mut self, message: Message) {
-        self.send(message.to, frame::Body::Raft(message.into()));
+        if !self.repeats_large_probe(&message) {
+            self.send(message.to, frame::Body::Raft(message.into()));
+        }
     }
 
     fn read_back_missed(&mut self) {

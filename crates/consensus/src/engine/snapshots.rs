@@ -19,6 +19,7 @@ use super::{Engine, Event};
 use crate::applier::Job;
 use crate::config::ELECTION_TICKS;
 use crate::node::Shared;
+use crate::parts::Joiner;
 use crate::storage::Loaded;
 use crate::storage::segments::Retention;
 use crate::storage::snapshot::{Snapshot, SnapshotWriter};
@@ -27,8 +28,11 @@ use crate::wire::{Membership, SnapshotHeader, SnapshotPiece, SnapshotRequest};
 use crate::{Chunks, Disk, MayRest, MemberId};
 
 const RETRY_TICKS: u64 = 5 * ELECTION_TICKS;
-/// How long either end of a transfer waits for the other to move one chunk.
+/// How long either end of a transfer waits for the other to move one part.
 const TRANSFER_PATIENCE: Duration = Duration::from_secs(5);
+/// The sender sees room only once megabytes have crossed the link, so it waits this many times as
+/// long, unless writes wait for it.
+const SENDER_ROUNDS: usize = 24;
 /// Shorter rests than this are saved up, since a timer cannot keep them.
 const MIN_REST: Duration = Duration::from_millis(2);
 
@@ -37,7 +41,8 @@ pub struct Snapshots {
     index: u64,
     bytes: u64,
     saving: bool,
-    save_after: u64,
+    /// The tick at which a snapshot that failed is tried again.
+    retry_at: Option<u64>,
     pub trimming: bool,
     pub fetching: bool,
     pub races: Races,
@@ -51,7 +56,7 @@ impl Snapshots {
             index: loaded.snapshot_index,
             bytes: loaded.snapshot_bytes,
             saving: false,
-            save_after: 0,
+            retry_at: None,
             trimming: false,
             fetching: false,
             races: Races::default(),
@@ -77,7 +82,7 @@ impl<R: Send + 'static> Engine<R> {
         // writing than the log does.
         let threshold = self.shared.config.snapshot_log_bytes.max(snapshots.bytes);
         let grown = growth(&self.shared, &self.segments, snapshots.index);
-        let is_due = grown >= threshold && self.now >= snapshots.save_after;
+        let is_due = (snapshots.retry_at).map_or(grown >= threshold, |at| self.now >= at);
         let has_news = self.raft.raft_log.applied > snapshots.index && self.membership.history != 0;
         if is_due && has_news && !snapshots.saving && !snapshots.fetching {
             // The snapshot should be done by the time that the log is half again as large. If it
@@ -106,7 +111,7 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     fn save_snapshot(&mut self, hurry_bytes: u64) {
-        self.snapshots.saving = true;
+        (self.snapshots.saving, self.snapshots.retry_at) = (true, None);
         self.shared.replay_cost.store(0, Ordering::Relaxed);
         let (header, chunks) = self.freeze();
         let race = self.snapshots.races.start(&self.shared);
@@ -154,7 +159,7 @@ impl<R: Send + 'static> Engine<R> {
             Err(error) => {
                 tracing::error!(%error, "could not save a snapshot; the log grows until one succeeds");
                 self.shared.metrics.snapshot_failures.inc();
-                self.snapshots.save_after = self.now + RETRY_TICKS;
+                self.snapshots.retry_at = Some(self.now + RETRY_TICKS);
             }
         }
     }
@@ -227,18 +232,22 @@ impl<R: Send + 'static> Engine<R> {
         let race = self.snapshots.races.start(&self.shared);
         self.workers.spawn("send-snapshot", async move {
             let Ok(chunks) = chunks.await else { return };
+            let pace = Arc::downgrade(&race);
             for body in [Body::Header(header)]
                 .into_iter()
                 .chain(race.track(chunks).map(Body::Chunk))
                 .chain([Body::End(true)])
             {
-                if sender
-                    .send_timeout(SnapshotPiece { body: Some(body) }, TRANSFER_PATIENCE)
-                    .await
-                    .is_err()
-                {
-                    return;
-                }
+                let mut rounds = 1..SENDER_ROUNDS;
+                let room = loop {
+                    let holds_up_writes = || pace.upgrade().is_some_and(|race| race.is_overrun());
+                    match timeout(TRANSFER_PATIENCE, sender.reserve()).await {
+                        Ok(Ok(room)) => break room,
+                        Err(_) if rounds.next().is_some() && !holds_up_writes() => {}
+                        _ => return,
+                    }
+                };
+                room.send(SnapshotPiece { body: Some(body) });
             }
         });
     }
@@ -376,9 +385,13 @@ pub(super) async fn fetch<'a>(
     salt: u64,
 ) -> io::Result<SnapshotWriter<'a>> {
     let mut client = shared.dial(url).map_err(io::Error::other)?;
-    let opened = timeout(TRANSFER_PATIENCE, client.fetch_snapshot(SnapshotRequest {})).await?;
+    let opened = timeout(
+        TRANSFER_PATIENCE,
+        client.fetch_snapshot(SnapshotRequest { takes_parts: true }),
+    )
+    .await?;
     let mut pieces = opened.map_err(io::Error::other)?.into_inner();
-    let mut writer = None;
+    let (mut writer, mut joiner) = (None, Joiner::default());
     loop {
         let piece = timeout(TRANSFER_PATIENCE, pieces.message())
             .await?
@@ -395,6 +408,12 @@ pub(super) async fn fetch<'a>(
             }
             (Some(Body::Chunk(chunk)), Some(mut writer)) => {
                 writer.push(&chunk).await?;
+                Some(writer)
+            }
+            (Some(Body::Part(part)), Some(mut writer)) => {
+                if let Some(chunk) = joiner.push(part).map_err(io::Error::other)? {
+                    writer.push(&chunk).await?;
+                }
                 Some(writer)
             }
             (Some(Body::End(_)), Some(writer)) => return Ok(writer),

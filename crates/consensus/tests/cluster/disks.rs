@@ -152,3 +152,18 @@ async fn a_member_that_has_served_has_a_log_however_slow_its_disk() {
         cluster.settle().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_that_failed_is_tried_again_without_further_writes() {
+    let cluster = Cluster::start(1, 1).await;
+    sleep(seconds(1)).await;
+    // This is little log but much to replay.
+    cluster.node(0).propose(command(0, 1 << 20)).await.unwrap();
+    let disk = &cluster.members[0].disk;
+    disk.set_fault(Some(DiskFault::Full));
+    sleep(seconds(1)).await;
+    disk.set_fault(None);
+    assert!(cluster.files(0, "snapshot-").is_empty());
+    let is_saved = || !cluster.files(0, "snapshot-").is_empty();
+    cluster.until("it is saved", is_saved).await;
+}

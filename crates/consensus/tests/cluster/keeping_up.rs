@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use prometheus_client::encoding::text::encode;
+use prometheus_client::registry::Registry;
+use rand::RngExt;
 use tidemark_consensus::{ChangeError, found};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -100,4 +103,41 @@ async fn a_leader_hands_over_when_its_stalled_disk_holds_up_a_snapshot() {
         assert_eq!(written, Ok(HELD + 24 + value as usize));
     }
     assert!(!cluster.status(leader).is_leader());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_with_a_stalled_disk_goes_on_serving_under_a_new_leader() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (_, successor, stalled) = cluster.roles().await;
+    sleep(seconds(1)).await;
+    cluster.members[stalled].disk.set_sync_delay(seconds(1_000));
+    cluster.lead(successor, &[0, 1, 2]).await;
+    sleep(seconds(1)).await;
+    for _ in 0..30 {
+        let mut noise = vec![0; 100 << 10];
+        cluster.random.fill(&mut noise[..]);
+        cluster.node(successor).propose(noise.into()).await.unwrap();
+    }
+    assert_eq!(cluster.client(stalled).read().await.unwrap().len(), 30);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_restarts_under_load_needs_no_snapshot() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (leader, follower, other) = cluster.roles().await;
+    cluster.write(leader, 1_000).await;
+    cluster.kill(follower).await;
+    // It drops what the leader sends until it has heard from both.
+    cluster.network.cut(other, follower);
+    cluster.boot(follower);
+    for _ in 0..5 {
+        sleep(Duration::from_millis(100)).await;
+        cluster.write(leader, 1).await;
+    }
+    cluster.network.heal();
+    cluster.assert_holds_all_writes().await;
+    let (mut registry, mut metrics) = (Registry::default(), String::new());
+    cluster.node(follower).register_metrics(&mut registry);
+    encode(&mut metrics, &registry).unwrap();
+    assert!(metrics.contains("snapshots_installed_total 0"), "{metrics}");
 }

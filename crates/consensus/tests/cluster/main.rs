@@ -16,4 +16,5 @@ mod recovery;
 mod refilling;
 mod replaced_processes;
 mod replication;
+mod slow_links;
 mod versions;

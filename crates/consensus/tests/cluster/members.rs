@@ -238,3 +238,17 @@ async fn a_learner_with_a_faster_disk_does_not_hold_up_recovery() {
         cluster.until("the voter serves", serves).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_sole_voter_that_waits_for_a_learner_lets_the_operator_remove_it() {
+    let mut cluster = Cluster::start(1, 1).await;
+    cluster.write(0, 1).await;
+    let node = cluster.node(0);
+    let added = node.add_member(String::new(), url(9), true).await.unwrap();
+    cluster.terminate(0).await.unwrap();
+    cluster.boot(0);
+    cluster.assert_waits(0).await;
+    cluster.node(0).remove_member(added.id).await.unwrap();
+    cluster.assert_holds_all_writes().await;
+    assert_eq!(cluster.status(0).members.len(), 1);
+}

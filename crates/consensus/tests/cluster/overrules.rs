@@ -239,3 +239,29 @@ async fn an_empty_member_does_not_choose_between_unrelated_histories() {
     cluster.boot(2);
     cluster.assert_holds(&[7]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_overrule_keeps_a_removal_that_is_only_in_its_log() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (leader, survivor, removed) = cluster.roles().await;
+    let id = cluster.status(removed).id;
+    cluster.kill(removed).await;
+    sleep(seconds(1)).await;
+    let disk = cluster.members[survivor].disk.clone();
+    disk.set_sync_delay(Duration::from_millis(200));
+    let node = cluster.node(leader);
+    let cut = async {
+        sleep(Duration::from_millis(150)).await;
+        cluster.network.cut(leader, survivor);
+    };
+    tokio::join!(node.remove_member(id), cut).0.unwrap();
+    cluster.kill(leader).await;
+    sleep(seconds(5)).await;
+    assert_eq!(cluster.status(survivor).members.len(), 3);
+    cluster
+        .node(survivor)
+        .overrule(command(9, 8))
+        .await
+        .unwrap();
+    assert_eq!(cluster.status(survivor).members.len(), 2);
+}

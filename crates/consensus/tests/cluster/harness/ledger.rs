@@ -36,8 +36,9 @@ pub fn chunks(values: Vec<u64>) -> impl Iterator<Item = Bytes> + Send {
             .flat_map(|value| value.to_be_bytes())
             .collect()
     };
+    // A large ledger has large chunks, as a store with large values does.
     values
-        .chunks(64)
+        .chunks(64.max(values.len() / 2 * usize::from(values.len() > 700_000)))
         .map(encode)
         .collect::<Vec<Bytes>>()
         .into_iter()

@@ -27,6 +27,8 @@ struct Inner {
     cuts: Mutex<BTreeSet<(usize, usize)>>,
     /// URLs that lead to another machine than their own.
     redirects: Mutex<BTreeMap<usize, usize>>,
+    /// What each connection carries in a second, in each direction.
+    rate: Mutex<Option<usize>>,
     random: Mutex<StdRng>,
 }
 
@@ -40,6 +42,7 @@ impl Network {
         Self(Arc::new(Inner {
             listeners: Mutex::default(),
             cuts: Mutex::default(),
+            rate: Mutex::default(),
             redirects: Mutex::default(),
             random,
         }))
@@ -52,6 +55,10 @@ impl Network {
     /// New connections to the URL of `member` reach `machine`.
     pub fn redirect(&self, member: usize, machine: usize) {
         self.0.redirects.lock().insert(member, machine);
+    }
+
+    pub fn limit(&self, bytes_per_second: usize) {
+        *self.0.rate.lock() = Some(bytes_per_second);
     }
 
     pub fn heal(&self) {
@@ -133,6 +140,10 @@ impl Network {
         let mut buffer = vec![0; BUFFER_BYTES];
         while let Ok(length @ 1..) = reader.read(&mut buffer).await {
             self.travel(from, to).await;
+            let rate = *self.0.rate.lock();
+            if let Some(rate) = rate {
+                tokio::time::sleep(Duration::from_secs_f64(length as f64 / rate as f64)).await;
+            }
             if writer.write_all(&buffer[..length]).await.is_err() {
                 return;
             }

@@ -12,6 +12,7 @@ mod limits;
 mod membership;
 mod moved_directory;
 pub mod new_history;
+mod overrules;
 mod stray_endpoints;
 mod unfinished_restores;
 mod unnamed_members;
