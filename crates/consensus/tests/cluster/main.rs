@@ -12,6 +12,7 @@ mod members;
 mod overrules;
 mod random_faults;
 mod random_members;
+mod random_operators;
 mod recovery;
 mod refilling;
 mod replaced_processes;

@@ -57,7 +57,7 @@ async fn a_replaced_process_that_gets_its_url_back_is_only_an_old_disk() {
         cluster.write(leader, 1).await;
         cluster.kill(leader).await;
         cluster.kill(new).await;
-        cluster.network.redirect(old, old);
+        cluster.network.redirect(0..3, old, old);
         cluster.network.heal();
         cluster.set_frozen(old, false);
 

@@ -151,7 +151,7 @@ impl Cluster {
         let double = self.prepare_member(0);
         self.members[double].name = name(member);
         self.members[double].listed = self.members[member].listed.clone();
-        self.network.redirect(member, double);
+        self.network.redirect(0..double, member, double);
         double
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,8 +26,8 @@ struct Inner {
     listeners: Mutex<BTreeMap<usize, mpsc::UnboundedSender<DuplexStream>>>,
     /// Directions in which bytes wait, as they do in TCP, until the cut heals.
     cuts: Mutex<BTreeSet<(usize, usize)>>,
-    /// URLs that lead to another machine than their own.
-    redirects: Mutex<BTreeMap<usize, usize>>,
+    /// Where a URL leads for one caller, if not to its own machine.
+    redirects: Mutex<BTreeMap<(usize, usize), usize>>,
     /// What each connection carries in a second, in each direction.
     rate: Mutex<Option<usize>>,
     random: Mutex<StdRng>,
@@ -52,9 +53,10 @@ impl Network {
         self.0.cuts.lock().insert((from, to));
     }
 
-    /// New connections to the URL of `member` reach `machine`.
-    pub fn redirect(&self, member: usize, machine: usize) {
-        self.0.redirects.lock().insert(member, machine);
+    /// New connections of `callers` to the URL of `member` reach `machine`.
+    pub fn redirect(&self, callers: Range<usize>, member: usize, machine: usize) {
+        let redirects = callers.map(|caller| ((caller, member), machine));
+        self.0.redirects.lock().extend(redirects);
     }
 
     pub fn limit(&self, bytes_per_second: usize) {
@@ -107,7 +109,13 @@ impl Network {
     }
 
     async fn connect(self, from: usize, to: usize) -> io::Result<TokioIo<DuplexStream>> {
-        let to = self.0.redirects.lock().get(&to).copied().unwrap_or(to);
+        let to = self
+            .0
+            .redirects
+            .lock()
+            .get(&(from, to))
+            .copied()
+            .unwrap_or(to);
         self.travel(from, to).await;
         self.travel(to, from).await;
         let ((client, near), (server, far)) = (

@@ -1,0 +1,255 @@
+//! Seeded faults beside an operator who replaces a member that only hangs, or who empties disks and
+//! overrules at any moment. `OPERATOR_SEEDS=17..18` replays one seed; a wider range runs more.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::RngExt;
+use tidemark_consensus::Phase;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::harness::ledger::command;
+use crate::harness::seeded::{Told, seeds, simulate};
+use crate::harness::{COMMAND_BYTES, Client, Cluster, seconds};
+
+const STEPS: usize = 40;
+
+#[derive(Default)]
+struct Seen {
+    /// Each history is judged by itself.
+    told: BTreeMap<u64, Told>,
+    last_value: u64,
+    /// When each history's overrule succeeded.
+    founded: BTreeMap<u64, Instant>,
+}
+
+impl Seen {
+    fn new_value(&mut self) -> u64 {
+        self.last_value += 1;
+        self.last_value
+    }
+}
+
+/// Writes and reads through one process.
+async fn use_member(client: Client, seen: Arc<Mutex<Seen>>) {
+    let history = || client.node.status().borrow().history;
+    // The history of the last write that this process confirmed, and when that write began.
+    let mut confirmed: Option<(u64, Instant)> = None;
+    loop {
+        let (value, began, before) = (seen.lock().new_value(), Instant::now(), history());
+        let outcome = client.node.propose(command(value, COMMAND_BYTES)).await;
+        if let Some(place) = outcome.ok().filter(|_| history() == before) {
+            let mut seen = seen.lock();
+            let founded = seen.founded.get(&before).copied();
+            let told = seen.told.entry(before).or_default();
+            told.note_write(place, value);
+            if let Some((former, at)) = confirmed.replace((before, began)) {
+                let is_later = former != before && founded.is_some_and(|founded| founded < at);
+                told.check(!is_later, || {
+                    "a write from after an overrule was given up".into()
+                });
+            }
+        }
+        let before = history();
+        let fresh_length = seen
+            .lock()
+            .told
+            .get(&before)
+            .map_or(0, |it| it.fresh_length);
+        if let Some(values) = client.read().await.ok().filter(|_| history() == before) {
+            let mut seen = seen.lock();
+            let told = seen.told.entry(before).or_default();
+            told.note_read(&values, fresh_length);
+            told.note_published(&values);
+        }
+        sleep(Duration::from_millis(30 + value % 50)).await;
+    }
+}
+
+struct Run {
+    cluster: Cluster,
+    seen: Arc<Mutex<Seen>>,
+    clients: BTreeMap<usize, AbortOnDropHandle<()>>,
+}
+
+impl Run {
+    fn new(cluster: Cluster) -> Self {
+        let mut run = Self {
+            cluster,
+            seen: Arc::default(),
+            clients: BTreeMap::new(),
+        };
+        (0..run.cluster.members.len()).for_each(|machine| run.boot(machine));
+        run
+    }
+
+    fn below(&mut self, end: usize) -> usize {
+        self.cluster.random.random_range(0..end)
+    }
+
+    fn boot(&mut self, machine: usize) {
+        if !self.cluster.is_running(machine) {
+            self.cluster.boot(machine);
+        }
+        let client = tokio::spawn(use_member(self.cluster.client(machine), self.seen.clone()));
+        self.clients.insert(machine, AbortOnDropHandle::new(client));
+    }
+
+    async fn pause(&mut self) {
+        let longest = [20, 400, 5_000][self.below(3)];
+        sleep(Duration::from_millis(self.below(longest) as u64)).await;
+        for told in self.seen.lock().told.values() {
+            assert_eq!(told.violation, None);
+        }
+    }
+
+    /// A fault that takes no data.
+    async fn strike(&mut self, machine: usize) {
+        match self.below(6) {
+            _ if !self.cluster.is_running(machine) => self.boot(machine),
+            0 => self.cluster.kill(machine).await,
+            1 => self.cluster.set_frozen(machine, true),
+            2 | 3 => {
+                let machines = 0..self.cluster.members.len();
+                let side = Vec::from_iter(machines.filter(|_| self.below(2) == 0));
+                self.cluster.network.heal();
+                self.cluster.split(&side);
+            }
+            _ => self.heal(),
+        }
+    }
+
+    fn heal(&mut self) {
+        self.cluster.network.heal();
+        for machine in 0..self.cluster.members.len() {
+            match self.cluster.is_running(machine) {
+                true => self.cluster.set_frozen(machine, false),
+                false => self.boot(machine),
+            }
+        }
+    }
+
+    async fn empty(&mut self, machine: usize) {
+        if self.cluster.is_running(machine) {
+            self.cluster.kill(machine).await;
+        }
+        self.cluster.wipe(machine);
+        self.boot(machine);
+    }
+
+    fn overrule(&self, machine: usize) -> AbortOnDropHandle<()> {
+        let (node, seen) = (self.cluster.node(machine), self.seen.clone());
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            let value = seen.lock().new_value();
+            if let Ok(history) = node.overrule(command(value, 8)).await {
+                seen.lock().founded.insert(history, Instant::now());
+            }
+        }))
+    }
+
+    async fn assert_nothing_is_lost(mut self) {
+        let leader = self.cluster.settle().await;
+        self.clients.clear();
+        sleep(seconds(6)).await;
+        let ledger = self.cluster.client(leader).read().await.unwrap();
+        self.cluster.assert_holds(&ledger).await;
+        let mut seen = self.seen.lock();
+        let told = seen.told.entry(self.cluster.status(leader).history);
+        told.or_default().assert_kept_in(&ledger);
+    }
+}
+
+/// Two machines run as member 0, and each other member dials now one and now the other.
+async fn run_two_processes(seed: u64) {
+    let size = [3, 5][seed as usize % 2];
+    let mut cluster = Cluster::start(size, seed).await;
+    let double = cluster.prepare_double(0);
+    cluster.network.redirect(0..size, 0, 0);
+    let mut run = Run::new(cluster);
+    for _ in 0..STEPS {
+        run.pause().await;
+        let machine = run.below(size + 1);
+        if run.below(3) > 0 {
+            run.strike(machine).await;
+            continue;
+        }
+        let (callers, side) = (run.below(size)..size, run.below(2));
+        let (dialled, other) = [(0, double), (double, 0)][side];
+        run.cluster.network.heal();
+        run.cluster.network.redirect(callers, 0, dialled);
+        // Callers give up the other once it has been silent for a while.
+        if run.cluster.is_running(other) {
+            run.cluster.set_frozen(other, true);
+            sleep(seconds(5)).await;
+            run.cluster.set_frozen(other, false);
+        }
+    }
+    run.heal();
+    run.cluster.kill(double).await;
+    run.cluster.network.redirect(0..size, 0, 0);
+    run.assert_nothing_is_lost().await;
+}
+
+async fn run_overrules(seed: u64) {
+    let mut run = Run::new(Cluster::start(3, seed).await);
+    let first_history = run.cluster.status(0).history;
+    // Member 0 keeps its disk, so that the cluster never boots for the first time again.
+    let mut overrules = Vec::new();
+    for _ in 0..STEPS {
+        run.pause().await;
+        let machine = run.below(3);
+        match run.below(6) {
+            0 if machine != 0 => run.empty(machine).await,
+            1 | 2 if run.cluster.is_running(machine) => overrules.push(run.overrule(machine)),
+            _ => run.strike(machine).await,
+        }
+    }
+    run.heal();
+    sleep(seconds(10)).await;
+    {
+        let seen = run.seen.lock();
+        let served = seen.told.keys().filter(|it| **it != first_history);
+        let unannounced = served.filter(|it| !seen.founded.contains_key(it));
+        assert_eq!(
+            unannounced.count(),
+            0,
+            "an overrule that failed took effect"
+        );
+    }
+
+    // The operator does as the members' messages say.
+    let serves = |run: &Run, it: usize| run.cluster.status(it).phase == Phase::Serving;
+    if !(0..3).all(|it| serves(&run, it)) {
+        let leads = |it: &usize| serves(&run, *it) && run.cluster.status(*it).is_leader();
+        let kept = (0..3).find(leads).unwrap_or(0);
+        let others = Vec::from_iter((0..3).filter(|it| *it != kept && !serves(&run, *it)));
+        for machine in &others {
+            run.cluster.kill(*machine).await;
+        }
+        for machine in others {
+            run.empty(machine).await;
+        }
+        sleep(seconds(5)).await;
+        run.overrule(kept).await.unwrap();
+    }
+    run.assert_nothing_is_lost().await;
+}
+
+fn check_seeds(run: impl AsyncFn(u64) + Copy + std::panic::RefUnwindSafe) {
+    let fails = |seed: &u64| std::panic::catch_unwind(|| simulate(*seed, run)).is_err();
+    let failed: Vec<_> = seeds("OPERATOR_SEEDS", "0..40").filter(fails).collect();
+    assert!(failed.is_empty(), "failed seeds: {failed:?}");
+}
+
+#[test]
+fn two_processes_of_one_member_never_both_count() {
+    check_seeds(run_two_processes);
+}
+
+#[test]
+fn no_overrule_or_lost_disk_changes_a_history_unannounced() {
+    check_seeds(run_overrules);
+}
