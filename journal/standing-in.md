@@ -15,7 +15,7 @@ watch was cut in its initial state. A scheduler lost its lease beside a healthy 
 
 So the cache asks for bookmarks and drops them. A table's first event names the columns even if it is a bookmark, so tables get none.
 For those, and for servers that send no closing bookmark, kube-apiserver's own clean end is believed once the stream has paused for 500 ms. That
-is a judgement and no proof. It never decides anything when the cache or a failure ends the stream.
+is a judgement and no proof. [A list has since taken its place](bugs/paused_state_ends_cleanly.md).
 
 A wrong guess: WebSockets seemed safe, since the tunnel invents no closing frame. But kube-apiserver sends one at its timeout, and did so after 33 of 200
 objects. They now go through the same code.

@@ -139,3 +139,17 @@ func TestGatewayServesRolesFromMemoryBesideOneWhoseNameIsNotUTF8(t *testing.T) {
 	require.NoError(t, err)
 	z.expectFromMemory(roles)
 }
+
+// kube-apiserver makes one of its annotations from a field, and only when it sends the whole object.
+func TestGatewayGivesKubeAPIServersMetadataOfADaemonSet(t *testing.T) {
+	z, _ := startShown(t)
+	const sets = "/apis/apps/v1/namespaces/default/daemonsets"
+	z.write("POST", sets, `{"metadata":{"name":"d"},"spec":{"selector":{"matchLabels":{"a":"b"}},
+		"template":{"metadata":{"labels":{"a":"b"}},"spec":{"containers":[{"name":"c","image":"i"}]}}}}`)
+	z.expectFromMemory(sets)
+	metadata := func(server string) object {
+		_, body := fetch(t, z.client, "GET", server+sets+"/d", "", "Accept", "application/json;as=PartialObjectMetadata;g=meta.k8s.io;v=v1")
+		return decodeAll(body)[0]
+	}
+	assert.Equal(t, metadata(z.URL()), metadata(z.cache))
+}

@@ -76,6 +76,10 @@ pub async fn wait_for_return(is_cause_gone: impl Fn() -> bool) {
     }
 }
 
+pub fn is_streamed_list(request: &Parts, verb: Verb) -> bool {
+    verb == Verb::Watch && option(request, "sendInitialEvents").is_some_and(|it| is_true(&it))
+}
+
 /// The request to pass on in place of a streamed list that names a revision. From memory its state
 /// would be as new as the store, and kube-apiserver does that only if no revision is named.
 pub async fn as_consistent_read(
@@ -83,10 +87,8 @@ pub async fn as_consistent_read(
     request: &Parts,
     verb: Verb,
 ) -> Result<Option<Parts>, Refusal> {
-    let is_streamed_list =
-        verb == Verb::Watch && option(request, "sendInitialEvents").is_some_and(|it| is_true(&it));
     let named = option(request, "resourceVersion").and_then(|it| it.parse::<i64>().ok());
-    let Some(named) = named.filter(|named| is_streamed_list && *named >= 0) else {
+    let Some(named) = named.filter(|named| is_streamed_list(request, verb) && *named >= 0) else {
         return Ok(None);
     };
     if named > memory.state().map_or(0, |state| state.position().revision) {

@@ -10,7 +10,7 @@ use http::header::{
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, Response};
 
-use crate::attributes::{Verb, is_true, option, wants_table};
+use crate::attributes::{Attributes, Verb, is_true, option, wants_table};
 use crate::audit::{AUDIT_ID, audit_id};
 
 const JSON: &str = "application/json";
@@ -19,8 +19,8 @@ const PROTOBUF: &str = "application/vnd.kubernetes.protobuf";
 const MAX_CHOICES: usize = 12;
 
 /// Why only kube-apiserver can give this read the right form, as a label for the metrics.
-pub fn obstacle(request: &Parts, verb: Verb) -> Option<&'static str> {
-    let headers = &request.headers;
+pub fn obstacle(request: &Parts, read: &Attributes) -> Option<&'static str> {
+    let (headers, verb) = (&request.headers, read.verb);
     if !is_first_choice_known(headers, verb) {
         return Some(if wants_table(request) {
             "table"
@@ -31,6 +31,18 @@ pub fn obstacle(request: &Parts, verb: Verb) -> Option<&'static str> {
     // Which origins are allowed is a flag of kube-apiserver's that it does not publish.
     if headers.contains_key(ORIGIN) {
         return Some("origin");
+    }
+    // kube-apiserver makes one of a daemon set's annotations from a field, and leaves it out of the metadata alone.
+    let accept = headers.get(ACCEPT).and_then(|accept| accept.to_str().ok());
+    if (&*read.group, &*read.plural) == ("apps", "daemonsets")
+        && accept.is_some_and(|it| it.contains("as="))
+    {
+        return Some("format");
+    }
+    // Whether such a page says how many objects remain depends on kube-apiserver's release.
+    let is_paged = option(request, "limit").is_some_and(|limit| limit != "0");
+    if verb == Verb::List && is_paged && read.selects_on("metadata.namespace") {
+        return Some("format");
     }
     // Memory would close this state with a bookmark, which kube-apiserver does only if it is asked to.
     let flag = |name| option(request, name).is_some_and(|value| is_true(&value));

@@ -285,7 +285,8 @@ impl ClientAuthorities {
             let is_any_up = |reports: &Vec<ServerReport>| {
                 reports.iter().any(|report| !report.version.is_empty())
             };
-            _ = self.servers.reports.subscribe().wait_for(is_any_up).await;
+            let mut reports = self.servers.reports.subscribe();
+            _ = reports.wait_for(is_any_up).await;
             // Two writes within one tick of the file system's clock can leave the same stamp.
             self.read_file();
             let read = self.read_published().await;
@@ -298,7 +299,11 @@ impl ClientAuthorities {
             });
             sleep(READ_PAUSE).await;
             if self.published.borrow().is_ok() {
-                _ = timeout(READ_INTERVAL, self.doubted.notified()).await;
+                tokio::select! {
+                    _ = timeout(READ_INTERVAL, self.doubted.notified()) => {}
+                    // A process that has just started may have other flags.
+                    _ = reports.changed() => {}
+                }
             }
         }
     }
@@ -314,9 +319,12 @@ impl ClientAuthorities {
             join_all(Vec::from_iter(dials)).await;
         }
         let own = self.own_chain();
+        let mut proxies = OuterProxies::new(&settings["data"], own.as_deref(), &self.proxy_names);
+        let server = self.servers.in_turn().next().expect("there is a server");
+        proxies.drop_unread_headers(server).await;
         Ok(Published {
             clients,
-            proxies: OuterProxies::new(&settings["data"], own.as_deref(), &self.proxy_names),
+            proxies,
             standing: ArcSwapOption::empty(),
         })
     }

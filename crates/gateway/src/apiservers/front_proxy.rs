@@ -28,6 +28,14 @@ pub enum Link<'a> {
 }
 
 impl Link<'_> {
+    /// Asks whom kube-apiserver takes the sender of these headers for.
+    pub async fn review(&mut self, headers: HeaderMap) -> anyhow::Result<Answer> {
+        let review = json!({"apiVersion": "authentication.k8s.io/v1", "kind": "SelfSubjectReview"});
+        let path = "/apis/authentication.k8s.io/v1/selfsubjectreviews";
+        self.ask(Query::write(Method::POST, path, &review), headers)
+            .await
+    }
+
     async fn ask(&mut self, query: Query<'_>, headers: HeaderMap) -> anyhow::Result<Answer> {
         let mut request = own_message(&query)?;
         request.headers_mut().extend(headers);
@@ -107,13 +115,10 @@ impl IdentityHeaders {
         link: &mut Link<'_>,
         headers: HeaderMap,
     ) -> anyhow::Result<Answer> {
-        let review = json!({"apiVersion": "authentication.k8s.io/v1", "kind": "SelfSubjectReview"});
-        let path = "/apis/authentication.k8s.io/v1/selfsubjectreviews";
-        let query = Query::write(Method::POST, path, &review);
-        link.ask(query, self.as_nobody(headers)?).await
+        link.review(self.as_nobody(headers)?).await
     }
 
-    fn as_nobody(&self, mut headers: HeaderMap) -> anyhow::Result<HeaderMap> {
+    pub(super) fn as_nobody(&self, mut headers: HeaderMap) -> anyhow::Result<HeaderMap> {
         let nobody = User {
             name: NOBODY.into(),
             ..User::default()

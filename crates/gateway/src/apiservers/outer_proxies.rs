@@ -4,17 +4,27 @@
 //! kube-apiserver publishes which ones it believes, but never takes an authority or a name off that
 //! list. So an authority counts only if it also signs the cache's own proxy certificate, which
 //! kube-apiserver is known to accept. A name counts only if it is the cache's own, or the operator
-//! has given it too.
+//! has given it too. Of several headers for one purpose, only those count that a review shows to be read.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use http::{HeaderMap, HeaderValue};
+use anyhow::Context;
+use futures::future::join_all;
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use percent_encoding::percent_decode_str;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use serde_json::Value;
 use tidemark_net::{Authorities, Chain, PemFile, Subject};
 
+use tokio::time::timeout;
+
+use super::front_proxy::{Link, USUAL_PREFIX};
+use super::{Lane, Server};
 use crate::caller::User;
+
+const MARK: &str = "tidemark:header-check";
+const PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct OuterProxies {
     authorities: Authorities,
@@ -51,6 +61,38 @@ impl OuterProxies {
         }
     }
 
+    /// Leaves out the headers that `server` no longer reads, since a proxy may have stopped removing
+    /// those from its clients' requests. If it gives no answer, only the usual ones stay.
+    pub async fn drop_unread_headers(&mut self, server: &Server) {
+        let lists = [
+            (&mut self.user_headers, "", true),
+            (&mut self.uid_headers, "", false),
+            (&mut self.group_headers, "", false),
+            (&mut self.extra_prefixes, "key", false),
+        ];
+        // Without an authority no proxy is believed anyway.
+        let is_in_use = !self.authorities.is_empty();
+        let several = lists
+            .into_iter()
+            .filter(|(names, ..)| is_in_use && names.len() > 1);
+        let checks = several.map(async |(names, suffix, names_the_user)| {
+            let ask = |name| {
+                timeout(
+                    PATIENCE,
+                    reads(server, format!("{name}{suffix}"), names_the_user),
+                )
+            };
+            let mut answers = join_all(Vec::from_iter(names.iter().map(ask)))
+                .await
+                .into_iter();
+            names.retain(|name| match answers.next() {
+                Some(Ok(Ok(is_read))) => is_read,
+                _ => name.starts_with(USUAL_PREFIX),
+            });
+        });
+        join_all(Vec::from_iter(checks)).await;
+    }
+
     /// The user that `headers` name, if `chain` is a front proxy's.
     pub fn caller(&self, chain: &Chain, headers: &HeaderMap) -> Option<User> {
         let name = text_of(first_value(headers, &self.user_headers)?)?;
@@ -78,6 +120,25 @@ impl OuterProxies {
         };
         Some(user.authenticated())
     }
+}
+
+/// Whether `server` takes a part of an identity from this header. The question has a connection of
+/// its own, because kube-apiserver closes one on which it finds no user.
+async fn reads(server: &Server, name: String, names_the_user: bool) -> anyhow::Result<bool> {
+    let connection = server.new_connection(Lane::FrontProxy).await?;
+    let identity = (connection.identity_headers.as_ref()).context("it is another lane")?;
+    let mut headers = match names_the_user {
+        true => HeaderMap::new(),
+        false => identity.as_nobody(HeaderMap::new())?,
+    };
+    headers.insert(HeaderName::try_from(name)?, HeaderValue::from_static(MARK));
+    let answer = Link::Shared(server, &connection.sender)
+        .review(headers)
+        .await?;
+    if answer.status == StatusCode::UNAUTHORIZED {
+        return Ok(false);
+    }
+    Ok(answer.json::<Value>()?["status"].to_string().contains(MARK))
 }
 
 pub fn signs(root: &CertificateDer, chain: &Chain) -> bool {

@@ -15,7 +15,9 @@ use crate::apiservers::OUR_MARK;
 use crate::attributes::{Attributes, Verb, continue_token, option};
 use crate::body::Followed;
 use crate::caller::Credential;
-use crate::fallback::{URGENT_PATIENCE, as_consistent_read, is_urgent, wait_for_return};
+use crate::fallback::{
+    URGENT_PATIENCE, as_consistent_read, is_streamed_list, is_urgent, wait_for_return,
+};
 use crate::form;
 use crate::forward::Errand;
 use crate::kinds::{Route, Way};
@@ -25,8 +27,6 @@ use crate::passed_watch::PassedWatch;
 use crate::refusal::Refusal;
 use crate::turns::{Taker, Turn};
 use crate::visit::Visit;
-
-const STORE_DOWN: &str = "etcd is down";
 
 enum Outcome {
     Answered(Response<Body>),
@@ -92,7 +92,7 @@ impl Gateway {
             visit.user = Some(user.clone());
         }
         let outcome = match visit.read {
-            Some(_) if let Some(why) = form::obstacle(request, verb) => Outcome::pass_on(why),
+            Some(read) if let Some(why) = form::obstacle(request, read) => Outcome::pass_on(why),
             Some(read) if self.is_store_down.load(Relaxed) => {
                 self.without_store(visit, &caller, read).await?
             }
@@ -142,7 +142,7 @@ impl Gateway {
             _ => self.continued(visit)?,
         };
         let stands_in_for_memory = turn.is_some() || matches!(why, "not allowed" | "not supported");
-        if rewritten.is_none() && stands_in_for_memory && why != STORE_DOWN {
+        if rewritten.is_none() && stands_in_for_memory {
             rewritten = as_consistent_read(&*self.memory, request, verb).await?;
         }
         let errand = Errand {
@@ -245,7 +245,8 @@ impl Gateway {
     }
 
     /// While etcd is down, kube-apiserver knows best what it can still serve. Lists that need etcd are
-    /// kept from it, since they would all be waiting there when etcd comes back.
+    /// kept from it, since they would all be waiting there when etcd comes back. So are streamed lists,
+    /// which must be fresh: etcd may be down only for this node.
     async fn without_store(
         &self,
         visit: &Visit<'_>,
@@ -253,10 +254,13 @@ impl Gateway {
         read: &Attributes,
     ) -> Result<Outcome, Refusal> {
         let given = |name| option(visit.request, name).is_some_and(|value| !value.is_empty());
-        let needs_etcd = read.verb != Verb::Get && (!given("resourceVersion") || given("continue"));
+        let needs_etcd = read.verb != Verb::Get
+            && (!given("resourceVersion")
+                || given("continue")
+                || is_streamed_list(visit.request, read.verb));
         match needs_etcd {
             true => Err(Refusal::RetryLater("etcd does not answer".into())),
-            false => self.wait_for_turn(STORE_DOWN, caller, read).await,
+            false => self.wait_for_turn("etcd is down", caller, read).await,
         }
     }
 

@@ -30,6 +30,8 @@ pub struct Script {
     pub proxy_authorities: String,
     /// It takes the user's name from the first of these that a request has.
     pub unpublished_user_headers: Vec<&'static str>,
+    /// Those that its reviews show, whatever it has published.
+    pub group_headers: Vec<&'static str>,
     /// The process that new connections lead to, as behind a balancer.
     pub process: u64,
     /// That of each connection, by the client's end.
@@ -234,7 +236,14 @@ fn document(script: &mut Script, request: &Parts) -> (u16, Value) {
             (201, json!({"username": "front-proxy"}))
         }
         "selfsubjectreviews" => match unpublished.or(caller(request)) {
-            Some(name) => (201, json!({"status": {"userInfo": {"username": name}}})),
+            Some(name) => {
+                let groups = script
+                    .group_headers
+                    .iter()
+                    .filter_map(|it| request.headers.get(*it)?.to_str().ok());
+                let user = json!({"username": name, "groups": Vec::from_iter(groups)});
+                (201, json!({"status": {"userInfo": user}}))
+            }
             None => (401, json!({})),
         },
         "selfsubjectaccessreviews" => (201, json!({"status": {"allowed": !denies}})),

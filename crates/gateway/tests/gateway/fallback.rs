@@ -284,3 +284,17 @@ async fn no_connection_carries_enough_cancelled_requests_to_be_closed_for_them()
     }
     assert!(carried.values().all(|count| *count < 400), "{carried:?}");
 }
+
+/// A node that is cut off from the others sees the same, while etcd goes on taking writes.
+#[tokio::test]
+async fn a_streamed_list_is_refused_while_neither_side_has_etcd() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    gateway.set_store_down(true);
+    for revision in [0, 7] {
+        let uri = format!(
+            "{PODS}?watch=1&sendInitialEvents=true&allowWatchBookmarks=true&resourceVersion={revision}"
+        );
+        assert_eq!(source(&get(&gateway, &ann, &uri, &[]).await), "429");
+    }
+}

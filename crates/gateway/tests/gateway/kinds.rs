@@ -241,3 +241,13 @@ async fn answers_from_memory_carry_the_warning_about_a_deprecated_kind() {
         assert_eq!(warnings, [WARNING], "{read}");
     }
 }
+
+#[tokio::test]
+async fn a_page_that_selects_on_the_namespace_gets_kube_apiservers_own_count() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    for (limit, expected) in [("", "memory"), ("&limit=2", &world.servers[0].url)] {
+        let list = format!("{PODS}?fieldSelector=metadata.namespace=a{limit}");
+        assert_eq!(source(&get(&gateway, &ann, &list, &[]).await), expected);
+    }
+}

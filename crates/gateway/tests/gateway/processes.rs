@@ -142,3 +142,27 @@ async fn without_kube_apiserver_the_metrics_are_open_to_clients_but_not_to_a_fro
         );
     }
 }
+
+/// The proxy may no longer remove that header from what its own clients send.
+#[tokio::test]
+async fn a_front_proxy_names_no_group_in_a_header_that_kube_apiserver_has_dropped() {
+    for (read, expected) in [
+        (vec!["x-remote-group", "x-teams"], vec!["usual", "other"]),
+        (vec!["x-remote-group"], vec!["usual"]),
+    ] {
+        let world = World::new(1);
+        let own = world.script.lock().authorities.clone();
+        world.script.lock().proxy_authorities = own;
+        world.script.lock().group_headers = read;
+        let (gateway, proxy) = (world.ready_gateway().await, world.certified("front-proxy"));
+        let sent = [
+            ("x-remote-user", "ann"),
+            ("x-remote-group", "usual"),
+            ("x-teams", "other"),
+        ];
+        get(&gateway, &proxy, "/other", &sent).await;
+        let headers = &world.seen("/other")[0].headers;
+        let groups = Vec::from_iter(headers.get_all("x-remote-group"));
+        assert_eq!(groups, [expected, vec!["system:authenticated"]].concat());
+    }
+}

@@ -43,6 +43,10 @@ const TWINS: [[(&str, &[u32]); 2]; 2] = [
 fn has_field_only_in_twin(pod: &[u8]) -> bool {
     let message = protobuf::unwrap_envelope(pod);
     let json = (message.is_none()).then(|| serde_json::from_slice::<serde_json::Value>(pod));
+    // It is nested too deeply to tell.
+    if matches!(json, Some(Err(_))) {
+        return true;
+    }
     let is_set = |(pointer, numbers)| match &json {
         None => !protobuf::bytes(message.unwrap_or_default(), numbers).is_empty(),
         Some(json) => (json.as_ref().ok())

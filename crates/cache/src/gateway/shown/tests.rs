@@ -318,7 +318,14 @@ fn a_replaced_pod_is_fetched_if_kube_apiserver_fills_a_selectable_field_from_ano
     let in_json = |text: &str| text.as_bytes().to_vec();
     let envelope = b"k8s\0\x0a\x09\x0a\x02v1\x12\x03Pod\x12";
     let in_protobuf = |pod: &[u8]| [envelope, &[pod.len() as u8][..], pod].concat();
+    let deep = "[".repeat(200) + &"]".repeat(200);
     for (value, is_fetched) in [
+        (
+            in_json(&format!(
+                r#"{{"spec":{{"serviceAccount":"a"}},"other":{deep}}}"#
+            )),
+            true,
+        ),
         (in_json(r#"{"spec":{"serviceAccount":"a"}}"#), true),
         (in_json(r#"{"status":{"podIPs":[{"ip":"a"}]}}"#), true),
         (
