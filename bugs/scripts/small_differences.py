@@ -1,4 +1,4 @@
-"""Plain objects, made through the API, read the same from memory as at kube-apiserver. CONTROL=1 reads only what is known to agree."""
+"""Plain objects, made through the API, read the same at a cache that has their kind in memory as at kube-apiserver. CONTROL=1 reads only what is known to agree."""
 
 import os
 
@@ -27,7 +27,8 @@ def small_differences(rig):
     found = []
     for path, accept in reads:
         read = lambda port: rig.call(port, path, headers=[("Accept", accept)])
-        need(until(lambda: "Tidemark-Revision" in read(CACHE).headers, 20), f"{path} does not come from memory")
+        plain = path.partition("?")[0]
+        need(until(lambda: "Tidemark-Revision" in rig.call(CACHE, plain).headers, 20), f"{plain} does not come from memory")
         answers = [read(port).json() for port in (CACHE, API)]
         for answer in answers:
             answer["metadata"].update({"continue": None, "resourceVersion": None})
