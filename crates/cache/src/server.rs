@@ -208,5 +208,8 @@ async fn check_ready(
         false => Err(Unproven::Filling),
     };
     proof.map_err(|why| why.to_string())?;
+    if cache.http().definitions.hold_up_reads() {
+        return Err("the cache is comparing its collections with those of other caches".to_owned());
+    }
     gateway.map_or(Ok(()), |gateway| gateway.check_ready())
 }

@@ -60,6 +60,15 @@ pub const ADVANCE_GRACE: Duration = Duration::from_millis(20);
 /// After this long a list is answered, or a watch ended, at the revision that it has.
 pub const ADVANCE_TIMEOUT: Duration = Duration::from_secs(1);
 
+// Comparing the definitions of collections.
+
+/// How often a cache reads the record of definitions, and says that it still has a disputed one.
+pub const DEFINITIONS_INTERVAL: Duration = Duration::from_secs(1);
+/// A disputed definition that no cache has spoken for in this time is out of use.
+pub const DEFINITIONS_SILENCE: Duration = Duration::from_secs(5);
+pub const DEFINITIONS_TIMEOUT: Duration = Duration::from_secs(5);
+pub const DEFINITIONS_RETRY_PAUSE: Duration = Duration::from_millis(50);
+
 // Sending watchers to other caches.
 
 /// How long a cache that has lost its window sends resuming clients on. If there is no other cache,
@@ -102,10 +111,12 @@ const _: () = {
     assert!(millis(LONGEST_DRAIN) + millis(ADVANCE_TIMEOUT) < millis(SERVER_DRAIN_TIMEOUT));
     assert!(millis(MIN_SILENT_LIFETIME) < millis(SERVER_DRAIN_TIMEOUT));
     assert!(millis(CLOSING_GRACE) < millis(SERVER_DRAIN_TIMEOUT));
+    // A cache speaks for its definition in every second interval, and may miss one turn.
+    assert!(4 * millis(DEFINITIONS_INTERVAL) < millis(DEFINITIONS_SILENCE));
     // Nearly all of the time is left for the write itself.
     assert!(10 * millis(ADVANCE_GRACE) < millis(ADVANCE_TIMEOUT));
     // A watcher learns of a round only when its bookmark is due, and leaves in the round's second half.
     assert!(2 * millis(BOOKMARK_INTERVAL) < millis(SHORTEST_REBALANCE_ROUND));
-    // A client without bookmarks is held for the silent lifetime, and still gets a second try.
+    // A client that is sent on is held for the silent lifetime, and still gets a second try.
     assert!(2 * millis(MIN_SILENT_LIFETIME) < millis(EVACUATION_PERIOD));
 };

@@ -241,6 +241,12 @@ impl Collection {
         }
     }
 
+    /// The field that a selector means by `name`.
+    pub(crate) fn field_named(&self, name: &str) -> Option<FieldId> {
+        let aliased = || self.aliases.iter().find(|(alias, _)| alias == name);
+        FieldId::find(&self.fields, name).or_else(|| Some(aliased()?.1))
+    }
+
     pub(crate) fn field_path(&self, field: FieldId) -> &str {
         match field {
             FieldId::Name => NAME_FIELD,

@@ -112,6 +112,12 @@ impl Status {
         Self::new(406, "NotAcceptable", message)
     }
 
+    /// 409: an edge has passed on a read of what are other keys here.
+    pub fn other_keys(collection: &Collection) -> Self {
+        let message = format!("the edge takes {} for other keys", collection.resource());
+        Self::new(409, "Conflict", message)
+    }
+
     /// 410: what the client asked to go on from is gone, so it must list again.
     pub fn expired(message: impl Into<String>) -> Self {
         Self::new(410, "Expired", message)
@@ -188,6 +194,13 @@ impl Status {
                 String::from_utf8_lossy(key)
             ),
         )
+    }
+
+    /// 500: the same without quoting the value, which may be one that the client has no right to.
+    pub fn unreadable_without_cause(key: &[u8]) -> Self {
+        let key = String::from_utf8_lossy(key);
+        let message = format!("the value at key {key} cannot be served: it is damaged");
+        Self::new(500, "InternalError", message)
     }
 
     /// 500: a damaged value could be among those that the client selects, and it may not learn the key.

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tidemark_gateway::Withdrawn;
 use tidemark_history::{KeyRange, Revision};
-use tidemark_kube::{Decoded, Freshness, Read, Status, Verb};
+use tidemark_kube::{Decoded, Defect, Freshness, Read, Status, Verb};
 use tidemark_mirror::selection::unreadable;
 use tidemark_mirror::{Need, Record, Snapshot, View};
 use tidemark_net::State;
@@ -68,6 +68,12 @@ impl Call {
             }
             Some(ref bad) if bad.could_be_anybodys() && !self.may_name_others() => {
                 Status::damaged_collection(self.read.collection())
+            }
+            // Its text quotes the value, which may be another node's object.
+            Some(Decoded::Malformed(ref bad))
+                if matches!(bad.defect, Defect::OtherObject(_)) && !self.may_name_others() =>
+            {
+                Status::unreadable_without_cause(&record.key)
             }
             _ => unreadable(record),
         }

@@ -28,6 +28,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::transport::Channel;
 use tower::ServiceExt;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::encoding::{self, Piece};
 use super::rights::{Rights, authorize};
@@ -43,6 +44,9 @@ const ON_BEHALF_OF: HeaderName = HeaderName::from_static("tidemark-on-behalf-of"
 const LOAD: HeaderName = HeaderName::from_static("tidemark-load");
 /// A number that the edge has drawn, by which it knows a read that it has passed on itself.
 const EDGE: HeaderName = HeaderName::from_static("tidemark-edge");
+/// A hash of the keys that the edge takes the read for, and has judged its client's rights by. A cache
+/// that takes it for other keys answers 409.
+const KEYS: HeaderName = HeaderName::from_static("tidemark-keys");
 /// A large answer may take long to begin. So an edge that waits for one asks this often whether the
 /// cache is alive, and turns to another if that takes longer than the timeout.
 const LIVENESS_INTERVAL: Duration = Duration::from_millis(250);
@@ -85,6 +89,7 @@ pub struct WideRead<'a> {
     pub is_watch: bool,
     /// Whether the caller may be told the names of objects that it has not selected.
     may_name_others: bool,
+    keys: HeaderValue,
     /// Cancelled once the read is over. A request whose body is open would keep its stream alive.
     ended: CancellationToken,
 }
@@ -234,6 +239,9 @@ impl FullCache {
                 Err(Failure::Busier)
             }
             StatusCode::MISDIRECTED_REQUEST => unsuitable("is an edge too"),
+            StatusCode::CONFLICT => unsuitable(
+                "takes this collection for other keys: give it the same --prefix and --collections",
+            ),
             _ if load.is_none() && !read.may_name_others => {
                 unsuitable("is too old to answer on behalf of a node")
             }
@@ -241,6 +249,10 @@ impl FullCache {
             _ => Ok((response, channel)),
         }
     }
+}
+
+fn keys_of(read: &Read) -> HeaderValue {
+    xxh3_64(read.collection().meaning().as_bytes()).into()
 }
 
 fn load_in(headers: &HeaderMap) -> Option<usize> {
@@ -256,6 +268,7 @@ impl<'a> WideRead<'a> {
             may_gzip: call.may_gzip,
             is_watch: matches!(call.read.verb, Verb::Watch { .. }),
             may_name_others: call.may_name_others(),
+            keys: keys_of(&call.read),
             ended: CancellationToken::new(),
         }
     }
@@ -299,6 +312,7 @@ impl<'a> WideRead<'a> {
         let name = STANDARD.encode(name).try_into().expect("it is base64");
         headers.insert(ON_BEHALF_OF, name);
         headers.insert(EDGE, edge.clone());
+        headers.insert(KEYS, self.keys.clone());
         headers.extend(limit.map(|limit| (LOAD, limit.into())));
         request
     }
@@ -314,6 +328,8 @@ pub struct PassedOn {
     limit: Option<usize>,
     /// Whether this very edge has passed it on.
     is_own: bool,
+    /// Edges before 0.5.0 do not send it.
+    keys: Option<HeaderValue>,
 }
 
 /// How many [`PassedOn`]s there are.
@@ -331,6 +347,7 @@ impl PassedOn {
             api: api.clone(),
             others: api.passed_on.fetch_add(1, Relaxed),
             limit: load_in(&request.headers),
+            keys: request.headers.get(KEYS).cloned(),
             is_own: request.headers.get(EDGE) == Some(&api.full_caches.name),
         })
     }
@@ -345,6 +362,9 @@ impl PassedOn {
 
     /// The rights for `read`, given that the edge has `rights`.
     pub fn narrow(&self, rights: Rights, read: &Read) -> Result<Rights, Status> {
+        if self.keys.as_ref().is_some_and(|keys| keys != keys_of(read)) {
+            return Err(Status::other_keys(read.collection()));
+        }
         match self.caller.node() {
             Some(_) => authorize(&self.caller, read),
             None => Ok(rights),

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use axum::body::Body;
 use http::Response;
 use tidemark_history::HistoryId;
-use tidemark_kube::{Continue, Freshness, ListMeta, Status};
+use tidemark_kube::{Continue, Decoded, Freshness, ListMeta, Status};
 use tidemark_mirror::Record;
 use tidemark_mirror::selection::{SCAN_STEP, Selection, Unreadable};
 
 use super::objects::{self, CHUNK_BYTES, Framing, Objects, stored, unix_time};
-use super::rights::Rights;
+use super::rights::{Rights, not_its_own};
 use super::{Call, describe, encoding, prepare, response};
 use crate::http::transfers::OpenTransfer;
 
@@ -18,20 +18,19 @@ pub async fn get(call: &Call, freshness: Freshness) -> Result<Response<Body>, St
     let (view, snapshot) = call.snapshot(freshness).await?;
     let (collection, key) = (call.read.collection(), &call.read.keys.start);
     let found = snapshot.get(key);
-    // A node learns nothing of an object that is not its own, not even whether it exists.
     if let Rights::ObjectOf(caller) = &call.rights
         && let Some(node) = caller.node()
         && !found
             .and_then(|record| record.note.as_ref())
             .is_some_and(|object| object.is_owned_by(collection, key, node))
     {
-        return Err(Status::forbidden(
-            collection,
-            &format!("{} has no such object of its own", caller.name()),
-        ));
+        return Err(not_its_own(caller, collection));
     }
     Unreadable::rule_out_foreign(&view, &snapshot, &call.read)
         .map_err(|bad| call.unreadable(&bad))?;
+    if let Some(bad) = found.filter(|it| matches!(it.note, Some(Decoded::Malformed(_)))) {
+        return Err(call.unreadable(bad));
+    }
     let (found, revision) = (found.cloned(), snapshot.revision);
     drop((view, snapshot));
     let mut renderer = call.read.renderer();
@@ -66,11 +65,13 @@ pub async fn list(
 ) -> Result<Response<Body>, Status> {
     let (view, snapshot) = match (continued, freshness) {
         (Some(identity), Freshness::Exact(revision)) => {
+            call.require_same_definition(revision)?;
             call.continued_state(identity, revision).await?
         }
         _ => call.snapshot(freshness).await?,
     };
     let (identity, revision) = (view.identity, snapshot.revision);
+    call.note_list(revision);
     let bad =
         Unreadable::find(&view, &snapshot, &call.read).map_err(|bad| call.unreadable(&bad))?;
     let selection = Selection::new(&view, snapshot, &call.read);

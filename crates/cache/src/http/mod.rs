@@ -3,6 +3,7 @@
 mod advance;
 mod blocks;
 mod call;
+mod definitions;
 mod encoding;
 mod full_caches;
 mod list;
@@ -38,6 +39,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::advance::Advancer;
 use self::blocks::SharedBlocks;
 use self::call::Call;
+use self::definitions::Definitions;
 pub use self::full_caches::FullCaches;
 use self::readers::Readers;
 pub use self::source::{ShownKind, Unshown, Wanted};
@@ -62,6 +64,7 @@ pub struct HttpApi {
     readers: Readers,
     blocks: SharedBlocks,
     advancer: Advancer,
+    pub(crate) definitions: Definitions,
     full_caches: FullCaches,
     passed_on: full_caches::Load,
     clock: CoarseClock,
@@ -78,8 +81,10 @@ impl HttpApi {
         full_caches: FullCaches,
         seed: u64,
     ) -> Self {
+        let root = settings.mirror.root();
         Self {
             transfers: Transfers::new(&settings, mirror.metrics().replaced_bytes.clone()),
+            definitions: Definitions::new(root, mirror.catalog().meanings(root)),
             catalog: mirror.catalog(),
             settings,
             mirror,

@@ -1,6 +1,6 @@
 //! What a client certificate allows its holder to read.
 
-use tidemark_kube::{Read, Status, Verb};
+use tidemark_kube::{Collection, Read, Status, Verb};
 use tidemark_mirror::selection::sole_owner;
 use tidemark_net::Caller;
 
@@ -13,6 +13,12 @@ pub enum Rights {
     Selection,
     /// The caller is a node that asks for one object, and whose that is shows only once it is read.
     ObjectOf(Caller),
+}
+
+/// A node learns nothing of an object that is not its own, not even whether it exists.
+pub fn not_its_own(node: &Caller, collection: &Collection) -> Status {
+    let why = format!("{} has no such object of its own", node.name());
+    Status::forbidden(collection, &why)
 }
 
 pub fn authorize(caller: &Caller, read: &Read) -> Result<Rights, Status> {
@@ -29,7 +35,10 @@ pub fn authorize(caller: &Caller, read: &Read) -> Result<Rights, Status> {
         }
         Some(node) => match collection.owner_field() {
             Some(_) if matches!(read.verb, Verb::Get(_)) => {
-                return Ok(Rights::ObjectOf(caller.clone()));
+                return match collection.has_owner_in_value() {
+                    true => Ok(Rights::ObjectOf(caller.clone())),
+                    false => Err(not_its_own(caller, collection)),
+                };
             }
             Some(owner) => format!("may read only with fieldSelector={owner}={node}"),
             None => "is a node, and this collection is neither owned nor shared".into(),

@@ -56,7 +56,7 @@ impl HttpApi {
         passed_on: Option<&PassedOn>,
         request: &Parts,
     ) -> Result<Authorized, Status> {
-        let read = match self.classify(&self.catalog, request)? {
+        let mut read = match self.classify(&self.catalog, request)? {
             Request::Document(document) => return Ok(Authorized::Document(document)),
             Request::Read(read) => read,
         };
@@ -68,6 +68,12 @@ impl HttpApi {
             rights = rights.and_then(|rights| passed_on.narrow(rights, &read));
         }
         let rights = rights.inspect_err(|refusal| self.count_response(&read, refusal.code))?;
+        // An edge then looks among the node's own objects, and never fetches another node's.
+        if let Rights::ObjectOf(caller) = &rights
+            && let Some(node) = caller.node()
+        {
+            read.selector = read.selector.of_owner(node);
+        }
         Ok(Authorized::Call(
             self.call(peer, client, rights, read, None, request),
         ))
@@ -234,6 +240,10 @@ impl HttpApi {
 async fn dispatch(call: &Arc<Call>, request: &Parts) -> Result<Response<Body>, Status> {
     let is_urgent = call.read.selector.is_narrow() && !matches!(call.read.verb, Verb::Get(_));
     let _urgent = is_urgent.then(|| call.api.scheduler.urgent());
+    let is_get = matches!(call.read.verb, Verb::Get(_));
+    if call.shown.is_none() && !is_get && !call.api.definitions.are_known() {
+        Box::pin(call.wait_for_definitions()).await?;
+    }
     call.rule_out_misplaced().await?;
     match call.read.verb {
         // Each verb is boxed apart, so that a resume does not carry the size of a list.

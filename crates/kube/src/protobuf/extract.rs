@@ -46,13 +46,16 @@ pub(crate) fn decode(
 pub(crate) fn check_as_named(pods: &Collection, key: &[u8], value: &[u8]) -> Result<bool, Defect> {
     let (named, object) = envelope::open(value)?;
     let [api_version, kind] = [named.api_version, named.kind].map(String::from_utf8_lossy);
-    if let Some(message) = MessageId::of_kind(&api_version, &kind) {
-        check::check(message, object)?;
+    let fits = |message| check::check(message, object).is_ok();
+    let messages = MessageId::all_of_kind(&api_version, &kind);
+    if !messages.is_empty() && !messages.into_iter().any(fits) {
+        return Err(Defect::Protobuf);
     }
     let mut found = Findings::default();
     read_metadata(value, object, &mut found)?;
     found.require_readable(pods, Some(key))?;
-    Ok(matches!(&*kind, "" | "Pod") && matches!(&*api_version, "" | "v1"))
+    let is_pod = *kind == *"Pod" || (kind.is_empty() && pods.message.is_some_and(fits));
+    Ok(is_pod && matches!(&*api_version, "" | "v1"))
 }
 
 /// Another kind in a pod's place is damage, since it does not say which node had that pod.

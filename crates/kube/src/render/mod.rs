@@ -91,14 +91,20 @@ impl Renderer {
     }
 
     /// A watch cannot change its encoding once it has begun. So while the collection is known to
-    /// hold an object that does not convert, watches begin in the client's second choice.
+    /// hold an object that does not convert, watches begin in the client's second choice. They
+    /// can still fall back to the first.
     pub(crate) fn with_fallback(mut self, is_watch: bool) -> Self {
         self.has_fallback = true;
-        let has_failed = |format: Format| self.collection.converter.has_failed(format.encoding);
-        if is_watch && has_failed(self.format) && !has_failed(self.format.in_other_encoding()) {
-            self.fall_back();
+        let other = self.format.in_other_encoding();
+        if is_watch && self.may_fail() && !self.collection.converter.has_failed(other.encoding) {
+            self.format = other;
         }
         self
+    }
+
+    /// Whether the collection is known to hold an object that does not convert to its encoding.
+    pub fn may_fail(&self) -> bool {
+        self.collection.converter.has_failed(self.format.encoding)
     }
 
     /// Changes to the other encoding after an object did not convert, if the client takes that
@@ -108,11 +114,6 @@ impl Renderer {
             self.format = self.format.in_other_encoding();
         }
         std::mem::take(&mut self.has_fallback)
-    }
-
-    /// Whether [`fall_back`](Self::fall_back) would change the encoding.
-    pub fn has_fallback(&self) -> bool {
-        self.has_fallback
     }
 
     /// Whose objects it writes.

@@ -153,7 +153,7 @@ impl Request {
             return Ok(Self::Document(format!("{document}\n").into_bytes()));
         }
         Target::find(catalog, &segments)?
-            .read(&Options::parse(query)?, accept)
+            .read(catalog, &Options::parse(query)?, accept)
             .map(Self::Read)
     }
 }
@@ -230,7 +230,7 @@ impl<'a> Target<'a> {
         })
     }
 
-    fn read(self, options: &Options, accept: &str) -> Result<Read, Status> {
+    fn read(self, catalog: &Catalog, options: &Options, accept: &str) -> Result<Read, Status> {
         let mut selector = Selector::parse(
             self.collection.clone(),
             options.get("labelSelector"),
@@ -245,13 +245,14 @@ impl<'a> Target<'a> {
                 selector = selector.pin(field, value);
             }
         }
+        selector.require_short_names()?;
         let mut keys = selector.keys();
         let verb = if self.watch || options.flag("watch") == Some(true) {
             options.watch()?
         } else if self.name.is_some() {
             options.get_one()?
         } else {
-            options.list(&mut keys)?
+            options.list(catalog, &mut keys)?
         };
         let (format, takes_both_encodings) = accept::negotiate(
             self.collection,

@@ -7,6 +7,7 @@ use percent_encoding::percent_decode_str;
 use tidemark_history::{KeyRange, Revision};
 
 use super::{Freshness, Verb, WatchStart};
+use crate::catalog::Catalog;
 use crate::status::Status;
 use crate::token::Continue;
 
@@ -159,7 +160,7 @@ impl<'a> Options<'a> {
     }
 
     /// For a later page, also moves the start of `keys` past the earlier ones.
-    pub fn list(&self, keys: &mut KeyRange) -> Result<Verb, Status> {
+    pub fn list(&self, catalog: &Catalog, keys: &mut KeyRange) -> Result<Verb, Status> {
         let (matching, token) = (self.get(MATCH), self.get("continue"));
         let revision = self.revision()?;
         let limit = self
@@ -215,9 +216,14 @@ impl<'a> Options<'a> {
         }
         let token = Continue::decode(token)?;
         if !keys.contains(&token.next_key) && keys.end.as_deref() != Some(&token.next_key) {
-            return Err(Status::bad_request(
-                "invalid continue token: it belongs to another list",
-            ));
+            return Err(match catalog.collection_of(&token.next_key) {
+                Some(_) => {
+                    Status::bad_request("invalid continue token: it belongs to another list")
+                }
+                None => Status::expired(
+                    "the continue token was issued while the collection lay under another prefix; start a new list without it",
+                ),
+            });
         }
         keys.start = token.next_key.into();
         Ok(Verb::List {

@@ -34,22 +34,18 @@ fn requirement(collection: &Collection, term: &str) -> Result<FieldRequirement, 
         Some(path) => (path, false, right),
         None => (left, true, right.strip_prefix('=').unwrap_or(right)),
     };
-    let alias = collection.aliases.iter().find(|(name, _)| name == path);
-    let alias = alias.map(|(_, field)| *field);
-    let field = FieldId::find(&collection.fields, path)
-        .or(alias)
-        .ok_or_else(|| {
-            let declared = collection.fields.iter().map(|field| field.name.as_str());
-            let known: Vec<_> = [NAME_FIELD, NAMESPACE_FIELD]
-                .into_iter()
-                .chain(declared)
-                .collect();
-            format!(
-                "field label not supported: {path} ({} have {})",
-                collection.plural,
-                known.join(", ")
-            )
-        })?;
+    let field = collection.field_named(path).ok_or_else(|| {
+        let declared = collection.fields.iter().map(|field| field.name.as_str());
+        let known: Vec<_> = [NAME_FIELD, NAMESPACE_FIELD]
+            .into_iter()
+            .chain(declared)
+            .collect();
+        format!(
+            "field label not supported: {path} ({} have {})",
+            collection.plural,
+            known.join(", ")
+        )
+    })?;
     Ok(FieldRequirement {
         field,
         equal,

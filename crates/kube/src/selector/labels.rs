@@ -2,7 +2,7 @@
 
 use std::iter::Peekable;
 
-use super::normalized;
+use super::{MAX_SELECTOR_BYTES, normalized};
 use crate::decoded::Term;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -11,26 +11,56 @@ pub(super) struct LabelRequirement {
     test: Test,
 }
 
-/// The sets are sorted. `=` and `!=` are sets of one.
+/// `=` and `!=` are sets of one.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Test {
     Present,
     Absent,
-    In(Vec<String>),
-    NotIn(Vec<String>),
+    In(Values),
+    NotIn(Values),
     Above(i64),
     Below(i64),
+}
+
+/// A sorted set in two allocations, since a watch keeps it and it may have thousands of members.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Values {
+    text: Box<str>,
+    /// Where each lies in `text`.
+    spans: Box<[(u16, u16)]>,
+}
+
+const _: () = assert!(MAX_SELECTOR_BYTES <= u16::MAX as usize);
+
+impl Values {
+    fn new(values: Vec<&str>) -> Self {
+        let (values, mut end) = (normalized(values), 0);
+        let span = |value: &&str| {
+            end += value.len() as u16;
+            (end - value.len() as u16, end)
+        };
+        Self {
+            spans: values.iter().map(span).collect(),
+            text: values.concat().into(),
+        }
+    }
+
+    fn at(&self, (start, end): (u16, u16)) -> &[u8] {
+        &self.text.as_bytes()[start.into()..end.into()]
+    }
+
+    fn contains(&self, value: &[u8]) -> bool {
+        (self
+            .spans
+            .binary_search_by(|&span| self.at(span).cmp(value)))
+        .is_ok()
+    }
 }
 
 impl LabelRequirement {
     /// Whether it holds for an object on which the label has this value, or is absent.
     pub fn accepts(&self, label: Option<&[u8]>) -> bool {
-        let among = |set: &[String]| {
-            label.is_some_and(|value| {
-                set.binary_search_by(|member| member.as_bytes().cmp(value))
-                    .is_ok()
-            })
-        };
+        let among = |set: &Values| label.is_some_and(|value| set.contains(value));
         let number = || str::from_utf8(label?).ok()?.parse::<i64>().ok();
         match &self.test {
             Test::Present => label.is_some(),
@@ -44,8 +74,8 @@ impl LabelRequirement {
 
     pub fn term(&self) -> Option<Term<'_>> {
         match &self.test {
-            Test::In(set) if set.len() == 1 => {
-                Some(Term::label(self.name.as_bytes(), set[0].as_bytes()))
+            Test::In(set) if set.spans.len() == 1 => {
+                Some(Term::label(self.name.as_bytes(), set.text.as_bytes()))
             }
             _ => None,
         }
@@ -103,9 +133,9 @@ impl<'a, I: Iterator<Item = &'a str>> Parser<I> {
         } else if matches!(self.tokens.peek(), None | Some(&",")) {
             Test::Present
         } else if self.take("=") || self.take("==") {
-            Test::In(vec![self.value()?])
+            Test::In(Values::new(vec![self.value()?]))
         } else if self.take("!=") {
-            Test::NotIn(vec![self.value()?])
+            Test::NotIn(Values::new(vec![self.value()?]))
         } else if self.take("in") {
             Test::In(self.set()?)
         } else if self.take("notin") {
@@ -123,14 +153,14 @@ impl<'a, I: Iterator<Item = &'a str>> Parser<I> {
         })
     }
 
-    fn set(&mut self) -> Result<Vec<String>, String> {
+    fn set(&mut self) -> Result<Values, String> {
         self.expect("(")?;
         let mut values = vec![self.value()?];
         while self.take(",") {
             values.push(self.value()?);
         }
         self.expect(")")?;
-        Ok(normalized(values))
+        Ok(Values::new(values))
     }
 
     fn integer(&mut self) -> Result<i64, String> {
@@ -141,12 +171,12 @@ impl<'a, I: Iterator<Item = &'a str>> Parser<I> {
     }
 
     /// A value may be empty, and is then no token at all.
-    fn value(&mut self) -> Result<String, String> {
+    fn value(&mut self) -> Result<&'a str, String> {
         match self.word() {
             Some(value) if !is_segment(value) => {
                 Err(format!("the label value {value:?} {SEGMENT_RULE}"))
             }
-            value => Ok(value.unwrap_or_default().into()),
+            value => Ok(value.unwrap_or_default()),
         }
     }
 

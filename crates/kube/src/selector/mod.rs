@@ -22,6 +22,10 @@ pub const MAX_SELECTOR_BYTES: usize = 16 * 1024;
 /// The most requirements in both selectors together. It bounds the work for each object tested.
 pub const MAX_REQUIREMENTS: usize = 128;
 
+/// The longest name, namespace or owner that a read may demand. Servers keep it for as long as they
+/// follow the read's slice.
+pub const MAX_NAME_BYTES: usize = 1024;
+
 /// A collection and requirements that must all hold. The namespace and name in a request's path
 /// are among them. Selectors that differ only in the order of their requirements are equal.
 #[derive(Clone, Debug)]
@@ -96,6 +100,38 @@ impl Selector {
         Self {
             fields: normalized(self.fields),
             ..self
+        }
+    }
+
+    /// Also demands that the owner is `node`.
+    #[must_use]
+    pub fn of_owner(self, node: &str) -> Self {
+        match self.collection.owner {
+            Some(owner) => self.pin(owner, node),
+            None => self,
+        }
+    }
+
+    /// Whether one of its requirements is on `field`.
+    pub(crate) fn names(&self, field: FieldId) -> bool {
+        self.fields.iter().any(|it| it.field == field)
+    }
+
+    /// Fails if it demands a name, a namespace or an owner of more than [`MAX_NAME_BYTES`].
+    pub(crate) fn require_short_names(&self) -> Result<(), Status> {
+        let fields = [FieldId::Name, FieldId::Namespace]
+            .into_iter()
+            .chain(self.collection.owner);
+        match fields
+            .flat_map(|field| self.pinned(field))
+            .find(|it| it.len() > MAX_NAME_BYTES)
+        {
+            // kube-apiserver has no such limit, and a gateway follows no slices for its clients.
+            Some(name) if !self.collection.is_behind_gateway => Err(Status::bad_request(format!(
+                "a name is {} bytes long; the limit is {MAX_NAME_BYTES}",
+                name.len()
+            ))),
+            _ => Ok(()),
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde_json::Value;
 
-use super::{condition, entries, items, join, show};
+use super::{condition, entries, items, join, show, text};
 
 pub(super) fn status(node: &Value) -> String {
     let readiness = match condition(node, "Ready") {
@@ -32,6 +32,15 @@ pub(super) fn roles(node: &Value) -> String {
             .map(String::from)
             .collect::<BTreeSet<_>>(),
     )
+}
+
+pub(super) fn kernel_version(node: &Value) -> String {
+    let info = &node["status"]["nodeInfo"];
+    let version = text(&info["kernelVersion"]).unwrap_or("<unknown>");
+    match text(&info["architecture"]) {
+        Some(architecture) => format!("{version} ({architecture})"),
+        None => version.into(),
+    }
 }
 
 pub(super) fn address(node: &Value, kind: &str) -> String {

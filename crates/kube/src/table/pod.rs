@@ -1,14 +1,17 @@
 //! Cells for pods, which sum up their containers.
 
+use std::collections::{HashMap, HashSet};
+
 use serde_json::Value;
 
 use super::{age, condition, holds, items, text};
 
 pub(super) fn ready(pod: &Value) -> String {
     let (finished, blocking) = init_progress(pod);
+    let is_sidecar = sidecar_test(pod);
     let sidecars = finished
         .iter()
-        .filter(|status| is_sidecar(pod, status) && status["ready"] == true);
+        .filter(|status| is_sidecar(status) && status["ready"] == true);
     let running = main_containers(pod, blocking)
         .iter()
         .filter(|status| is_serving(status));
@@ -23,8 +26,9 @@ pub(super) fn restarts(pod: &Value, now: i64) -> String {
     let (finished, blocking) = init_progress(pod);
     // Once the pod is initialized, the restarts of init containers that have ended no longer count.
     let initializing = is_initializing(pod, blocking);
+    let is_sidecar = sidecar_test(pod);
     let counted = (finished.iter().chain(blocking))
-        .filter(|status| initializing || is_sidecar(pod, status))
+        .filter(|status| initializing || is_sidecar(status))
         .chain(main_containers(pod, blocking));
     let count = counted
         .clone()
@@ -72,22 +76,35 @@ pub(super) fn status(pod: &Value) -> String {
     } else {
         reason.or(phase).unwrap_or("Unknown").into()
     };
-    if status == "Completed" && containers.iter().any(is_serving) {
-        return if holds(pod, "Ready") {
-            "Running"
-        } else {
-            "NotReady"
-        }
-        .into();
+    if status != "Completed" {
+        return status;
     }
-    status
+    let has_failed = |it: &&Value| {
+        let code = it["state"]["terminated"]["exitCode"].as_i64();
+        code.is_some_and(|code| code != 0)
+    };
+    let failure = containers
+        .iter()
+        .filter(has_failed)
+        .find_map(why_not_running);
+    match (containers.iter().any(is_serving), failure) {
+        (true, _) if holds(pod, "Ready") => "Running".into(),
+        (_, Some(failure)) => failure,
+        (true, None) => "NotReady".into(),
+        (false, None) => status,
+    }
 }
 
 pub(super) fn readiness_gates(pod: &Value) -> String {
     let gates = items(&pod["spec"]["readinessGates"]);
-    let open = gates
-        .iter()
-        .filter(|gate| text(&gate["conditionType"]).is_some_and(|kind| holds(pod, kind)));
+    // Of several conditions of one type, the first counts.
+    let conditions = items(&pod["status"]["conditions"]).iter().rev();
+    let holding: HashMap<_, _> = conditions
+        .filter_map(|it| Some((text(&it["type"])?, it["status"] == "True")))
+        .collect();
+    let open = gates.iter().filter(|gate| {
+        text(&gate["conditionType"]).is_some_and(|kind| holding.get(kind) == Some(&true))
+    });
     if gates.is_empty() {
         String::new()
     } else {
@@ -98,9 +115,10 @@ pub(super) fn readiness_gates(pod: &Value) -> String {
 /// The statuses of the init containers that no longer hold the pod up, and of the first that does.
 fn init_progress(pod: &Value) -> (&[Value], Option<&Value>) {
     let statuses = items(&pod["status"]["initContainerStatuses"]);
+    let is_sidecar = sidecar_test(pod);
     let passed = |status: &&Value| {
         status["state"]["terminated"]["exitCode"] == 0
-            || (is_sidecar(pod, status) && status["started"] == true)
+            || (is_sidecar(status) && status["started"] == true)
     };
     let (finished, rest) = statuses.split_at(statuses.iter().take_while(passed).count());
     (finished, rest.first())
@@ -119,10 +137,13 @@ fn main_containers<'a>(pod: &'a Value, blocking: Option<&Value>) -> &'a [Value] 
     }
 }
 
-fn is_sidecar(pod: &Value, status: &Value) -> bool {
-    items(&pod["spec"]["initContainers"])
+/// Tells whether a status is that of a sidecar. A pod may have so many that no search must be made for each.
+fn sidecar_test(pod: &Value) -> impl Fn(&Value) -> bool {
+    let sidecars = items(&pod["spec"]["initContainers"])
         .iter()
-        .any(|spec| spec["name"] == status["name"] && restarts_always(spec))
+        .filter(|spec| restarts_always(spec));
+    let names: HashSet<_> = sidecars.map(|spec| spec["name"].as_str()).collect();
+    move |status| names.contains(&status["name"].as_str())
 }
 
 fn restarts_always(spec: &Value) -> bool {

@@ -137,3 +137,16 @@ fn no_two_keys_are_served_under_one_name() {
         assert!(!is_served(&decoded) && !decoded.could_be_anybodys());
     }
 }
+
+#[test]
+fn a_damaged_value_in_protobuf_is_noted_although_it_leaves_out_its_type() {
+    let cut_short = "\x12\x05\x12\x03\x52\x02n";
+    for named in ["\x0a\x05\x12\x03Pod", "\x0a\x04\x0a\x02v1", "\x0a\0"] {
+        let versions = [
+            r#"{"spec":{"nodeName":"n2"}}"#,
+            &format!("k8s\0{named}{cut_short}"),
+        ];
+        let decoded = after_writing(&CATALOG, POD_KEY, &versions);
+        assert!(!is_served(&decoded) && !decoded.could_be_anybodys());
+    }
+}

@@ -165,3 +165,47 @@ fn ages_lose_precision_as_they_grow() {
         );
     }
 }
+
+#[test]
+fn a_pod_with_a_failed_container_is_not_shown_as_completed() {
+    let ended =
+        |reason, code| json!({"state": {"terminated": {"reason": reason, "exitCode": code}}});
+    let statuses = [
+        ended("Completed", 0),
+        ended("OOMKilled", 137),
+        ended("Error", 1),
+    ];
+    let pod = json!({"status": {"phase": "Failed", "containerStatuses": statuses}});
+    assert!(row("/api/v1/namespaces/a/pods/b", pod).contains(&"Status=OOMKilled".into()));
+    let node = json!({"status": {"nodeInfo": {"kernelVersion": "6.1", "architecture": "amd64"}}});
+    assert!(row("/api/v1/nodes/n", node).contains(&"Kernel-Version=6.1 (amd64)".into()));
+}
+
+/// A search for each container or gate takes minutes here, where the whole row takes under a second.
+#[test]
+fn a_row_takes_time_in_proportion_to_its_pod() {
+    let each =
+        |make: fn(String) -> Value| Vec::from_iter((0..40_000).map(|nth| make(format!("c{nth}"))));
+    let pod = json!({
+        "spec": {
+            "initContainers": each(|name| json!({"name": name, "restartPolicy": "Always"})),
+            "readinessGates": each(|name| json!({"conditionType": name})),
+        },
+        "status": {
+            "initContainerStatuses": each(|name| json!({"name": name, "started": true, "ready": true})),
+            "conditions": each(|name| json!({"type": name, "status": "True"})),
+        },
+    });
+    let (sender, cells) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(row("/api/v1/namespaces/a/pods/b", pod)));
+    let cells = cells
+        .recv_timeout(std::time::Duration::from_secs(30))
+        .unwrap();
+    assert_eq!(
+        cells
+            .iter()
+            .filter(|it| it.ends_with("=40000/40000"))
+            .count(),
+        2
+    );
+}

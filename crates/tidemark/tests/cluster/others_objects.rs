@@ -110,3 +110,51 @@ async fn a_node_is_told_the_same_about_the_past_whether_or_not_other_nodes_objec
     let own_watch = &with[1].1;
     assert_eq!((own_watch.0, &own_watch.2), (200, &Value::Null));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_learns_nothing_of_another_nodes_pod_by_asking_for_it_or_from_an_error() {
+    let mut cluster = Cluster::builder().tls().caches(0).start().await;
+    cluster.add_edge(0, &["--slice-bytes=1MiB"]).start();
+    cluster.ready().await;
+    let (store, edge) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let http = Http::new(&cluster.credentials(&Subject::node("n1")), &edge.url);
+    let mut large = pod("theirs", "n2");
+    large["padding"] = "x".repeat(100_000).into();
+    store.put(&pod_key("theirs"), large.to_string()).await;
+    store.put_pod("mine", "n1").await;
+    for (name, status) in [("mine", 200), ("theirs", 403), ("absent", 403)] {
+        assert_eq!(http.get(&format!("{PODS}/{name}")).await.status, status);
+    }
+
+    store
+        .put(&pod_key("mine"), pod("payroll", "n2").to_string())
+        .await;
+    for path in ["/mine", "?fieldSelector=spec.nodeName=n1"] {
+        let answer = http.get(&format!("{PODS}{path}")).await;
+        assert!(answer.status == 500 && !answer.text().contains("payroll"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_node_resumes_although_another_nodes_pod_was_damaged_meanwhile() {
+    let cluster = Cluster::builder()
+        .cache_args(&["--window-bytes=100KB"])
+        .start()
+        .await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    store.put_pod("theirs", "n2").await;
+    let idle = store.put_pod("mine", "n1").await;
+    store.put(&pod_key("theirs"), "{").await;
+    store.put("/registry/large", [0; 200_000]).await;
+    let trimmed = store.put("/registry/large", "").await;
+    store.put("/registry/x", "").await;
+    until("the window to move on", async || {
+        cache.metric("tidemark_cache_window_floor").await >= trimmed as f64
+    })
+    .await;
+    store.compact(trimmed).await;
+    let path = format!("{PODS}?fieldSelector=spec.nodeName=n1&watch=true&resourceVersion={idle}");
+    let mut watch = cache.http().watch(&path).await;
+    store.put_pod("mine", "n1").await;
+    assert_eq!(watch.next_change().await["type"], "MODIFIED");
+}

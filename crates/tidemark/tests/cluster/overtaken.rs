@@ -12,7 +12,7 @@ fn resume(revision: i64) -> String {
 }
 
 /// Resumes on `cache` for as long as it ends the watch cleanly, as an informer would. Returns the
-/// first event that is no bookmark.
+/// first event. A bookmark would vouch for a revision that this cache knows nothing of.
 async fn insist(cache: &Node, revision: i64) -> Value {
     eventually("an event", async || {
         let response = cache.http().try_send("GET", &resume(revision)).await;
@@ -21,11 +21,9 @@ async fn insist(cache: &Node, revision: i64) -> Value {
             return None;
         }
         let mut watch = Events::from(body);
-        while let Some(event) = watch.try_next().await.unwrap() {
-            if event["type"] != "BOOKMARK" {
-                return Some(event);
-            }
-            assert_eq!(revision_of(&event["object"]), revision);
+        if let Some(event) = watch.try_next().await.unwrap() {
+            assert_ne!(event["type"], "BOOKMARK");
+            return Some(event);
         }
         assert_eq!(head.headers["connection"], "close");
         None

@@ -7,7 +7,6 @@ mod live;
 mod output;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::Body;
 use futures::StreamExt;
@@ -154,14 +153,13 @@ async fn resume(
 ) -> Result<Response<Body>, Status> {
     match call.api.hand_off.resume(revision) {
         Resume::Serve => {}
-        Resume::SendOn(pause) => {
-            return Ok(Box::pin(send_on(call, revision, bookmarks, pause)).await);
-        }
+        Resume::SendOn(_) => return Ok(Box::pin(send_on(call, revision)).await),
         Resume::Refuse => {
             call.transfer.connection.close_gracefully();
             return Err(call.retry_later(Unproven::Stale));
         }
     }
+    call.require_same_definition(revision)?;
     let is_known_whole = revision <= FIRST_REVISION;
     let (start, oldest_needed) = match is_known_whole {
         true => (Start::Resumable, revision),
@@ -207,14 +205,11 @@ fn changes_after(
     let bad =
         Unreadable::find(state, &state.head, &call.read).map_err(|bad| call.unreadable(&bad))?;
     let passed_over = bad.passed_over.filter(|_| call.may_name_others());
-    let renderer = call.read.renderer();
+    let renderer = renderer_after(call, view, revision)?;
     let content_type = content_type(&renderer);
     // A watch of one node's objects or of one name never gets busy enough to be compressed.
     let is_gzipped = call.may_gzip && !call.read.selector.is_narrow();
     let output = Output::new(call.clone(), renderer, is_gzipped);
-    if output.call.shown.is_some() {
-        prepare_first_revision(&output, view, revision)?;
-    }
     let follower = Follower::new(cursor, output, revision, start);
     let mut response = encoding::streamed(
         transfer,
@@ -226,31 +221,33 @@ fn changes_after(
     Ok(response)
 }
 
-/// In front of kube-apiserver a watch ends before a revision that cannot be written. This fails its
-/// resume, while that can still be passed on.
-fn prepare_first_revision(output: &Output, view: &View, after: Revision) -> Result<(), Status> {
-    let read = &output.call.read;
-    let events = view.events_on(watch_topic(view, read, after), after, view.revision());
-    let mut first = None;
-    events
-        .filter_map(|event| Change::of(read, event))
-        .take_while(|change| *first.get_or_insert(change.revision) == change.revision)
-        .try_for_each(|change| output.prepare(&change))
+/// A watch ends before a revision that cannot be written. So its resume begins in an encoding that
+/// can write the next one. If there is none it fails, while a gateway can still pass it on.
+fn renderer_after(call: &Call, view: &View, after: Revision) -> Result<Renderer, Status> {
+    let (read, mut renderer) = (&call.read, call.read.renderer());
+    if call.shown.is_some() || (read.takes_both_encodings && renderer.may_fail()) {
+        let events = view.events_on(watch_topic(view, read, after), after, view.revision());
+        let mut first = None;
+        let changes = events
+            .filter_map(|event| Change::of(read, event))
+            .take_while(|change| *first.get_or_insert(change.revision) == change.revision);
+        let records = changes.map(|change| match change.is_readable() {
+            true => Ok(change.record.clone()),
+            false => Err(call.unreadable(change.record)),
+        });
+        prepare::few(&records.collect::<Result<Vec<_>, _>>()?, &mut renderer)?;
+    }
+    Ok(renderer)
 }
 
 /// Ends a watch before it began, and closes its connection. After a 429 client-go would back off
 /// for seconds, but after this it asks again at once.
-async fn send_on(call: &Call, after: Revision, bookmarks: bool, pause: Duration) -> Response<Body> {
-    let (renderer, mut body) = (call.read.renderer(), Vec::new());
-    if bookmarks {
-        // It only repeats the client's own revision, which the next cache will judge.
-        renderer.bookmark(&mut body, after);
-        sleep(pause).await;
-    } else {
-        sleep(MIN_SILENT_LIFETIME).await;
-    }
+///
+/// It gets no bookmark, since this cache cannot tell whether the client has all of its revision.
+async fn send_on(call: &Call, after: Revision) -> Response<Body> {
+    sleep(MIN_SILENT_LIFETIME).await;
     call.transfer.connection.close_gracefully();
-    let mut response = response(content_type(&renderer), body);
+    let mut response = response(content_type(&call.read.renderer()), Body::empty());
     describe(&mut response, after, None);
     response
 }

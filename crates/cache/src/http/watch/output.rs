@@ -233,8 +233,10 @@ impl Output {
             .prepare(stored(change.record, change.revision))
         {
             Ok(_) => Ok(()),
-            // The client resumes without listing again, and then gets its second choice of encoding.
-            Err(status) if self.renderer.has_fallback() => Err(self.call.retry_later(status)),
+            // The client resumes without listing again, and then gets the other encoding.
+            Err(status) if self.call.read.takes_both_encodings => {
+                Err(self.call.retry_later(status))
+            }
             Err(status) => Err(status),
         }
     }

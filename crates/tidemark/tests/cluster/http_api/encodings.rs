@@ -119,6 +119,28 @@ async fn a_client_that_takes_json_too_gets_it_for_an_object_that_protobuf_cannot
 }
 
 #[tokio::test]
+async fn a_resume_takes_the_encoding_that_its_own_next_event_needs() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, http) = (cluster.stores[0].etcd(), cluster.caches[0].http());
+    let newer = b"k8s\0\x0a\x09\x0a\x02v1\x12\x03Pod\x12\x05\x12\x03\xc0\x0c\x01";
+    let start = store.put("/registry/pods/other/newer", newer).await;
+    assert_eq!(http.get("/api/v1/namespaces/other/pods").await.status, 500);
+    let written = store.put(&pod_key("odd"), r#"{"spec":{"mine":1}}"#).await;
+    let (typed, own) = (
+        typed_client(&http),
+        "fieldSelector=metadata.namespace=default",
+    );
+    assert_eq!(typed.names(&format!("{PODS}?{own}")).await, ["odd"]);
+
+    let resumed = typed
+        .try_send("GET", &watch_path(start, own))
+        .await
+        .unwrap();
+    assert_eq!(resumed.headers()["content-type"], "application/json");
+    expect_change(&mut resumed.into_body().into(), "ADDED", "odd", written).await;
+}
+
+#[tokio::test]
 async fn shards_divide_a_list_and_a_watch_between_them() {
     let cluster = Cluster::start(1, 1).await;
     let (store, http) = (cluster.stores[0].etcd(), cluster.caches[0].http());

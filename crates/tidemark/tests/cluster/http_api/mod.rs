@@ -3,6 +3,7 @@
 mod bad_values;
 mod busy_streams;
 mod collections;
+mod definitions;
 mod encodings;
 mod fleets;
 mod lists;

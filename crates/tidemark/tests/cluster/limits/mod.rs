@@ -2,6 +2,7 @@
 
 mod connections;
 mod counts;
+mod names;
 mod sizes;
 
 use futures::{StreamExt, stream};

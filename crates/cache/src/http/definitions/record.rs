@@ -1,0 +1,85 @@
+//! What the store holds about the caches' definitions, and how one cache amends it.
+//!
+//! A name is listed only if some cache has given it another meaning than the built-in one. While it
+//! has several, each is kept alive by a count that its caches raise. One whose count stands still is
+//! dropped, and every revision up to then may have been served under it.
+
+use std::collections::{BTreeMap, HashMap};
+
+use serde::{Deserialize, Serialize};
+use tidemark_history::Revision;
+use tidemark_kube::Meaning;
+use tokio::time::Instant;
+
+use crate::timing::{DEFINITIONS_INTERVAL, DEFINITIONS_SILENCE};
+
+/// By the meanings' names.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Record(BTreeMap<String, Entry>);
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Entry {
+    /// The count of each meaning that is in use.
+    meanings: BTreeMap<String, u64>,
+    /// No revision from this one on was served under a meaning that has been dropped.
+    since: i64,
+}
+
+/// Which revisions a client may go on from, as far as one meaning is concerned.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Validity {
+    pub since: Revision,
+    /// Other caches give the name another meaning, so any revision may have come from one of those.
+    pub is_disputed: bool,
+}
+
+/// For each name and meaning, its count and when one cache first saw that.
+#[derive(Default)]
+pub struct Sightings(HashMap<(String, String), (u64, Instant)>);
+
+impl Record {
+    /// Adds `own`, or keeps it alive, and drops the meanings that no cache has any longer. The
+    /// record was read at `revision`.
+    pub fn amend(&mut self, own: &Meaning, seen: &mut Sightings, revision: Revision, now: Instant) {
+        if !self.0.contains_key(&own.name) && own.is_built_in() {
+            return;
+        }
+        let entry = self.0.entry(own.name.clone()).or_insert_with(|| Entry {
+            meanings: own.built_in.iter().map(|text| (text.clone(), 0)).collect(),
+            since: 0,
+        });
+        entry.meanings.entry(own.text.clone()).or_default();
+        if entry.meanings.len() == 1 {
+            seen.0.retain(|(name, _), _| *name != own.name);
+            return;
+        }
+        let before = entry.meanings.len();
+        entry.meanings.retain(|text, count| {
+            let sighting = seen.0.entry((own.name.clone(), text.clone()));
+            let sighting = sighting.or_insert((*count, now));
+            if sighting.0 != *count {
+                *sighting = (*count, now);
+            }
+            let unchanged_for = now - sighting.1;
+            // Of many caches with one meaning, only the first in each interval writes.
+            if *text == own.text && unchanged_for >= DEFINITIONS_INTERVAL {
+                *count += 1;
+            }
+            *text == own.text || unchanged_for < DEFINITIONS_SILENCE
+        });
+        if entry.meanings.len() < before {
+            entry.since = revision.0 + 1;
+        }
+    }
+
+    /// `None` unless the record has `own`, if only because that is the built-in meaning.
+    pub fn validity(&self, own: &Meaning) -> Option<Validity> {
+        let Some(entry) = self.0.get(&own.name) else {
+            return own.is_built_in().then(Validity::default);
+        };
+        entry.meanings.contains_key(&own.text).then(|| Validity {
+            since: Revision(entry.since),
+            is_disputed: entry.meanings.len() > 1,
+        })
+    }
+}
