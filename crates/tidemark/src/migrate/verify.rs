@@ -114,7 +114,7 @@ impl<'a> Verifier<'a> {
 
 /// Caches may keep running, and the end of a lease can make one write its own key.
 fn is_data(pair: &KeyValue) -> bool {
-    pair.key != HttpApi::ADVANCE_KEY
+    !HttpApi::is_own_key(&pair.key)
 }
 
 fn changed(pair: &KeyValue) -> String {

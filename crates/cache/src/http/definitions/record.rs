@@ -77,7 +77,7 @@ impl Record {
         let Some(entry) = self.0.get(&own.name) else {
             return own.is_built_in().then(Validity::default);
         };
-        entry.meanings.contains_key(&own.text).then(|| Validity {
+        entry.meanings.contains_key(&own.text).then_some(Validity {
             since: Revision(entry.since),
             is_disputed: entry.meanings.len() > 1,
         })
