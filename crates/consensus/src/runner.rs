@@ -131,7 +131,14 @@ impl<R: Send + 'static> Runner<R> {
                 exit = engine.run(&mut requests, &shutdown) => exit,
                 ended = &mut applier => Exit::Failed(ended.err().map(fatal).expect("the engine holds its queue open")),
             };
-            engine.stop().await;
+            let stopping = engine.stop();
+            if matches!(exit, Exit::Restart(_) | Exit::Diverged(_)) {
+                stopping.await;
+            } else {
+                // Nothing here uses the disk again, and leaving a write unfinished is like a crash.
+                // Waiting for a stalled disk would keep clients at a member that answers nothing.
+                _ = tokio::time::timeout(shared.config.election_timeout, stopping).await;
+            }
 
             let restart = match exit {
                 Exit::Stopped => return Ok(()),

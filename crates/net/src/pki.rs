@@ -12,6 +12,7 @@ use rcgen::{
     BasicConstraints, Certificate, CertificateParams, DistinguishedName, DnType,
     ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
+use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::CertificateDer;
 use x509_parser::extensions::GeneralName;
 
@@ -286,10 +287,16 @@ impl Authority {
 /// Goes by the signature, because all the authorities that are made here have the same name.
 fn is_issued_by(der: &[u8], authorities: &[CertificateDer]) -> anyhow::Result<bool> {
     let (_, certificate) = x509_parser::parse_x509_certificate(der)?;
+    let (signed, signature) = (
+        certificate.tbs_certificate.as_ref(),
+        &certificate.signature_value.data,
+    );
+    // TLS's own algorithms, since the parser's lack some.
+    let algorithms = default_provider().signature_verification_algorithms.all;
     Ok(authorities.iter().any(|authority| {
         x509_parser::parse_x509_certificate(authority).is_ok_and(|(_, authority)| {
-            let key = Some(authority.public_key());
-            certificate.verify_signature(key).is_ok()
+            let key = &authority.public_key().subject_public_key.data;
+            (algorithms.iter()).any(|it| it.verify_signature(key, signed, signature).is_ok())
         })
     }))
 }
@@ -360,4 +367,25 @@ fn write_pair(
             .try_for_each(|path| fs::rename(path.with_added_extension("new"), path))
     };
     write().with_context(|| format!("cannot write {} and {}", key.display(), cert.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_authority_with_any_key_that_tls_takes_renews_its_own_certificates() {
+        for algorithm in [&rcgen::PKCS_ECDSA_P521_SHA512, &rcgen::PKCS_ED25519] {
+            let directory = tempfile::tempdir().unwrap();
+            let file = |name| directory.path().join(name);
+            let pair = KeyPair::generate_for(algorithm).unwrap();
+            let params = parameters("other", Vec::new(), 1).unwrap();
+            let certificate = params.self_signed(&pair).unwrap();
+            write_pair(&file("ca.key"), &pair, &file("ca.crt"), &certificate).unwrap();
+            let subject = Subject::client("a", &[]);
+            let authority = Authority::open_or_create(directory.path()).unwrap();
+            authority.issue(&subject).unwrap();
+            subject.check_renews(&file("a.crt")).unwrap();
+        }
+    }
 }

@@ -9,6 +9,7 @@ use prometheus_client::registry::Registry;
 use tidemark_consensus::{Config, Disk, Fatal, Node};
 use tidemark_etcd::Error;
 use tidemark_net::{Caller, Dialer, Peer, monitoring};
+use tidemark_proto::tidemark::v1::departure_server::DepartureServer;
 use tidemark_proto::tidemark::v1::operator_server::OperatorServer;
 use tokio_util::sync::CancellationToken;
 use tonic::service::interceptor::InterceptedService;
@@ -69,6 +70,10 @@ pub fn assemble(
     .add_service(only_for(
         Caller::is_admin,
         OperatorServer::from_arc(member.clone()),
+    ))
+    .add_service(only_for(
+        Caller::is_member,
+        DepartureServer::from_arc(service.0.clone()),
     ))
     .into_axum_router()
     .merge(monitoring::routes(registry, move || {

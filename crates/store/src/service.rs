@@ -20,11 +20,14 @@ use tidemark_mvcc::{Command, GuardedRevoke, Outcome};
 use tidemark_net::parse_url;
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
+use tidemark_proto::tidemark::v1::departure_client::DepartureClient;
+use tidemark_proto::tidemark::v1::departure_server::Departure;
+use tidemark_proto::tidemark::v1::{StepAsideRequest, StepAsideResponse};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
-use tonic::Status;
+use tonic::{Request, Response, Status};
 
 use crate::admission::{Admission, Admitted, BYTES_PER_ITEM, live_bytes};
 use crate::backup;
@@ -41,6 +44,9 @@ const TIME_FOR_CACHES_TO_LEARN: Duration = Duration::from_secs(2);
 pub(crate) const GUARDED_REVOKE_VERSION: u32 = 1;
 /// A write takes milliseconds. One that takes longer than this is waiting for a majority that is gone.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+const DRAIN_POLL: Duration = Duration::from_millis(10);
+/// How long a member passes writes on before its removal. It takes them again if that was refused.
+const TIME_ASIDE: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub(crate) struct Service(pub Arc<Requests>);
@@ -56,6 +62,8 @@ pub(crate) struct Requests {
     /// Clients' proposals that have no outcome yet. It is closed once the member is told to stop.
     proposals: TaskTracker,
     stopping: CancellationToken,
+    /// Until then, writes go to the other members although this one serves.
+    aside_until: Mutex<Instant>,
 }
 
 impl Service {
@@ -75,6 +83,7 @@ impl Service {
             substitutes,
             proposals: TaskTracker::new(),
             stopping: CancellationToken::new(),
+            aside_until: Mutex::new(Instant::now()),
         }))
     }
 
@@ -138,7 +147,7 @@ impl Backend for Service {
 #[async_trait]
 impl Store for Requests {
     fn substitutes(&self) -> Option<Arc<dyn Upstream>> {
-        if self.is_serving() {
+        if self.is_serving() && *self.aside_until.lock() <= Instant::now() {
             return None;
         }
         self.substitutes
@@ -319,6 +328,8 @@ impl Store for Requests {
         if voters.len() > 1 && voters.iter().any(|it| it.id == request.id) {
             tokio::time::sleep(TIME_FOR_CACHES_TO_LEARN).await;
         }
+        // A member that is down or older cannot do it, and is removed all the same.
+        _ = timeout(DRAIN_TIMEOUT, self.ask_to_step_aside(request.id)).await;
         let ((), members) = self
             .changed(self.member.node.remove_member(request.id).await)
             .await?;
@@ -395,7 +406,35 @@ impl Store for Requests {
     }
 }
 
+#[async_trait]
+impl Departure for Requests {
+    async fn step_aside(
+        &self,
+        _: Request<StepAsideRequest>,
+    ) -> Result<Response<StepAsideResponse>, Status> {
+        *self.aside_until.lock() = Instant::now() + TIME_ASIDE;
+        let drained = async {
+            // The first pause is for writes that were routed here just now, and are not counted yet.
+            sleep(DRAIN_POLL).await;
+            while !self.proposals.is_empty() {
+                sleep(DRAIN_POLL).await;
+            }
+        };
+        _ = timeout(DRAIN_TIMEOUT, drained).await;
+        Ok(Response::new(StepAsideResponse {}))
+    }
+}
+
 impl Requests {
+    /// A removed member hears nothing more of the log, so it could not tell its clients whether the
+    /// writes that it had sent to the leader were applied.
+    async fn ask_to_step_aside(&self, id: u64) -> Option<()> {
+        let members = self.member.status.borrow().members.clone();
+        let leaving = members.iter().find(|it| it.id == id && members.len() > 1)?;
+        let mut client = DepartureClient::new(self.substitutes.channels.to(&leaving.url)?);
+        client.step_aside(StepAsideRequest {}).await.ok().map(drop)
+    }
+
     fn is_serving(&self) -> bool {
         self.member.status.borrow().phase == Phase::Serving && !self.proposals.is_closed()
     }

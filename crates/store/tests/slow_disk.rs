@@ -1,13 +1,14 @@
 //! A lone member on a simulated disk, which can be slow and can lose power.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::{Extension, Router};
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use rand::RngExt;
-use tidemark_consensus::{Config, Disk, MemoryDisk};
+use tidemark_consensus::{Config, Disk, File, MemoryDisk};
 use tidemark_etcd::Error;
 use tidemark_net::{Caller, Dialer, Peer};
 use tidemark_proto::etcdserverpb::compare::CompareResult;
@@ -302,4 +303,51 @@ async fn leases_still_end_on_a_disk_that_is_always_slow() {
     member.grant(10).await;
     sleep(Duration::from_secs(25)).await;
     assert!(!member.has_lease().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_stops_although_its_disk_does_not_answer() {
+    let disk = Arc::new(StuckDisk::default());
+    let (nobody, stop) = (
+        Dialer::from_fn(|_| unreachable!()),
+        CancellationToken::new(),
+    );
+    let (_routes, run) = assemble(config(1), LIMITS, disk, nobody, stop.clone());
+    let running = tokio::spawn(run);
+    sleep(Duration::from_secs(5)).await;
+    stop.cancel();
+    let stopped = tokio::time::timeout(Duration::from_secs(5), running).await;
+    stopped.unwrap().unwrap().unwrap();
+}
+
+/// The thread that writes its log never ends, as when it is blocked in the kernel.
+#[derive(Default)]
+struct StuckDisk(MemoryDisk);
+
+#[async_trait::async_trait]
+impl Disk for StuckDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.0.create(name)
+    }
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.0.open(name)
+    }
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+    async fn sync_names(&self) -> io::Result<()> {
+        self.0.sync_names().await
+    }
+    fn spawn(&self, name: &str, work: BoxFuture<'static, ()>) {
+        match name {
+            "log" => std::mem::forget(work),
+            _ => self.0.spawn(name, work),
+        }
+    }
 }

@@ -13,6 +13,7 @@ mod membership;
 mod moved_directory;
 pub mod new_history;
 mod overrules;
+mod removals;
 mod stray_endpoints;
 mod unfinished_restores;
 mod unnamed_members;

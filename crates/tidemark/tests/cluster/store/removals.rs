@@ -1,0 +1,30 @@
+//! Removing a healthy member fails no write.
+
+use std::time::Duration;
+
+use super::*;
+
+#[tokio::test]
+async fn the_writes_that_a_member_takes_outlast_its_removal() {
+    for removes_leader in [true, false] {
+        let cluster = stores(3, &[]).await;
+        let leader = cluster.leader().await;
+        let followers = cluster.stores_except(leader);
+        let leaving = if removes_leader { leader } else { followers[0] };
+        let etcd = leaving.etcd();
+        // The writers are out of step, so that some write arrives while the removal is being committed.
+        let write = async |key: usize| loop {
+            match etcd.try_put(&format!("/{key}"), "").await {
+                Ok(_) => tokio::time::sleep(Duration::from_millis(rand::random_range(0..4))).await,
+                // Its port has closed.
+                Err(status) if std::error::Error::source(&status).is_some() => return,
+                Err(status) => panic!("{status}"),
+            }
+        };
+        let endpoint = &followers[1].url;
+        let remove = tidemark(["member", "remove", &leaving.name, "--endpoints", endpoint]);
+        let writes = futures::future::join_all((0..64).map(write));
+        let (_, removed) = tokio::join!(patiently("the member to stop", writes), remove);
+        removed.success();
+    }
+}

@@ -1,0 +1,17 @@
+# Removing a healthy member failed the writes that were under way on it
+
+Status: fixed.
+
+**Found by** a model tester of the store's core.
+
+**How it showed.** 32 clients wrote through a cache while its member was removed, and 5 writes failed. SIGTERM to the same member failed none.
+
+**Cause.** A removed member hears nothing more of the log, so it cannot learn the outcome of the writes that it has sent to the leader.
+
+**Fix.** The member that takes the request first asks the other to step aside. For 2 s that one passes new writes on, as it does after SIGTERM, and it answers once its own are finished. Then the removal is proposed.
+
+**Test.** `crates/tidemark/tests/cluster/store/removals.rs`. It does not force the moment: without the fix it failed in 2 of 6 runs, and with it in none of 6.
+
+**Cost.** One call between members, and up to 1 s more to remove a member that is frozen. A member of 0.4.0 lacks the call and is removed as before.
+
+**Tried and failed.** Nothing.
