@@ -132,12 +132,12 @@ impl Poll<'_> {
         let mut absent = absent;
         absent.sort_unstable();
         absent.dedup();
-        let hint = match self.membership.voters().eq([self.me]) {
-            true => "if they never became voters, `tidemark member remove` them",
-            false => OVERRULE_HINT,
+        let removal = match self.membership.voters().eq([self.me]) {
+            true => "; `tidemark member remove` takes out one that never started",
+            false => "",
         };
         Err(format!(
-            "waiting for {}: this member's disk could be an old copy, and only they could tell; {hint}",
+            "waiting for {}: this member's disk could be an old copy, and only they could tell{removal}; {OVERRULE_HINT}",
             self.membership.names(absent)
         ))
     }

@@ -11,10 +11,11 @@ use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
 use tidemark_proto::tidemark::v1::OverruleRequest;
 use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
 use tidemark_store::{NewHistory, backup, restore};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tonic::transport::Channel;
 
-use crate::endpoints::{Endpoints, explain};
+use crate::endpoints::{ANSWER_TIMEOUT, Endpoints, explain};
 
 #[derive(clap::Args)]
 pub struct Backup {
@@ -193,7 +194,8 @@ pub async fn member(command: Member) -> anyhow::Result<()> {
             print(&promoted.map_err(explain)?.into_inner().members)
         }
         Member::Remove(existing) => {
-            let (mut members, id) = existing.find().await?;
+            let mut members = Members::of_even_if_waiting(existing.cluster).await?;
+            let id = members.id_of(&existing.member)?;
             print(&members.remove(id).await?)
         }
         Member::Replace { lost, newcomer } => {
@@ -214,27 +216,51 @@ struct Members {
 impl Existing {
     async fn find(self) -> anyhow::Result<(Members, u64)> {
         let members = Members::of(self.cluster).await?;
-        let wanted = self.member;
-        // That is the name of every member that has not started, and what an unset variable gives.
-        ensure!(!wanted.is_empty(), "give the member's name, URL or id");
-        let url = parse_url(&wanted).unwrap_or_default();
-        let id = u64::from_str_radix(wanted.trim_start_matches("0x"), 16).ok();
-        let matches = |member: &&pb::Member| {
-            member.name == wanted || member.peer_ur_ls.contains(&url) || Some(member.id) == id
-        };
-        let found = members.list.iter().find(matches);
-        let id = found
-            .with_context(|| format!("no member has the name, URL or id {wanted}"))?
-            .id;
+        let id = members.id_of(&self.member)?;
         Ok((members, id))
     }
 }
 
 impl Members {
+    fn id_of(&self, wanted: &str) -> anyhow::Result<u64> {
+        // That is the name of every member that has not started, and what an unset variable gives.
+        ensure!(!wanted.is_empty(), "give the member's name, URL or id");
+        let url = parse_url(wanted).unwrap_or_default();
+        let id = u64::from_str_radix(wanted.trim_start_matches("0x"), 16).ok();
+        let matches = |member: &&pb::Member| {
+            member.name == wanted || member.peer_ur_ls.contains(&url) || Some(member.id) == id
+        };
+        let found = self.list.iter().find(matches).map(|member| member.id);
+        found.with_context(|| format!("no member has the name, URL or id {wanted}"))
+    }
+
     async fn of(cluster: Endpoints) -> anyhow::Result<Self> {
-        let mut client = ClusterClient::new(cluster.locate()?.connect().await?);
+        Self::listed_by(cluster.locate()?.connect().await?, true).await
+    }
+
+    /// A sole voter that waits for a learner answers no read, but takes that learner's removal.
+    async fn of_even_if_waiting(cluster: Endpoints) -> anyhow::Result<Self> {
+        let cluster = cluster.locate()?;
+        let error = match cluster.connect().await {
+            Ok(channel) => return Self::listed_by(channel, true).await,
+            Err(error) => error,
+        };
+        let [url] = &cluster.endpoints[..] else {
+            return Err(error);
+        };
+        let asking = Self::listed_by(cluster.security.dialer().channel(url)?, false);
+        let members = timeout(ANSWER_TIMEOUT, asking)
+            .await
+            .ok()
+            .and_then(Result::ok);
+        let has_one_voter = |it: &Self| it.list.iter().filter(|it| !it.is_learner).count() == 1;
+        members.filter(has_one_voter).ok_or(error)
+    }
+
+    async fn listed_by(channel: Channel, linearizable: bool) -> anyhow::Result<Self> {
+        let mut client = ClusterClient::new(channel);
         let listed = client
-            .member_list(pb::MemberListRequest { linearizable: true })
+            .member_list(pb::MemberListRequest { linearizable })
             .await;
         Ok(Self {
             client,

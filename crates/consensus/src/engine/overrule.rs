@@ -168,6 +168,10 @@ impl<R: Send + 'static> Engine<R> {
                 }
                 Err(_) => continue,
             };
+            // A URL that is out of date may lead to this very process.
+            if (description.report.as_ref()).is_some_and(|it| it.incarnation == self.incarnation) {
+                continue;
+            }
             if description.is_overruling {
                 return Err(format!(
                     "{name} is being overruled too; overrule on one member"

@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::RngExt;
 use tidemark_consensus::Phase;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::harness::ledger::command;
@@ -150,6 +150,36 @@ impl Run {
         }))
     }
 
+    async fn reach(&self, machine: usize, phase: Phase) -> bool {
+        let mut status = self.cluster.node(machine).status();
+        let reached = status.wait_for(|status| status.phase == phase);
+        timeout(seconds(3), reached).await.is_ok()
+    }
+
+    /// Member 0 lags, and is the only one that keeps its disk.
+    async fn lose_a_second_disk_during_a_refill(&mut self) {
+        self.heal();
+        self.cluster.isolate(0);
+        sleep(seconds(4)).await;
+        self.cluster.kill(0).await;
+        self.empty(1).await;
+        self.heal();
+        self.reach(1, Phase::CatchingUp).await;
+        self.empty(2).await;
+    }
+
+    async fn interrupt_an_overrule(&mut self, machine: usize) {
+        self.cluster.isolate(machine);
+        sleep(seconds(4)).await;
+        let _overrule = self.overrule(machine);
+        if self.reach(machine, Phase::Loading).await {
+            // That is less than its five syncs take.
+            sleep(Duration::from_millis(self.below(9) as u64)).await;
+        }
+        self.cluster.kill(machine).await;
+        self.heal();
+    }
+
     async fn assert_nothing_is_lost(mut self) {
         let leader = self.cluster.settle().await;
         self.clients.clear();
@@ -201,7 +231,9 @@ async fn run_overrules(seed: u64) {
     for _ in 0..STEPS {
         run.pause().await;
         let machine = run.below(3);
-        match run.below(6) {
+        match run.below(8) {
+            3 if run.cluster.running().len() == 3 => run.lose_a_second_disk_during_a_refill().await,
+            4 if run.cluster.is_running(machine) => run.interrupt_an_overrule(machine).await,
             0 if machine != 0 => run.empty(machine).await,
             1 | 2 if run.cluster.is_running(machine) => overrules.push(run.overrule(machine)),
             _ => run.strike(machine).await,
