@@ -199,7 +199,7 @@ The operator accepts one loss: writes from before the command, on members that d
    asking before it asks, and shows that mark, so of two that reach each other at least one is refused.
 2. **It is finished once its founder has logged an entry in the new history,** and the command succeeds only after that. A founder
    that starts on an unfinished one never leads it, and nobody joins it. It rejoins the old history from a member that has a leader
-   or a log as long as its own was. What is left is an answer that is lost on its way, and then rule 4 holds.
+   or a log as long as its own was. It sends no reports to members of 0.4.0, which would obey them. What is left is an answer that is lost on its way, and then rule 4 holds.
 3. **Only a member ends a history.** The new membership records who was overruled, at which log position, under which membership,
    and when. A member whose later membership lacks that founder ignores it.
 4. **A member that has logged a write since the overrule never joins.** It stops while the new history is served, and keeps its data.
@@ -252,6 +252,22 @@ asked may still list a removed one. With those, the first bug fails about 1 seed
 
 The retired machine still takes the id, because a member that has moved looks the same to discovery.
 Its peers now give a stream only to the process that also answers at the member's URL.
+
+## Seeded tests of these rules
+
+`random_operators.rs` runs two machines as one member while each peer dials now one and now the other, and it overrules and empties disks
+at any moment, also during a refill and in the middle of an overrule. Each history is judged by itself. With one rule switched off at a time,
+this many of its 40 seeds failed:
+
+| Switched off | Seeds |
+|---|---|
+| Generations | 1 |
+| A member that has written since an overrule stops | 9 |
+| A disk is blank until it is refilled | 33 |
+| An unfinished overrule ends nothing | 25 |
+
+With all rules on, 240 seeds of the first kind and 200 of the second passed. Under random faults alone, 40 seeds found neither of the last two;
+they needed steps that strike as a member's phase changes.
 
 ## A member that was once alone
 

@@ -139,11 +139,12 @@ impl<R: Send + 'static> Engine<R> {
             id,
             incarnation,
             url,
-            ..
+            takes_parts,
         }: Subscription,
         outbox: mpsc::Sender<Frame>,
     ) {
-        if id == self.id {
+        // A release that takes no parts would also give up its data for an unfinished overrule.
+        if id == self.id || !takes_parts && self.unfinished_overrule().is_some() {
             return;
         }
         match self.peers.get(&id) {
