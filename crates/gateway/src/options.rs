@@ -28,8 +28,8 @@ pub struct Options {
     pub apiservers: Vec<String>,
     /// kube-apiserver's flag of this name, for one that does not show it at /flagz and has no other
     /// authorizers. The cache then applies their rules itself, which spares a review for each read
-    // Those reviews limit how fast a fleet returns. It is off because the cache can rule out a
-    // webhook, but cannot see that Node and RBAC are in use. Turn it on if kube-apiserver has no
+    // Those reviews limit how fast a fleet returns. It is off because the cache can check the
+    // operator's word only against alpha metrics, which a release may rename. Turn it on if kube-apiserver has no
     // /flagz, as by default before 1.36, and Node and RBAC are its only authorizers. See
     // journal/local-rules.md.
     #[arg(

@@ -11,15 +11,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use futures::future::join_all;
-use http::StatusCode;
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 
+use super::hidden_flags;
 use super::service_accounts::{KEYS_PATH, Verifier};
 use crate::Authorizer;
-use crate::apiservers::{ApiServers, Connection, FORBIDDEN_PATH, Lane, Query, Server};
+use crate::apiservers::{ApiServers, Connection, Lane, Query, Server};
 
 /// How soon a closed connection is replaced. Reads are reviewed in between.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -30,11 +30,6 @@ const DIAL_INTERVAL: Duration = Duration::from_secs(2);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// A process that no new connection has reached for this long has left its balancer.
 const FORGET_AFTER: Duration = Duration::from_secs(60);
-/// The first appears once a webhook has been asked, and the second with `--authorization-config`.
-const SIGNS_OF_A_WEBHOOK: [&str; 2] = [
-    "apiserver_authorization_webhook_",
-    "apiserver_authorization_config_controller_",
-];
 
 /// The authorizers whose yes is kube-apiserver's yes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,10 +49,10 @@ impl LocalRules {
 
 /// What a kube-apiserver says about its authorizers.
 #[derive(Clone, Debug, PartialEq, Eq)]
-struct Flags {
-    proven: LocalRules,
+pub(super) struct Flags {
+    pub proven: LocalRules,
     /// The flag that decides, for people.
-    deciding: String,
+    pub deciding: String,
 }
 
 impl Flags {
@@ -99,8 +94,8 @@ struct Finding {
     reached: Instant,
     asked: Instant,
     flags: Flags,
-    /// If it hides its flags, what its metrics have shown: whether it can have a webhook.
-    may_have_webhook: Option<bool>,
+    /// If it hides its flags, what its metrics have shown in their place.
+    in_metrics: Option<Flags>,
     /// None unless its flags and its keys prove which service accounts' tokens it accepts.
     verifier: Option<Arc<Verifier>>,
 }
@@ -113,7 +108,7 @@ impl Finding {
 }
 
 pub struct Authorizers {
-    /// The operator's word, for a kube-apiserver that hides its flags and is seen to have no webhook.
+    /// The operator's word, for a kube-apiserver that hides its flags. It counts as far as its metrics agree.
     declared: LocalRules,
     servers: Arc<ApiServers>,
     /// By URL, one for each process behind it. The one that was reached last comes last.
@@ -210,14 +205,14 @@ impl Authorizers {
             let is_same = |it: &&Finding| it.connection.process == connection.process;
             each.iter().find(is_same).cloned()
         });
-        let may_have_webhook = earlier.as_ref().and_then(|it| it.may_have_webhook);
+        let in_metrics = earlier.as_ref().and_then(|it| it.in_metrics.clone());
         match earlier.filter(|it| it.holds() && it.asked.elapsed() < ASK_AGAIN_AFTER) {
             Some(earlier) => Ok(Finding {
                 connection,
                 reached: Instant::now(),
                 ..earlier
             }),
-            None => self.ask(server, connection, may_have_webhook).await,
+            None => self.ask(server, connection, in_metrics).await,
         }
     }
 
@@ -246,7 +241,7 @@ impl Authorizers {
         &self,
         server: &Server,
         connection: Arc<Connection>,
-        mut may_have_webhook: Option<bool>,
+        mut in_metrics: Option<Flags>,
     ) -> anyhow::Result<Finding> {
         let answer = (server.ask_on(&connection, Query::get("/flagz", "text/plain"))).await?;
         let page = match answer.status.as_u16() {
@@ -265,59 +260,31 @@ impl Authorizers {
             }
         }
         let shown = Flags::parse(&page);
-        if shown.is_none() && may_have_webhook.is_none() && self.declared != LocalRules::default() {
-            may_have_webhook = look_for_webhook(server, &connection).await?;
+        if shown.is_none() && in_metrics.is_none() && self.declared != LocalRules::default() {
+            in_metrics = hidden_flags::infer(server, &connection).await?;
         }
         Ok(Finding {
             connection,
             reached: Instant::now(),
             asked: Instant::now(),
-            flags: shown.unwrap_or_else(|| self.hidden_flags(may_have_webhook)),
-            may_have_webhook,
+            flags: shown.unwrap_or_else(|| self.hidden_flags(in_metrics.clone())),
+            in_metrics,
             verifier: verifier.map(Arc::new),
         })
     }
 
-    fn hidden_flags(&self, may_have_webhook: Option<bool>) -> Flags {
-        let none = LocalRules::default();
-        let (proven, deciding) = match may_have_webhook {
-            Some(false) => (self.declared, "hidden flags and no webhook"),
-            Some(true) => (
-                none,
-                "a webhook or --authorization-config, as its /metrics shows",
-            ),
-            None if self.declared == none => (
-                none,
-                "hidden flags, so only --authorization-mode spares it a review for each read",
-            ),
-            None => (
-                none,
-                "hidden flags, and only a user with exactly rights.yaml's rights can rule out a webhook",
-            ),
+    fn hidden_flags(&self, in_metrics: Option<Flags>) -> Flags {
+        let deciding = match self.declared == LocalRules::default() {
+            true => "hidden flags, so only --authorization-mode spares it a review for each read",
+            false => "hidden flags, which only a user with exactly rights.yaml's rights can check",
         };
-        let deciding = deciding.into();
-        Flags { proven, deciding }
+        let mut flags = in_metrics.unwrap_or_else(|| Flags {
+            proven: LocalRules::default(),
+            deciding: deciding.into(),
+        });
+        flags.proven = flags.proven.and(self.declared);
+        flags
     }
-}
-
-/// Whether the process on `connection` has a webhook or can gain one, if we can tell. A request that
-/// is refused has been put to every authorizer, or was denied by a webhook. Either leaves a metric.
-async fn look_for_webhook(
-    server: &Server,
-    connection: &Connection,
-) -> anyhow::Result<Option<bool>> {
-    let ask = |path| server.ask_on(connection, Query::get(path, "text/plain"));
-    if ask(FORBIDDEN_PATH).await?.status != StatusCode::FORBIDDEN {
-        return Ok(None);
-    }
-    let metrics = ask("/metrics").await?;
-    if matches!(metrics.status.as_u16(), 403 | 404) {
-        return Ok(None);
-    }
-    ensure!(metrics.status.is_success(), metrics.complaint());
-    let page = String::from_utf8_lossy(&metrics.body);
-    let is_sign = |line: &str| SIGNS_OF_A_WEBHOOK.iter().any(|it| line.starts_with(it));
-    Ok(Some(page.lines().any(is_sign)))
 }
 
 #[test]

@@ -6,6 +6,7 @@
 //! A no from either is never final. The request then goes to kube-apiserver, which decides itself.
 
 mod authorizers;
+mod hidden_flags;
 mod node;
 mod rbac;
 mod reviews;

@@ -246,7 +246,9 @@ fn document(script: &mut Script, request: &Parts) -> (u16, Value) {
             }
             None => (401, json!({})),
         },
-        "selfsubjectaccessreviews" => (201, json!({"status": {"allowed": !denies}})),
+        "subjectaccessreviews" | "selfsubjectaccessreviews" => {
+            (201, json!({"status": {"allowed": !denies}}))
+        }
         "pods"
             if script
                 .unknown_field

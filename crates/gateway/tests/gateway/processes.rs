@@ -63,24 +63,32 @@ async fn reviews_follow_a_balancer_that_turns_to_another_process() {
 }
 
 #[tokio::test]
-async fn declared_authorizers_are_refused_unless_the_metrics_rule_out_a_webhook() {
-    for (metric, is_refused) in [
-        ("apiserver_authorization_decisions_total", false),
-        ("apiserver_authorization_webhook_evaluations_total", true),
-        (
-            "apiserver_authorization_config_controller_last_config_info",
-            true,
-        ),
+async fn declared_authorizers_are_refused_unless_the_metrics_show_them_and_no_webhook() {
+    let decisions = |of| format!(r#"decisions_total{{decision="allowed",name="a",type="{of}"}}"#);
+    let (node, rbac) = (&*decisions("Node"), &*decisions("RBAC"));
+    for (metrics, is_refused) in [
+        (vec![node, rbac], false),
+        (vec![node], true),
+        (vec![rbac], true),
+        (vec![node, rbac, "webhook_evaluations_total"], true),
+        (vec![node, rbac, "config_controller_last_config_info"], true),
     ] {
         let mut world = World::new(1);
-        world.options.authorization_mode = vec![Authorizer::Rbac];
-        world.script.lock().metrics = format!("{metric}{{name=\"a\"}} 1\n");
+        world.options.authorization_mode = vec![Authorizer::Node, Authorizer::Rbac];
+        let lines = metrics
+            .iter()
+            .map(|it| format!("apiserver_authorization_{it} 1\n"));
+        world.script.lock().metrics = lines.collect();
         let gateway = world.ready_gateway().await;
         eventually("it is asked", || !world.seen("/flagz").is_empty()).await;
         // Its answer has been taken in by the time that the next process is asked.
         world.script.lock().process += 1;
         eventually("the next is asked", || world.seen("/flagz").len() > 1).await;
-        assert_eq!(gateway.report().refused_flag.is_some(), is_refused);
+        assert_eq!(
+            gateway.report().refused_flag.is_some(),
+            is_refused,
+            "{metrics:?}"
+        );
     }
 }
 
