@@ -1,14 +1,18 @@
-# Seven tests failed now and then
+# Eight tests failed now and then
 
 Status: fixed.
 
-**Found by** full runs of the tests on a busy machine, [one failure each](../missed-goals.md). None of the first four causes was reproduced; each was found by reading.
+**Found by** full runs of the tests on a busy machine, [one failure each](../missed-goals.md). None of the first five causes was reproduced; each was found by reading.
 
 | Test | Cause | Change |
 | --- | --- | --- |
-| `real_nodes_dial_for_each_watch_and_come_back` | A simulated node dials a spare connection only if its first handshake is still under way when the next watch starts. The test hoped for that race | A unit test forces it, and demands exactly 22 dials. The run on real processes keeps its other checks, as `real_nodes_come_back` |
+| `real_nodes_dial_for_each_watch_and_come_back` | A simulated node dials a spare connection only if its first handshake is still under way when the next watch starts. The test hoped for that race | A unit test forces it, and demands exactly 22 dials and a workload that dials like Go. The run on real processes keeps its other checks, as `real_nodes_come_back` |
 | `a_past_of_creations_stays_within_the_window` | The test's proxy carried all of a cache's connections on one, so probes timed out behind 20 MB of events | The proxy dials once for each connection |
-| `lists_and_bookmarks_of_an_idle_store…` | A list waits one second for the cache's own write, and is then answered without it. A busy disk takes longer | That round is made again, but only if the answer took that second |
+| `lists_and_bookmarks_of_an_idle_store…` | A list waits one second for the cache's own write, and is then answered without it. A busy disk takes longer | That round is made again, but only if the answer took that second, and the write then arrives or is logged as failed |
 | `TestCacheMovesBetweenEtcdMembersWithoutAGap` | etcd timed out the test's own write in a further election | The write is guarded by the key's version, and sent until its outcome is known. The watch must still show each write once |
+| `a_caller_that_gives_up_during_a_slow_write…` | It gave a cancellation 150 ms to arrive. A later one leaves the key, as the manual says. This cause is likely and not proven | It waits until the member has counted the call's end |
 | `stalled_watchers_cost_little_memory…`, `lists_that_wait_their_turn…` | Their client hung up on a late ping | [Changed in 0.4.0](../review-of-outages.md). What delays the ping is [burst_of_requests_delays_ping](burst_of_requests_delays_ping.md) |
 | `a_mass_delete_is_not_fetched…` | The feed kept leaving its member | Fixed in 0.4.0 (802fa0f) |
+
+A model that wrote none of these changes read the first four. It found two a little looser: nothing showed that the workload dials like Go, and a write that
+the cache never made could pass for a slow one. Both checks were added then.

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tidemark_kv::Error;
 use tidemark_net::Peer;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// How long a call waits for its part before it is refused.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -20,11 +21,21 @@ pub struct Budget {
 }
 
 /// Who a share belongs to. Without TLS callers have no names, so each connection counts as a
-/// client.
+/// client. A cache's clients each have their own, or one of them could take the whole of the cache's.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Client {
     Named(String),
     Connection(u64),
+    OfCache(u64),
+}
+
+/// The number by which the next server tells `peer` from this one's other clients.
+pub fn client_number(peer: &Peer) -> u64 {
+    match peer.caller.acts_for() {
+        Some(client) => client,
+        None if peer.caller.is_anonymous() => peer.connection.phase().into(),
+        None => xxh3_64(peer.caller.name().as_bytes()),
+    }
 }
 
 /// A part of a budget, returned on drop.
@@ -74,9 +85,10 @@ impl Budget {
     }
 
     fn share_of(&self, peer: &Peer) -> Arc<Semaphore> {
-        let client = match peer.caller.is_anonymous() {
-            true => Client::Connection(peer.connection.id()),
-            false => Client::Named(peer.caller.name().to_owned()),
+        let client = match peer.caller.acts_for() {
+            Some(client) => Client::OfCache(client),
+            None if peer.caller.is_anonymous() => Client::Connection(peer.connection.id()),
+            None => Client::Named(peer.caller.name().to_owned()),
         };
         let mut clients = self.clients.lock();
         clients

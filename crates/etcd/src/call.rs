@@ -36,6 +36,8 @@ pub struct Call<B> {
     pub uri: Uri,
     pub route: Route,
     pub accepts_zstd: bool,
+    /// Its answer may take any time, so silence upstream does not show that anything is wrong.
+    pub may_wait_for_ever: bool,
     /// Behind a lock only because a body is not `Sync`.
     reader: Option<parking_lot::Mutex<RequestReader>>,
 }
@@ -49,9 +51,10 @@ impl<B: Backend> Call<B> {
         request: Request<Body>,
     ) -> Result<Self, Status> {
         let (mut head, body) = request.into_parts();
-        let peer: Peer = head.extensions.remove().ok_or(Error::PermissionDenied)?;
+        let mut peer: Peer = head.extensions.remove().ok_or(Error::PermissionDenied)?;
         access::require(method.kind == Kind::Health || peer.caller.may_read())?;
         let route = Route::of(&head.headers)?;
+        peer.caller.act_for(route.client);
         if route.needs_leader
             && method.kind != Kind::Health
             && !*front.backend.has_leader().borrow()
@@ -69,6 +72,7 @@ impl<B: Backend> Call<B> {
             peer,
             route,
             accepts_zstd: grpc::accepts_zstd(&head.headers),
+            may_wait_for_ever: false,
             reader,
         })
     }
@@ -159,7 +163,7 @@ impl<B: Backend> Call<B> {
 
     /// The same for a decision that may take any time, such as who holds a lock.
     pub async fn delegate_until_interrupted<Q, A, F>(
-        self,
+        mut self,
         request: Q,
         locally: impl FnOnce(Arc<dyn Store>, Q) -> F,
     ) -> Reply
@@ -168,6 +172,7 @@ impl<B: Backend> Call<B> {
         A: Headed,
         F: Future<Output = Result<A, Status>>,
     {
+        self.may_wait_for_ever = true;
         tokio::select! {
             biased;
             status = self.interruption() => Err(status),
@@ -223,7 +228,8 @@ impl<B: Backend> Call<B> {
             return Some(self.reply_framed(frame().into()));
         }
         let memory = self.front.response_budget.try_take(&self.peer, length)?;
-        Some(self.reply_framed(grpc::claimed(frame(), memory)))
+        let stall = self.front.stalls.watch_whole(self.peer.connection.clone());
+        Some(self.reply_framed(grpc::claimed(frame(), (memory, stall))))
     }
 
     /// Answers with messages that are already framed.

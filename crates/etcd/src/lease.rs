@@ -148,6 +148,10 @@ async fn renew_until_answered<B: Backend>(
     call: &Call<B>,
     request: LeaseKeepAliveRequest,
 ) -> Result<LeaseKeepAliveResponse, Status> {
+    // The server that has passed it on repeats it, and repeating those too would multiply them.
+    if call.route.hops > 0 {
+        return renew(call, request).await;
+    }
     let attempt = async |is_repeat| {
         if is_repeat && let Authority::Upstream(upstream) = &call.front.authority {
             upstream.find_another().await;

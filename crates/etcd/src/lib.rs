@@ -11,6 +11,7 @@ mod backend;
 mod budget;
 mod bulk;
 mod call;
+mod cut_off;
 mod election;
 mod front;
 mod grpc;

@@ -25,7 +25,7 @@ use crate::grpc::{self, Reply, ResponseWriter};
 use crate::metrics::Kind;
 use crate::revocable::RevocableBody;
 use crate::route::Route;
-use crate::{bulk, unsent};
+use crate::{budget, bulk, cut_off, unsent};
 
 /// How long a request may wait for some server to take it.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -242,7 +242,16 @@ impl<B: Backend> Call<B> {
             .body(tonic::body::Body::new(body))
             .expect("the path is a constant");
         self.onward_route().write_to(request.headers_mut());
-        let answer = channel.oneshot(request).await;
+        let answer = match self.may_wait_for_ever {
+            false => channel.oneshot(request).await,
+            true => tokio::select! {
+                biased;
+                answer = channel.clone().oneshot(request) => answer,
+                () = Box::pin(cut_off::awaited(&*self.front.backend, channel)) => {
+                    return Err(unreachable("it is cut off from the store"));
+                }
+            },
+        };
         let answer = answer.map_err(|error| Status::from_error(error.into()))?;
         match Status::from_header_map(answer.headers()) {
             Some(refusal) if refusal.code() != Code::Ok => Err(refusal),
@@ -269,6 +278,7 @@ impl<B: Backend> Call<B> {
     fn onward_route(&self) -> Route {
         Route {
             hops: self.route.hops + 1,
+            client: Some(budget::client_number(&self.peer)),
             from_member: !self.front.is_cache(),
             history: match &self.front.authority {
                 Authority::Local(store) => store.history_id(),

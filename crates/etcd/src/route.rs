@@ -2,19 +2,20 @@
 
 use std::str::FromStr;
 
-use http::{HeaderMap, HeaderValue};
+use http::{HeaderMap, HeaderName, HeaderValue};
 use tonic::Status;
 
 const HOPS: &str = "tidemark-hops";
 const FROM_MEMBER: &str = "tidemark-from-member";
 const HISTORY: &str = "tidemark-member-history";
 const SPARES_SECRETS: &str = "tidemark-spares-secrets";
+const CLIENT: &str = "tidemark-client";
 const HAS_LEADER: &str = "hasleader";
 /// No sensible chain of caches is this long, so a request that gets here is going round in circles.
 const MAX_HOPS: u32 = 8;
 
 /// The metadata that follows a request from server to server.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Route {
     /// The client wants an error instead of a wait while there is no leader.
     pub needs_leader: bool,
@@ -25,6 +26,8 @@ pub struct Route {
     pub history: u64,
     /// The first caller may not touch secrets, whatever the server that passed this on may do.
     pub spares_secrets: bool,
+    /// Whose share of the server's resources it counts against, if not the caller's own.
+    pub client: Option<u64>,
     /// How many servers have passed it on.
     pub hops: u32,
 }
@@ -43,6 +46,9 @@ impl Route {
             from_member: is_set(FROM_MEMBER),
             history: number(headers, HISTORY),
             spares_secrets: is_set(SPARES_SECRETS),
+            client: headers
+                .contains_key(CLIENT)
+                .then(|| number(headers, CLIENT)),
             hops,
         })
     }
@@ -50,6 +56,10 @@ impl Route {
     /// Adds this route to a request for the next server.
     pub fn write_to(self, headers: &mut HeaderMap) {
         headers.insert(HOPS, self.hops.into());
+        headers.extend(
+            self.client
+                .map(|client| (HeaderName::from_static(CLIENT), client.into())),
+        );
         if self.history != 0 {
             headers.insert(HISTORY, self.history.into());
         }

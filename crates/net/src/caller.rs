@@ -60,6 +60,8 @@ pub struct Caller {
     name: Option<Arc<str>>,
     /// One bit for each [`Role`]. A node has none.
     roles: u8,
+    /// The client of a cache for which this call is made.
+    client: Option<u64>,
 }
 
 impl Caller {
@@ -74,6 +76,7 @@ impl Caller {
         Self {
             name: Some(name.into()),
             roles,
+            client: None,
         }
     }
 
@@ -82,6 +85,7 @@ impl Caller {
         Self {
             name: None,
             roles: Role::Admin.bit() | Role::Member.bit(),
+            client: None,
         }
     }
 
@@ -106,6 +110,17 @@ impl Caller {
                 || (name == KUBE_APISERVER && matches!(role, Role::Writer | Role::Secrets))
         };
         Ok(Self::new(&name, Role::ALL.into_iter().filter(granted)))
+    }
+
+    /// Has this call count against the allowances of `client`. Only a caller with a cache's rights
+    /// may say so, or anybody could multiply their share. Its rights stay the same.
+    pub fn act_for(&mut self, client: Option<u64>) {
+        self.client = client.filter(|_| self.may_read_secrets());
+    }
+
+    /// See [`Caller::act_for`].
+    pub fn acts_for(&self) -> Option<u64> {
+        self.client
     }
 
     /// The certificate's common name, or `system:anonymous`.

@@ -3,6 +3,8 @@
 
 use std::collections::HashMap;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -19,6 +21,8 @@ const RESERVED: usize = 384;
 /// How many of the second half are for other members of the store. Each needs a few, and as many
 /// again while those of its last run time out.
 const FOR_MEMBERS: usize = 48;
+/// Enough for a handshake across a continent.
+const SLOW_HANDSHAKE: Duration = Duration::from_millis(500);
 
 /// Raises the soft limit on open files to the hard one, and grows the descriptor table to match.
 ///
@@ -47,6 +51,8 @@ pub(crate) struct Capacity {
     members: Semaphore,
     /// How many served connections each named caller has. No count is zero.
     held: Mutex<HashMap<Caller, usize>>,
+    /// How many served connections have yet to show a certificate.
+    greeting: AtomicUsize,
 }
 
 pub(crate) static CAPACITY: LazyLock<Capacity> = LazyLock::new(|| {
@@ -62,6 +68,7 @@ pub(crate) static CAPACITY: LazyLock<Capacity> = LazyLock::new(|| {
         overflow: Semaphore::new(reserved / 2 - for_members),
         members: Semaphore::new(for_members),
         held: Mutex::default(),
+        greeting: AtomicUsize::new(0),
     }
 });
 
@@ -100,7 +107,7 @@ impl Slot {
         }
         let mut held = CAPACITY.held.lock();
         let count = held.get(caller).copied().unwrap_or(0);
-        self.is_over_limit = count >= CAPACITY.limit / 4 * 3;
+        self.is_over_limit = count >= CAPACITY.share();
         if self.is_over_limit {
             COUNTERS.refused.inc();
             if let Ok(permit) = CAPACITY.overflow.try_acquire() {
@@ -135,7 +142,36 @@ impl Drop for Slot {
     }
 }
 
+/// Counts a connection among those that have yet to show a certificate.
+struct Greeting;
+
+impl Drop for Greeting {
+    fn drop(&mut self) {
+        CAPACITY.greeting.fetch_sub(1, Relaxed);
+    }
+}
+
 impl Capacity {
+    /// How many connections one caller may have.
+    fn share(&self) -> usize {
+        self.limit / 4 * 3
+    }
+
+    /// Run beside a TLS handshake. Completes if that is slow while the connections with no
+    /// certificate, this one among them, exceed their share. `is_delayed` says that we are the slow side.
+    pub async fn crowds_out_others(&self, is_delayed: impl Fn() -> bool) {
+        self.greeting.fetch_add(1, Relaxed);
+        let _counted = Greeting;
+        loop {
+            tokio::time::sleep(SLOW_HANDSHAKE).await;
+            let strangers = self.held.lock().get(&Caller::unauthenticated()).copied();
+            if self.greeting.load(Relaxed) + strangers.unwrap_or(0) > self.share() && !is_delayed()
+            {
+                return;
+            }
+        }
+    }
+
     pub fn open(&self) -> usize {
         self.limit - self.served.available_permits()
     }

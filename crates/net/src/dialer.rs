@@ -25,15 +25,33 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// etcd hangs up on a client that pings more often than every five seconds.
 const PING_INTERVAL: Duration = Duration::from_millis(5_500);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
-const STREAM_WINDOW_BYTES: u32 = 8 << 20;
-/// Several times a stream's window, so that a few unread streams do not stop the others.
-const CONNECTION_WINDOW_BYTES: u32 = 128 << 20;
+
+/// How much a server may send that has not been read.
+#[derive(Clone, Copy)]
+struct Windows {
+    stream_bytes: u32,
+    connection_bytes: u32,
+}
+
+impl Windows {
+    /// For this process's own few streams, which it reads as they come.
+    const OWN: Self = Self {
+        stream_bytes: 8 << 20,
+        connection_bytes: 128 << 20,
+    };
+    /// For streams that are read only as fast as some client reads. Even the 10,000 that our servers
+    /// allow cannot fill the connection's window together, so none stops another.
+    const RELAYED: Self = Self {
+        stream_bytes: 192 << 10,
+        connection_bytes: u32::MAX >> 1,
+    };
+}
 
 /// Makes gRPC channels. The default dials plain TCP.
 #[derive(Clone)]
 pub struct Dialer(Arc<Dial>);
 
-type Dial = dyn Fn(&str, ConnectRule) -> anyhow::Result<Channel> + Send + Sync;
+type Dial = dyn Fn(&str, ConnectRule, Windows) -> anyhow::Result<Channel> + Send + Sync;
 type Check = dyn Fn() -> BoxFuture<'static, anyhow::Result<()>> + Send + Sync;
 
 /// Which connections a channel may make.
@@ -79,33 +97,42 @@ impl Dialer {
     /// A dialer whose channels come from `dial`, such as those of a simulated network. They must
     /// connect through the rule.
     pub fn obeying(dial: impl Fn(&str, ConnectRule) -> Channel + Send + Sync + 'static) -> Self {
-        Self(Arc::new(move |url, rule| Ok(dial(url, rule))))
+        Self(Arc::new(move |url, rule, _| Ok(dial(url, rule))))
     }
 
     pub(crate) fn over_tcp(security: Security) -> Self {
-        Self(Arc::new(move |url, rule| channel(&security, url, rule)))
+        Self(Arc::new(move |url, rule, windows| {
+            channel(&security, url, rule, windows)
+        }))
     }
 
     /// A channel with a connection of its own, made on first use and again whenever it breaks.
     /// Fails only if the URL is malformed or does not fit this process's credentials.
     pub fn channel(&self, url: &str) -> anyhow::Result<Channel> {
-        (self.0)(url, ConnectRule::Any)
+        (self.0)(url, ConnectRule::Any, Windows::OWN)
     }
 
-    /// The same, but it fails for good once its connection breaks. So all its answers come
+    /// The same for answers that are passed back to clients. Each holds little while its client does
+    /// not read, and stops no other.
+    pub fn relay_channel(&self, url: &str) -> anyhow::Result<Channel> {
+        (self.0)(url, ConnectRule::Any, Windows::RELAYED)
+    }
+
+    /// Like [`Dialer::channel`], but it fails for good once its connection breaks. So all its answers come
     /// from one run of one server.
     pub fn single_connection(&self, url: &str) -> anyhow::Result<Channel> {
-        (self.0)(url, ConnectRule::Once(Arc::default()))
+        (self.0)(url, ConnectRule::Once(Arc::default()), Windows::OWN)
     }
 
-    /// Like [`Dialer::channel`], but each connection must first pass `check`. A call that waits for
+    /// Like [`Dialer::relay_channel`], but each connection must first pass `check`. A call that waits for
     /// one that does not fails as if the server were down.
     pub fn checked_channel<F: Future<Output = anyhow::Result<()>> + Send + 'static>(
         &self,
         url: &str,
         check: impl Fn() -> F + Send + Sync + 'static,
     ) -> anyhow::Result<Channel> {
-        (self.0)(url, ConnectRule::Checked(Arc::new(move || check().boxed())))
+        let rule = ConnectRule::Checked(Arc::new(move || check().boxed()));
+        (self.0)(url, rule, Windows::RELAYED)
     }
 }
 
@@ -117,8 +144,8 @@ pub fn endpoint(url: &str) -> anyhow::Result<Endpoint> {
     Ok(
         Endpoint::from_shared(format!("http://{}", target.authority()))?
             .origin(origin.to_string().parse()?)
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .initial_stream_window_size(Windows::OWN.stream_bytes)
+            .initial_connection_window_size(Windows::OWN.connection_bytes)
             .max_frame_size(MAX_PAYLOAD_BYTES)
             // h2 counts every late frame of a cancelled call, for as long as the connection lasts.
             .http2_max_local_error_reset_streams(None)
@@ -127,9 +154,16 @@ pub fn endpoint(url: &str) -> anyhow::Result<Endpoint> {
     )
 }
 
-fn channel(security: &Security, url: &str, rule: ConnectRule) -> anyhow::Result<Channel> {
+fn channel(
+    security: &Security,
+    url: &str,
+    rule: ConnectRule,
+    windows: Windows,
+) -> anyhow::Result<Channel> {
     let target = security.target(url)?;
-    let endpoint = endpoint(&target.to_string())?;
+    let endpoint = endpoint(&target.to_string())?
+        .initial_stream_window_size(windows.stream_bytes)
+        .initial_connection_window_size(windows.connection_bytes);
     let security = security.clone();
     Ok(
         endpoint.connect_with_connector_lazy(tower::service_fn(move |_| {

@@ -24,6 +24,7 @@ use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 
 use crate::accept::{self, Accepted};
+use crate::capacity::CAPACITY;
 use crate::handshake::{self, Client, Lack};
 use crate::handshake_queue::HandshakeQueue;
 use crate::http2::{self, Respond};
@@ -207,6 +208,7 @@ impl<S: Service> Port<S> {
                 biased;
                 greeted = timeout(self.limits.greeting, self.greet(socket, address, slot.is_over_limit)) => greeted.ok(),
                 () = over_limit::turn_ends(), if slot.is_over_limit => None,
+                () = CAPACITY.crowds_out_others(|| self.handshakes.is_busy()), if self.tls.is_some() && !slot.is_over_limit => None,
             }
         });
         let (io, is_http2, client) = greeting.await.context("no request in time")??;

@@ -6,7 +6,9 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::AcqRel};
 use std::task::{Poll, Wake, Waker};
+use std::time::Duration;
 
+use prometheus_client::metrics::counter::Counter;
 use tokio::time::{Instant, Sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -33,6 +35,8 @@ pub(crate) struct News {
     pub is_socket_ready: bool,
     /// The streams that are to be reset.
     pub aborted: Vec<u32>,
+    /// Those that are to be reset and counted if they have been stalled for so long.
+    pub suspected: Vec<(u32, Duration, Counter)>,
     /// The bits of the classes for which a turn has come.
     pub granted: u8,
 }
@@ -106,6 +110,18 @@ impl Connection {
         match self.is_multiplexed() {
             true => self.post(|mailbox| mailbox.news.aborted.push(self.stream)),
             false => self.abort(),
+        }
+    }
+
+    /// The same, but on HTTP/2 only if the client has given this answer no room for `limit`. One that
+    /// merely waits behind the connection's other answers goes on. `aborted` counts those that end.
+    pub fn abort_answer_if_stalled(&self, limit: Duration, aborted: &Counter) {
+        if self.is_multiplexed() {
+            let suspect = (self.stream, limit, aborted.clone());
+            self.post(|mailbox| mailbox.news.suspected.push(suspect));
+        } else {
+            aborted.inc();
+            self.abort();
         }
     }
 

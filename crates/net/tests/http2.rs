@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -31,6 +32,28 @@ struct Client {
     io: DuplexStream,
     /// The handle of each request that the service has seen.
     seen: Arc<Mutex<Vec<Connection>>>,
+    /// The most requests that had been opened at once, and not yet polled.
+    most_unpolled: Arc<AtomicUsize>,
+}
+
+#[derive(Clone, Default)]
+struct Recorder {
+    seen: Arc<Mutex<Vec<Connection>>>,
+    unpolled: Arc<AtomicUsize>,
+    most_unpolled: Arc<AtomicUsize>,
+}
+
+impl tidemark_net::Service for Recorder {
+    fn respond(&self, request: Request<Body>) -> tidemark_net::Responding {
+        let peer: &Peer = request.extensions().get().unwrap();
+        self.seen.lock().push(peer.connection.clone());
+        let unpolled = self.unpolled.clone();
+        (self.most_unpolled).fetch_max(unpolled.fetch_add(1, Relaxed) + 1, Relaxed);
+        Box::pin(async move {
+            unpolled.fetch_sub(1, Relaxed);
+            Ok(respond(request).await?)
+        })
+    }
 }
 
 async fn respond(request: Request<Body>) -> Result<Response<Body>, Infallible> {
@@ -62,19 +85,18 @@ impl Client {
 
     /// It adds `bytes` to its connection's first window.
     async fn with_window(bytes: u32) -> Self {
-        let ((io, server), seen) = (tokio::io::duplex(1 << 26), Arc::<Mutex<Vec<_>>>::default());
-        let noted = seen.clone();
-        let service = tower::service_fn(move |request: Request<Body>| {
-            let peer: &Peer = request.extensions().get().unwrap();
-            noted.lock().push(peer.connection.clone());
-            respond(request)
-        });
+        let ((io, server), service) = (tokio::io::duplex(1 << 26), Recorder::default());
+        let (seen, most_unpolled) = (service.seen.clone(), service.most_unpolled.clone());
         tokio::spawn(serve_stream(
             server,
             service,
             Peer::detached(Caller::anonymous()),
         ));
-        let mut client = Self { io, seen };
+        let mut client = Self {
+            io,
+            seen,
+            most_unpolled,
+        };
         client
             .io
             .write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
@@ -404,4 +426,49 @@ async fn requests_that_wait_never_stop_the_connection_and_the_newest_give_way_be
     client.request(601, "/count", 0, &[]).await;
     client.send(DATA, END_STREAM, 601, &[0; 50_000]).await;
     assert_eq!(client.body_of(601).await, "50000");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_counts_as_stalled_only_while_its_client_gives_it_no_room() {
+    let mut client = Client::with_window(0).await;
+    for stream in [1, 3, 5] {
+        client.request(stream, "/endless", END_STREAM, &[]).await;
+        client.frames().await;
+    }
+    // The first has used up its own window and the connection's. The others take turns with what is added.
+    let (limit, aborted) = (Duration::from_secs(5), Default::default());
+    let mut resets = Vec::new();
+    for _ in 0..10 {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        (client.send(WINDOW_UPDATE, 0, 0, &100_u32.to_be_bytes())).await;
+        client.frames().await;
+        for answer in client.seen.lock().iter() {
+            answer.abort_answer_if_stalled(limit, &aborted);
+        }
+        resets.push(client.frames().await);
+    }
+    assert_eq!(resets.concat(), [reset(1, 2)]);
+    assert!(resets[..3].concat().is_empty() && aborted.get() == 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_of_requests_is_opened_bit_by_bit_and_a_ping_behind_it_goes_first() {
+    const REQUESTS: usize = 5000;
+    let mut client = Client::connect().await;
+    // Each is sent before the server runs, since this task does not yield.
+    let burst = async {
+        for nth in 0..REQUESTS as u32 {
+            client.request(2 * nth + 1, "/", END_STREAM, &[]).await;
+        }
+        client.send(PING, 0, 0, b"12345678").await;
+    };
+    tokio::task::unconstrained(burst).await;
+    let mut sent = Vec::new();
+    let rest = client.io.read_to_end(&mut sent);
+    _ = tokio::time::timeout(Duration::from_secs(1), rest).await;
+    assert_eq!(client.most_unpolled.load(Relaxed), 128);
+    let pongs = sent.windows(8).enumerate().filter(|it| it.1 == b"12345678");
+    let pongs = Vec::from_iter(pongs.map(|(at, _)| at));
+    assert!(pongs.len() == 1 && pongs[0] < sent.len() / 10, "{pongs:?}");
+    assert_eq!(client.seen.lock().len(), REQUESTS);
 }

@@ -152,6 +152,9 @@ impl Way {
 async fn like_go_each_reader_that_finds_no_connection_dials_its_own() {
     use super::route::Balancer;
 
+    let workload = crate::workload::load("real-nodes", &[], 1.0).unwrap();
+    let agents = &workload.phases[0].readers["agents"];
+    assert_eq!(agents.dialer, Dialing::Go);
     for (dialing, dials) in [(Dialing::Go, 22), (Dialing::Frugal, 1)] {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());

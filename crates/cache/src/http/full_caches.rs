@@ -48,9 +48,9 @@ const EDGE: HeaderName = HeaderName::from_static("tidemark-edge");
 /// that takes it for other keys answers 409.
 const KEYS: HeaderName = HeaderName::from_static("tidemark-keys");
 /// A large answer may take long to begin. So an edge that waits for one asks this often whether the
-/// cache is alive, and turns to another if that takes longer than the timeout.
-const LIVENESS_INTERVAL: Duration = Duration::from_millis(250);
-const LIVENESS_TIMEOUT: Duration = Duration::from_millis(750);
+/// cache is ready, and turns to another if that takes longer than the timeout.
+const READINESS_INTERVAL: Duration = Duration::from_millis(250);
+const READINESS_TIMEOUT: Duration = Duration::from_millis(750);
 /// For so long a cache that has failed is asked only after all others.
 const FAILURE_MEMORY: Duration = Duration::from_secs(10);
 /// A full cache's load counts as unknown, and so as none, once it is this old.
@@ -58,8 +58,7 @@ const LOAD_LIFETIME: Duration = Duration::from_secs(1);
 /// How long a read is held while no full cache can be reached, as when all have just been killed.
 const PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// A read has a connection to itself while there are no more than this many. Each connection holds
-/// up to 128 MiB for clients that do not read.
+/// A read has a connection to itself while there are no more than this many.
 const CONNECTIONS_PER_CACHE: usize = 8;
 
 /// Where an edge passes reads on to.
@@ -76,7 +75,7 @@ struct FullCache {
     /// What it last said, and when.
     load: Mutex<Option<(usize, Instant)>>,
     failed_at: Mutex<Option<Instant>>,
-    /// Whether it was alive at the latest check, which all waiting reads share, and when that ended.
+    /// Whether it was ready at the latest check, which all waiting reads share, and when that ended.
     checked: tokio::sync::Mutex<Option<(bool, Instant)>>,
 }
 
@@ -112,7 +111,8 @@ type Answer = (Response<tonic::body::Body>, Arc<Channel>);
 impl FullCaches {
     pub fn new(urls: &[String], dialer: &Dialer, name: u64) -> anyhow::Result<Self> {
         let cache = |url: &String| {
-            let channels = (0..CONNECTIONS_PER_CACHE).map(|_| dialer.channel(url).map(Arc::new));
+            let channels =
+                (0..CONNECTIONS_PER_CACHE).map(|_| dialer.relay_channel(url).map(Arc::new));
             anyhow::Ok(FullCache {
                 url: url.clone(),
                 channels: channels.collect::<Result<_, _>>()?,
@@ -146,19 +146,19 @@ impl FullCaches {
                 .map(|next| next.load() * 9 / 8);
             let limit = next_best.filter(|_| declined < 4 * self.caches.len());
             let cache = candidates[0];
-            let mut is_silent = false;
+            let mut is_unready = false;
             let outcome = tokio::select! {
                 biased;
                 outcome = cache.ask(read.upstream_request(limit, &self.name), read, limit) => outcome,
                 // If all are slow, the last is still better than none.
-                () = cache.falls_silent(), if next_best.is_some() => {
-                    is_silent = true;
-                    Err(Failure::Unreachable(format!("{} does not answer", cache.url)))
+                () = cache.falls_unready(), if next_best.is_some() => {
+                    is_unready = true;
+                    Err(Failure::Unreachable(format!("{} is not ready", cache.url)))
                 }
             };
             // A refused connection costs nothing to try again, and all do that during a restart.
             let has_failed =
-                is_silent || matches!(outcome, Err(Failure::Unsuitable(_) | Failure::Itself(_)));
+                is_unready || matches!(outcome, Err(Failure::Unsuitable(_) | Failure::Itself(_)));
             failures.inc_by(has_failed.into());
             *cache.failed_at.lock() = has_failed.then(Instant::now);
             match outcome {
@@ -192,18 +192,21 @@ impl FullCache {
         (self.failed_at.lock()).is_some_and(|at| at.elapsed() < FAILURE_MEMORY)
     }
 
-    /// Completes once it has left a check unanswered.
-    async fn falls_silent(&self) {
+    /// Completes once it has failed a check of its readiness, or left one unanswered.
+    async fn falls_unready(&self) {
         loop {
-            sleep(LIVENESS_INTERVAL).await;
+            sleep(READINESS_INTERVAL).await;
             let mut checked = self.checked.lock().await;
-            checked.take_if(|(_, at)| at.elapsed() >= LIVENESS_INTERVAL);
+            checked.take_if(|(_, at)| at.elapsed() >= READINESS_INTERVAL);
             if checked.is_none() {
                 let mut request = Request::new(tonic::body::Body::empty());
-                *request.uri_mut() = http::Uri::from_static("/livez");
+                *request.uri_mut() = http::Uri::from_static("/readyz");
                 let channel = Channel::clone(&self.least_used_channel());
-                let answer = timeout(LIVENESS_TIMEOUT, channel.oneshot(request)).await;
-                *checked = Some((matches!(answer, Ok(Ok(_))), Instant::now()));
+                let answer = timeout(READINESS_TIMEOUT, channel.oneshot(request)).await;
+                *checked = Some((
+                    matches!(answer, Ok(Ok(it)) if it.status().is_success()),
+                    Instant::now(),
+                ));
             }
             if matches!(*checked, Some((false, _))) {
                 return;

@@ -108,10 +108,8 @@ impl HttpApi {
 
     /// Call once in each tick.
     pub(crate) fn tick(&self, now: Ticks) {
-        let dropped = self
-            .transfers
-            .tick(now, self.snapshot_allowance(), &self.scheduler);
-        self.metrics.stalled_dropped.inc_by(dropped);
+        let (allowance, dropped) = (self.snapshot_allowance(), &self.metrics.stalled_dropped);
+        (self.transfers).tick(now, allowance, &self.scheduler, dropped);
         self.readers.tick(now);
         self.blocks.tick(now);
     }

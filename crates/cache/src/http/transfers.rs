@@ -167,30 +167,33 @@ impl Transfers {
 
     /// Ends and counts the answers that have been left unread for too long, and those so slow that
     /// writes have replaced more than `allowance_bytes` since their snapshot.
-    pub fn tick(&self, now: Ticks, allowance_bytes: usize, scheduler: &Scheduler) -> u64 {
+    pub fn tick(
+        &self,
+        now: Ticks,
+        allowance_bytes: usize,
+        scheduler: &Scheduler,
+        dropped: &Counter,
+    ) {
         self.now.store(now, Relaxed);
         if !now.is_multiple_of(seconds(1)) {
-            return 0;
+            return;
         }
         let lowest_allowed = (self.replaced_bytes.get()).saturating_sub(allowance_bytes as u64);
-        let is_overdue = |transfer: &Transfer| {
-            let standing = *transfer.standing.lock();
+        for (_, transfer) in &self.open.lock().all {
+            let (standing, connection) = (*transfer.standing.lock(), &transfer.connection);
             let blocked = now.saturating_sub(standing.blocked_since);
-            match standing.only_follows {
-                // Its client may be busy with the connection's other streams. It goes on when it is read.
-                true => blocked > self.stall_limit && !transfer.connection.is_multiplexed(),
-                false => {
-                    blocked > self.stall_limit
-                        || (blocked >= EVICT_AFTER && scheduler.is_full(standing.class))
-                        || standing.replaced_before_snapshot < lowest_allowed
-                }
+            let must_give_way = !standing.only_follows
+                && ((blocked >= EVICT_AFTER && scheduler.is_full(standing.class))
+                    || standing.replaced_before_snapshot < lowest_allowed);
+            // Its client may be busy with the connection's other streams. It goes on when it is read.
+            let may_pause = standing.only_follows && connection.is_multiplexed();
+            if must_give_way {
+                dropped.inc();
+                connection.abort_answer();
+            } else if blocked > self.stall_limit && !may_pause {
+                connection.abort_answer_if_stalled(TICK * self.stall_limit as u32, dropped);
             }
-        };
-        let open = self.open.lock();
-        let overdue = open.all.iter().filter(|(_, transfer)| is_overdue(transfer));
-        overdue
-            .inspect(|(_, it)| it.connection.abort_answer())
-            .count() as u64
+        }
     }
 }
 
@@ -276,12 +279,9 @@ mod tests {
             for part in chunk.unwrap().chunks(BYTES_PER_TICK) {
                 read.extend_from_slice(part);
                 now += 1;
-                assert_eq!(
-                    api.transfers.tick(now, 0, &api.scheduler),
-                    0,
-                    "at byte {}",
-                    read.len()
-                );
+                let dropped = Counter::default();
+                api.transfers.tick(now, 0, &api.scheduler, &dropped);
+                assert_eq!(dropped.get(), 0, "at byte {}", read.len());
             }
         }
         assert!(read == [&object[..], b"end"].concat());

@@ -1,5 +1,6 @@
 //! Writes a response of any size through a small, fixed window.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use prost::Message;
 use tidemark_history::ValueRef;
 use tidemark_net::Connection;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Status};
 
 use super::framing;
@@ -19,6 +21,8 @@ use crate::tally::Tally;
 /// A reader that takes no chunk for this long has its stream reset. HTTP/2 offers nothing gentler:
 /// a status would queue behind the bytes that it is not reading.
 const STALL_TIMEOUT: Duration = Duration::from_secs(45);
+/// How often the connection is asked again about an answer that was slow, but not stalled.
+const STALL_RECHECK: Duration = Duration::from_secs(1);
 /// When this many readers are holding up their responses, they hold about 600 MB. Any further one
 /// is given only [`CROWDED_STALL_TIMEOUT`].
 const CROWD: usize = 2048;
@@ -43,6 +47,19 @@ impl Stalls {
             patient_waits: Semaphore::new(CROWD),
             dropped,
         }
+    }
+
+    /// For an answer that is handed to `connection` whole, and has no writer. Until the handle is
+    /// dropped, the answer is reset if its client leaves it unread.
+    pub fn watch_whole(&self, connection: Connection) -> AbortOnDropHandle<()> {
+        let dropped = self.dropped.clone();
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            tokio::time::sleep(STALL_TIMEOUT).await;
+            loop {
+                connection.abort_answer_if_stalled(STALL_TIMEOUT, &dropped);
+                tokio::time::sleep(STALL_RECHECK).await;
+            }
+        }))
     }
 }
 
@@ -190,8 +207,14 @@ impl ResponseWriter {
             Some(Ok(_)) => STALL_TIMEOUT,
             Some(Err(_)) => CROWDED_STALL_TIMEOUT,
         };
-        let room = self.window.clone().acquire_many_owned(bytes);
-        let Ok(room) = tokio::time::timeout(timeout, room).await else {
+        let mut room = pin!(self.window.clone().acquire_many_owned(bytes));
+        let mut outcome = tokio::time::timeout(timeout, &mut room).await;
+        // Its chunks may only be waiting behind the connection's other answers. A reset drops them.
+        while outcome.is_err() && self.connection.is_multiplexed() && timeout == STALL_TIMEOUT {
+            (self.connection).abort_answer_if_stalled(timeout, &self.stalls.dropped);
+            outcome = tokio::time::timeout(STALL_RECHECK, &mut room).await;
+        }
+        let Ok(room) = outcome else {
             tracing::debug!(
                 connection = self.connection.id(),
                 "dropping a stalled gRPC reader"

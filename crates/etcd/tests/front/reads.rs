@@ -181,3 +181,16 @@ async fn a_range_stream_sorts_and_filters_as_a_range_does() {
         assert!(merged(stream).await.unwrap() == client.range(request).await.unwrap().into_inner());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_unread_answer_that_is_sent_whole_is_dropped_like_any_other() {
+    let mut server = Server::at(1);
+    server.put("big", 1 << 20);
+    let peer = Peer::detached(Caller::new("idle", [Role::Admin]));
+    let call = server.connect_as(peer.clone());
+    let _unread = call.oneshot(framed("KV/Range", &everything())).await;
+    sleep(Duration::from_secs(44)).await;
+    assert_eq!(peer.connection.state(), tidemark_net::State::Open);
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(peer.connection.state(), tidemark_net::State::Aborted);
+}

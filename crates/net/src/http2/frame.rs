@@ -36,6 +36,11 @@ pub const MAX_31_BITS: u32 = u32::MAX >> 1;
 /// hold up other streams for only 1 ms at 2 Gbit/s.
 pub const MAX_PAYLOAD_BYTES: u32 = 256 << 10;
 
+/// Gives the frame at the start of `bytes` a kind that means nothing, so that it is passed over.
+pub fn blank_out(bytes: &mut [u8]) {
+    bytes[3] = u8::MAX;
+}
+
 pub struct Frame<'a> {
     pub kind: u8,
     flags: u8,

@@ -35,6 +35,8 @@ use crate::{Class, Io, Limits, Peer, State};
 
 const READ_BYTES: usize = 64 << 10;
 const READS_PER_TURN: usize = 4;
+/// Not every poll uses up tokio's allowance, and what has been framed must not wait for thousands.
+const POLLS_PER_TURN: usize = 256;
 /// A client that leaves this much unread is not read either, or its pings could fill our memory.
 const MAX_UNSENT_BYTES: usize = 4 * WRITE_BYTES;
 /// How many turns a busy connection takes before other tasks may run.
@@ -125,8 +127,9 @@ impl Driver {
             }
             let sender = &session.sender;
             let has_more = (is_written && sender.has_room() && !sender.waiting.is_empty())
-                || (self.may_read && sender.outbox.len() < MAX_UNSENT_BYTES)
-                || !session.woken.is_empty();
+                || (sender.outbox.len() < MAX_UNSENT_BYTES
+                    && (session.has_waiting() || (self.may_read && !session.is_behind())))
+                || session.has_woken();
             if !has_more {
                 break;
             }
@@ -148,8 +151,15 @@ impl Driver {
     /// Takes the connection's mail, and wakes the rows whose turn or time has come.
     fn hear(&mut self) {
         let session = &mut self.session;
-        let news = session.peer.connection.take_news(&mut session.woken);
+        let mut news = session.peer.connection.take_news(&mut session.woken);
         self.may_read |= news.is_socket_ready;
+        for (id, limit, aborted) in news.suspected {
+            let stalls = (session.streams.get(&id)).map(|it| [it.stalled_since, self.stuck_since]);
+            if (stalls.into_iter().flatten().flatten()).any(|since| since.elapsed() >= limit) {
+                aborted.inc();
+                news.aborted.push(id);
+            }
+        }
         for id in news.aborted {
             if self
                 .stuck_since
@@ -221,12 +231,17 @@ impl Driver {
 
     /// Ready if the connection is over.
     fn poll_read(&mut self) -> Poll<io::Result<Ending>> {
+        if self.session.sender.outbox.len() < MAX_UNSENT_BYTES
+            && let Err(reason) = self.session.handle_waiting()
+        {
+            return Poll::Ready(Ok(Some(Err(reason))));
+        }
         if !self.may_read {
             return Poll::Pending;
         }
         let mut space = Vec::<u8>::with_capacity(READ_BYTES);
         for _ in 0..READS_PER_TURN {
-            if self.session.sender.outbox.len() >= MAX_UNSENT_BYTES {
+            if self.session.sender.outbox.len() >= MAX_UNSENT_BYTES || self.session.is_behind() {
                 break;
             }
             let mut buffer = ReadBuf::uninit(space.spare_capacity_mut());
@@ -258,10 +273,11 @@ impl Driver {
             let id = self.session.sender.waiting.pop_front();
             self.send_on(id.expect("they were counted"), true);
         }
-        while has_budget_remaining()
-            && let Some(id) = self.session.woken.pop_front()
-        {
-            self.send_on(id, false);
+        for _ in 0..POLLS_PER_TURN {
+            match has_budget_remaining().then(|| self.session.next_woken()) {
+                Some(Some(id)) => self.send_on(id, false),
+                _ => break,
+            }
         }
     }
 

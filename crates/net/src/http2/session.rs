@@ -18,6 +18,11 @@ use super::upload::{Backlog, FIRST_WINDOW_BYTES, Unread, Upload};
 use crate::{Peer, Responding};
 
 const MAX_STREAMS: usize = 10_000;
+/// No more streams are opened until these have been polled. A request takes a kilobyte as soon as it
+/// is opened, and only its first poll can refuse it.
+const STREAMS_PER_BATCH: usize = 128;
+/// How much is read beyond a full batch, so that pings are found.
+const MAX_UNHANDLED_BYTES: usize = 256 << 10;
 /// How far a client may send ahead of the connection. Each stream has a smaller window of its own.
 const WINDOW_BYTES: usize = 8 << 20;
 /// The payload of the ping whose answer shows that a GOAWAY has arrived.
@@ -32,8 +37,13 @@ pub struct Session {
     pub peer: Peer,
     respond: Respond,
     max_head_bytes: usize,
-    /// The start of a frame.
-    partial: Vec<u8>,
+    /// The start of a frame, after any whole ones that wait for the next batch.
+    unhandled: Vec<u8>,
+    /// How much of that has been searched for pings. It covers all the whole frames.
+    searched: usize,
+    /// How many streams have been opened in this batch.
+    opened: usize,
+    last_opened: u32,
     decoder: Decoder,
     /// A header block that further frames continue.
     continued: Option<Box<Block>>,
@@ -89,7 +99,10 @@ impl Session {
             peer,
             respond,
             max_head_bytes,
-            partial: Vec::new(),
+            unhandled: Vec::new(),
+            searched: 0,
+            opened: 0,
+            last_opened: 0,
             decoder: Decoder::default(),
             continued: None,
             has_settings: false,
@@ -112,7 +125,7 @@ impl Session {
     }
 
     fn handle_all(&mut self, input: &[u8]) -> Result<(), Reason> {
-        let mut joined = std::mem::take(&mut self.partial);
+        let mut joined = std::mem::take(&mut self.unhandled);
         let mut rest = match joined.is_empty() {
             true => input,
             false => {
@@ -120,15 +133,74 @@ impl Session {
                 &joined[..]
             }
         };
-        while let Some(frame) = Frame::take(&mut rest)? {
+        let all = rest.len();
+        while self.opened < STREAMS_PER_BATCH
+            && let Some(frame) = Frame::take(&mut rest)?
+        {
             self.handle(&frame)?;
         }
-        self.partial = if rest.len() == joined.len() && !joined.is_empty() {
+        self.searched = self.searched.saturating_sub(all - rest.len());
+        self.unhandled = if rest.len() == joined.len() && !joined.is_empty() {
             joined
         } else {
             rest.to_vec()
         };
+        if self.opened >= STREAMS_PER_BATCH {
+            self.answer_pings_ahead();
+        }
         Ok(())
+    }
+
+    /// A client whose ping waited behind thousands of its requests would take us for dead.
+    fn answer_pings_ahead(&mut self) {
+        loop {
+            let (start, mut rest) = (self.searched, &self.unhandled[self.searched..]);
+            let Ok(Some(frame)) = Frame::take(&mut rest) else {
+                return;
+            };
+            self.searched = self.unhandled.len() - rest.len();
+            if let (frame::PING, 0, false, Ok(payload)) = (
+                frame.kind,
+                frame.stream,
+                frame.has(frame::ACK),
+                frame.exactly::<8>(),
+            ) {
+                self.sender.put(frame::PING, frame::ACK, 0, &payload);
+                frame::blank_out(&mut self.unhandled[start..]);
+            }
+        }
+    }
+
+    /// Whether the client has to wait before more of its bytes are taken.
+    pub fn is_behind(&self) -> bool {
+        self.opened >= STREAMS_PER_BATCH && self.unhandled.len() >= MAX_UNHANDLED_BYTES
+    }
+
+    /// Whether frames wait that [`Session::handle_waiting`] would take now.
+    pub fn has_waiting(&self) -> bool {
+        self.searched > 0 && self.opened < STREAMS_PER_BATCH
+    }
+
+    /// Goes on with the frames that were left for the next batch.
+    pub fn handle_waiting(&mut self) -> Result<(), Reason> {
+        match self.has_waiting() {
+            true => self.receive(&[]),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether [`Session::next_woken`] has something to do.
+    pub fn has_woken(&self) -> bool {
+        !self.woken.is_empty() || self.opened >= STREAMS_PER_BATCH
+    }
+
+    /// The next stream to poll. Once the newest has had its first turn, further ones may be opened.
+    pub fn next_woken(&mut self) -> Option<u32> {
+        let id = self.woken.pop_front();
+        if id.is_none_or(|id| id == self.last_opened) {
+            self.opened = 0;
+        }
+        id
     }
 
     fn handle(&mut self, frame: &Frame) -> Result<(), Reason> {
@@ -323,6 +395,7 @@ impl Session {
         let mut stream = Stream::new(responding, is_head, upload, waker, self.first_send_window);
         stream.wake(id, &mut self.woken);
         self.streams.insert(id, stream);
+        (self.opened, self.last_opened) = (self.opened + 1, id);
         Ok(())
     }
 

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use h2::Reason;
 use http::response;
 use http_body::Body as _;
+use tokio::time::Instant;
 
 use super::upload::{Backlog, Upload};
 use super::{frame, headers, hpack};
@@ -28,6 +29,8 @@ pub struct Stream {
     unsent: Bytes,
     /// How much more data the client takes. A change of settings can make it negative.
     window: i64,
+    /// When its own window closed on data that it has to send.
+    pub stalled_since: Option<Instant>,
     waker: Waker,
     alarm: Arc<StreamWaker>,
     /// Besides its waker, what it has asked to be polled again for.
@@ -149,6 +152,7 @@ impl Stream {
             },
             unsent: Bytes::new(),
             window,
+            stalled_since: None,
             waker: alarm.clone().into(),
             alarm,
             wishes: Wishes::default(),
@@ -246,8 +250,10 @@ impl Stream {
         };
         while !self.unsent.is_empty() {
             if self.window <= 0 {
+                self.stalled_since.get_or_insert_with(Instant::now);
                 return Some(Pause::Idle);
             }
+            self.stalled_since = None;
             if sender.window <= 0 || sender.outbox.len() >= limit {
                 return Some(Pause::NoRoom);
             }

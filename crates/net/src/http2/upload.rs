@@ -133,7 +133,7 @@ impl Upload {
             return None;
         }
         buffer.consumed = 0;
-        let added = WINDOW_BYTES - buffer.data.len() - self.window;
+        let added = WINDOW_BYTES - buffer.data.len() - buffer.held - self.window;
         self.window += added;
         Some(added as u32)
     }
@@ -226,4 +226,21 @@ impl Drop for Reader {
         buffer.held += std::mem::take(&mut buffer.data).len();
         self.take_data(&mut buffer);
     }
+}
+
+/// An update of nothing would break HTTP/2's rules.
+#[test]
+fn the_client_gets_room_for_each_piece_once_its_reader_is_done_with_it() {
+    use futures::FutureExt;
+    use http_body_util::BodyExt;
+
+    let (mut upload, mut body) = Upload::new(None, Unread::default(), Waker::noop().clone());
+    let mut pass = |bytes| {
+        upload.receive(&vec![0; bytes], bytes).unwrap();
+        body.frame().now_or_never();
+        upload.renew_window()
+    };
+    assert!(pass(5).is_none() && pass(0).is_some());
+    let renewals = [200_000, 300_000, 0, 0].map(pass);
+    assert_eq!(renewals, [None, Some(200_000), Some(300_000), None]);
 }

@@ -7,6 +7,7 @@ use futures::future::join_all;
 use serde_json::Value;
 use tidemark_net::pki::Subject;
 use tidemark_net::{Role, Security};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::harness::*;
 
@@ -482,4 +483,44 @@ async fn an_edge_rules_out_misplaced_keys_without_a_full_cache() {
     let store = cluster.stores[0].etcd();
     store.put("/registry/tasks/default/a", "{}").await;
     assert_eq!(edge.get(tasks).await.status, 421);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edge_turns_from_a_full_cache_that_is_not_ready() {
+    let cluster = start(Cluster::builder().caches(2), 1, &[]).await;
+    let (unready, edge) = (&cluster.caches[0], &cluster.caches[2]);
+    let on_behalf = cluster.caches[1]
+        .http()
+        .header("tidemark-on-behalf-of", "cg==");
+    let _load = join_all((0..8).map(|_| on_behalf.stream(ON_N1))).await;
+    cluster.link(unready, &cluster.stores[0], Link::Cut);
+    unready.kill();
+    unready.start();
+    unready.listening().await;
+    for _ in 0..2 {
+        let reply = edge.http().get(&format!("{PODS}?limit=1")).await;
+        assert_eq!(reply.status, 200);
+    }
+    let failures = edge.metric("tidemark_cache_full_cache_failures_total");
+    assert_eq!(failures.await, 1.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wide_lists_that_nobody_reads_take_little_of_an_edge() {
+    let cluster = start(Cluster::builder(), 1, &[]).await;
+    let (full, edge) = (&cluster.caches[0], &cluster.caches[1]);
+    let before = edge.peak_memory_bytes();
+    let mut unread = Vec::new();
+    for _ in 0..150 {
+        let mut socket = Security::default().connect(&edge.url).await.unwrap();
+        let request = format!("GET {PODS} HTTP/1.1\r\nHost: a\r\n\r\n");
+        socket.write_all(request.as_bytes()).await.unwrap();
+        socket.read_u8().await.unwrap();
+        unread.push(socket);
+    }
+    assert!(full.is_ready().await);
+    assert_eq!(edge.http().names(PODS).await.len(), LOADED + 1);
+    // All of them are 480 MB.
+    let growth = edge.peak_memory_bytes() - before;
+    assert!(growth < 200 << 20, "it grew by {growth}");
 }

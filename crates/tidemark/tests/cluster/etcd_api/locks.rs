@@ -179,6 +179,24 @@ async fn let_it_arrive() {
     tokio::time::sleep(Duration::from_millis(150)).await;
 }
 
+/// Returns once `member` has had the call, and has seen it end. Were the cancellation still on its way
+/// when the lock is granted, the key would rightly stay.
+async fn lock_and_give_up(member: &Node, lease: i64) {
+    let count = async |what: &str| {
+        let metrics = member.http().get("/metrics").await.text();
+        let start = format!("tidemark_etcd_{what}_total{{method=\"Lock\"");
+        let samples = metrics.lines().filter(|line| line.starts_with(&start));
+        let values = samples.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>());
+        values.sum::<Result<u64, _>>().unwrap()
+    };
+    let before = count("requests").await;
+    let call = tokio::spawn(lock(member.etcd(), "mutex", lease));
+    until("the call", async || count("requests").await > before).await;
+    let_it_arrive().await;
+    call.abort();
+    until("its end", async || count("responses").await > before).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_caller_that_gives_up_during_a_slow_write_does_not_get_the_lock() {
     let cluster = Cluster::start(3, 0).await;
@@ -186,10 +204,7 @@ async fn a_caller_that_gives_up_during_a_slow_write_does_not_get_the_lock() {
     let etcd = leader.etcd();
     let (impatient, next) = (etcd.grant(600).await, etcd.grant(600).await);
     while_commits_wait(&cluster, leader, async {
-        let call = tokio::spawn(lock(etcd.clone(), "mutex", impatient));
-        let_it_arrive().await;
-        call.abort();
-        let_it_arrive().await;
+        lock_and_give_up(leader, impatient).await;
     })
     .await;
     etcd.put_eventually("settled", "").await;
@@ -268,11 +283,8 @@ async fn a_call_and_its_retry_that_both_give_up_leave_no_key() {
     let lease = etcd.grant(600).await;
     while_commits_wait(&cluster, leader, async {
         for _ in 0..2 {
-            let call = tokio::spawn(lock(etcd.clone(), "mutex", lease));
-            let_it_arrive().await;
-            call.abort();
+            lock_and_give_up(leader, lease).await;
         }
-        let_it_arrive().await;
     })
     .await;
     etcd.put_eventually("settled", "").await;

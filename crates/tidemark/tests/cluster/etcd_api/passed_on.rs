@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use futures::future::{join_all, pending};
 use futures::{FutureExt, StreamExt, stream};
@@ -10,7 +10,11 @@ use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
 use prost::Message;
 use rustix::process::Resource;
+use tidemark_net::Role;
+use tidemark_net::pki::Subject;
 use tidemark_proto::etcdserverpb::*;
+use tidemark_proto::v3lockpb::LockRequest;
+use tidemark_proto::v3lockpb::lock_client::LockClient;
 use tonic::Code;
 use tonic::body::Body;
 
@@ -168,4 +172,87 @@ async fn passed_on_watches_leave_a_cache_the_files_that_it_needs() {
     assert!(cache.http().try_get("/livez").await.is_ok());
     cluster.stores[0].etcd().put("/app/key", "").await;
     open[0].events(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn passed_on_watches_with_a_long_way_to_go_take_little_memory_and_do_not_stop_their_stream() {
+    const WATCHES: usize = 24;
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let start = store.revision().await + 1;
+    let written = super::rewrite(&store, "/app/key", &"x".repeat(20_000), 500).await;
+    let before = cache.peak_memory_bytes();
+    let mut watch = cache.etcd().try_watch_stream().await.unwrap();
+    (0..WATCHES).for_each(|_| watch.create(watch_of("/app/", start)));
+    let mut events = 0;
+    while events < WATCHES * written.len() {
+        events += watch.next().await.events.len();
+    }
+    let growth = cache.peak_memory_bytes() - before;
+    assert!(growth < 100 << 20, "it grew by {growth}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_slow_reader_of_a_cache_leaves_its_other_clients_their_share_of_the_store() {
+    let cluster = Cluster::builder().tls().start().await;
+    let store = cluster.stores[0].etcd();
+    for nth in 0..24 {
+        store.put(&format!("/app/{nth}"), vec![0; 1 << 20]).await;
+    }
+    let connect = |name| {
+        let credentials = cluster.credentials(&Subject::client(name, &[Role::Reader]));
+        Etcd::new(&credentials, &cluster.caches[0].etcd_url)
+    };
+    // Called as a stream, so that it returns before the answer is read.
+    let begin_list = async |etcd: Etcd| {
+        let mut client = tonic::client::Grpc::new(etcd.channel);
+        client.ready().await.unwrap();
+        let request = tonic::Request::new(super::range_of("/app/"));
+        let path = "/etcdserverpb.KV/Range".parse().unwrap();
+        let codec = tonic_prost::ProstCodec::<_, ()>::default();
+        client.server_streaming(request, path, codec).await
+    };
+    let unread = join_all((0..16).map(|_| begin_list(connect("slow")))).await;
+    assert!(unread.iter().all(Result::is_ok));
+    begin_list(connect("other")).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lock_call_fails_once_the_member_that_has_it_is_cut_off_from_a_store_that_goes_on() {
+    let cluster = Cluster::start(3, 1).await;
+    let (cache, member) = (&cluster.caches[0], &cluster.stores[0]);
+    let store = cluster.stores[1].etcd();
+    store.put_eventually("line/holder", "").await;
+    let (name, lease) = (bytes("line"), store.grant(600).await);
+    cluster.separate(cache, cluster.stores_except(member), Link::Cut);
+    cache.etcd().put_eventually("settled", "").await;
+    let mut client = LockClient::new(cache.etcd().channel);
+    let call = tokio::spawn(async move { client.lock(LockRequest { name, lease }).await });
+    until("its key", async || store.list("line/").await.0.len() == 2).await;
+    cluster.heal();
+    cluster.separate(member, &cluster.stores, Link::Cut);
+    let failure = patiently("its end", call).await.unwrap().unwrap_err();
+    assert_eq!(failure.code(), Code::Unavailable, "{failure}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_writes_that_wait_for_a_paused_member_keep_their_part_of_the_memory() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let arrived = Arc::new(AtomicUsize::new(0));
+    let counted = arrived.clone();
+    start_cache_behind(&mut cluster, &[], move |request| {
+        if !request.uri().path().ends_with("/Put") {
+            return Continue(request);
+        }
+        counted.fetch_add(1, SeqCst);
+        Break(request.into_body().collect().then(|_| pending()).boxed())
+    })
+    .await;
+    cluster.ready().await;
+    let (etcd, value) = (cluster.caches[0].patient_etcd(), vec![0; 2 << 20]);
+    let puts = (0..40).map(|_| etcd.try_put("/app/key", &value).boxed());
+    let (refusal, ..) = futures::future::select_all(puts).await;
+    assert_eq!(refusal.unwrap_err().code(), Code::ResourceExhausted);
+    // One client's share is 64 MiB.
+    assert_eq!(arrived.load(SeqCst), 31);
 }

@@ -1,7 +1,7 @@
 //! Revisions of several events, inside which a connection can break.
 
 use super::*;
-use crate::harness::{Cluster, Link, eventually};
+use crate::harness::{Cluster, Link, eventually, until};
 
 /// Writes these pods in one revision.
 async fn put_together(store: &Etcd, pods: &[(&str, &str)]) -> i64 {
@@ -77,6 +77,9 @@ async fn lists_and_bookmarks_of_an_idle_store_name_a_revision_that_any_cache_res
             _ => revision_of(&http.json(PODS).await),
         };
         if revision == split && way != "bookmark" && asked.elapsed().as_secs() >= 1 {
+            let has_failed = || cluster.caches[0].log().contains("cannot write the key");
+            let has_tried = async || store.revision().await > split || has_failed();
+            until("that write to arrive or fail", has_tried).await;
             return None;
         }
         assert_eq!(revision, split + 1, "{way}");

@@ -2,6 +2,7 @@
 
 use futures::{SinkExt, StreamExt};
 use tidemark_net::{Io, Security};
+use tokio::io::AsyncReadExt;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 use tokio_tungstenite::tungstenite::{Error, Message};
@@ -129,4 +130,41 @@ async fn a_message_of_protobuf_is_a_plain_watchs_frame_without_its_length() {
     }
     expect_goodbye(&mut socket).await;
     assert_eq!(framed, plain.body);
+}
+
+#[tokio::test]
+async fn websocket_watchers_keep_no_copy_of_a_large_event() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let (path, mut sockets) = (watch_path(store.put_pod("a", "n1").await, ""), Vec::new());
+    for _ in 0..200 {
+        sockets.push(open(cache, &path).await.unwrap());
+    }
+    let before = cache.peak_memory_bytes();
+    // Fragments end inside some of these characters.
+    let (mut large, filler) = (pod("large", "n1"), "€".repeat(400_000));
+    large["spec"]["filler"] = filler.clone().into();
+    store.put(&pod_key("large"), large.to_string()).await;
+    for socket in &mut sockets {
+        assert!(next_event(socket).await["object"]["spec"]["filler"] == filler);
+    }
+    let growth = cache.peak_memory_bytes() - before;
+    assert!(growth < 100 << 20, "it grew by {growth}");
+}
+
+#[tokio::test]
+async fn a_websocket_that_is_read_steadily_is_not_dropped_inside_a_large_event() {
+    let builder = Cluster::builder().cache_args(&["--stall-timeout", "3s"]);
+    let cluster = builder.start().await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let path = watch_path(store.put_pod("a", "n1").await, "");
+    let mut socket = open(cache, &path).await.unwrap().into_inner();
+    let mut large = pod("large", "n1");
+    large["spec"]["filler"] = "x".repeat(3_000_000).into();
+    store.put(&pod_key("large"), large.to_string()).await;
+    // That takes 9 s, and each chunk of 256 KiB under one.
+    for _ in 0..90 {
+        socket.read_exact(&mut [0; 1 << 15]).await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
 }

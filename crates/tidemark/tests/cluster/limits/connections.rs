@@ -268,3 +268,24 @@ async fn a_full_server_answers_probes_and_scrapes_with_its_usual_checks() {
         .await;
     }
 }
+
+#[tokio::test]
+async fn connections_that_never_begin_their_handshake_leave_room_for_clients_with_certificates() {
+    let cluster = Cluster::builder().caches(0).tls().build();
+    let store = &cluster.stores[0];
+    store.limits.lock().push((Resource::Nofile, 256));
+    store.start();
+    store.ready().await;
+    let mut silent = JoinSet::new();
+    let opened = tokio::time::Instant::now();
+    for _ in 0..128 {
+        let mut socket = Security::default().connect_tcp(&store.url).await.unwrap();
+        silent.spawn(async move { socket.read_u8().await.is_err() });
+    }
+    // Of 128 places they may keep 96, until their 10 s for a handshake are over.
+    for _ in 0..32 {
+        assert!(silent.join_next().await.unwrap().unwrap());
+    }
+    assert!(opened.elapsed() < Duration::from_secs(10));
+    store.etcd().put("/key", "").await;
+}

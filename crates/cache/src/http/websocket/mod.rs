@@ -1,7 +1,8 @@
 //! Carries a watch over a WebSocket, one event to a message, for clients such as Java's fabric8.
 
+mod fragments;
+
 use axum::body::Body;
-use bytes::{Buf, Bytes, BytesMut};
 use futures::{Sink, SinkExt, StreamExt};
 use http::header::{
     CONNECTION, CONTENT_TYPE, SEC_WEBSOCKET_ACCEPT, SEC_WEBSOCKET_KEY, SEC_WEBSOCKET_PROTOCOL,
@@ -17,6 +18,7 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
 use tokio_tungstenite::tungstenite::{Error, Message};
 
+use self::fragments::{FRAGMENT_BYTES, Fragments};
 use crate::timing::WEBSOCKET_CLOSE_TIMEOUT;
 
 /// A watcher has nothing to say but pings and its goodbye, and those are at most 125 bytes long.
@@ -89,6 +91,7 @@ fn tokens(request: &Parts, header: HeaderName) -> impl Iterator<Item = &str> {
 /// Sends the events until the watch ends or the client leaves.
 async fn converse(io: Box<dyn Io>, events: Body, is_json: bool) {
     let settings = WebSocketConfig::default()
+        .write_buffer_size(FRAGMENT_BYTES)
         .read_buffer_size(MAX_INCOMING_BYTES)
         .max_message_size(Some(MAX_INCOMING_BYTES))
         .max_frame_size(Some(MAX_INCOMING_BYTES));
@@ -121,60 +124,14 @@ async fn send_all(
     events: Body,
     is_json: bool,
 ) -> Result<(), Error> {
-    let (mut chunks, mut unsent) = (events.into_data_stream(), BytesMut::new());
+    let (mut chunks, mut fragments) = (events.into_data_stream(), Fragments::new(is_json));
     while let Some(chunk) = chunks.next().await {
         // A stream that broke off gets no goodbye, which would tell the client to resume.
-        unsent.extend_from_slice(&chunk.map_err(std::io::Error::other)?);
-        while let Some(event) = take_event(&mut unsent, is_json) {
-            let message = match is_json {
-                true => Message::text(String::from_utf8_lossy(&event).into_owned()),
-                false => Message::Binary(event),
-            };
-            socket.feed(message).await?;
-        }
-        if unsent.is_empty() {
-            // An idle watcher keeps no buffer.
-            unsent = BytesMut::new();
+        let mut chunk = chunk.map_err(std::io::Error::other)?;
+        while let Some(frame) = fragments.next(&mut chunk) {
+            socket.feed(Message::Frame(frame)).await?;
         }
         socket.flush().await?;
     }
     Ok(())
-}
-
-/// Takes the first event off a stream, if all of it is there. In JSON an event is a line. In
-/// protobuf it follows its length, which a message leaves out.
-fn take_event(stream: &mut BytesMut, is_json: bool) -> Option<Bytes> {
-    if is_json {
-        let end = memchr::memchr(b'\n', stream)?;
-        return Some(stream.split_to(end + 1).freeze());
-    }
-    let (prefix, rest) = stream.split_first_chunk()?;
-    let length = u32::from_be_bytes(*prefix) as usize;
-    (rest.len() >= length).then(|| {
-        stream.advance(size_of::<u32>());
-        stream.split_to(length).freeze()
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn events_are_found_wherever_the_chunks_are_cut() {
-        let cases = [
-            (true, "{}\n{\"a\":1}\n", ["{}\n", "{\"a\":1}\n"]),
-            (false, "\0\0\0\x02a\n\0\0\0\x01b", ["a\n", "b"]),
-        ];
-        for (is_json, stream, expected) in cases {
-            for size in 1..=stream.len() {
-                let (mut unsent, mut events) = (BytesMut::new(), Vec::new());
-                for chunk in stream.as_bytes().chunks(size) {
-                    unsent.extend_from_slice(chunk);
-                    events.extend(std::iter::from_fn(|| take_event(&mut unsent, is_json)));
-                }
-                assert_eq!(events, expected);
-            }
-        }
-    }
 }

@@ -1,0 +1,17 @@
+# A stream with passed-on watches hung with no error
+
+Status: fixed.
+
+**Found by** a model tester of the etcd API.
+
+**How it showed.** Once its watches outside `--prefix` had 128 MiB unread between them, creating one more stopped the whole stream.
+
+**Cause.** Each had a window of 8 MiB on a connection with 128 MiB. The stream's one task waited for the new watch's `created`, which had no room, and so read none of the others.
+
+**Fix.** A connection for answers that are passed back to clients has a window of 192 KiB for each stream, and 2 GiB in all. So even the 10,000 streams that a server allows cannot fill it.
+
+**Test.** `etcd_api::passed_on::passed_on_watches_with_a_long_way_to_go_take_little_memory_and_do_not_stop_their_stream` failed without the fix. The script is `bugs/scripts/passed_on_watches_hang.py`.
+
+**Cost.** A passed-on answer moves at most 192 KiB in each round trip, where it moved 8 MiB. By arithmetic that is 190 MB/s at 1 ms, and 4 MB/s at 50 ms.
+
+**Tried and failed.** Nothing.
