@@ -171,8 +171,8 @@ bound covers it as it would if the old process had died. A member that restarts 
 responders overlap those of the claim.
 
 The first poll is there for availability. If every start claimed, a retired machine that only one member dials would oust the
-real one, again and again. Generations are kept in memory. If all members restart, only the clock orders the next claim, but
-then every running member has polled the process that it counts. A process of 0.4.0 has no generation, and is not shut out.
+real one, again and again. Each member saves the generations in its `member` file as it learns them. It does not wait for that, or one
+stalled disk would keep every other member from starting. So a claim is forgotten only if all who know it lose power within that one sync. A process of 0.4.0 has no generation, and is not shut out.
 
 ## Empty disks
 
@@ -199,12 +199,14 @@ The operator accepts one loss: writes from before the command, on members that d
    asking before it asks, and shows that mark, so of two that reach each other at least one is refused.
 2. **It is finished once its founder has logged an entry in the new history,** and the command succeeds only after that. A founder
    that starts on an unfinished one never leads it, and nobody joins it. It rejoins the old history from a member that has a leader
-   or a log as long as its own was. It sends no reports to members of 0.4.0, which would obey them. What is left is an answer that is lost on its way, and then rule 4 holds.
+   or a log as long as its own was, or once all other voters are back with their data. It sends no reports to members of 0.4.0, which would obey them. What is left is an answer that is lost on its way, and then rule 4 holds.
 3. **Only a member ends a history.** The new membership records who was overruled, at which log position, under which membership,
-   and when. A member whose later membership lacks that founder ignores it.
+   and when. A member whose later membership lacks that founder ignores it. Once it has a leader, the founder exits, and those that joined it stop.
 4. **A member that has logged a write since the overrule never joins.** It stops while the new history is served, and keeps its data.
    Log positions cannot show "since", because the operator has accepted the loss of longer logs. So each record of the log carries the
-   time of day of the last write. Reports carry the sender's clock, and the comparison errs towards stopping. If a clock is stepped
+   time of day of the last write. Reports carry the sender's clock, and the comparison errs towards stopping. A member with a longer log than the
+   founder's joins only on the founder's own report, since the overrule's time is by that clock. A report of 0.4.0, which drops the record, counts only if no
+   voter of the new history has one. If a clock is stepped
    far enough to hide a later write, that write goes to `aside-*`, as an earlier one would.
 5. **Data is set aside only once its replacement is whole on the same disk.** A peer with no data ends nothing, and an overrule
    also ends the histories of such peers.

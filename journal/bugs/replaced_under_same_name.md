@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `replaced_processes::a_new_member_under_an_old_name_is_reached_at_its_own_url` in `crates/consensus/tests/cluster` failed without the fix. The script is `bugs/scripts/replaced_under_same_name.py`.
 
-**Cost.** Such a member cannot move to its namesake's old URL by `--members` alone; it takes `member replace`.
+**Cost.** A member that really moves to its namesake's old URL is dialled there 2.5 s later.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** The first version ignored that URL for good: see [member_cannot_move_back](member_cannot_move_back.md).

@@ -6,7 +6,6 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 
 use crate::Fatal;
-use crate::wire::{MemberRecord, Membership};
 
 /// The election timeout, in ticks.
 pub(crate) const ELECTION_TICKS: u64 = 14;
@@ -75,19 +74,6 @@ impl Config {
     /// How long a peer may stay silent before its connection is given up.
     pub(crate) fn silence_limit(&self) -> Duration {
         self.election_timeout * 3
-    }
-
-    /// Where this member reaches another. Its command line outranks the URL in the membership,
-    /// which stays as it was when a member moves, unless it is still about a removed namesake.
-    pub(crate) fn url_of<'a>(&'a self, member: &'a MemberRecord, among: &Membership) -> &'a str {
-        let is_namesakes = |url: &String| {
-            let mut removed = among.removed.iter();
-            member.name != self.name && removed.any(|it| it.name == member.name && it.url == *url)
-        };
-        let listed = self.members.get(&member.name);
-        listed
-            .filter(|url| !is_namesakes(url))
-            .unwrap_or(&member.url)
     }
 
     pub(crate) fn check(&self) -> Result<(), Fatal> {

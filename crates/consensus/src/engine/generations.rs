@@ -38,7 +38,7 @@ impl<R: Send + 'static> Engine<R> {
     /// Only a process that enough members listen to may claim, so a stray never ousts the real one.
     pub(super) fn claim_generation(&mut self) {
         let highest = self.generations.highest.entry(self.id).or_default();
-        // The clock matters only if all members have restarted, and so forgotten the highest.
+        // The clock matters only if all others lost power before they had saved the highest.
         // The random step keeps two claims apart that start from the same number.
         *highest = self.shared.clock().max(*highest) + self.random.random_range(1..1_000);
         (self.generations.own, self.generations.claimed_at) = (*highest, self.now);
@@ -47,13 +47,14 @@ impl<R: Send + 'static> Engine<R> {
 
     /// Takes on what a peer knows, and stops counting every process that this outdates.
     pub(super) fn learn_generations(&mut self, report: &Report) {
+        let mut has_news = false;
         for (member, generation) in &report.generations {
             // Those that have left are forgotten, or the list would grow for ever.
             if self.membership.member(*member).is_none() {
                 continue;
             }
             let highest = self.generations.highest.entry(*member).or_default();
-            self.reports_due |= *generation > *highest;
+            has_news |= *generation > *highest;
             *highest = (*highest).max(*generation);
             if let Some(peer) = self.peers.get_mut(member)
                 && (peer.report.as_ref()).is_some_and(|its| self.generations.outdates(its))
@@ -61,6 +62,10 @@ impl<R: Send + 'static> Engine<R> {
             {
                 self.forget_progress(*member);
             }
+        }
+        if has_news {
+            self.reports_due = true;
+            self.save_identity();
         }
     }
 

@@ -200,6 +200,7 @@ impl<R: Send + 'static> Engine<R> {
             name: self.shared.config.name.clone(),
             membership: Some(self.membership.clone()),
             blank: self.is_refilling,
+            generations: self.generations.highest.clone(),
             copied_from: self.comparison.copied_from,
         }));
     }
@@ -289,7 +290,7 @@ impl<R: Send + 'static> Engine<R> {
         let member = match change {
             Body::Add(member) => {
                 let clashes = |other: &MemberRecord| {
-                    self.shared.config.url_of(other, &self.membership) == member.url
+                    self.url_of(other) == member.url
                         || (!member.name.is_empty() && other.name == member.name)
                 };
                 if membership.members.iter().any(clashes) {
@@ -311,7 +312,7 @@ impl<R: Send + 'static> Engine<R> {
             Body::Remove(id) => {
                 let member = membership.members.remove(place_of(id)?);
                 membership.removed.push(MemberRecord {
-                    url: self.shared.config.url_of(&member, &self.membership).into(),
+                    url: self.url_of(&member).into(),
                     ..member.clone()
                 });
                 if membership.removed.len() > REMOVED_KEPT {

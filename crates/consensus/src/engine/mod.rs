@@ -262,6 +262,7 @@ impl<R: Send + 'static> Engine<R> {
         };
         engine.changes.saved_membership_index = engine.membership.index;
         engine.changes.is_saved_as_blank = identity.blank;
+        engine.generations.highest = identity.generations.clone();
         let copied_from = match loaded.copied_from {
             0 => identity.copied_from,
             source => source,
@@ -448,7 +449,7 @@ impl<R: Send + 'static> Engine<R> {
             status.predecessors = self.membership.superseded.clone();
             let members = self.membership.members.iter();
             status.members = Vec::from_iter(members.map(|member| Member {
-                url: self.shared.config.url_of(member, &self.membership).into(),
+                url: self.url_of(member).into(),
                 ..member.into()
             }));
         });

@@ -238,11 +238,20 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     /// The overrule that this process found on its disk, if no write has followed it. Its caller was
-    /// never told of success, so it must end nothing.
+    /// never told of success, so it must end nothing. Of several in a row, this is the first.
     pub(super) fn unfinished_overrule(&self) -> Option<&Ending> {
-        let has_begun = self.trust.promises().is_some();
-        let ending = self.membership.endings.last();
-        ending.filter(|it| !has_begun && it.is_unfinished_at(self.id, self.last_position()))
+        if self.trust.promises().is_some() {
+            return None;
+        }
+        let (mut first, mut last) = (None, self.last_position());
+        for ending in self.membership.endings.iter().rev() {
+            if ending.is_unfinished_at(self.id, last) {
+                (first, last) = (Some(ending), ending.last.unwrap_or_default());
+            } else if first.is_none() || ending.last != Some(last) {
+                break;
+            }
+        }
+        first
     }
 }
 

@@ -17,6 +17,10 @@ use crate::{Config, Fatal, MemberId};
 
 pub struct Peer {
     pub url: String,
+    /// The URL that its latest subscription gave as its own.
+    own_url: Option<String>,
+    /// Whether it has gone silent at `url`, and says that it is where the command line has it.
+    has_moved: bool,
     link_number: u64,
     _link: AbortOnDropHandle<()>,
     /// The stream that it opened to us, and the incarnation that did.
@@ -58,6 +62,15 @@ impl Peer {
         self.report.as_ref().map(|report| report.incarnation)
     }
 
+    pub fn membership(&self) -> Option<&Membership> {
+        self.report.as_ref()?.membership.as_ref()
+    }
+
+    /// Whether it keeps a history that an overrule made from `history`.
+    pub fn ends(&self, history: u64) -> bool {
+        (self.membership()).is_some_and(|its| its.superseded.contains(&history))
+    }
+
     fn version(&self) -> u32 {
         let own_word = self.report.as_ref().map(|report| report.version);
         own_word.unwrap_or(self.version_by_hearsay)
@@ -71,13 +84,23 @@ impl Peer {
 }
 
 impl<R: Send + 'static> Engine<R> {
+    /// Where this member reaches another. Its command line outranks the URL in the membership,
+    /// which stays as it was when a member moves, unless it is still about a removed namesake.
+    pub(super) fn url_of<'a>(&'a self, member: &'a MemberRecord) -> &'a str {
+        let is_namesakes = |url: &&String| {
+            let mut removed = self.membership.removed.iter();
+            removed.any(|it| it.name == member.name && it.url == **url)
+        };
+        let has_moved = self.peers.get(&member.id).is_some_and(|it| it.has_moved);
+        let listed = self.shared.config.members.get(&member.name);
+        listed
+            .filter(|url| member.id == self.id || has_moved || !is_namesakes(url))
+            .unwrap_or(&member.url)
+    }
+
     pub(super) fn link_members(&mut self) {
         for member in self.membership.members.clone() {
-            let url = self
-                .shared
-                .config
-                .url_of(&member, &self.membership)
-                .to_owned();
+            let url = self.url_of(&member).to_owned();
             if member.id != self.id
                 && self
                     .peers
@@ -118,6 +141,8 @@ impl<R: Send + 'static> Engine<R> {
                 url,
                 link_number,
                 _link,
+                own_url: None,
+                has_moved: false,
                 outbox: None,
                 claimant: None,
                 report: None,
@@ -149,7 +174,7 @@ impl<R: Send + 'static> Engine<R> {
         }
         match self.peers.get(&id) {
             // This member's membership, or the caller's, is out of date. Their reports will settle it.
-            None => self.link(id, url),
+            None => self.link(id, url.clone()),
             Some(peer) => {
                 let [subscriber, claimant] =
                     [&peer.outbox, &peer.claimant].map(|stream| Some(stream.as_ref()?.0));
@@ -163,6 +188,7 @@ impl<R: Send + 'static> Engine<R> {
             body: Some(frame::Body::Report(self.report().into())),
         }));
         let peer = self.peers.get_mut(&id).expect("linked above");
+        peer.own_url = Some(url);
         if peer.current_outbox().is_some() && peer.incarnation() != Some(incarnation) {
             peer.claimant = Some((incarnation, outbox));
         } else {
@@ -215,13 +241,27 @@ impl<R: Send + 'static> Engine<R> {
     pub(super) fn tick_peers(&mut self) {
         let is_wanted = |id: &MemberId, peer: &mut Peer| {
             self.membership.member(*id).is_some()
-                || peer.objection.is_some()
+                // A stray or a fork must stay stopped when the cluster is merely cut off.
+                || peer.objection.is_some() && !peer.ends(self.membership.history)
                 || peer
                     .outbox
                     .as_ref()
                     .is_some_and(|(_, outbox)| !outbox.is_closed())
         };
         self.peers.retain(is_wanted);
+        let mut has_one_moved = false;
+        for member in &self.membership.members {
+            let listed = self.shared.config.members.get(&member.name);
+            if let Some(peer) = self.peers.get_mut(&member.id)
+                && self.now > peer.heard_at + 3 * ELECTION_TICKS
+                && listed.is_some_and(|url| *url != peer.url && Some(url) == peer.own_url.as_ref())
+            {
+                (peer.has_moved, has_one_moved) = (true, true);
+            }
+        }
+        if has_one_moved {
+            self.announce_membership();
+        }
     }
 
     pub(super) fn report(&self) -> Report {

@@ -8,6 +8,7 @@ use std::io;
 
 use rand::RngExt;
 
+use super::peers::Peer;
 use super::snapshots::fetch;
 use super::{Engine, Event, Exit, Restart};
 use crate::config::ELECTION_TICKS;
@@ -83,7 +84,7 @@ impl<R: Send + 'static> Engine<R> {
         } else if self.has_founded_in_place_of(theirs) && report.trusted {
             let reason = format!(
                 "this member founded a cluster of its own, but {} counts it in another; empty its \
-                 data directory and start it with every member in --members, or stop that cluster",
+                 data directory and start it with every member in --members, or stop that cluster and restart this member",
                 report.name
             );
             self.stand_down(report.id, reason);
@@ -102,66 +103,97 @@ impl<R: Send + 'static> Engine<R> {
 
     /// An overrule claims to have ended this member's history.
     fn judge_successor(&mut self, report: &Report, theirs: &Membership) {
-        let ending = theirs.ending_of(self.membership.history);
-        let is_by_a_member = match ending {
-            Some(ending) => !self.membership.disowns(ending),
-            // Releases before 0.5.0 keep no record of an overrule.
-            None => self.membership.member(report.id).is_some(),
-        };
-        let last = report.last.unwrap_or_default();
+        let (last, name) = (report.last.unwrap_or_default(), &report.name);
         let latest = theirs.endings.last();
-        if !is_by_a_member || latest.is_some_and(|it| it.is_unfinished_at(report.id, last)) {
+        if latest.is_some_and(|it| it.is_unfinished_at(report.id, last)) {
             return;
         }
-        if !ending.is_some_and(|ending| self.has_written_since(ending, report)) {
-            self.replace_data(
+        let doubt = |whom| {
+            format!(
+                "{name} serves the history of an overrule, and only {whom} can tell whether this \
+                 member has taken writes since; to give up any such writes, empty its data directory"
+            )
+        };
+        let objection = match theirs.ending_of(self.membership.history) {
+            Some(ending) if self.membership.disowns(ending) => return,
+            Some(ending) if Some(self.last_position()) <= ending.last => None,
+            Some(ending) if self.has_written_since(ending, report) => Some(format!(
+                "{name} serves the history of an overrule, but this member has taken writes since \
+                 that overrule; to give them up, empty this member's data directory; to keep them, \
+                 stop the members of the new history and empty theirs"
+            )),
+            // The overrule's time is by its founder's clock.
+            Some(ending) if report.id != ending.founder => {
+                Some(doubt(theirs.names([ending.founder])))
+            }
+            Some(_) => None,
+            None if self.membership.member(report.id).is_none() => return,
+            None if self.is_unrecorded(theirs) => None,
+            None => Some(doubt(theirs.names(theirs.voters()))),
+        };
+        match objection {
+            None => self.replace_data(
                 report,
                 theirs,
                 "an overrule has ended this member's history",
-            );
-        } else if report.trusted {
-            let reason = format!(
-                "{} serves the history of an overrule, but this member has taken writes since that \
-                 overrule; to give them up, empty this member's data directory; to keep them, stop \
-                 the members of the new history and empty theirs",
-                report.name
-            );
-            self.stand_down(report.id, reason);
+            ),
+            Some(reason) if report.trusted => self.stand_down(report.id, reason),
+            Some(_) => {}
         }
+    }
+
+    /// Whether a release before 0.5.0 made the overrule, and did not merely drop its record.
+    fn is_unrecorded(&self, theirs: &Membership) -> bool {
+        let history = self.membership.history;
+        theirs.voters().filter(|id| *id != self.id).all(|voter| {
+            let peer = self.peers.get(&voter).filter(|peer| peer.ends(history));
+            (peer.and_then(Peer::membership)).is_some_and(|its| its.ending_of(history).is_none())
+        })
     }
 
     /// The operator accepted the loss of earlier writes, but of no later ones.
     fn has_written_since(&self, ending: &Ending, report: &Report) -> bool {
         // If the peer's clock is ahead, the overrule was that much earlier by this member's.
         let lead = report.clock.saturating_sub(self.shared.clock());
-        Some(self.last_position()) > ending.last
-            && self.writes.logged_at > ending.at.saturating_sub(lead)
+        self.writes.logged_at > ending.at.saturating_sub(lead)
     }
 
-    /// A member of a history that an overrule here was to end is still keeping it.
+    /// A peer still keeps a history that an overrule on this side was to end.
     fn judge_predecessor(&mut self, report: &Report, theirs: &Membership) {
-        let latest = self.membership.endings.last();
-        let Some(ending) =
-            latest.filter(|it| (it.history, it.founder) == (theirs.history, self.id))
-        else {
+        let Some(ending) = self.membership.ending_of(theirs.history) else {
             return;
         };
-        if self.unfinished_overrule().is_some() {
-            if report.has_leader || report.last >= ending.last {
+        let is_founder = ending.founder == self.id;
+        let waits_alone = self.trust.promises().is_none() && self.membership.voters().eq([self.id]);
+        if self.unfinished_overrule() == Some(ending) {
+            if report.has_leader || report.last >= ending.last || self.are_all_back(theirs) {
                 self.replace_data(report, theirs, "an overrule of this member did not finish");
             }
-        } else if !report.has_leader || self.membership.voters().count() > 1 {
-            // Its members will join, or stop.
-        } else if theirs.disowns(ending) {
+        } else if !report.has_leader {
+            // It will join, or stop.
+        } else if theirs.disowns(ending) && is_founder {
             self.exit = Some(Exit::Failed(Fatal::Removed));
-        } else if self.trust.promises().is_none() {
+        } else if theirs.disowns(ending) || waits_alone {
             let reason = format!(
-                "this member was overruled, but {} has gone on with the former history; to rejoin \
-                 it, empty this member's data directory",
+                "this member keeps the history of an overrule, but {} has gone on with the former \
+                 one; to rejoin it, empty this member's data directory",
                 report.name
             );
             self.stand_down(report.id, reason);
         }
+    }
+
+    /// Whether the other voters of `theirs` are there with their data, so that this member's log
+    /// holds no confirmed write that they lack.
+    fn are_all_back(&self, theirs: &Membership) -> bool {
+        let is_back = |voter| {
+            self.recent_reports().any(|it| {
+                let history = it.membership.as_ref().map(|its| its.history);
+                it.id == voter && !it.blank && history == Some(theirs.history)
+            })
+        };
+        let mut others = theirs.voters().filter(|id| *id != self.id).peekable();
+        others.peek().is_some() && others.all(is_back)
     }
 
     /// A fork begins with one voter on an old disk, so the side with more voters is the cluster.

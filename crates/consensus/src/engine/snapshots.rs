@@ -165,14 +165,12 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     fn trim_log(&mut self, threshold: u64) {
-        let followers = self
-            .raft
-            .prs()
-            .iter()
-            .filter(|(id, _)| self.is_leader() && self.live_report(**id).is_some());
-        let held = followers.map(|(_, progress)| match progress.state {
+        let followers = self.raft.prs().iter().filter(|_| self.is_leader());
+        let followers = followers.filter_map(|(id, it)| Some((it, self.live_report(*id)?.last?)));
+        let held = followers.map(|(progress, last)| match progress.state {
             ProgressState::Snapshot => progress.pending_snapshot,
-            ProgressState::Probe => progress.next_idx - 1,
+            // One that has just started answers no probe yet, but says where its log ends.
+            ProgressState::Probe => last.index.min(progress.next_idx - 1),
             ProgressState::Replicate => progress.matched,
         });
         let log = &self.raft.raft_log;

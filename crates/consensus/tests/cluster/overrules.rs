@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use tidemark_consensus::{Fatal, found};
+use tidemark_consensus::{Fatal, Phase, found};
 use tokio::time::sleep;
 
 use crate::harness::ledger::{chunks, command};
-use crate::harness::{Cluster, seconds};
+use crate::harness::network::url;
+use crate::harness::{Cluster, name, seconds};
 
 async fn refusal(cluster: &Cluster, member: usize) -> String {
     let overruled = cluster.node(member).overrule(command(9, 8)).await;
@@ -264,4 +265,97 @@ async fn an_overrule_keeps_a_removal_that_is_only_in_its_log() {
         .await
         .unwrap();
     assert_eq!(cluster.status(survivor).members.len(), 2);
+}
+
+/// Of five members, 0 and 1 are split off and go on after an overrule. The rest confirm a write.
+async fn overrule_in_a_minority(clock_lead: Duration) -> Cluster {
+    let mut cluster = Cluster::stopped(5, 1);
+    cluster.members[0].clock_lead = clock_lead;
+    cluster.start_all();
+    cluster.settle().await;
+    sleep(seconds(1)).await;
+    cluster.split(&[0, 1]);
+    sleep(seconds(5)).await;
+    cluster.node(0).overrule(command(9, 8)).await.unwrap();
+    sleep(seconds(3)).await;
+    assert_eq!(cluster.client(1).read().await.unwrap(), [9]);
+    cluster.write(2, 1).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn those_that_joined_a_removed_members_overrule_stop() {
+    let mut cluster = overrule_in_a_minority(Duration::ZERO).await;
+    let id = cluster.status(0).id;
+    cluster.node(2).remove_member(id).await.unwrap();
+    cluster.network.heal();
+    assert!(matches!(cluster.exit_of(0).await, Err(Fatal::Removed)));
+    cluster.assert_waits(1).await;
+    cluster.write(2, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_is_ahead_hides_no_write_since_an_overrule() {
+    let cluster = overrule_in_a_minority(seconds(60)).await;
+    cluster.network.heal();
+    for member in 2..5 {
+        cluster.assert_waits(member).await;
+        assert!(cluster.files(member, "aside-").is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_writes_are_served_again_once_the_new_historys_members_are_gone() {
+    let mut cluster = cut_one_off().await;
+    let added = cluster.prepare_member(4);
+    cluster.split(&[0, added]);
+    let node = cluster.node(0);
+    node.overrule(command(9, 8)).await.unwrap();
+    node.add_member(name(added), url(added), false)
+        .await
+        .unwrap();
+    cluster.network.heal();
+    cluster.split(&[0, added]);
+    cluster.list_only(added, [0, added]);
+    cluster.boot(added);
+    cluster.until_serving(added).await;
+    cluster.write(1, 1).await;
+    cluster.network.heal();
+    cluster.assert_waits(1).await;
+    cluster.kill(added).await;
+    cluster.kill(0).await;
+    cluster.wipe(0);
+    cluster.boot(0);
+    cluster.assert_holds_all_writes().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_with_the_longest_log_rejoins_after_overrules_that_were_abandoned() {
+    for attempts in [1, 2] {
+        let mut cluster = Cluster::start(3, 1).await;
+        cluster.lead(0, &[0, 1, 2]).await;
+        cluster.write(0, 1).await;
+        cluster.kill(1).await;
+        cluster.kill(2).await;
+        cluster.node(0).propose(command(7, 8)).await.unwrap_err();
+        for _ in 0..attempts {
+            let (node, mut status) = (cluster.node(0), cluster.node(0).status());
+            tokio::select! {
+                outcome = node.overrule(command(9, 8)) => panic!("{outcome:?}"),
+                _ = status.wait_for(|it| it.phase == Phase::Loading) => {}
+            }
+            let reason = cluster.assert_waits(0).await;
+            assert!(reason.contains("did not finish"), "{reason}");
+        }
+        cluster.start_all();
+        cluster.assert_holds_all_writes().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_reaches_itself_at_a_former_url_can_be_overruled() {
+    let mut cluster = lose_one_in_a_power_cut().await;
+    cluster.network.redirect(0..1, 2, 0);
+    cluster.node(0).overrule(command(9, 8)).await.unwrap();
+    cluster.write(0, 1).await;
 }

@@ -98,3 +98,65 @@ async fn a_new_member_under_an_old_name_is_reached_at_its_own_url() {
             .any(|it| it.name == name(2) && it.url == url(new))
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn members_that_restart_remember_which_process_is_the_later() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (first, second) = (2, 3);
+    cluster.set_frozen(first, true);
+    cluster.isolate(first);
+    sleep(seconds(4)).await;
+    cluster.prepare_double(first);
+    cluster.network.heal();
+    cluster.isolate(first);
+    cluster.boot(second);
+    cluster.until_serving(second).await;
+    sleep(seconds(1)).await;
+    cluster.set_frozen(second, true);
+    cluster.cut_power(0).await;
+    cluster.cut_power(1).await;
+    cluster.network.redirect(0..3, first, first);
+    cluster.network.heal();
+    cluster.isolate(second);
+    cluster.set_frozen(first, false);
+    cluster.start_all();
+    cluster.until_serving(0).await;
+    cluster.until_serving(1).await;
+    cluster.isolate(1);
+    sleep(seconds(4)).await;
+    cluster.write(0, 1).await;
+
+    cluster.kill(0).await;
+    cluster.kill(first).await;
+    cluster.network.redirect(0..3, first, second);
+    cluster.network.heal();
+    cluster.set_frozen(second, false);
+    cluster.assert_waits(second).await;
+    cluster.boot(0);
+    cluster.assert_holds_all_writes().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_can_move_to_the_url_of_its_removed_namesake() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let id = cluster.status(2).id;
+    cluster.kill(2).await;
+    cluster.settle().await;
+    let new = cluster.prepare_member(3);
+    cluster.pass_name(2, new);
+    let node = cluster.node(0);
+    node.remove_member(id).await.unwrap();
+    node.add_member(name(2), url(new), false).await.unwrap();
+    cluster.boot(new);
+    cluster.settle().await;
+    cluster.write(0, 1).await;
+    for member in cluster.running() {
+        cluster.kill(member).await;
+    }
+    cluster.wipe(2);
+    for member in 0..3 {
+        cluster.list_only(member, 0..3);
+        cluster.boot(member);
+    }
+    cluster.assert_holds_all_writes().await;
+}

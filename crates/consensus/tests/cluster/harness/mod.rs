@@ -41,6 +41,8 @@ pub struct Cluster {
 pub struct Member {
     pub disk: MemoryDisk,
     pub version: u32,
+    /// How far its clock is ahead.
+    pub clock_lead: Duration,
     /// Its command line's name and list.
     name: String,
     listed: BTreeMap<String, String>,
@@ -117,6 +119,7 @@ impl Cluster {
         self.members.push(Member {
             disk,
             version: 0,
+            clock_lead: Duration::ZERO,
             name: name(self.members.len()),
             listed,
             process: None,
@@ -188,7 +191,7 @@ impl Cluster {
         Config {
             snapshot_log_bytes: SNAPSHOT_LOG_BYTES,
             version: self.members[member].version,
-            started_at: UNIX_EPOCH + self.began.elapsed(),
+            started_at: UNIX_EPOCH + self.began.elapsed() + self.members[member].clock_lead,
             ..config
         }
     }

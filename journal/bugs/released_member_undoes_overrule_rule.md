@@ -1,0 +1,17 @@
+# A member of 0.4.0 made an upgraded one give up later writes
+
+Status: fixed.
+
+**Found by** a model tester of this round's fixes.
+
+**How it showed.** During an upgrade, a member of 0.4.0 joined an overrule. An upgraded member followed it, and set aside a write that it had confirmed since.
+
+**Cause.** 0.4.0 drops the overrule's record from the membership, so its report passed for an overrule by 0.4.0.
+
+**Fix.** An overrule counts as one of 0.4.0 only if every voter of the new history has reported it without a record. See rule 4 of [the overrule](../recovery.md#the-overrule).
+
+**Test.** `bugs/scripts/released_member_undoes_overrule_rule.py`, which needs a build of 0.4.0, failed for the tester and passes with the fix. No test in the crates runs two releases.
+
+**Cost.** After an overrule by 0.4.0, an upgraded member rejoins only while all the new voters run. A member of 0.4.0 still gives up its own later writes.
+
+**Tried and failed.** Nothing.
