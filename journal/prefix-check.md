@@ -3,6 +3,8 @@
 **Result: until a cache has seen a key of its own, it moves to a revision only after looking there for objects under another prefix** (fbd22a6).
 If it finds some it serves nothing, until the first key is written or `--allow-empty-prefix` is given. A cache with data usually pays one read of one key, at its start.
 
+Since [wrong_prefix_with_keys](bugs/wrong_prefix_with_keys.md) only an object ends the checks, and the search has no limit.
+
 A cache with `--prefix /registy` was ready and listed nothing. Its bookmarks then carried informers past changes, which a correct cache never sent them again.
 
 | Option | Why not |

@@ -56,6 +56,14 @@ pub struct Options {
 }
 
 impl Options {
+    /// kube-apiserver puts a slash before its `--etcd-prefix`, so a cache in front of it does too.
+    pub(crate) fn complete_prefix(&mut self) {
+        let prefix = &mut self.settings.mirror.prefix;
+        if self.gateway.kubeconfig.is_some() && !prefix.is_empty() && !prefix.starts_with('/') {
+            prefix.insert(0, '/');
+        }
+    }
+
     /// What the keys of all collections start with.
     pub(crate) fn root(&self) -> &str {
         self.settings.mirror.root()
@@ -123,4 +131,23 @@ pub enum Gzip {
     Remote,
     /// None
     Never,
+}
+
+#[test]
+fn in_front_of_kube_apiserver_a_prefix_begins_with_a_slash() {
+    #[derive(clap::Parser)]
+    struct Command {
+        #[command(flatten)]
+        options: Options,
+    }
+    let root = |flags: &str| {
+        let line = format!("cache --listen=a:1 --upstream=b:1 {flags}");
+        let mut options = <Command as clap::Parser>::parse_from(line.split(' ')).options;
+        options.complete_prefix();
+        options.root().to_owned()
+    };
+    let in_front = "--kubeconfig=a --proxy-client-cert=b --proxy-client-key=c";
+    assert_eq!(root(&format!("--prefix=k8s.io {in_front}")), "/k8s.io");
+    assert_eq!(root(&format!("--prefix=/k8s.io {in_front}")), "/k8s.io");
+    assert_eq!(root("--prefix=k8s.io"), "k8s.io");
 }

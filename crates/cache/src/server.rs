@@ -24,7 +24,8 @@ const STATUS_PATH: &str = "/tidemark/status";
 const OWN_PATHS: [&str; 5] = ["/metrics", "/livez", "/readyz", "/healthz", STATUS_PATH];
 
 /// Runs one cache until `told_to_stop`.
-pub async fn run(options: Options, told_to_stop: CancellationToken) -> anyhow::Result<()> {
+pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyhow::Result<()> {
+    options.complete_prefix();
     let shutdown = CancellationToken::new();
     anyhow::ensure!(
         !options.settings.mirror.edge || options.gateway.kubeconfig.is_none(),

@@ -25,7 +25,7 @@ pub enum Prefix {
     Empty,
     /// It holds none of the objects, and there are some elsewhere.
     Wrong,
-    /// It has held keys, or need not be checked. That is final.
+    /// It has held objects, or need not be checked, or no read has to wait for the checks any more.
     Right,
 }
 
@@ -44,6 +44,8 @@ pub struct Proof {
     pub prefix: watch::Sender<Prefix>,
     /// See [`crate::Mirror::misses_objects`].
     pub misses_objects: AtomicBool,
+    /// The prefix counts as right, but no object has shown that yet.
+    pub awaits_object: AtomicBool,
 }
 
 impl Proof {
@@ -58,6 +60,7 @@ impl Proof {
             in_touch: watch::Sender::new(true),
             prefix: watch::Sender::new(Prefix::Unchecked),
             misses_objects: false.into(),
+            awaits_object: false.into(),
         }
     }
 

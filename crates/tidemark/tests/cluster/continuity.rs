@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use tempfile::TempDir;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
 use tonic::Status;
 
 use crate::harness::*;
@@ -174,30 +176,49 @@ async fn a_cache_with_a_wider_prefix_learns_that_the_one_before_it_has_started_o
     assert_eq!(names_once_served(last).await, ["new", "old"]);
 }
 
-/// The URL of a server that makes the store pass for etcd.
+/// The URL of a server that makes the store pass for etcd, and a way to close its connections.
 async fn as_if_etcd(
     cluster: &Cluster,
     refuses: impl Fn(&str) -> bool + Clone + Send + 'static,
-) -> String {
-    go_between(cluster, move |request| match request.uri().path() {
+) -> (String, Arc<Notify>) {
+    let server = go_between(cluster, move |request| match request.uri().path() {
         path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
         path if refuses(path) => refuse(Status::unavailable("")),
         _ => Continue(request),
-    })
-    .await
+    });
+    let server = server.await.replace("http://", "");
+    let listener = TcpListener::bind((cluster.stores[0].ip, 0)).await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let reset = Arc::new(Notify::new());
+    let resets = reset.clone();
+    tokio::spawn(async move {
+        loop {
+            let (mut near, _) = listener.accept().await.unwrap();
+            let reset = resets.clone().notified_owned();
+            let mut far = TcpStream::connect(&server).await.unwrap();
+            [&near, &far].iter().for_each(|it| _ = it.set_nodelay(true));
+            tokio::spawn(async move {
+                tokio::select! {
+                    () = reset => {}
+                    _ = tokio::io::copy_bidirectional(&mut near, &mut far) => {}
+                }
+            });
+        }
+    });
+    (url, reset)
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cache_follows_its_two_caches_when_both_start_over() {
     let mut cluster = Cluster::start(1, 0).await;
-    let etcd = as_if_etcd(&cluster, |_| false).await;
+    let (etcd, reset) = as_if_etcd(&cluster, |_| false).await;
     let both = [(); 2].map(|()| cluster.add_cache(&etcd, &[]).proxied_etcd_url.clone());
     cluster.add_cache(&both.join(","), &[]);
     cluster.caches.iter().for_each(Node::start);
     cluster.ready().await;
     let (store, inner, last) = (&cluster.stores[0], &cluster.caches[..2], &cluster.caches[2]);
     inner.iter().for_each(Node::pause);
-    store.restart().await;
+    reset.notify_waiters();
     store.etcd().put_pod("a", "n1").await;
     store.etcd().put_pod("a", "n1").await;
     store
@@ -220,20 +241,19 @@ async fn a_cache_that_loses_etcd_while_it_copies_assumes_no_restore() {
     let etcd = as_if_etcd(&cluster, move |path| {
         path.ends_with("/Status") && take_one().is_err()
     });
-    let etcd = etcd.await;
+    let (etcd, reset) = etcd.await;
     cluster.add_cache(&etcd, &[]).start();
-    let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    let cache = &cluster.caches[0];
     until("the copy to begin", async || {
         cache.log().contains("cannot survey the keys")
     })
     .await;
-    store.kill();
+    reset.notify_waiters();
     until("the loss", async || {
         cache.log().contains("no answer to a revision probe")
     })
     .await;
     allowed.store(usize::MAX, SeqCst);
-    store.start();
     cluster.ready().await;
     let resume = format!("{PODS}?watch=true&resourceVersion={held}");
     let event = cache.http().watch(&resume).await.next_change().await;

@@ -19,6 +19,7 @@ mod input;
 mod limits;
 mod moving_members;
 mod odd_upstreams;
+mod old_members;
 mod others_objects;
 mod overtaken;
 mod replaced_midway;

@@ -1,6 +1,7 @@
 //! A cache that looks for its objects in the wrong place never says that there are none.
 
 use crate::harness::*;
+use crate::strays::names_once_served;
 
 const ON_N1: &str = "/api/v1/pods?fieldSelector=spec.nodeName=n1";
 
@@ -158,7 +159,7 @@ async fn an_empty_store_is_served_and_no_bookmark_passes_the_first_object_elsewh
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_new_tenant_is_served_if_it_has_any_key_or_is_allowed_to_be_empty() {
+async fn a_new_tenant_is_served_if_it_has_an_object_or_is_allowed_to_be_empty() {
     for allowed in [true, false] {
         let arguments = ["--prefix=/tenant/", "--allow-empty-prefix"];
         let cluster = store_with_caches(&arguments[..1 + usize::from(allowed)]).await;
@@ -166,6 +167,7 @@ async fn a_new_tenant_is_served_if_it_has_any_key_or_is_allowed_to_be_empty() {
         store.put_pod("a", "n1").await;
         if !allowed {
             store.put("/tenant/undeclared/a", "{}").await;
+            store.put("/tenant/services/specs/default/a", "{}").await;
         }
         cluster.caches.iter().for_each(Node::start);
         cluster.ready().await;
@@ -173,4 +175,74 @@ async fn a_new_tenant_is_served_if_it_has_any_key_or_is_allowed_to_be_empty() {
             assert!(cache.http().names(ON_N1).await.is_empty());
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_is_no_object_does_not_make_a_prefix_right() {
+    for objects_come_first in [true, false] {
+        let cluster = store_with_caches(&["--prefix=/registy/"]).await;
+        let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+        store.put("/registy/lock", "").await;
+        if objects_come_first {
+            store.put_pod("a", "n1").await;
+        }
+        cluster.caches.iter().for_each(Node::start);
+        cache.ready().await;
+        if !objects_come_first {
+            cluster.ready().await;
+            store.put_pod("a", "n1").await;
+            until("the next search", async || {
+                cache.http().get(ON_N1).await.status != 200
+            })
+            .await;
+        }
+        expect_refusal(cache).await;
+        expect_refusals(&cluster.caches[1]).await;
+        assert!(cache.etcd().get("/registy/lock").await.is_some());
+    }
+}
+
+async fn put_keys_in_directories_of_their_own(store: &Etcd) {
+    let others = (0..9000).map(|nth| (format!("/apps/a{nth:04}/config"), String::new()));
+    for some in Vec::from_iter(others).chunks(100) {
+        store.put_all(some.to_vec()).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn objects_are_found_behind_any_number_of_other_directories() {
+    for objects_come_first in [true, false] {
+        let cluster = store_with_caches(&[]).await;
+        let store = cluster.stores[0].etcd();
+        put_keys_in_directories_of_their_own(&store).await;
+        if !objects_come_first {
+            cluster.caches.iter().for_each(Node::start);
+            cluster.ready().await;
+        }
+        store.put("/zone/pods/default/a", "{}").await;
+        for cache in &cluster.caches {
+            if objects_come_first {
+                cache.start();
+                cache.listening().await;
+            }
+            assert_eq!(cache.http().get(ON_N1).await.status, 429);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_with_an_empty_prefix_does_not_read_the_other_keys_again_for_each_write() {
+    let cluster = store_with_caches(&[]).await;
+    let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    put_keys_in_directories_of_their_own(&store.etcd()).await;
+    cache.start();
+    cache.ready().await;
+    assert!(names_once_served(cache).await.is_empty());
+    let ranges = "tidemark_etcd_requests_total{method=\"Range\"}";
+    let before = store.metric(ranges).await;
+    for _ in 0..10 {
+        store.etcd().put("/apps/counter", "").await;
+        assert!(cache.http().names(ON_N1).await.is_empty());
+    }
+    assert_eq!(store.metric(ranges).await, before);
 }

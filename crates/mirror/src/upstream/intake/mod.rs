@@ -1,6 +1,7 @@
 //! What the ingest applies: the feed, and the progress that probes prove without it.
 
 mod prefix;
+mod search;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -39,7 +40,7 @@ pub fn intake(
     }));
     async_stream::stream! {
         let _decoder = decoder;
-        prefix.pass().await;
+        prefix.pass(start.revision).await;
         let mut through = start.revision;
         loop {
             let is_within_reach = |probed: &Probed| {
@@ -60,7 +61,7 @@ pub fn intake(
                 }
                 Ok(batch) if batch.through <= through => {}
                 Ok(batch) => {
-                    prefix.pass().await;
+                    prefix.pass(batch.through).await;
                     prefix.heal_by(&batch);
                     through = batch.through;
                     yield Ok(batch);

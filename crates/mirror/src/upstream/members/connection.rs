@@ -106,6 +106,17 @@ impl Connection {
         })
     }
 
+    /// Whether it leads to a member of a release before 0.4.0, which answers a greeting like any probe.
+    pub fn is_before_0_4(&self) -> bool {
+        (self.greeted.header).is_some_and(|it| it.revision > 0 && it.member_id != 0)
+    }
+
+    /// Whether it is broken, and not just slow.
+    pub async fn has_ended(&self) -> bool {
+        let answer = timeout(PROBE_TIMEOUT, self.probe(Revision(0))).await;
+        matches!(answer, Ok(Err(failure)) if is_broken(&failure))
+    }
+
     /// Succeeds if the run that was trusted is still there. It need not have a leader.
     pub async fn check_alive(&self) -> anyhow::Result<()> {
         let answer = greet(&self.channel, &self.keys).await;

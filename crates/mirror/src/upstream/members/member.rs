@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tidemark_history::{HistoryId, KeyRange, Revision};
 use tidemark_net::Dialer;
 use tidemark_proto::etcdserverpb::ResponseHeader;
+use tidemark_proto::tidemark::v1::ProbeResponse;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout};
 use tonic::transport::Channel;
@@ -52,6 +53,8 @@ pub struct Member {
     pub(super) control: Arc<Control>,
     /// It outlasts `control`, and can still vouch for its successor unless it has broken.
     pub(super) last_trusted: Control,
+    /// The first unbroken connection to a member that records no overrules. See [`Member::was_overruled`].
+    first_unrecorded: Control,
     passing_on: Mutex<Channel>,
     /// It has answered with a history other than the mirror's, and not with the mirror's since.
     pub(super) has_diverged: AtomicBool,
@@ -85,6 +88,7 @@ impl Member {
             passing_on: Mutex::new(channel_for_clients(dialer, url, &control)?),
             control,
             last_trusted: Mutex::default(),
+            first_unrecorded: Mutex::default(),
             has_diverged: false.into(),
             is_stray: false.into(),
             is_cache: false.into(),
@@ -122,6 +126,19 @@ impl Member {
         *self.last_trusted.lock() = Some(connection.clone());
         self.has_diverged.store(false, Relaxed);
         self.note_seat(connection, answer.member_id);
+    }
+
+    /// Whether a member that does not say so itself has gone from the history `held` to `other` while it
+    /// ran. Only an overrule does that, while a stray is a new process.
+    pub(super) async fn was_overruled(&self, held: HistoryId, other: HistoryId) -> bool {
+        let Some(first) = self.first_unrecorded.lock().clone() else {
+            return false;
+        };
+        let is_of = |answer: &ProbeResponse, identity: HistoryId| {
+            answer.header.is_some_and(|it| it.cluster_id == identity.0)
+        };
+        let answer = timeout(PROBE_TIMEOUT, first.probe(Revision(0))).await;
+        is_of(&first.greeted, held) && matches!(answer, Ok(Ok(answer)) if is_of(&answer, other))
     }
 
     /// Stops all use of the member, if `failure` shows that it is no true etcd.
@@ -187,6 +204,16 @@ impl Member {
         _ = self.began_as_cache.set(is_cache);
         (self.has_same_prefix).store(greeted.has_same_prefix, Relaxed);
         let connection = Arc::new(connection);
+        if connection.is_before_0_4() {
+            let earlier = self.first_unrecorded.lock().clone();
+            let is_lost = match earlier {
+                Some(earlier) => earlier.has_ended().await,
+                None => true,
+            };
+            if is_lost {
+                *self.first_unrecorded.lock() = Some(connection.clone());
+            }
+        }
         Ok(self.control.lock().get_or_insert(connection).clone())
     }
 

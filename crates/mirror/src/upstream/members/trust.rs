@@ -88,6 +88,12 @@ impl Members {
         if probe.era != Era::NONE && answer.identity == probe.identity {
             answer.is_replaced = !self.is_same(member, &connection, probe, answer).await?;
         }
+        if probe.era != Era::NONE
+            && answer.identity != probe.identity
+            && member.was_overruled(probe.identity, answer.identity).await
+        {
+            connection.predecessors.lock().push(probe.identity);
+        }
         // A survey runs beside the probes, and may have judged by a history that is gone.
         let era = self.vouched.borrow().era;
         ensure!(era == probe.era, "the history was replaced meanwhile");

@@ -1,0 +1,58 @@
+//! A cache in front of a member that answers probes as release 0.3.0 does.
+
+use std::ops::ControlFlow::{Break, Continue};
+
+use futures::FutureExt;
+use tidemark_proto::tidemark::v1::barrier_client::BarrierClient;
+use tidemark_proto::tidemark::v1::{ProbeRequest, ProbeResponse};
+use tonic_prost::ProstCodec;
+
+use crate::harness::*;
+use crate::strays::names_once_served;
+
+/// The URL of the first store, which knows no greetings and names no predecessors there.
+async fn old_member(cluster: &Cluster) -> String {
+    let channel = cluster.stores[0].etcd().channel;
+    go_between(cluster, move |request| {
+        if !request.uri().path().ends_with("/Probe") {
+            return Continue(request);
+        }
+        let store = BarrierClient::new(channel.clone());
+        let probe = tower::service_fn(move |request: tonic::Request<ProbeRequest>| {
+            let (mut store, mut request) = (store.clone(), request.into_inner());
+            request.is_greeting = false;
+            async move {
+                Ok(tonic::Response::new(ProbeResponse {
+                    predecessors: Vec::new(),
+                    run_id: 0,
+                    ..store.probe(request).await?.into_inner()
+                }))
+            }
+        });
+        let mut server = tonic::server::Grpc::new(ProstCodec::default());
+        Break(async move { server.unary(probe, request).await }.boxed())
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn its_overrule_is_followed() {
+    let mut cluster = Cluster::start(3, 0).await;
+    let old = old_member(&cluster).await;
+    let upstream = [&*old, &cluster.stores[1].proxied_url].join(",");
+    cluster.add_cache(&upstream, &[]).start();
+    cluster.ready().await;
+    let (survivor, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    cluster.isolate(cache, Link::Cut);
+    cluster.stores[1..].iter().for_each(Node::kill);
+    let overrule = [
+        "overrule",
+        "--accept-data-loss",
+        "--endpoints",
+        &survivor.url,
+    ];
+    until("the overrule", async || tidemark(overrule).await.succeeded).await;
+    survivor.ready().await;
+    survivor.etcd().put_pod("a", "n1").await;
+    assert_eq!(names_once_served(cache).await, ["a"]);
+}

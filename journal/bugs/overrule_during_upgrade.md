@@ -1,0 +1,17 @@
+# A cache does not follow the overrule of a member of 0.3.0
+
+Status: fixed.
+
+**Found by** a model tester of the operator's tools.
+
+**How it showed.** The store served again, and the cache refused all consistent reads for good.
+
+**Cause.** Such a member does not name the history that its own has replaced, so it counted as a stray.
+
+**Fix.** The cache keeps its first connection to such a member. If the identity changes on that connection, the process has been overruled, since a stray would be a new process.
+
+**Test.** `old_members::its_overrule_is_followed`.
+
+**Cost.** It works only if that member has not been restarted between the loss of its majority and the overrule. Otherwise the cache has to be restarted with that member as its `--upstream`.
+
+**Tried and failed.** Nothing.
