@@ -107,6 +107,10 @@ impl Backend for EtcdSide {
         self.cache.mirror.oldest()
     }
 
+    fn first_revision(&self) -> Revision {
+        self.cache.mirror.first_revision()
+    }
+
     async fn evacuated_since(&self, arrived: Instant) {
         self.cache.hand_off.evacuated_since(arrived).await;
     }

@@ -63,6 +63,11 @@ pub trait Backend: Send + Sync + 'static {
         Revision(0)
     }
 
+    /// Nothing from before this revision may be served, since it may be of a replaced history.
+    fn first_revision(&self) -> Revision {
+        Revision(1)
+    }
+
     /// Completes when the watches that were asked for at `arrived` should resume on another server.
     async fn evacuated_since(&self, _arrived: Instant) {
         std::future::pending().await

@@ -119,6 +119,17 @@ impl<B: Backend> Front<B> {
         }
     }
 
+    /// Where to pass a request for `revision`, if that lies before a cache's window and the store may
+    /// still have it.
+    pub fn upstream_for_past(&self, revision: Revision) -> Option<Arc<dyn Upstream>> {
+        let Authority::Upstream(upstream) = &self.authority else {
+            return None;
+        };
+        let floor = self.view().floor;
+        let is_past = (self.backend.first_revision()..floor).contains(&revision);
+        is_past.then(|| upstream.clone())
+    }
+
     /// The oldest revision that may still be asked for, whatever the window holds.
     pub fn compacted(&self, view: &View<B::Indexes>) -> Revision {
         let present = (view.identity.0, self.backend.era());

@@ -7,6 +7,7 @@ use tonic::Status;
 
 const HOPS: &str = "tidemark-hops";
 const FROM_MEMBER: &str = "tidemark-from-member";
+const FROM_CACHE: &str = "tidemark-from-cache";
 const HISTORY: &str = "tidemark-member-history";
 const SPARES_SECRETS: &str = "tidemark-spares-secrets";
 const CLIENT: &str = "tidemark-client";
@@ -21,6 +22,8 @@ pub struct Route {
     pub needs_leader: bool,
     /// A member that is not serving passed this on, so no other member may pass it on again.
     pub from_member: bool,
+    /// A cache asks this for its own use. It is not passed on.
+    pub from_cache: bool,
     /// The history that such a member keeps, or zero if it does not know yet. Only a member of
     /// that history may take the write.
     pub history: u64,
@@ -44,6 +47,7 @@ impl Route {
         Ok(Self {
             needs_leader: is_set(HAS_LEADER),
             from_member: is_set(FROM_MEMBER),
+            from_cache: is_set(FROM_CACHE),
             history: number(headers, HISTORY),
             spares_secrets: is_set(SPARES_SECRETS),
             client: headers

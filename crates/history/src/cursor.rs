@@ -136,12 +136,19 @@ impl<I: Indexes> Cursor<I> {
     /// Ready when [`Cursor::read`] may have events or an error to give.
     pub fn poll_ready(&self, cx: &mut Context<'_>) -> Poll<()> {
         let mut mailbox = self.subscription.mailbox.lock();
+        mailbox.is_idle = true;
         let published = |(first, _)| first <= self.hub.view.load().revision();
         if mailbox.orphaned || mailbox.unread.is_some_and(published) {
             return Poll::Ready(());
         }
         (mailbox.waker.get_or_insert_with(|| cx.waker().clone())).clone_from(cx.waker());
         Poll::Pending
+    }
+
+    /// Says that the reader has something to send, which may take any time. Until it calls
+    /// [`Cursor::poll_ready`] again, it does not count for [`crate::History::first_awaited`].
+    pub fn note_busy(&self) {
+        self.subscription.mailbox.lock().is_idle = false;
     }
 
     /// The future of [`Cursor::poll_ready`].

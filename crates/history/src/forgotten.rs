@@ -9,6 +9,8 @@ pub struct Forgotten {
     pub known_from: Revision,
     directories: LastChanges,
     deleted_keys: LastChanges,
+    /// The revisions that held several events of one directory or key.
+    split: LastChanges,
 }
 
 impl Forgotten {
@@ -18,16 +20,32 @@ impl Forgotten {
             known_from,
             directories: LastChanges::new(known_from),
             deleted_keys: LastChanges::new(known_from),
+            split: LastChanges::new(known_from),
         }
     }
 
     /// Notes an event that is leaving the window.
     pub fn note<N>(&mut self, event: &Event<N>) {
-        let key = &event.record.key;
-        Topic::of_directories(key).for_each(|topic| self.directories.note(topic, event.revision));
-        if event.record.is_tombstone() {
-            (self.deleted_keys).note(Topic::of_name(key), event.revision);
+        let (key, revision) = (&event.record.key, event.revision);
+        for topic in Topic::of_directories(key) {
+            if self.directories.of(topic) == revision {
+                self.split.note(topic, revision);
+            }
+            self.directories.note(topic, revision);
         }
+        let name = Topic::of_name(key);
+        let before = (event.previous.as_ref()).map(|previous| previous.mod_revision);
+        if before.unwrap_or_else(|| self.deleted_keys.of(name)) == revision {
+            self.split.note(name, revision);
+        }
+        if event.record.is_tombstone() {
+            self.deleted_keys.note(name, revision);
+        }
+    }
+
+    /// A revision at or above the last forgotten one that held several events in `keys`.
+    pub fn last_split_in(&self, keys: &KeyRange) -> Revision {
+        self.split.of(Topic::of_range(keys))
     }
 
     /// A revision at or above the last forgotten event in `keys`. For a single key, only its

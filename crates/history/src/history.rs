@@ -87,7 +87,11 @@ impl<I: Indexes> History<I> {
     }
 
     fn hub(&self) -> &Arc<Hub<I>> {
-        (self.hub).get_or_init(|| Arc::new(Hub::new(self.draft.clone())))
+        self.hub.get_or_init(|| {
+            let mut first = self.draft.clone();
+            first.indexes.settle();
+            Arc::new(Hub::new(first))
+        })
     }
 
     /// The writer's own view, unpublished changes included. Cloning it is O(1).
@@ -208,6 +212,12 @@ impl<I: Indexes> History<I> {
         self.draft.compacted = self.draft.compacted.max(revision);
     }
 
+    /// The first revision in the window that an idle cursor has been woken for and has not read yet.
+    /// Trimming it would make a reader too old that has had no turn. This visits every cursor.
+    pub fn first_awaited(&self) -> Option<Revision> {
+        self.hub.get()?.first_awaited()
+    }
+
     /// Drops the window's events up to `through`, in time proportional to their number.
     pub fn trim(&mut self, through: Revision) {
         let view = &mut self.draft;
@@ -282,6 +292,7 @@ impl<I: Indexes> History<I> {
     /// Shows readers everything so far. The last revision must be complete.
     pub fn publish(&mut self) {
         let mut touched = std::mem::take(&mut self.touched);
+        self.draft.indexes.settle();
         if let Some(hub) = self.hub.get() {
             hub.publish(self.draft.clone(), &mut touched);
         }
@@ -314,6 +325,7 @@ impl<I: Indexes> History<I> {
         self.touched.clear();
         self.events_since_checkpoint = other.events_since_checkpoint;
         self.draft = other.draft;
+        self.draft.indexes.settle();
         self.hub()
             .publish_replacement(self.draft.clone(), is_continued);
     }

@@ -51,6 +51,9 @@ pub trait Indexes: Clone + Send + Sync + 'static {
     /// each. `topics` are sorted, and include every topic of those keys.
     fn remove_range(&mut self, keys: RangeInclusive<&[u8]>, topics: &[Topic]);
 
+    /// Finishes whatever the updates have put off. Called before readers see the indexes.
+    fn settle(&mut self) {}
+
     /// Notes an event that enters the window, at either end, whether or not it changes the head.
     fn remember(&mut self, _event: &Event<Self::Note>) {}
 

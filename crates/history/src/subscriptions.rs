@@ -23,6 +23,8 @@ pub(crate) struct Mailbox {
     pub unread: Option<(Revision, Revision)>,
     /// The history was swapped for another, so the revisions above mean nothing.
     pub orphaned: bool,
+    /// Its reader has asked for more and has nothing else to do, so it reads as soon as it runs.
+    pub is_idle: bool,
     pub group: Option<u64>,
     pub waker: Option<Waker>,
 }
@@ -148,6 +150,7 @@ impl<I: Indexes> Hub<I> {
         *subscription.mailbox.lock() = Mailbox {
             unread: (after < view.revision()).then(|| (after + 1, view.revision())),
             orphaned: !belongs(&view),
+            is_idle: false,
             group,
             waker: None,
         };
@@ -179,6 +182,18 @@ impl<I: Indexes> Hub<I> {
     pub fn subscribers(&self) -> usize {
         let shards = &self.registry.read().shards;
         shards.iter().map(|shard| shard.lock().by_topic.len()).sum()
+    }
+
+    /// See [`crate::History::first_awaited`].
+    pub fn first_awaited(&self) -> Option<Revision> {
+        let (floor, registry) = (self.view.load().floor, self.registry.read());
+        let awaited = |subscription: &Arc<Subscription>| {
+            let mailbox = subscription.mailbox.lock();
+            let (first, _) = mailbox.unread?;
+            (mailbox.is_idle && !mailbox.orphaned && first > floor).then_some(first)
+        };
+        let shards = registry.shards.iter();
+        (shards.filter_map(|shard| shard.lock().by_topic.values().filter_map(awaited).min())).min()
     }
 
     /// Publishes a view that adds events on these topics.

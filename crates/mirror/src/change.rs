@@ -36,6 +36,13 @@ impl Change {
         self.record.bytes() + self.previous.as_ref().map_or(0, |it| it.bytes())
     }
 
+    fn replaced_bytes(&self) -> usize {
+        let tombstone = Some(&self.record).filter(|record| record.is_tombstone());
+        (tombstone.into_iter().chain(&self.previous))
+            .map(|it| it.bytes())
+            .sum()
+    }
+
     /// Whether it has the version that it replaced, if there was one.
     pub fn is_complete(&self) -> bool {
         self.previous.is_some() || self.record.version == 1
@@ -57,6 +64,8 @@ pub struct Changes {
     pub incomplete: Option<Revision>,
     /// The memory of all the versions in `all`, each counted once.
     pub bytes: usize,
+    /// The part of that which a window pays for: the replaced versions, and the tombstones.
+    replaced_bytes: usize,
     /// The last version of each key in the run.
     latest: HashMap<Key, Arc<Record>>,
 }
@@ -68,6 +77,7 @@ impl Changes {
             all: VecDeque::new(),
             incomplete: None,
             bytes: 0,
+            replaced_bytes: 0,
             latest: HashMap::new(),
         }
     }
@@ -110,7 +120,9 @@ impl Changes {
             self.incomplete = Some(record.mod_revision);
         }
         self.bytes += record.bytes();
-        self.all.push_back(Change { record, previous });
+        let change = Change { record, previous };
+        self.replaced_bytes += change.replaced_bytes();
+        self.all.push_back(change);
     }
 
     /// Notes that the events up to `revision` could not all be read. What was read before them is
@@ -120,10 +132,11 @@ impl Changes {
         self.incomplete = Some(revision);
     }
 
-    /// Drops the oldest changes until the rest take at most `max_bytes`, and counts their revisions
-    /// as incomplete.
+    /// Drops the oldest changes until the rest would add at most `max_bytes` to a window, and counts
+    /// their revisions as incomplete.
     pub fn shrink_to(&mut self, max_bytes: usize) {
-        while let Some(oldest) = self.all.pop_front_if(|_| self.bytes > max_bytes) {
+        while let Some(oldest) = self.all.pop_front_if(|_| self.replaced_bytes > max_bytes) {
+            self.replaced_bytes -= oldest.replaced_bytes();
             self.bytes -= oldest.previous.map_or(0, |old| old.bytes());
             if self.is_unreplaced(&oldest.record) {
                 self.bytes -= oldest.record.bytes();
@@ -148,13 +161,10 @@ impl Changes {
         }
     }
 
-    /// The events after `floor`. They share nothing with any state, so they pay for all they hold.
-    pub fn into_events(mut self, index: &Index, floor: Revision) -> Vec<Event> {
-        let all = std::mem::take(&mut self.all).into_iter();
-        let event = |Change { record, previous }| match self.is_unreplaced(&record) {
-            true => Event::new(index, record, previous).apart(),
-            false => Event::new(index, record, previous),
-        };
+    /// The events after `floor`.
+    pub fn into_events(self, index: &Index, floor: Revision) -> Vec<Event> {
+        let all = self.all.into_iter();
+        let event = |Change { record, previous }| Event::new(index, record, previous);
         Vec::from_iter(all.filter(|it| it.record.mod_revision > floor).map(event))
     }
 

@@ -86,12 +86,20 @@ struct Posting {
     key: Key,
 }
 
+#[derive(Clone, Copy)]
+enum Edit {
+    Add,
+    Remove,
+}
+
 /// Each posting costs the ingest a few microseconds, and all readers wait for that. So an object with
 /// more labels than this has one posting for all of them, and is a candidate for any label's selector.
 const MAX_POSTED_LABELS: usize = 32;
 
 /// Topics are spread over this many trees, which a refill builds side by side.
 const SHARDS: usize = 64;
+/// Fewer changes to the postings are not worth waking other cores for.
+const MIN_PARALLEL_CHANGES: usize = 2048;
 /// So many are built at once. More would save a few milliseconds, and need fresh memory for longer.
 const BUILDERS: usize = 8;
 
@@ -129,6 +137,8 @@ pub struct Index {
     pub era: Era,
     /// Each sorted by topic, then key.
     shards: Arc<[Tree<Posting>]>,
+    /// Postings that are yet to be added or removed, in order. There are none in a published view.
+    unsettled: Vec<(Posting, Edit)>,
     /// No event of the window after this revision replaced an unreadable value.
     pub last_healed: Revision,
     /// Whether labels and fields have postings. A slice is small, so only its unreadable values do.
@@ -162,6 +172,7 @@ impl Index {
             catalog,
             era: Era::NONE,
             shards: shards.into(),
+            unsettled: Vec::new(),
             last_healed: Revision(0),
             has_terms: true,
             lease: None,
@@ -195,26 +206,25 @@ impl Index {
 
     /// Accounts for `record`, a new version or a tombstone, taking the place of `previous`.
     pub fn change(&mut self, previous: Option<&Record>, record: &Record) {
-        let key = &record.key;
+        self.change_later(previous, record);
+        self.settle();
+    }
+
+    /// The same, but the postings change only with [`Indexes::settle`].
+    fn change_later(&mut self, previous: Option<&Record>, record: &Record) {
         let posted = |version: &Record| match version.note {
             Some(Decoded::Object(_)) if !self.has_terms => Vec::new(),
             _ => postings_of(&self.catalog, version),
         };
         let (before, after) = (previous.map(posted).unwrap_or_default(), posted(record));
-        for &topic in before
-            .iter()
-            .filter(|topic| after.binary_search(topic).is_err())
-        {
-            let position = self.position(topic, key);
-            Arc::make_mut(&mut self.shards)[shard_of(topic)].remove(position);
-        }
-        for &topic in after
-            .iter()
-            .filter(|topic| before.binary_search(topic).is_err())
-        {
-            let (position, key) = (self.position(topic, key), key.clone());
-            Arc::make_mut(&mut self.shards)[shard_of(topic)]
-                .insert(position, Posting { topic, key });
+        for (topics, others, edit) in [
+            (&before, &after, Edit::Remove),
+            (&after, &before, Edit::Add),
+        ] {
+            for &topic in topics.iter().filter(|it| others.binary_search(it).is_err()) {
+                let key = record.key.clone();
+                self.unsettled.push((Posting { topic, key }, edit));
+            }
         }
     }
 
@@ -275,6 +285,14 @@ impl Postings {
     }
 }
 
+fn apply(shard: &mut Tree<Posting>, (posting, edit): (Posting, Edit)) {
+    let position = position(shard, posting.topic, &posting.key);
+    match edit {
+        Edit::Add => shard.insert(position, posting),
+        Edit::Remove => drop(shard.remove(position)),
+    }
+}
+
 fn position(shard: &Tree<Posting>, topic: Topic, key: &[u8]) -> usize {
     shard.partition_point(|posting| (posting.topic, &*posting.key) < (topic, key))
 }
@@ -325,10 +343,37 @@ impl Indexes for Index {
     type Note = Note;
 
     fn update(&mut self, event: &Event) {
-        self.change(event.previous.as_deref(), &event.record);
+        self.change_later(event.previous.as_deref(), &event.record);
+        // The topics of the next event depend on which foreign values there are.
+        if (event.versions()).any(|it| matches!(it.note, Some(Decoded::Foreign(_)))) {
+            self.settle();
+        }
+    }
+
+    /// A burst of new objects brings dozens of postings each, which all readers wait for. So each
+    /// shard takes its own, side by side with the others.
+    fn settle(&mut self) {
+        if self.unsettled.is_empty() {
+            return;
+        }
+        let edits = std::mem::take(&mut self.unsettled);
+        let shards = Arc::make_mut(&mut self.shards);
+        if edits.len() < MIN_PARALLEL_CHANGES {
+            for edit in edits {
+                apply(&mut shards[shard_of(edit.0.topic)], edit);
+            }
+            return;
+        }
+        let mut by_shard = vec![Vec::new(); SHARDS];
+        for edit in edits {
+            by_shard[shard_of(edit.0.topic)].push(edit);
+        }
+        (shards.par_iter_mut().zip(by_shard))
+            .for_each(|(shard, edits)| edits.into_iter().for_each(|edit| apply(shard, edit)));
     }
 
     fn remove_range(&mut self, keys: RangeInclusive<&[u8]>, topics: &[Topic]) {
+        self.settle();
         let mut by_shard = vec![Vec::new(); SHARDS];
         topics
             .iter()
@@ -398,6 +443,37 @@ mod tests {
     }
 
     #[test]
+    fn a_burst_leaves_its_postings_to_the_publication_which_makes_them_all() {
+        let catalog = Arc::new(Catalog::new("/registry/", "").unwrap());
+        let mut one_by_one = Index::assemble(catalog.clone(), Vec::new());
+        let empty = Snapshot::from_sorted(Revision(1), []);
+        let mut history = History::new(HistoryId(1), empty, one_by_one.clone());
+        let reader = history.reader();
+        for revision in 2..500 {
+            let labels =
+                Vec::from_iter((0..31).map(|nth| format!(r#""l{nth}":"{}""#, revision % 3)));
+            let pair = tidemark_proto::mvccpb::KeyValue {
+                key: format!("/registry/pods/default/{}", revision % 100).into(),
+                value: format!(r#"{{"metadata":{{"labels":{{{}}}}}}}"#, labels.join(",")).into(),
+                mod_revision: revision,
+                version: 1,
+                ..Default::default()
+            };
+            let record = admit(&catalog, (&pair).into());
+            one_by_one.change(history.change(record.clone()).as_deref(), &record);
+        }
+        assert_eq!(postings(&history.draft().indexes), []);
+        history.publish();
+        assert!(postings(&one_by_one).len() >= 3100);
+        assert!(postings(&reader.view().indexes) == postings(&one_by_one));
+    }
+
+    fn postings(index: &Index) -> Vec<(Topic, Key)> {
+        let all = index.shards.iter().flat_map(Tree::iter);
+        Vec::from_iter(all.map(|posting| (posting.topic, posting.key.clone())))
+    }
+
+    #[test]
     fn a_mass_delete_leaves_exactly_the_postings_of_the_other_keys() {
         let catalog = Arc::new(Catalog::new("/registry/", "").unwrap());
         let pod = |number: usize| {
@@ -426,10 +502,6 @@ mod tests {
                 .for_each(|record| part.push(&catalog, record));
             Index::assemble(catalog.clone(), vec![part])
         };
-        let postings = |index: &Index| {
-            let all = index.shards.iter().flat_map(Tree::iter);
-            Vec::from_iter(all.map(|posting| (posting.topic, posting.key.clone())))
-        };
         let mut pods: Vec<_> = (0..6000).map(pod).collect();
         let state = Snapshot::from_sorted(Revision(1), pods.iter().cloned());
         let mut history = History::new(HistoryId(1), state, index_of(&pods));
@@ -437,6 +509,7 @@ mod tests {
             |old: Arc<Record>| Arc::new(Record::tombstone(old.key.clone(), Revision(2)));
         history.delete_all(&Vec::from_iter(pods.drain(500..5500).map(tombstone)));
 
+        history.publish();
         let left = postings(&history.draft().indexes);
         assert!(left.len() >= 3 * pods.len() && left == postings(&index_of(&pods)));
     }

@@ -17,7 +17,7 @@ use crate::index::{Index, group_of};
 use crate::phase::{Course, Input, Phase, Step};
 use crate::refill::Refill;
 use crate::slices::fetch_slices;
-use crate::timing::{MAX_BACKFILL_REST, REFILL_DELAY, TRIM_INTERVAL};
+use crate::timing::{IDLE_WATCHER_GRACE, MAX_BACKFILL_REST, REFILL_DELAY, TRIM_INTERVAL};
 use crate::trimmed::Trimmed;
 use crate::upstream::{Backfill, Batch, Compacted, Copy, Found, Past, Upstream, intake};
 
@@ -26,6 +26,9 @@ const MAX_UNPUBLISHED_EVENTS: usize = 512;
 
 /// Few enough that the changes among them do not move the others far.
 const LOCATED_TOGETHER: usize = 32;
+
+/// While it waits for idle watchers, the window may hold twice its limit, and this much more.
+const GRACE_BYTES: usize = 256 << 20;
 
 /// Keeps `history` in step with upstream's for good, starting over whenever it must.
 pub async fn run(mirror: Arc<Mirror>, mut history: History<Index>) -> anyhow::Error {
@@ -74,6 +77,7 @@ pub async fn run(mirror: Arc<Mirror>, mut history: History<Index>) -> anyhow::Er
                 }
             }
         }
+        course.note_followed(start.identity, ingest.through);
         drop(ingest);
         proof.hold(start.era, Holding::Nothing);
         mirror.slices.with(|table| table.close());
@@ -102,6 +106,8 @@ struct Ingest<'a> {
     trims: Interval,
     /// When the head stood at which revision, oldest first.
     ages: VecDeque<(Instant, Revision)>,
+    /// The latest revision that has been taken out of `ages`, for being as old as the window.
+    aged: Revision,
 }
 
 impl<'a> Ingest<'a> {
@@ -133,6 +139,7 @@ impl<'a> Ingest<'a> {
             backfill: None,
             trims,
             ages: VecDeque::new(),
+            aged: Revision(0),
         };
         if course.phase.is_serving() {
             let mut index = Index::assemble(upstream.catalog.clone(), Vec::new());
@@ -179,6 +186,7 @@ impl<'a> Ingest<'a> {
                 found = when_present(self.backfill.as_mut().map(Backfill::next)) => match found {
                     Found::Past(past) => self.prepend(past),
                     Found::Oldest(oldest) => self.mirror.reach.raise_oldest(oldest),
+                    Found::Failure => self.mirror.reach.note_failure(),
                 },
                 _ = reach.changed() => {}
                 batch = self.feed.next() => if self.apply(batch).await.is_err() {
@@ -204,11 +212,12 @@ impl<'a> Ingest<'a> {
 
     /// Publishes a history that does not continue the last one.
     fn serve(&mut self, mut history: History<Index>, course: &Course) {
-        let (oldest, floor) = (course.oldest(), history.draft().floor);
+        let oldest = course.oldest(self.upstream.proof.names_history());
+        let floor = history.draft().floor;
         let is_extensible = oldest < floor && !matches!(self.phase, Phase::Edge(_));
         self.backfill =
             is_extensible.then(|| Backfill::new(self.upstream, self.start, oldest, floor));
-        self.mirror.reach.open(oldest, is_extensible);
+        (self.mirror.reach).open(oldest, course.last_replaced(), floor, is_extensible);
         // An edge sees only some of the events.
         if !matches!(self.phase, Phase::Edge(_)) {
             history.keep_track_of_forgotten();
@@ -341,14 +350,16 @@ impl<'a> Ingest<'a> {
     fn trim(&mut self) {
         let (now, settings) = (Instant::now(), &self.upstream.settings);
         let (view, head) = (self.history.draft(), self.history.draft().revision());
-        let mut floor = view.floor_to_fit(self.upstream.window_limit(view));
         while let Some((_, aged)) = self
             .ages
             .pop_front_if(|(at, _)| now - *at >= settings.window_age)
         {
-            // Clients watch from the revision of a read, which this may have been until just now.
-            floor = floor.max(aged - 1);
+            self.aged = aged;
         }
+        let held = self.mirror.holds.lowest(view.floor, settings.window_age);
+        let aged = held.map_or(self.aged, |held| held.min(self.aged));
+        // Clients watch from the revision of a read, which this may have been until just now.
+        let mut floor = self.floor_by_size(now).max(aged - 1);
         // For the same reason the head's events stay, however large they are.
         if !matches!(self.phase, Phase::Edge(_)) {
             floor = floor.min(head - 1);
@@ -363,6 +374,26 @@ impl<'a> Ingest<'a> {
             // What a backfill fetched now would be trimmed at once.
             self.stop_backfill();
         }
+    }
+
+    /// The floor at which the window fits its limit, unless that would take recent events from a
+    /// watcher that is only waiting for its turn. They may well not concern it.
+    fn floor_by_size(&self, now: Instant) -> Revision {
+        let view = self.history.draft();
+        let limit = self.upstream.window_limit(view);
+        let floor = view.floor_to_fit(limit);
+        let old = (self.ages).partition_point(|(at, _)| now - *at >= IDLE_WATCHER_GRACE);
+        let old = old
+            .checked_sub(1)
+            .map_or(self.aged, |last| self.ages[last].1);
+        if floor <= old.max(view.floor) {
+            return floor;
+        }
+        let Some(awaited) = self.history.first_awaited() else {
+            return floor;
+        };
+        let most = limit.saturating_mul(2).saturating_add(GRACE_BYTES);
+        (awaited - 1).clamp(old, floor).max(view.floor_to_fit(most))
     }
 
     fn prepend(&mut self, past: Past) {

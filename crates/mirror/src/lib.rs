@@ -7,6 +7,7 @@
 mod barrier;
 mod change;
 mod era;
+mod holds;
 mod index;
 mod ingest;
 mod metrics;
@@ -31,6 +32,7 @@ mod watch;
 
 pub use barrier::Unproven;
 pub use era::Era;
+pub use holds::Hold;
 pub use index::{Event, Index, IndexPart, Record, Snapshot, View, foreign_topic, malformed_topic};
 pub use metrics::Metrics;
 pub use mirror::Mirror;

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use tonic::transport::Channel;
 
 use crate::barrier::Holding;
+use crate::holds::{Hold, Holds};
 use crate::index::{Index, View};
 use crate::proof::Prefix;
 use crate::reach::Reach;
@@ -28,6 +29,7 @@ pub struct Mirror {
     pub(crate) upstream: Arc<Upstream>,
     pub(crate) slices: Arc<Slices>,
     pub(crate) reach: Reach,
+    pub(crate) holds: Holds,
     pub(crate) trimmed: Mutex<Trimmed>,
     /// When the window was last lost to compaction, within the present history.
     pub(crate) window_lost: watch::Sender<Option<Instant>>,
@@ -60,6 +62,7 @@ impl Mirror {
             old_states: Arc::new(OldStates::new(upstream.clone())),
             upstream,
             reach: Reach::default(),
+            holds: Holds::default(),
             trimmed: Mutex::default(),
             window_lost: watch::Sender::default(),
         });
@@ -71,7 +74,18 @@ impl Mirror {
     /// they cannot be had any more. The mirror must have its copy, and must have passed that revision.
     /// This waits for as long as the store does not answer.
     pub async fn old_state(&self, keys: &KeyRange, revision: Revision) -> Option<Arc<View>> {
-        self.old_states.get(keys, revision).await
+        // A new era's reach is set before its window is published, so it is read after the era.
+        let (era, reach) = (self.history().view().indexes.era, self.reach.extent());
+        // The revision may be from a replaced history that had the same identity.
+        if revision < reach.first || revision <= reach.last_replaced {
+            return None;
+        }
+        self.old_states.get(era, keys, revision).await
+    }
+
+    /// Keeps the events from `revision` on from ageing out of the window.
+    pub fn hold_window(&self, revision: Revision) -> Hold {
+        self.holds.hold(revision)
     }
 
     /// The published history. Its views hold a state only once a call with

@@ -4,7 +4,7 @@
 //! This is the decision alone. [`Course::step`] is told what happened, and says what to do next.
 //! `ingest.rs` does it.
 
-use tidemark_history::Revision;
+use tidemark_history::{HistoryId, Revision};
 
 use crate::barrier::{Holding, Probed};
 use crate::era::Era;
@@ -63,8 +63,13 @@ pub struct Course {
     pub phase: Phase,
     is_edge: bool,
     era: Era,
-    /// `None` until the first window of a later era is served.
-    oldest: Option<Revision>,
+    /// The first revision that was served in this era, or `None` until then. In the first era it is
+    /// that of an empty store.
+    first_served: Option<Revision>,
+    /// The history that is being followed, and the highest revision that any has been followed to.
+    followed: Option<(HistoryId, Revision)>,
+    /// The same as it stood when this era began.
+    replaced: Option<(HistoryId, Revision)>,
 }
 
 impl Phase {
@@ -99,14 +104,34 @@ impl Course {
             },
             is_edge,
             era: Era::FIRST,
-            oldest: Some(Revision(1)),
+            first_served: Some(Revision(1)),
+            followed: None,
+            replaced: None,
         }
     }
 
-    /// No watch is resumed from before this. After a replacement it is the first revision that was
-    /// served, since a client with a lower one may have it from the replaced history.
-    pub fn oldest(&self) -> Revision {
-        self.oldest.expect("it is asked only while serving")
+    /// No watch is resumed from before this, since its client may have the revision from a replaced
+    /// history. `names_history` says whether the store takes a new identity for each history.
+    pub fn oldest(&self, names_history: bool) -> Revision {
+        let first = self.first_served.expect("it is asked only while serving");
+        let identity = self.phase.start().map(|start| start.identity);
+        match self.replaced {
+            // Such a store has compacted all that lies before its new history, and refuses it itself.
+            Some((old, last)) if last < first && names_history && Some(old) != identity => last + 1,
+            // etcd's clients watch from the revision of a read, and expect that revision's events.
+            Some((_, last)) if last < first - 1 => first - 1,
+            _ => first,
+        }
+    }
+
+    /// The highest revision that is known to have been used by a replaced history.
+    pub fn last_replaced(&self) -> Revision {
+        self.replaced.unwrap_or_default().1
+    }
+
+    /// Call after each feed, with the revision that it came to.
+    pub fn note_followed(&mut self, identity: HistoryId, through: Revision) {
+        self.followed = Some((identity, through.max(self.followed.unwrap_or_default().1)));
     }
 
     pub fn step(&mut self, input: Input) -> Step {
@@ -115,14 +140,16 @@ impl Course {
                 if start.era != Era::NONE && Some(start) != failed =>
             {
                 let is_new_era = std::mem::replace(&mut self.era, start.era) != start.era;
-                self.oldest.take_if(|_| is_new_era);
+                if is_new_era {
+                    (self.first_served, self.replaced) = (None, self.followed);
+                }
                 self.phase = match (self.is_edge, has_state) {
                     (true, _) => Phase::Edge(start),
                     (false, false) => Phase::Starting(start),
                     (false, true) => Phase::Refilling(start),
                 };
                 if self.phase.is_serving() {
-                    self.oldest.get_or_insert(start.revision);
+                    self.first_served.get_or_insert(start.revision);
                 }
                 Step::Follow { start, is_new_era }
             }
@@ -145,7 +172,7 @@ impl Course {
             }
             (Phase::Refilling(start), Input::Refilled(revision)) => {
                 self.phase = Phase::Whole(start);
-                self.oldest.get_or_insert(revision);
+                self.first_served.get_or_insert(revision);
                 Step::Replace
             }
             (Phase::Whole(_) | Phase::Edge(_), Input::Refilled(_)) => {
@@ -195,7 +222,7 @@ mod tests {
             let phase = format!("{:?}", course.phase);
             let mut outcome = format!("{step}, {}", phase.split([' ', '(']).next().unwrap());
             if course.phase.is_serving() {
-                outcome += &format!(", {}", course.oldest());
+                outcome += &format!(", {}", course.oldest(false));
             }
             assert_eq!(outcome, expected, "{line}");
         }
@@ -227,6 +254,29 @@ mod tests {
             rested => Stay, Waiting
             1@10 => Follow, Edge, 1";
         play(true, transcript);
+    }
+
+    #[test]
+    fn a_history_that_lies_above_the_replaced_one_is_served_from_further_back() {
+        let oldest = |identity, revision, names_history| {
+            let probed = |era, identity, revision| {
+                Input::Probed(Probed {
+                    era: Era(era),
+                    identity: HistoryId(identity),
+                    revision: Revision(revision),
+                    ..Probed::default()
+                })
+            };
+            let mut course = Course::new(true);
+            course.step(probed(1, 7, 10));
+            course.step(probed(2, identity, revision));
+            course.note_followed(HistoryId(7), Revision(20));
+            course.step(probed(2, identity, revision));
+            course.oldest(names_history).0
+        };
+        assert_eq!([15, 21, 90].map(|at| oldest(8, at, true)), [15, 21, 21]);
+        assert_eq!([15, 21, 90].map(|at| oldest(8, at, false)), [15, 21, 89]);
+        assert_eq!([15, 21, 90].map(|at| oldest(7, at, true)), [15, 21, 89]);
     }
 
     #[test]

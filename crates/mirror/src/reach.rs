@@ -1,4 +1,13 @@
 //! How far back the window may be extended, and how far readers want it.
+//!
+//! A revision can be out of reach for four reasons, and each holds for different readers:
+//!
+//! | Reason | Kept in | Refuses |
+//! | --- | --- | --- |
+//! | It may be of a replaced history | `first` | Everybody, for the whole era |
+//! | Upstream has compacted it | `oldest` | Only those who need the events of all keys |
+//! | The window has no room for it | `is_extensible` | The same |
+//! | The attempts to fetch it failed | `failures` | Only those who were waiting for them |
 
 use tidemark_history::Revision;
 use tokio::sync::watch;
@@ -11,10 +20,18 @@ pub struct Reach(watch::Sender<Extent>);
 pub struct Extent {
     /// The lowest revision that a reader has waited to resume from.
     pub wanted: Option<Revision>,
-    /// No events from before this are fetched.
+    /// Nothing from before this is served, since it may be of a replaced history.
+    pub first: Revision,
+    /// The highest revision that is known to have been used by a replaced history.
+    pub last_replaced: Revision,
+    /// The window's floor when it was first published.
+    pub began: Revision,
+    /// The window is not extended to before this.
     pub oldest: Revision,
     /// Whether the window may still be extended.
     pub is_extensible: bool,
+    /// How often the backfill has given up.
+    pub failures: u64,
 }
 
 impl Reach {
@@ -26,12 +43,15 @@ impl Reach {
         self.0.subscribe()
     }
 
-    /// Waits until the window's `floor` is at or below `revision`, or never will be.
+    /// Waits until the window's `floor` is at or below `revision`, or never will be, or until the
+    /// attempts to get there have failed.
     pub async fn extend_to(&self, revision: Revision, floor: impl Fn() -> Revision) {
         let mut changes = self.0.subscribe();
+        let failures = self.extent().failures;
         loop {
             let extent = *changes.borrow_and_update();
-            if !extent.is_extensible || revision < extent.oldest || floor() <= revision {
+            let is_out_of_reach = !extent.is_extensible || revision < extent.oldest;
+            if is_out_of_reach || extent.failures > failures || floor() <= revision {
                 return;
             }
             self.0.send_if_modified(|extent| {
@@ -44,11 +64,29 @@ impl Reach {
     }
 
     /// Call before publishing a window that does not continue the last.
-    pub fn open(&self, oldest: Revision, is_extensible: bool) {
+    pub fn open(
+        &self,
+        first: Revision,
+        last_replaced: Revision,
+        floor: Revision,
+        is_extensible: bool,
+    ) {
         self.0.send_replace(Extent {
             wanted: None,
-            oldest,
+            first,
+            last_replaced,
+            began: floor,
+            oldest: first,
             is_extensible,
+            failures: self.extent().failures,
+        });
+    }
+
+    /// Those who are waiting give up. Whoever comes next has it tried again.
+    pub fn note_failure(&self) {
+        self.0.send_modify(|extent| {
+            extent.wanted = None;
+            extent.failures += 1;
         });
     }
 

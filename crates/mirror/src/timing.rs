@@ -70,6 +70,8 @@ pub const TOLERATED_PROBE_DELAY: Duration = Duration::from_millis(15);
 pub const MAX_REFILL_REST: Duration = Duration::from_secs(4);
 /// For so long after a start, the past of all keys gives way to nodes that wait for their own.
 pub const MAX_BACKFILL_REST: Duration = Duration::from_secs(2);
+/// After it has given up on older events, the mirror asks for none for this long.
+pub const BACKFILL_RETRY_PAUSE: Duration = Duration::from_secs(5);
 /// How often a long refill sends a probe, and changes its pace.
 pub const THROTTLE_INTERVAL: Duration = Duration::from_millis(10);
 /// A refill from the same revision would probably fail as the last did, so the next one waits this
@@ -105,6 +107,8 @@ pub const STALENESS_CHECK: Duration = Duration::from_millis(500);
 
 /// Often, so that each trim frees little and delays no event.
 pub const TRIM_INTERVAL: Duration = Duration::from_millis(50);
+/// How long events stay beyond the window's size, while an idle watcher has not had its turn at them.
+pub const IDLE_WATCHER_GRACE: Duration = Duration::from_secs(5);
 
 /// The time that so many ticks take.
 pub const fn duration_of(ticks: Ticks) -> Duration {

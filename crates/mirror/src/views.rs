@@ -46,7 +46,8 @@ impl Mirror {
         let (has_state, is_late) = (own.has_state, own.floor > revision);
         drop(own);
         let tries_slice = match has_state {
-            true => is_late && !state && self.reach.extent().is_extensible,
+            // The past of all keys may have filled the window, while this reader's is short.
+            true => is_late && !state && revision < self.reach.extent().began,
             false => is_late || state || self.is_edge(),
         };
         let refusal = match need.read().filter(|_| tries_slice) {
@@ -84,9 +85,18 @@ impl Mirror {
         self.history().view()
     }
 
-    /// No events from before this revision are fetched, as far as the mirror has found out.
+    /// The window will not reach back beyond this revision, as far as the mirror has found out.
     pub fn oldest(&self) -> Revision {
-        self.reach.extent().oldest
+        let reach = self.reach.extent();
+        match reach.is_extensible {
+            true => reach.oldest,
+            false => self.history().view().floor,
+        }
+    }
+
+    /// Nothing from before this revision may be served, since it may be of a replaced history.
+    pub fn first_revision(&self) -> Revision {
+        self.reach.extent().first
     }
 
     /// Follows the changes after `after` that `read` may select. `view` is one that meets the read's
@@ -126,10 +136,14 @@ impl Mirror {
     /// Whether the events before `view`'s floor are known to include none for `read` after
     /// `revision`, and at most one in it.
     pub fn was_quiet_from(&self, view: &View, read: &Read, revision: Revision) -> bool {
-        // A slice's floor says that by itself, and an edge has seen only some of the collection.
-        !view.indexes.is_of_slice()
-            && !self.is_edge()
-            && self.trimmed.lock().is_quiet_from(read, revision)
+        match &view.indexes.lease {
+            Some(lease) => {
+                let point = lease.contents.as_ref().and_then(|it| it.resume_point);
+                view.floor == revision && point == Some(revision)
+            }
+            // An edge has seen only some of the collection.
+            None => !self.is_edge() && self.trimmed.lock().is_quiet_from(read, revision),
+        }
     }
 
     async fn view(&self, need: Need<'_>, age: Age) -> Result<Arc<View>, Unproven> {
@@ -213,7 +227,7 @@ impl Mirror {
             spares_previous: read.selector.owner().is_some() && read.selector.reads_only_owner(),
         };
         let too_old = move || {
-            let oldest = self.oldest();
+            let oldest = self.first_revision();
             (want.after.is_some_and(|after| after < oldest)).then_some(Refusal::TooOld(oldest))
         };
         Box::pin(self.while_in_touch(async move {

@@ -65,6 +65,10 @@ impl Watch {
         }
     }
 
+    pub fn note_busy(&self) {
+        self.window.note_busy();
+    }
+
     pub fn poll_ready(&self, cx: &mut Context<'_>) -> Poll<()> {
         match self.past {
             Some(_) => Poll::Ready(()),

@@ -27,6 +27,8 @@ pub enum Update<R> {
         /// Nothing has happened to the slice after this revision except its past. It is at most
         /// `at`, and at most the join's `after`.
         quiet_from: Revision,
+        /// Whether that revision is known to hold at most one event of the slice.
+        is_resume_point: bool,
         /// The first piece, which is the only one of a small slice.
         piece: Piece<R>,
     },
@@ -139,6 +141,7 @@ impl<R> Unread<'_, R> {
             Ok(Kind::Joined) => Update::Joined {
                 at,
                 quiet_from,
+                is_resume_point: answer.is_resume_point,
                 piece,
             },
             Ok(Kind::More) => Update::More(piece),
@@ -169,13 +172,23 @@ impl<'a> UpdateWriter<'a> {
     }
 
     /// Adds a slice's first piece.
-    pub fn joined(&mut self, quiet_from: Revision, piece: Piece<Entry<'a>>) {
-        self.piece(Kind::Joined, quiet_from, piece);
+    pub fn joined(&mut self, quiet_from: Revision, is_resume_point: bool, piece: Piece<Entry<'a>>) {
+        let answer = SliceAnswer {
+            kind: Kind::Joined.into(),
+            quiet_from: quiet_from.0,
+            is_resume_point,
+            ..SliceAnswer::default()
+        };
+        self.piece(answer, piece);
     }
 
     /// Adds a further piece.
     pub fn more(&mut self, piece: Piece<Entry<'a>>) {
-        self.piece(Kind::More, Revision(0), piece);
+        let answer = SliceAnswer {
+            kind: Kind::More.into(),
+            ..SliceAnswer::default()
+        };
+        self.piece(answer, piece);
     }
 
     /// Adds a refusal.
@@ -195,14 +208,13 @@ impl<'a> UpdateWriter<'a> {
         });
     }
 
-    fn piece(&mut self, kind: Kind, quiet_from: Revision, piece: Piece<Entry<'a>>) {
+    fn piece(&mut self, answer: SliceAnswer, piece: Piece<Entry<'a>>) {
         self.answers.push(SliceAnswer {
             id: piece.id,
-            kind: kind.into(),
-            quiet_from: quiet_from.0,
             records: piece.state.len() as u32,
             events: piece.past.len() as u32,
             has_more: !piece.is_last,
+            ..answer
         });
         self.entries.extend(piece.state);
         piece.past.into_iter().for_each(|event| self.change(event));

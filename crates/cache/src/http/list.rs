@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::body::Body;
+use futures::StreamExt;
 use http::Response;
 use tidemark_history::HistoryId;
 use tidemark_kube::{Continue, Decoded, Freshness, ListMeta, Status};
@@ -129,6 +130,7 @@ async fn in_turn(
 ) -> Result<Response<Body>, Status> {
     // Already while it waits, since its snapshot counts against the allowance.
     let transfer = OpenTransfer::new(&call.api, &call.transfer);
+    let hold = call.hold_window(meta.revision);
     let mut objects = Objects::admit(call, selection, limit).await?;
     let page_end = end_page(&mut objects.selection, limit).await;
     if let Some((last, remaining)) = &page_end {
@@ -153,7 +155,7 @@ async fn in_turn(
         transfer,
         content_type,
         is_gzipped,
-        Box::pin(pieces),
+        Box::pin(pieces.inspect(move |_| _ = &hold)),
     ))
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tidemark_history::{Reader, Revision};
 use tidemark_kube::{Catalog, Status, Verb};
 use tidemark_mirror::selection::watch_topic;
-use tidemark_mirror::{Index, Need, Unproven, View, Watch};
+use tidemark_mirror::{Hold, Index, Need, Unproven, View, Watch};
 
 use super::Call;
 
@@ -77,6 +77,11 @@ impl Call {
             Some(kind) => kind.reach_back(revision).await,
             None => self.api.mirror.reach_back(revision).await,
         }
+    }
+
+    /// Keeps the changes after a state for as long as that is being sent.
+    pub fn hold_window(&self, revision: Revision) -> Option<Hold> {
+        (self.shown.is_none()).then(|| self.api.mirror.hold_window(revision))
     }
 
     pub fn was_quiet_from(&self, view: &View, revision: Revision) -> bool {

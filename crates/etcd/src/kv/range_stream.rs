@@ -10,11 +10,11 @@ use tidemark_kv::answer::KVS;
 use tidemark_kv::protobuf::{field_len, key_value_field_len, put_field, put_key_value_head};
 use tidemark_kv::query::{self, Selection};
 use tidemark_net::threads;
-use tidemark_proto::etcdserverpb::RangeResponse;
+use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
 use tonic::Status;
 
-use super::read::{SMALL_KEYS, fresh_view, in_turn, range_request, select};
-use crate::backend::Backend;
+use super::read::{SMALL_KEYS, fresh_view, in_turn, range_request, select, upstream_for_read};
+use crate::backend::{Backend, Upstream};
 use crate::bulk;
 use crate::call::Call;
 use crate::front::Front;
@@ -31,17 +31,19 @@ const PASSED_ON_BYTES: usize = 10 << 20;
 
 pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     let (request, keys) = range_request(&mut call).await?;
-    let streams = &call.front.range_streams;
     if let Some(upstream) = call.front.upstream_for(&keys) {
-        let memory = streams.take(&call.peer, PASSED_ON_BYTES).await?;
-        let (writer, response) = call.begin_response(bulk::CHUNK_BYTES);
-        let held = (memory, call.descriptor()?);
-        call.pipe_into(writer.allowing_pauses(), held, &*upstream, request)
-            .await?;
-        return Ok(response);
+        return pass_on(&call, &*upstream, request).await;
     }
-    let memory = streams.take(&call.peer, STREAM_BYTES).await?;
+    let memory = call
+        .front
+        .range_streams
+        .take(&call.peer, STREAM_BYTES)
+        .await?;
     let view = fresh_view(&call.front, request.serializable, request.revision).await?;
+    if let Some(upstream) = upstream_for_read(&call.front, &view, request.revision) {
+        drop((view, memory));
+        return pass_on(&call, &*upstream, request).await;
+    }
     let is_ordered_by_hand = query::sorts(&request) || query::filters(&request);
     let is_large = Cost::of_range(&view, &request).visits() > SMALL_KEYS;
     let choose = move |front: &Front<B>, view: &View<B::Indexes>| {
@@ -64,6 +66,23 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
         writer.finish(outcome).await;
         drop(memory);
     });
+    Ok(response)
+}
+
+async fn pass_on<B: Backend>(
+    call: &Call<B>,
+    upstream: &dyn Upstream,
+    request: RangeRequest,
+) -> Reply {
+    let memory = call
+        .front
+        .range_streams
+        .take(&call.peer, PASSED_ON_BYTES)
+        .await?;
+    let (writer, response) = call.begin_response(bulk::CHUNK_BYTES);
+    let held = (memory, call.descriptor()?);
+    call.pipe_into(writer.allowing_pauses(), held, upstream, request)
+        .await?;
     Ok(response)
 }
 

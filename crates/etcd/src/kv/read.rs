@@ -43,6 +43,10 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
         return call.pipe(&*upstream, request).await;
     }
     let view = fresh_view(&call.front, request.serializable, request.revision).await?;
+    if let Some(upstream) = upstream_for_read(&call.front, &view, request.revision) {
+        drop(view);
+        return call.pipe(&*upstream, request).await;
+    }
     let visits = Cost::of_range(&view, &request).visits();
     respond(&call, view, visits, move |front, view| {
         range_answer(
@@ -76,6 +80,10 @@ pub async fn txn<B: Backend>(call: &Call<B>, request: TxnRequest, footprint: Foo
     let may_be_stale =
         is_serializable(&request) && Revision(newest) <= call.front.view().revision();
     let view = fresh_view(&call.front, may_be_stale, oldest).await?;
+    if let Some(upstream) = upstream_for_read(&call.front, &view, oldest) {
+        drop(view);
+        return write::pass_on(call, &*upstream, request, &footprint).await;
+    }
     let visits = Cost::of_txn(&view, &request)?.visits();
     respond(call, view, visits, move |front, view| {
         // A large read gets a later view, in which its ranges may have grown.
@@ -153,6 +161,18 @@ pub async fn fresh_view<B: Backend>(
         return Ok(front.view());
     }
     Ok(view)
+}
+
+/// Where a cache passes a read at a revision that has left its window. Only the store can say whether
+/// that is compacted.
+pub fn upstream_for_read<B: Backend>(
+    front: &Front<B>,
+    view: &View<B::Indexes>,
+    revision: i64,
+) -> Option<Arc<dyn Upstream>> {
+    let revision = Revision(revision);
+    let is_missing = (front.compacted(view).max(Revision(1))..view.floor).contains(&revision);
+    is_missing.then(|| front.upstream_for_past(revision))?
 }
 
 /// A serializable read may be stale, but it includes the writes that this server has acknowledged.

@@ -422,7 +422,8 @@ impl<B: Backend> Stream<B> {
             self.slices.front.metrics.count_join(outcome);
             match answer {
                 Ok((contents, taken)) => {
-                    update.joined(contents.quiet_from, contents.piece(taken.take()))
+                    let piece = contents.piece(taken.take());
+                    update.joined(contents.quiet_from, contents.is_resume_point, piece)
                 }
                 Err((id, why)) => {
                     update.refused(*id, *why);

@@ -1,11 +1,15 @@
 //! Turns a create request into a watch, or into etcd's refusal.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use futures::FutureExt;
 use tidemark_history::{HistoryId, KeyRange, Revision};
 use tidemark_kv::Error;
 use tidemark_net::Descriptor;
 use tidemark_proto::etcdserverpb::watch_create_request::FilterType;
 use tidemark_proto::etcdserverpb::{WatchCreateRequest, WatchResponse};
+use tokio::time::timeout;
 use tonic::Status;
 
 use super::relay::Relay;
@@ -13,7 +17,8 @@ use super::sharing::Shape;
 use super::source::{Local, Source};
 use super::stream::{NO_WATCH, Watch, WatchStream};
 use crate::access;
-use crate::backend::Backend;
+use crate::backend::{Backend, Upstream};
+use crate::call::Call;
 
 /// The most watches on one stream. A progress request has to visit them all.
 const MAX_WATCHES: usize = 100_000;
@@ -28,6 +33,10 @@ const FIRST_REVISION: Revision = Revision(1);
 /// A watch may wait for a revision this far ahead. Our store counts from the clock's microseconds, so
 /// a cluster that was founded a second later is already further on.
 const MAX_AHEAD: i64 = 1_000_000;
+/// etcd reads all later revisions for a watch from the past, so only a recent start is passed on.
+const MAX_RELAYED_BEHIND: i64 = 1000;
+/// The stream's other watches wait while the events of one revision are fetched.
+const FLOOR_PATIENCE: Duration = Duration::from_secs(3);
 const TOO_MANY: &str = "tidemark: too many watches";
 
 impl<B: Backend> WatchStream<B> {
@@ -68,14 +77,17 @@ impl<B: Backend> WatchStream<B> {
             created: true,
             ..WatchResponse::default()
         };
-        let upstream = self.call.front.upstream_for(&keys);
+        let objection = self.objection(&request, &keys);
+        let mut upstream = self.call.front.upstream_for(&keys);
+        if upstream.is_none() && objection.is_none() {
+            upstream = upstream_at_floor(&self.call, Revision(request.start_revision)).await;
+        }
         let bytes = if upstream.is_some() {
             RELAY_BYTES
         } else {
             WATCH_BYTES
         } + request.key.len()
             + request.range_end.len();
-        let objection = self.objection(&request, &keys);
         if let (Some(upstream), None, None) = (&upstream, &objection, &self.relay_channel) {
             let descriptor = Descriptor::for_client(&self.call.peer.caller);
             self.relay_channel = descriptor.map(|it| (upstream.dedicated_channel(), it));
@@ -234,7 +246,7 @@ impl<B: Backend> WatchStream<B> {
         let view = backend.history().view();
         let reaching_back = (after < view.floor).then(|| {
             // A cache that follows this one asks in order to learn how far the window reaches.
-            if self.call.front.is_cache() && !self.call.accepts_zstd {
+            if self.call.front.is_cache() && !self.call.route.from_cache {
                 let (old_starts, history) = (self.old_starts.clone(), (identity.0, backend.era()));
                 return old_starts.resume(history, keys.clone(), after).boxed();
             }
@@ -259,4 +271,24 @@ impl<B: Backend> WatchStream<B> {
         self.next_id += 1;
         self.next_id - 1
     }
+}
+
+/// Where to pass a watch that starts at the window's floor, if the window cannot get the events
+/// of that revision. At the revision of its compaction etcd still has them, but not the versions
+/// that they replaced. On an idle etcd that is the current revision.
+async fn upstream_at_floor<B: Backend>(
+    call: &Call<B>,
+    start: Revision,
+) -> Option<Arc<dyn Upstream>> {
+    let front = &call.front;
+    let is_at_floor = || {
+        let view = front.view();
+        start == view.floor && view.revision() <= start + MAX_RELAYED_BEHIND
+    };
+    if front.backend.names_history() || call.route.from_cache || !is_at_floor() {
+        return None;
+    }
+    let fetching = timeout(FLOOR_PATIENCE, front.backend.reach_back(start - 1));
+    fetching.await.ok().filter(|()| is_at_floor())?;
+    front.upstream_for_past(start - 1)
 }

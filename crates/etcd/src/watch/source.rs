@@ -69,6 +69,7 @@ impl<I: Indexes> Source<I> {
         let Self::Local(local) = self else {
             unreachable!("a relay shares with nobody");
         };
+        local.cursor.note_busy();
         let read = local.cursor.read_through(through, |_| Flow::More);
         read.map(drop)
             .map_err(|too_old| Ending::TooOld(too_old.floor + 1))
@@ -138,6 +139,9 @@ impl<I: Indexes> Local<I> {
                 Flow::Enough
             }
         });
+        if !changes.is_empty() {
+            self.cursor.note_busy();
+        }
         read.map(|_| changes)
             .map_err(|too_old| Ending::TooOld(too_old.floor + 1))
     }

@@ -144,7 +144,14 @@ impl<B: Backend> WatchStream<B> {
         };
         match sent {
             Ok(()) => {}
-            Err(Ending::TooOld(oldest)) => self.cancel_as_too_old(id, oldest).await?,
+            Err(Ending::TooOld(mut oldest)) => {
+                // A cache may still be able to fetch much of what its window lacks.
+                let (source, reach) = (&self.watches[&id].source, self.call.front.backend.reach());
+                if !source.is_relay() && source.position() < reach {
+                    oldest = oldest.min(reach + 1);
+                }
+                self.cancel_as_too_old(id, oldest).await?;
+            }
             Err(Ending::Stream(status)) => return Err(status),
         }
         tokio::task::consume_budget().await;

@@ -24,6 +24,8 @@ pub struct Delivered {
     pub state: Option<Vec<Arc<Record>>>,
     /// The past is every event of the slice after this revision.
     pub floor: Revision,
+    /// The floor, if that is known to hold at most one event of the slice.
+    pub resume_point: Option<Revision>,
     pub past: Vec<Change>,
     /// Whether an event's new version may stand in for the one that it replaced, if both have the
     /// slice's owner.
@@ -36,6 +38,8 @@ pub struct SliceHistory {
     history: Mutex<History<Index>>,
     /// See [`Delivered::spares_previous`].
     spares_previous: bool,
+    /// See [`Delivered::resume_point`].
+    pub resume_point: Option<Revision>,
     /// How much less its state took as it arrived, packed, than [`Record::bytes`] says.
     packed_away: usize,
     /// Its part of `total`, which it pays for as long as anybody holds it.
@@ -83,6 +87,7 @@ impl SliceHistory {
         let contents = Self {
             history: Mutex::new(history),
             spares_previous: delivered.spares_previous,
+            resume_point: delivered.resume_point,
             packed_away,
             bytes: 0.into(),
             total,

@@ -4,16 +4,18 @@
 //! only as far back as some client wants. Mirrors that restart together ask the same member for the
 //! same segment, so it compresses each only once.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesOrdered;
-use tidemark_history::{KeyRange, Revision};
+use tidemark_history::{Key, KeyRange, Revision};
 use tidemark_proto::etcdserverpb::RangeRequest;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::tidemark::v1::{Block, ChangesRequest};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Streaming;
 
@@ -24,8 +26,8 @@ use super::watch::{Update, Watch, WatchOptions};
 use super::{absent_key, is_compacted};
 use crate::barrier::Probed;
 use crate::change::{Change, Changes, paired};
-use crate::index::{Event, View};
-use crate::timing::{BULK_SILENCE, ETCD_PAST_SILENCE};
+use crate::index::{Event, Record, View};
+use crate::timing::{BACKFILL_RETRY_PAUSE, BULK_SILENCE, ETCD_PAST_SILENCE};
 use crate::upstream::Upstream;
 
 /// etcd sends a watch that is catching up this many revisions at a time, ten times a second.
@@ -34,7 +36,7 @@ const SEGMENTS_AT_ONCE: usize = 12;
 /// For any watch from the past, etcd reads all later revisions under the lock that writes need. So
 /// a resume from further back than this is too old. journal/sparing-etcd.md has the figures.
 const MAX_ETCD_PAST_REVISIONS: i64 = 20_000;
-/// etcd loads a segment whole for every attempt, so one that keeps failing is given up as too old.
+/// etcd loads a segment whole for every attempt, so after this many its readers are told "too old".
 const MAX_PLAIN_ATTEMPTS: u32 = 3;
 
 /// The events after `floor`, up to the floor of the piece before.
@@ -49,7 +51,15 @@ pub enum Found {
     Past(Past),
     /// Upstream has no events from before this revision, or none may be fetched.
     Oldest(Revision),
+    /// The next segment could not be read this time.
+    Failure,
 }
+
+/// The segment that ends at this revision could not be read.
+struct GivenUp(Revision);
+
+/// A segment's outcome, and its source with the turn that it was made for.
+type Read = (Result<Past, GivenUp>, usize, Source);
 
 /// The segments that are being read, and the connections that read them.
 pub struct Backfill {
@@ -62,9 +72,13 @@ pub struct Backfill {
     checking: Option<AbortOnDropHandle<Result<Revision, Revision>>>,
     /// Everything after this revision is in the window or being read.
     asked_after: Revision,
-    /// Newest first. Each gives back its source, with the turn that it was made for.
-    reading: FuturesOrdered<AbortOnDropHandle<(Past, usize, Source)>>,
+    /// Newest first.
+    reading: FuturesOrdered<AbortOnDropHandle<Read>>,
     idle: Vec<(usize, Source)>,
+    /// After a failure, nothing is read until then.
+    rests_until: Instant,
+    /// For each key, the version that its earliest fetched event replaced.
+    replaced: HashMap<Key, Arc<Record>>,
 }
 
 impl Backfill {
@@ -79,11 +93,16 @@ impl Backfill {
             asked_after: floor,
             reading: FuturesOrdered::new(),
             idle: Vec::new(),
+            rests_until: Instant::now(),
+            replaced: HashMap::new(),
         }
     }
 
     /// Begins to read the next segments on the way back to `wanted`.
     pub fn reach_for(&mut self, wanted: Revision) {
+        if Instant::now() < self.rests_until {
+            return;
+        }
         if (self.oldest..self.checked).contains(&wanted) && self.checking.is_none() {
             self.checking = Some(AbortOnDropHandle::new(tokio::spawn(check(
                 self.upstream.clone(),
@@ -130,9 +149,37 @@ impl Backfill {
             Some(read) = self.reading.next() => {
                 let (past, turn, source) = read.expect("reading a segment does not panic");
                 self.idle.push((turn, source));
-                Found::Past(past)
+                match past {
+                    Ok(mut past) => {
+                        self.share_versions(&mut past.events);
+                        Found::Past(past)
+                    }
+                    Err(GivenUp(through)) => {
+                        (self.reading, self.asked_after) = (FuturesOrdered::new(), through);
+                        self.rests_until = Instant::now() + BACKFILL_RETRY_PAUSE;
+                        Found::Failure
+                    }
+                }
             }
             else => std::future::pending().await,
+        }
+    }
+
+    /// A window pays for a version with the event that replaces it. So where that event came in a
+    /// later segment, both have to hold the same copy. So does the state, if it has come. What is left
+    /// unpaid was live at the start, and a rebuild's second copy has room for that.
+    fn share_versions(&mut self, events: &mut [Event]) {
+        let view = self.upstream.history.view();
+        for event in events.iter_mut().rev() {
+            let live = || view.head.get(&event.current()?.key).cloned();
+            let later = self.replaced.remove(&event.record.key).or_else(live);
+            let version = |record: &Record| (record.mod_revision, record.version);
+            if let Some(same) = later.filter(|it| version(it) == version(&event.record)) {
+                event.record = same;
+            }
+            if let Some(previous) = &event.previous {
+                (self.replaced).insert(previous.key.clone(), previous.clone());
+            }
         }
     }
 }
@@ -227,7 +274,7 @@ impl Room {
 }
 
 impl Segment {
-    async fn read(mut self, source: &mut Source) -> Past {
+    async fn read(mut self, source: &mut Source) -> Result<Past, GivenUp> {
         let (upstream, through) = (source.upstream.clone(), self.through);
         let is_next = |view: &View| view.floor <= through;
         let (mut changes, indexes) = loop {
@@ -251,8 +298,7 @@ impl Segment {
                 Err(failure) if self.plain_attempts == MAX_PLAIN_ATTEMPTS => {
                     let through = self.through.0;
                     tracing::warn!(through, "giving up on older events: {failure:#}");
-                    changes.skip_through(self.through);
-                    break (changes, indexes);
+                    return Err(GivenUp(self.through));
                 }
                 Err(failure) => source.move_on("read older events", &failure).await,
             }
@@ -260,11 +306,11 @@ impl Segment {
         let mut replaced = ReplacedVersions::new(&upstream, source.start);
         changes.complete_damaged(&mut replaced).await;
         let floor = changes.incomplete.unwrap_or(self.after);
-        Past {
+        Ok(Past {
             floor,
             events: changes.into_events(&indexes, floor),
             is_oldest: self.is_oldest || floor > self.after,
-        }
+        })
     }
 
     async fn try_read(

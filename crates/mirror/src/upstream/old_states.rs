@@ -44,21 +44,28 @@ struct Kept {
     era: Era,
     keys: KeyRange,
     revision: Revision,
-    /// `None` if the store has compacted that revision, or too much has changed since.
-    view: Option<Arc<View>>,
+    view: Result<Arc<View>, Missing>,
     /// The memory of the versions that it does not share with the present state.
     own_bytes: usize,
     expires: Instant,
 }
 
+/// Why a state cannot be had.
+#[derive(Clone, Copy)]
+enum Missing {
+    Compacted,
+    /// Too much has changed since.
+    TooLarge,
+}
+
 impl Kept {
     fn answers(&self, era: Era, keys: &KeyRange, revision: Revision) -> bool {
-        // What could not be had at one revision cannot be had at an earlier one either.
-        let is_of_revision = match self.view {
-            Some(_) => revision == self.revision,
-            None => revision <= self.revision,
-        };
-        is_of_revision && era == self.era && self.keys.covers(keys)
+        era == self.era
+            && match self.view {
+                Ok(_) => revision == self.revision && self.keys.covers(keys),
+                Err(Missing::Compacted) => revision <= self.revision,
+                Err(Missing::TooLarge) => revision == self.revision && keys.covers(&self.keys),
+            }
     }
 }
 
@@ -72,18 +79,21 @@ impl OldStates {
     }
 
     /// See [`crate::Mirror::old_state`].
-    pub async fn get(self: &Arc<Self>, keys: &KeyRange, revision: Revision) -> Option<Arc<View>> {
+    pub async fn get(
+        self: &Arc<Self>,
+        era: Era,
+        keys: &KeyRange,
+        revision: Revision,
+    ) -> Option<Arc<View>> {
         let mut kept = self.kept.subscribe();
-        let era = self.upstream.history.view().indexes.era;
         loop {
             let start = self.upstream.proof.latest();
-            // The revision may be from a replaced history that had the same identity.
-            if start.era != era || (era > Era::FIRST && !self.upstream.proof.names_history()) {
+            if start.era != era {
                 return None;
             }
             let is_wanted = |kept: &&Kept| kept.answers(start.era, keys, revision);
             if let Some(found) = kept.borrow_and_update().iter().find(is_wanted) {
-                return found.view.clone();
+                return found.view.clone().ok();
             }
             tokio::select! {
                 biased;
@@ -121,14 +131,14 @@ impl OldStates {
         let expires = Instant::now() + OLD_STATE_LIFETIME;
         self.upstream.metrics.old_states.inc();
         if let Ok(fetched) = outcome {
-            let (view, own_bytes) = fetched.unzip();
+            let own_bytes = fetched.as_ref().map_or(0, |(_, bytes)| *bytes);
             self.kept.send_modify(|kept| {
                 kept.push_back(Kept {
                     era: start.era,
                     keys,
                     revision,
-                    view,
-                    own_bytes: own_bytes.unwrap_or(0),
+                    view: fetched.map(|(view, _)| view),
+                    own_bytes,
                     expires,
                 });
                 while kept.len() > MAX_KEPT
@@ -156,7 +166,7 @@ async fn fetch(
     revision: Revision,
     room: usize,
     busy: &mut Duration,
-) -> Result<Option<(Arc<View>, usize)>, Unanswered> {
+) -> Result<Result<(Arc<View>, usize), Missing>, Unanswered> {
     let latest = source.upstream.history.view();
     let (present, catalog) = (latest.head.clone(), latest.indexes.catalog.clone());
     if latest.identity != source.start.identity {
@@ -170,7 +180,7 @@ async fn fetch(
         let page = first_page(&present, &rest);
         let (versions, has_more) = match read(&mut source, &page, revision, busy).await {
             Ok(answer) => answer,
-            Err(failure) if is_compacted(&failure) => return Ok(None),
+            Err(failure) if is_compacted(&failure) => return Ok(Err(Missing::Compacted)),
             Err(failure) => {
                 source.move_on("read an old state", &failure).await;
                 failures += 1;
@@ -195,7 +205,7 @@ async fn fetch(
             records.push(record);
         }
         if own_bytes > room {
-            return Ok(None);
+            return Ok(Err(Missing::TooLarge));
         }
         rest.start = match (versions.last(), page.end) {
             (Some(last), _) if has_more => KeyRange::successor(&last.key),
@@ -206,7 +216,7 @@ async fn fetch(
     let state = Snapshot::from_sorted(revision, records);
     let index = Index::assemble(catalog, vec![postings]);
     let history = History::new(source.start.identity, state, index);
-    Ok(Some((history.reader().view(), own_bytes)))
+    Ok(Ok((history.reader().view(), own_bytes)))
 }
 
 /// The start of `range`, up to a key that makes it a page's worth in the `present` state.

@@ -6,6 +6,7 @@
 //! other was the same at every revision that a part could have been read at.
 
 use std::convert::Infallible;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -43,7 +44,11 @@ const MIN_PART_KEYS: u64 = 64;
 /// A stream gives way to waiting clients only between parts. And etcd counts the rest of a part
 /// again for every page.
 const MAX_PART_KEYS: u64 = 2048;
-const ETCD_PAGE_KEYS: i64 = 500;
+/// etcd holds several copies of a page while it sends it, and tells no sizes beforehand. So a stream's
+/// pages start small, and grow towards [`ETCD_PAGE_BYTES`] as far as the values so far allow.
+const ETCD_PAGE_KEYS: RangeInclusive<usize> = 8..=500;
+const ETCD_PAGE_BYTES: usize = 8 << 20;
+const ETCD_PAGE_GROWTH: usize = 8;
 /// etcd before 3.7 loads the values of a page even if only its keys are asked for, so large pages cost
 /// it memory. Small ones cost it time, since it counts the rest of the range for each.
 const ETCD_SURVEY_PAGES: u64 = 32;
@@ -140,7 +145,7 @@ async fn copy_parts(
     queue: Arc<Mutex<Vec<(usize, KeyRange)>>>,
     throttle: Arc<Throttle>,
 ) -> Vec<Part> {
-    let mut copied = Vec::new();
+    let (mut copied, mut page_keys) = (Vec::new(), *ETCD_PAGE_KEYS.start());
     loop {
         let _turn = throttle.turn().await;
         let Some((position, rest)) = take_part(&source, &mut queue.lock()) else {
@@ -151,7 +156,9 @@ async fn copy_parts(
             rest,
             ..Part::default()
         };
-        while let Err(failure) = read(&mut source, &mut part).await {
+        while let Err(failure) = read(&mut source, &mut part, &mut page_keys).await {
+            // The page may have been too large to arrive in time.
+            page_keys = *ETCD_PAGE_KEYS.start();
             source.move_on("copy the keys", &failure).await;
         }
         copied.push(part);
@@ -208,7 +215,7 @@ async fn survey(source: &mut Source) -> anyhow::Result<Vec<Bytes>> {
     }
 }
 
-async fn read(source: &mut Source, part: &mut Part) -> anyhow::Result<()> {
+async fn read(source: &mut Source, part: &mut Part, page_keys: &mut usize) -> anyhow::Result<()> {
     if part.rest.is_empty() {
         return Ok(());
     }
@@ -234,7 +241,14 @@ async fn read(source: &mut Source, part: &mut Part) -> anyhow::Result<()> {
         return Ok(());
     }
     loop {
-        let page = page(source, &part.rest, ETCD_PAGE_KEYS, false).await?;
+        let page = page(source, &part.rest, *page_keys as i64, false).await?;
+        let bytes: usize = page.kvs.iter().map(|kv| kv.value.len()).sum();
+        if let Some(fitting) = (page.kvs.len() * ETCD_PAGE_BYTES).checked_div(bytes) {
+            *page_keys = fitting.min(*page_keys * ETCD_PAGE_GROWTH);
+        } else {
+            *page_keys *= ETCD_PAGE_GROWTH;
+        }
+        *page_keys = (*page_keys).clamp(*ETCD_PAGE_KEYS.start(), *ETCD_PAGE_KEYS.end());
         let revision = revision_in(page.header.as_ref(), start.identity)?;
         page.kvs.iter().try_for_each(check_live)?;
         let mut records = Vec::from_iter(page.kvs.iter().map(|kv| admit(catalog, kv.into())));

@@ -102,7 +102,8 @@ impl WatchOptions {
         (requests.try_send(WatchRequest { request_union })).expect("the queue is empty");
         let mut request = tonic::Request::new(outgoing);
         let is_set = MetadataValue::from_static("true");
-        request.metadata_mut().insert("hasleader", is_set);
+        request.metadata_mut().insert("hasleader", is_set.clone());
+        request.metadata_mut().insert("tidemark-from-cache", is_set);
         let max_bytes = match (allows_fragments, self.with_previous) {
             (true, _) => usize::MAX,
             (false, true) => MAX_WHOLE_BYTES_WITH_PREVIOUS,

@@ -1,6 +1,6 @@
 //! A slice's state and past at one revision, and the pieces in which they leave.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use crate::{Change, Piece, Refusal, Slice, SliceId};
@@ -24,6 +24,8 @@ pub struct Cut<I: Indexes> {
     pub(super) max_bytes: usize,
     /// How many events were looked at to find its past.
     pub(super) searched: usize,
+    /// Forgotten revisions that are known to have held at most one event of the slice.
+    pub(super) unsplit: RangeInclusive<Revision>,
     pub(super) found: Found<I>,
 }
 
@@ -51,6 +53,8 @@ pub struct Outgoing<N> {
     pub id: SliceId,
     /// Nothing has happened to the slice after this revision except its past.
     pub quiet_from: Revision,
+    /// Whether that revision is known to hold at most one event of the slice.
+    pub is_resume_point: bool,
     /// Whether `records` lie side by side in the history, so that other streams may cut alike.
     pub is_range: bool,
     records: Tree<Arc<Record<N>>>,
@@ -129,6 +133,7 @@ impl<I: Indexes> Cut<I> {
         Ok(Outgoing {
             id: self.id,
             quiet_from,
+            is_resume_point: self.unsplit.contains(&quiet_from),
             is_range,
             unsent: Extent {
                 records: positions,

@@ -59,6 +59,8 @@ pub struct Index<N> {
     first_serial: i64,
     /// Of the groups that were dropped for being empty.
     dropped: LastChanges,
+    /// The revisions that have left the log, and held several events of one group.
+    split: LastChanges,
     /// Nothing is known of the events up to here.
     known_from: Revision,
 }
@@ -114,6 +116,7 @@ impl<N> Index<N> {
             floor: revision,
             first_serial: 0,
             dropped: LastChanges::new(Revision(0)),
+            split: LastChanges::new(Revision(0)),
             known_from: revision,
         }
     }
@@ -188,10 +191,13 @@ impl<N> Index<N> {
             for name in groups_of(places) {
                 let group = self.group(name);
                 group.serials.pop_front();
-                group.forgotten = event.revision;
+                let earlier = std::mem::replace(&mut group.forgotten, event.revision);
                 if group.serials.is_empty() && group.state.records().is_empty() {
                     self.groups.remove(&name);
                     self.dropped.note(name, event.revision);
+                }
+                if earlier == event.revision {
+                    self.split.note(name, earlier);
                 }
             }
         }
@@ -259,6 +265,18 @@ impl<N> Index<N> {
         [group_of(&self.collection, owner), UNREADABLE]
             .map(|name| Some(self.groups.get(&name)?.state.clone()))
             .map(|state| state.filter(|state| !state.records().is_empty()))
+    }
+
+    /// A revision at or above the last that has left the log, and may have held several events of
+    /// the slice.
+    pub fn last_split(&self, part: &Part) -> Revision {
+        let Part::Owner(owner) = part else {
+            return self.floor;
+        };
+        let unreadable = self.groups.get(&UNREADABLE).map(|group| group.forgotten);
+        let unreadable = unreadable.unwrap_or(self.dropped.of(UNREADABLE));
+        let own = self.split.of(group_of(&self.collection, owner));
+        own.max(unreadable).max(self.known_from)
     }
 
     /// How many events of the collection came after `after`.

@@ -263,7 +263,7 @@ impl<I: Cataloged> Source<I> {
     pub fn join(&mut self, stream: StreamId, join: Join) -> Result<(Subscriber, Cut<I>), Refusal> {
         let (slice, at) = (Arc::new(join.slice), self.view.revision());
         let after = join.after.unwrap_or(at).min(at);
-        let mut searched = 0;
+        let (mut searched, mut last_split) = (0, self.forgotten.last_split_in(&slice.keys));
         let (collection, found) = match &slice.filter {
             Some(filter) => {
                 let index = self.index_for(&slice.keys, filter, join.after)?;
@@ -273,6 +273,7 @@ impl<I: Cataloged> Source<I> {
                     Part::Owner(_) => past.len(),
                     Part::Shard(_) => index.events_after(after),
                 };
+                last_split = index.last_split(&filter.part);
                 let collection = index.collection.clone();
                 let found = match &filter.part {
                     Part::Owner(name) => Found::Owner(index.states_of(name), past, quiet_from),
@@ -308,6 +309,7 @@ impl<I: Cataloged> Source<I> {
             after,
             max_bytes: join.max_bytes,
             searched,
+            unsplit: last_split + 1..=self.floor,
             found,
         };
         Ok((subscriber, cut))

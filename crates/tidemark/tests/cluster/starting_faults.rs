@@ -112,10 +112,14 @@ async fn a_resume_from_before_the_compaction_fetches_nothing_and_spoils_no_other
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_past_of_creations_stays_within_the_window() {
+async fn a_past_of_objects_that_are_no_longer_live_stays_within_the_window() {
     let cluster = start_as_if_on_etcd(&["--window-bytes", "2MiB"]).await;
     let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
     let before = store.put_pod("first", "n1").await;
+    put_large_pods(&store, 320).await;
+    // What is still live costs the window nothing, as it did before the restart.
+    cache.restart().await;
+    assert_eq!(first_event(cache, PODS, before).await["type"], "ADDED");
     put_large_pods(&store, 320).await;
     cache.restart().await;
     let event = first_event(cache, PODS, before).await;

@@ -112,10 +112,24 @@ impl Follower {
     pub fn read(&mut self, through: Revision) -> Result<Progress, Failure> {
         let mut is_caught_up = false;
         if !self.cursor.has_deferred() {
-            let head = self.read_revisions(through)?;
+            let mut head = self.read_revisions(through)?;
+            // A break between two chunks would leave the client at a revision that it cannot resume
+            // from, so a chunk goes on to the next resume point if it can.
+            while let Position::Split(split) = self.position()
+                && split < head.min(through)
+                && !self.output.is_overfull()
+            {
+                head = self.read_revisions(split + 1)?;
+                if self.cursor.position() == split {
+                    break;
+                }
+            }
             is_caught_up = self.cursor.position() >= head.min(through);
         }
         self.read_deferred().map_err(Failure::Other)?;
+        if !self.output.is_empty() {
+            self.cursor.note_busy();
+        }
         Ok(Progress {
             has_written: !self.output.is_empty(),
             is_caught_up,
@@ -183,7 +197,7 @@ impl Follower {
                 Some(change) if let Err(status) = output.prepare(&change) => {
                     failure = Some(Failure::Unwritable(status));
                 }
-                Some(_) if output.is_full() => return Flow::Defer,
+                Some(_) if output.is_overfull() => return Flow::Defer,
                 Some(change) => {
                     tally.count(revision);
                     output.write(&change);

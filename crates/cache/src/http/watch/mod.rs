@@ -87,7 +87,12 @@ async fn with_state(
     {
         Some(records) => (tiny_state(&records, &mut renderer, end)?, false),
         // Boxed, because most of a fleet's states are tiny, and all would pay for its size.
-        None => Box::pin(large_state(call, selection, &mut renderer, end)).await?,
+        None => {
+            let hold = call.hold_window(revision);
+            let state = Box::pin(large_state(call, selection, &mut renderer, end));
+            let (pieces, is_gzipped) = state.await?;
+            (pieces.inspect(move |_| _ = &hold).boxed(), is_gzipped)
+        }
     };
     let content_type = content_type(&renderer);
     let passed_over = bad.passed_over.filter(|_| call.may_name_others());
@@ -151,40 +156,69 @@ async fn resume(
     revision: Revision,
     bookmarks: bool,
 ) -> Result<Response<Body>, Status> {
-    match call.api.hand_off.resume(revision) {
-        Resume::Serve => {}
-        Resume::SendOn(_) => return Ok(Box::pin(send_on(call, revision)).await),
-        Resume::Refuse => {
-            call.transfer.connection.close_gracefully();
-            return Err(call.retry_later(Unproven::Stale));
-        }
-    }
-    call.require_same_definition(revision)?;
     let is_known_whole = revision <= FIRST_REVISION;
     let (start, oldest_needed) = match is_known_whole {
         true => (Start::Resumable, revision),
         false => (Start::Unverified, revision - 1),
     };
-    // This comes first, because the history may be replaced while it waits.
-    let need = Need::EventsOf(&call.read);
-    let view = call.view_back_to(need, oldest_needed).await?;
-    if view.floor > oldest_needed {
-        let point = call.same_point_in_window(&view, revision);
-        let point = point.ok_or_else(|| Status::too_old(revision, view.floor + 1))?;
-        call.api.hand_off.note_resume(call.transfer.connection.id());
-        return changes_after(call, &view, point, Start::Resumable, bookmarks);
+    let (need, hand_off) = (Need::EventsOf(&call.read), &call.api.hand_off);
+    let mut has_waited = false;
+    let (view, after, start) = loop {
+        match hand_off.resume(revision) {
+            Resume::Serve => {}
+            Resume::SendOn(_) => return Ok(Box::pin(send_on(call, revision)).await),
+            Resume::Refuse => {
+                call.transfer.connection.close_gracefully();
+                return Err(call.retry_later(Unproven::Stale));
+            }
+        }
+        call.require_same_definition(revision)?;
+        // This comes first, because the history may be replaced while it waits.
+        let view = call.view_back_to(need, oldest_needed).await?;
+        if view.floor > oldest_needed {
+            match Box::pin(after_quiet_spell(call, view, revision)).await {
+                Ok((view, point)) => break (view, point, Start::Resumable),
+                // The cache may have lost its window meanwhile, and others may still have theirs.
+                Err(_) if hand_off.resume(revision) != Resume::Serve => continue,
+                Err(status) => return Err(status),
+            }
+        }
+        if view.revision() >= revision || std::mem::replace(&mut has_waited, true) {
+            break (view, revision, start);
+        }
+        // Either this cache lags, or the revision is from another history, and waiting for it would
+        // skip every change until then. The barrier tells which. Only a 410 makes all clients list again.
+        let fresh = Box::pin(call.fresh_view(Need::Changes)).await?;
+        // Only a store that names its histories tells their revisions apart by itself.
+        let is_named = fresh.identity != view.identity && call.api.mirror.names_history();
+        if fresh.revision() < revision {
+            return Err(Status::expired(format!(
+                "too old resource version: the store has not reached {revision}, so it is from another history"
+            )));
+        } else if fresh.indexes.era != view.indexes.era && !is_named {
+            break (view, revision, start);
+        }
+        // The window may have been replaced during that wait, so the resume is judged again.
+    };
+    hand_off.note_resume(call.transfer.connection.id());
+    changes_after(call, &view, after, start, bookmarks)
+}
+
+/// For a resume whose own revision `view` does not hold: a view, and a point in its window to start
+/// from instead. It fails as too old unless the client is known to have missed nothing until there.
+async fn after_quiet_spell(
+    call: &Call,
+    mut view: Arc<View>,
+    revision: Revision,
+) -> Result<(Arc<View>, Revision), Status> {
+    if call.shown.is_none() && !call.was_quiet_from(&view, revision) {
+        // A slice's source may have forgotten that revision's events, but not how many there were.
+        view = (call.view_back_to(Need::EventsOf(&call.read), revision)).await?;
     }
-    // Either this cache lags, or the revision is from another history, and waiting for it would
-    // skip every change until then. The barrier tells which. Only a 410 makes all clients list again.
-    if view.revision() < revision
-        && Box::pin(call.fresh_view(Need::Changes)).await?.revision() < revision
-    {
-        return Err(Status::expired(format!(
-            "too old resource version: the store has not reached {revision}, so it is from another history"
-        )));
+    match call.same_point_in_window(&view, revision) {
+        Some(point) => Ok((view, point)),
+        None => Err(Status::too_old(revision, view.floor + 1)),
     }
-    call.api.hand_off.note_resume(call.transfer.connection.id());
-    changes_after(call, &view, revision, start, bookmarks)
 }
 
 fn changes_after(

@@ -100,6 +100,14 @@ impl Output {
         self.bytes.len() >= CHUNK_BYTES || self.shared.last().is_some_and(has_enough)
     }
 
+    /// Whether it is too full even for the rest of a revision that has been begun.
+    pub fn is_overfull(&self) -> bool {
+        let has_too_much = |last: &SharedEvent| {
+            !self.is_busy() || (last.ends_run && last.total_bytes >= 2 * BACKLOG_BYTES)
+        };
+        self.bytes.len() >= 2 * CHUNK_BYTES || self.shared.last().is_some_and(has_too_much)
+    }
+
     fn is_busy(&self) -> bool {
         self.load
             .as_ref()
@@ -241,7 +249,7 @@ impl Output {
         }
     }
 
-    /// The change must be prepared, and there must be room: see [`Output::is_full`].
+    /// The change must be prepared, and there must be room: see [`Output::is_overfull`].
     pub fn write(&mut self, change: &Change) {
         let (record, length) = (change.record, change.record.value.len());
         let framing = Framing::Change(change.kind, change.revision);

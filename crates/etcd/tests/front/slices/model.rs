@@ -93,11 +93,16 @@ impl Checker {
                 Update::Joined {
                     at,
                     quiet_from,
+                    is_resume_point,
                     piece,
                 } => {
                     assert_eq!(at, self.through);
                     if let Some(told) = self.told.get_mut(&piece.id) {
                         assert!(told.cut.replace((at, quiet_from)).is_none());
+                        let last = (written.iter())
+                            .filter(|it| it.record.mod_revision == quiet_from)
+                            .filter(|it| concerns(&told.join.slice, it));
+                        assert!(!is_resume_point || last.count() <= 1);
                     }
                     self.add(piece);
                 }

@@ -76,7 +76,13 @@ impl Joins {
     }
 
     /// Notes that the join `id` was cut at `at`. Its first piece comes next.
-    pub fn cut(&mut self, id: SliceId, at: Revision, quiet_from: Revision) -> anyhow::Result<()> {
+    pub fn cut(
+        &mut self,
+        id: SliceId,
+        at: Revision,
+        quiet_from: Revision,
+        is_resume_point: bool,
+    ) -> anyhow::Result<()> {
         let Some(pending) = self.0.get_mut(&(id & !1)) else {
             return Ok(());
         };
@@ -93,6 +99,7 @@ impl Joins {
                 at,
                 state: pending.ask.with_state.then(Vec::new),
                 floor: quiet_from,
+                resume_point: is_resume_point.then_some(quiet_from),
                 past: Vec::new(),
                 spares_previous: pending.ask.want.spares_previous,
             });
@@ -217,7 +224,7 @@ fn slices_that_outgrow_the_limit_together_are_given_up_largest_first() {
         };
         joins.begin(ask, usize::MAX, &mut Request::default());
         for id in [id, id + 1] {
-            joins.cut(id, Revision(1), Revision(0)).unwrap();
+            joins.cut(id, Revision(1), Revision(0), false).unwrap();
         }
         let piece = Piece {
             id: id + 1,

@@ -152,7 +152,14 @@ impl SliceStream {
             for update in self.read(message)? {
                 let piece = match update {
                     Update::Changes { events, through } => {
-                        changes.extend(events.into_iter().map(Change::from));
+                        // They wait for the pasts, which a slow edge may never get to the end of.
+                        for change in events.into_iter().map(Change::from) {
+                            let Some(left) = room.checked_sub(change.bytes()) else {
+                                return Ok(Err(Compacted));
+                            };
+                            room = left;
+                            changes.push(change);
+                        }
                         position = position.max(through);
                         continue;
                     }
@@ -363,9 +370,10 @@ impl SliceStream {
             Update::Joined {
                 at,
                 quiet_from,
+                is_resume_point,
                 piece,
             } => {
-                self.joins.cut(piece.id, at, quiet_from)?;
+                self.joins.cut(piece.id, at, quiet_from, is_resume_point)?;
                 piece
             }
             Update::More(piece) => piece,

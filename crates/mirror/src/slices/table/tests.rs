@@ -68,6 +68,7 @@ impl Rig {
             at: Revision(HEAD),
             state: ask.with_state.then(Vec::new),
             floor: ask.want.after.unwrap_or(Revision(HEAD - 1)),
+            resume_point: None,
             past: Vec::new(),
             spares_previous: ask.want.spares_previous,
         };

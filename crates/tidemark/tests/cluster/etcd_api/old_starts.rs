@@ -26,13 +26,8 @@ fn watch_of_key(key: &str, start_revision: i64) -> WatchCreateRequest {
 }
 
 async fn until_the_window_starts_after(cache: &Node, revision: i64) {
-    let request = RangeRequest {
-        key: bytes("/registry/any"),
-        revision,
-        ..Default::default()
-    };
     until("the window to move on", async || {
-        cache.etcd().try_range(request.clone()).await.is_err()
+        cache.metric("tidemark_cache_window_floor").await > revision as f64
     })
     .await;
 }

@@ -1,0 +1,493 @@
+//! A client is told "too old" only if its own events cannot be had, whatever others have asked for.
+
+use std::ops::ControlFlow::Continue;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use serde_json::Value;
+use tidemark_proto::etcdserverpb::watch_client::WatchClient;
+use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
+use tidemark_proto::etcdserverpb::{WatchCreateRequest, WatchRequest};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tonic::Status;
+use tonic::codec::CompressionEncoding;
+
+use crate::harness::*;
+
+const PODS: &str = "/api/v1/pods?";
+const ON_N1: &str = "/api/v1/pods?fieldSelector=spec.nodeName=n1&";
+
+fn padded(name: &str, node: &str, bytes: usize) -> (String, String) {
+    let mut pod = pod(name, node);
+    pod["pad"] = "x".repeat(bytes).into();
+    (pod_key(name), pod.to_string())
+}
+
+/// The first event of a resume that is no bookmark. It asks again as an informer would.
+async fn resumed(cache: &Node, read: &str, revision: i64) -> Value {
+    let path = format!("{read}watch=true&allowWatchBookmarks=true&resourceVersion={revision}");
+    eventually("an event", async || {
+        let response = cache.http().try_send("GET", &path).await.unwrap();
+        let mut watch = Events::from((response.status() != 429).then_some(response)?.into_body());
+        while let Some(event) = watch.try_next().await.unwrap() {
+            if event["type"] != "BOOKMARK" {
+                return Some(event);
+            }
+        }
+        None
+    })
+    .await
+}
+
+async fn assert_resumes(cache: &Node, read: &str, revision: i64, next: &str) {
+    let event = resumed(cache, read, revision).await;
+    assert_eq!(event["object"]["metadata"]["name"], next, "{event}");
+}
+
+async fn assert_too_old(cache: &Node, read: &str, revision: i64) {
+    assert_eq!(resumed(cache, read, revision).await["object"]["code"], 410);
+}
+
+/// Writes until the window of `cache` has left `revision` behind.
+async fn outlast(store: &Etcd, cache: &Node, revision: i64) {
+    until("the window to move on", async || {
+        store.put("/registry/busy/a", "").await;
+        cache.metric("tidemark_cache_window_floor").await > revision as f64
+    })
+    .await;
+}
+
+/// The path of the second page of `read`, and the list's revision.
+async fn second_page(cache: &Node, read: &str) -> (String, i64) {
+    let first = cache.http().json(&format!("{read}limit=1")).await;
+    let token = first["metadata"]["continue"].as_str().unwrap();
+    let path = format!("{read}limit=1&continue={token}");
+    (path, revision_of(&first))
+}
+
+async fn start_cache(cluster: &mut Cluster, upstream: Option<usize>, arguments: &[&str]) {
+    let upstream = upstream.map_or(&cluster.stores[0], |nth| &cluster.caches[nth]);
+    let url = upstream.proxied_etcd_url.clone();
+    cluster.add_cache(&url, arguments).start();
+    cluster.ready().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_agent_resumes_after_a_controller_whose_past_did_not_fit() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    let held = store.put_pod("busy", "n2").await;
+    store.put_pod("own", "n1").await;
+    for _ in 0..12 {
+        store.put_all([padded("busy", "n2", 200_000)]).await;
+    }
+    let limits = ["--window-bytes=1MiB", "--slice-bytes=1MiB"];
+    start_cache(&mut cluster, None, &limits).await;
+    assert_too_old(&cluster.caches[0], PODS, held).await;
+    assert_resumes(&cluster.caches[0], ON_N1, held, "own").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_agent_resumes_after_a_controller_whose_past_was_compacted() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    // The store knows who has been idle only from its first slice on.
+    cluster.add_edge(0, &[]).start();
+    cluster.ready().await;
+    cluster.caches[0].http().names(ON_N1).await;
+    store.put_pod("busy", "n2").await;
+    let held = store.put_pod("busy", "n2").await;
+    store.put_pod("busy", "n2").await;
+    store.compact(store.put_pod("busy", "n2").await).await;
+    store.put_pod("own", "n1").await;
+    start_cache(&mut cluster, None, &[]).await;
+    assert_too_old(&cluster.caches[1], PODS, held).await;
+    assert_resumes(&cluster.caches[1], ON_N1, held, "own").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_cache_reaches_back_as_far_as_it_did_before() {
+    let limits = [
+        "--window-bytes=4MiB",
+        "--slice-bytes=1MiB",
+        "--window-age=1h",
+    ];
+    let cluster = Cluster::builder().cache_args(&limits).start().await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let mut held = 0;
+    for _ in 0..2 {
+        held = store.put_pod("mark", "n1").await;
+        // In several segments, so that some versions come twice.
+        for nth in 0..1500 {
+            let name = format!("p{}", nth % 1200);
+            store.put_all([padded(&name, "n1", 1500)]).await;
+        }
+    }
+    cache.http().names(ON_N1).await;
+    assert_resumes(cache, PODS, held, "p0").await;
+    cache.restart().await;
+    assert_resumes(cache, PODS, held, "p0").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chained_cache_resumes_a_client_after_another_was_too_old() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let (store, mut revisions) = (cluster.stores[0].etcd(), Vec::new());
+    for name in ["a", "b", "c", "d", "e", "f", "g"] {
+        revisions.push(store.put_pod(name, "n1").await);
+    }
+    store.compact(revisions[3]).await;
+    start_cache(&mut cluster, None, &[]).await;
+    start_cache(&mut cluster, Some(0), &[]).await;
+    let mut stale = cluster.caches[0]
+        .etcd()
+        .watch("/registry/", revisions[0])
+        .await;
+    assert_eq!(stale.next().await.compact_revision, revisions[3]);
+    assert_too_old(&cluster.caches[1], PODS, revisions[0]).await;
+    assert_resumes(&cluster.caches[1], PODS, revisions[4], "f").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_resume_that_waits_while_the_cache_starts_over_is_not_too_old() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    store.put_pod("a", "n1").await;
+    cache.http().names(PODS).await;
+    cluster.isolate(cache, Link::Cut);
+    store.put_pod("b", "n1").await;
+    store.compact(store.put_pod("c", "n1").await).await;
+    let held = store.put_pod("d", "n1").await;
+    store.put_pod("e", "n1").await;
+    let heal = async {
+        let waiting = async || cache.metric("tidemark_cache_waiting_reads").await > 0.0;
+        until("the resume to wait", waiting).await;
+        cluster.heal();
+    };
+    tokio::join!(assert_resumes(cache, PODS, held, "e"), heal);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_chunk_of_a_backlog_ends_where_a_watch_can_resume() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let (start, mut split, mut last) = (store.put_pod("first", "n1").await, Vec::new(), 0);
+    for _ in 0..40 {
+        let pods = ["a", "b", "c"].map(|name| padded(name, "n1", 5000));
+        split.push(store.put_all(pods).await);
+        last = store.put_pod("single", "n1").await;
+    }
+    cache.http().names(PODS).await;
+    let address = cache.url.trim_start_matches("http://");
+    let mut socket = BufReader::new(tokio::net::TcpStream::connect(address).await.unwrap());
+    let query = format!("watch=true&allowWatchBookmarks=true&resourceVersion={start}");
+    let request = format!("GET {PODS}{query} HTTP/1.1\r\nHost: a\r\n\r\n");
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let line = async |socket: &mut BufReader<_>| {
+        let mut line = String::new();
+        let read = patiently("a line", socket.read_line(&mut line)).await;
+        assert!(read.unwrap() > 0);
+        line.trim().to_owned()
+    };
+    while !line(&mut socket).await.is_empty() {}
+    let (mut body, mut ends) = (Vec::new(), Vec::new());
+    while ends.last().is_none_or(|&end| end < last) {
+        let mut chunk = vec![0; usize::from_str_radix(&line(&mut socket).await, 16).unwrap()];
+        socket.read_exact(&mut chunk).await.unwrap();
+        line(&mut socket).await;
+        body.extend(chunk);
+        let event = body.rsplit(|&byte| byte == b'\n').nth(1).unwrap();
+        let event: Value = serde_json::from_slice(event).unwrap();
+        ends.push(revision_of(&event["object"]));
+    }
+    assert!(ends.len() > 5, "{ends:?}");
+    assert!(ends.iter().all(|end| !split.contains(end)), "{ends:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn watches_with_nothing_to_read_outlast_revisions_larger_than_the_window() {
+    let builder = Cluster::builder().cache_args(&["--window-bytes=100KB"]);
+    let cluster = builder.start().await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let start = store.put_pod("small", "n1").await;
+    let path = format!("{PODS}watch=true&labelSelector=app+in+(x,y)&resourceVersion={start}");
+    // A crowd this large reads only once in several milliseconds.
+    let mut watches = Vec::new();
+    for _ in 0..400 {
+        watches.push(cache.http().watch(&path).await);
+    }
+    for _ in 0..150 {
+        store.put_all([padded("large", "n1", 200_000)]).await;
+        store.put_pod("small", "n1").await;
+    }
+    let mut wanted = pod("wanted", "n1");
+    wanted["metadata"]["labels"] = serde_json::json!({"app": "x"});
+    store.put(&pod_key("wanted"), wanted.to_string()).await;
+    for watch in &mut watches {
+        let event = watch.next().await;
+        assert_eq!(event["type"], "ADDED", "{event}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_state_that_takes_longer_to_read_than_the_window_lasts_can_be_followed() {
+    let builder = Cluster::builder()
+        .caches(3)
+        .cache_args(&["--window-age=2s"]);
+    let cluster = builder.start().await;
+    let store = cluster.stores[0].etcd();
+    // More than the sockets hold.
+    for nth in 0..40 {
+        store
+            .put_all([padded(&format!("p{nth}"), "n1", 1_000_000)])
+            .await;
+    }
+    let mut watch = cluster.caches[0].http().stream("/api/v1/pods").await;
+    let list = cluster.caches[1]
+        .http()
+        .try_send("GET", PODS)
+        .await
+        .unwrap();
+    let changed = store.put_pod("changed", "n1").await;
+    // The third cache shows when the window would have moved on.
+    outlast(&store, &cluster.caches[2], changed).await;
+    outlast(&store, &cluster.caches[2], store.revision().await).await;
+
+    let (_, revision) = watch.initial_state().await;
+    let event = watch.next_change().await;
+    assert_eq!(event["object"]["metadata"]["name"], "changed", "{event}");
+    let whole = http_body_util::BodyExt::collect(list.into_body()).await;
+    assert!(whole.unwrap().to_bytes().len() > 40_000_000);
+    assert_resumes(&cluster.caches[1], PODS, revision, "changed").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn in_front_of_etcd_the_current_revision_can_be_watched_although_it_is_compacted() {
+    let cluster = start_as_if_on_etcd(&[]).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    store.put("/registry/config/a", "1").await;
+    // A revision whose previous versions the cache cannot get, or has no room for.
+    store.put("/registry/config/a", "1".repeat(10_000)).await;
+    let head = store.put("/registry/config/a", "2").await;
+    store.compact(head).await;
+    cache.arguments.lock().push("--window-bytes=1KB".into());
+    cache.restart().await;
+    let mut quiet = cache.etcd().watch("/registry/election/", head).await;
+    let mut changed = cache.etcd().watch("/registry/config/", head).await;
+    assert_eq!(changed.events(1).await[0].kv.as_ref().unwrap().value, "2");
+    store.put("/registry/election/a", "3").await;
+    assert_eq!(quiet.events(1).await[0].kv.as_ref().unwrap().value, "3");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_accepts_zstd_resumes_a_quiet_key_from_before_the_window() {
+    let builder = Cluster::builder().cache_args(&["--window-age=1s"]);
+    let cluster = builder.start().await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let written = store.put("/registry/lock/a", "1").await;
+    outlast(&store, cache, written + 1).await;
+    let request_union = Some(RequestUnion::CreateRequest(WatchCreateRequest {
+        key: "/registry/lock/a".into(),
+        start_revision: written + 1,
+        ..Default::default()
+    }));
+    let (requests, outgoing) = futures::channel::mpsc::unbounded();
+    (requests.unbounded_send(WatchRequest { request_union })).unwrap();
+    let client = WatchClient::new(cache.etcd().channel);
+    let mut client = client.accept_compressed(CompressionEncoding::Zstd);
+    let mut responses = client.watch(outgoing).await.unwrap().into_inner();
+    let mut next = async || patiently("a response", responses.message()).await;
+    assert!(next().await.unwrap().unwrap().created);
+    store.delete("/registry/lock/a").await;
+    let response = next().await.unwrap().unwrap();
+    assert_eq!(response.events.len(), 1, "{response:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn behind_another_cache_a_token_lasts_as_long_as_the_store_has_its_revision() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    start_cache(&mut cluster, None, &["--window-age=1s"]).await;
+    start_cache(&mut cluster, Some(0), &["--window-age=1s"]).await;
+    store.put_pod("a", "n1").await;
+    store.put_pod("b", "n1").await;
+    let (page, revision) = second_page(&cluster.caches[1], PODS).await;
+    store.delete(&pod_key("b")).await;
+    for cache in &cluster.caches {
+        outlast(&store, cache, revision).await;
+    }
+    assert_eq!(cluster.caches[1].http().names(&page).await, ["b"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_restore_of_etcd_only_the_new_history_has_old_pages() {
+    let cluster = start_as_if_on_etcd(&["--window-age=1s"]).await;
+    let (member, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    for name in ["a", "b"] {
+        member.etcd().put_pod(name, "n1").await;
+    }
+    member.stop().await;
+    let backup = member.copy_disk();
+    member.start();
+    member.ready().await;
+    for _ in 0..5 {
+        member.etcd().put_pod("lost", "n1").await;
+    }
+    until("the lost pod", async || {
+        cache.http().get(PODS).await.text().contains("lost")
+    })
+    .await;
+    let (replaced_page, replaced) = second_page(cache, PODS).await;
+    member.stop().await;
+    member.restore_disk(&backup);
+    member.start();
+    member.ready().await;
+    until("the restore", async || {
+        let list = cache.http().get(PODS).await;
+        list.status == 200 && !list.text().contains("lost")
+    })
+    .await;
+    let store = member.etcd();
+    outlast(&store, cache, replaced).await;
+    let (page, revision) = second_page(cache, PODS).await;
+    outlast(&store, cache, revision).await;
+    assert_eq!(cache.http().names(&page).await, ["b"]);
+    assert_eq!(cache.http().get(&replaced_page).await.status, 410);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wide_list_that_does_not_fit_leaves_the_token_of_a_small_one_alone() {
+    let builder = Cluster::builder().cache_args(&["--window-bytes=1MiB"]);
+    let cluster = builder.start().await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let write_large = async || {
+        for nth in 0..8 {
+            store
+                .put_all([padded(&format!("p{nth}"), "n1", 300_000)])
+                .await;
+        }
+    };
+    write_large().await;
+    for name in ["a", "b"] {
+        store
+            .put(&format!("/registry/pods/small/{name}"), "{}")
+            .await;
+    }
+    let (small, revision) = second_page(cache, "/api/v1/namespaces/small/pods?").await;
+    let (wide, _) = second_page(cache, PODS).await;
+    write_large().await;
+    outlast(&store, cache, revision).await;
+    assert_eq!(cache.http().get(&wide).await.status, 410);
+    assert_eq!(cache.http().get(&small).await.status, 200);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_that_follows_a_new_history_late_resumes_all_of_it() {
+    let cluster = Cluster::start(1, 1).await;
+    let (member, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    let replaced = member.etcd().put_pod("a", "n1").await;
+    cache.http().names(PODS).await;
+    cache.pause();
+    member.kill();
+    member.wipe();
+    member.start();
+    member.ready().await;
+    let held = member.etcd().put_pod("b", "n1").await;
+    member.etcd().put_pod("c", "n1").await;
+    member.etcd().put_pod("d", "n1").await;
+    cache.resume();
+    until("the new history", async || {
+        cache
+            .http()
+            .get(PODS)
+            .await
+            .text()
+            .contains(r#""name":"d""#)
+    })
+    .await;
+    assert_resumes(cache, PODS, held, "c").await;
+    assert_too_old(cache, PODS, replaced).await;
+    assert_too_old(cache, ON_N1, replaced + 5).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn older_events_are_fetched_again_after_the_attempts_for_one_client_have_failed() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    let held = store.put_pod("a", "n1").await;
+    store.put_pod("b", "n1").await;
+    let is_failing = Arc::new(AtomicBool::new(false));
+    let fails = is_failing.clone();
+    start_cache_behind(&mut cluster, &[], move |request| {
+        match request.uri().path() {
+            path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
+            // The stream opens, and ends at once.
+            "/etcdserverpb.Watch/Watch" if fails.load(SeqCst) => refuse(Status::ok("")),
+            _ => Continue(request),
+        }
+    })
+    .await;
+    let cache = &cluster.caches[0];
+    cache.ready().await;
+    store.put_pod("c", "n1").await;
+    cache.http().names(PODS).await;
+    is_failing.store(true, SeqCst);
+    assert_too_old(cache, PODS, held).await;
+    is_failing.store(false, SeqCst);
+    until("a resume", async || {
+        resumed(cache, PODS, held).await["type"] == "ADDED"
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edge_resumes_an_idle_slice_from_its_last_event_unless_that_was_one_of_several() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    cluster.add_edge(0, &[]).start();
+    cluster.ready().await;
+    let edge = &cluster.caches[0];
+    let on = |node: &str| format!("{PODS}fieldSelector=spec.nodeName={node}&");
+    edge.http().names(&on("n9")).await;
+    store.put_pod("busy", "n9").await;
+    let in_space = |name: &str| format!("/api/v1/namespaces/{name}/configmaps?");
+    let map = |path: &str| (format!("/registry/configmaps/{path}"), "{}".to_owned());
+    let pods = [("a", "n1"), ("b", "n2"), ("c", "n2")].map(|(name, node)| padded(name, node, 0));
+    let maps = ["one/a", "two/a", "two/b"].map(map);
+    let last = store.put_all(pods.into_iter().chain(maps.clone())).await;
+    store.put_pod("busy", "n9").await;
+    store.compact(store.put_pod("busy", "n9").await).await;
+    store.put_pod("a", "n1").await;
+    for (key, _) in &maps[..2] {
+        store.put(key, r#"{"metadata":{"name":"a"}}"#).await;
+    }
+    for read in [on("n2"), in_space("two")] {
+        assert_too_old(edge, &read, last).await;
+    }
+    let by_name = format!("{}fieldSelector=metadata.name=a&", in_space("two"));
+    for read in [on("n1"), in_space("one"), by_name] {
+        assert_resumes(edge, &read, last, "a").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_that_is_starved_of_time_and_has_no_proof_sends_its_watchers_away() {
+    let cluster = Cluster::start(1, 1).await;
+    let (member, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    member.etcd().put_pod("a", "n1").await;
+    let mut watch = cache.http().stream("/api/v1/pods").await;
+    member.pause();
+    let starve = async {
+        // 30 s, in which it has 60 chances to look at the clock.
+        for _ in 0..60 {
+            cache.pause();
+            tokio::time::sleep(std::time::Duration::from_millis(450)).await;
+            cache.resume();
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        () = async { while watch.try_next().await.unwrap().is_some() {} } => {}
+        () = starve => panic!("the watcher is still there"),
+    }
+}
