@@ -2,6 +2,8 @@
 
 Status: open.
 
+If a large delete is the last write, the store keeps the deleted values in memory until the next write, beyond `--history-age` and `--history-bytes`.
+
 **Found by** a model tester of the store's core.
 
 **How it showed.** With `--history-age 2s --history-bytes 16MiB`, 300 MiB that one request had deleted were still held after 30 s. One more write freed them in 3 s.
