@@ -86,10 +86,10 @@ fn has_node(value: &[u8]) -> bool {
     matches!(decoded, Decoded::Object(_)) && decoded.owner(&PODS, b"") != Some(b"")
 }
 
-/// Whether `object` is no version of the pod `last_good`, but something that was written over it.
+/// Whether `object` is no version of the pod in `note`, but something that was written over it.
 /// Served as a pod without a node, it would make that node stop the pod.
-pub(super) fn unbinds(object: &Object, last_good: &[u8]) -> bool {
-    object.lacks_spec() && has_node(last_good)
+pub(super) fn unbinds(object: &Object, note: &[u8]) -> bool {
+    object.lacks_spec() && has_node(version_in(note, true))
 }
 
 /// The note of the key's `version`th value: see [`Value::replaced`]. The first replaced nothing.
@@ -133,6 +133,8 @@ pub fn note_for(key: &[u8], value: &[u8], old: &Value, version: i64) -> Option<A
         _ if !reading.is_damaged_pod(pod) || !(lies_among_pods(key) || has_node(pod)) => {
             return None;
         }
+        // One version is the form that caches of 0.4.0 can read too.
+        _ if pod == before => before,
         _ => UNKNOWN,
     };
     if other == pod {

@@ -55,7 +55,6 @@ fn decode_at(
     } else if let Some(encoding) = foreign_encoding(value) {
         return Decoded::Foreign(encoding);
     }
-    let replaced = replaced.map(|note| damage::version_in(note, collection.holds_plain_pods()));
     let defect = match decode_object(collection, key, value) {
         Ok(object) if key.is_some() && replaced.is_some_and(|it| damage::unbinds(&object, it)) => {
             Defect::NoSpec
@@ -63,6 +62,7 @@ fn decode_at(
         Ok(object) => return Decoded::Object(object),
         Err(defect) => defect,
     };
+    let replaced = replaced.map(|note| damage::version_in(note, collection.holds_plain_pods()));
     let last_good = match (&defect, replaced) {
         (Defect::OtherObject(_), _) if collection.is_behind_gateway => LastGood::None,
         _ if collection.is_behind_gateway => return Decoded::Foreign(ForeignEncoding::Unparsed),

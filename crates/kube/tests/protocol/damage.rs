@@ -150,3 +150,24 @@ fn a_damaged_value_in_protobuf_is_noted_although_it_leaves_out_its_type() {
         assert!(!is_served(&decoded) && !decoded.could_be_anybodys());
     }
 }
+
+#[test]
+fn the_note_beside_a_pods_first_damage_is_the_plain_version_that_older_caches_read() {
+    let good = br#"{"spec":{"nodeName":"n1"}}"#;
+    for value in NOT_THAT_POD {
+        let note = note_for(POD_KEY, value.as_bytes(), &Value::from(&good[..]), 1);
+        assert_eq!(note.as_deref(), Some(&good[..]), "{value}");
+    }
+}
+
+#[test]
+fn a_pod_that_loses_its_spec_is_damaged_also_where_pods_have_equivalent_versions() {
+    let declared = "[[collection]]\nplural = 'pods'\nequivalent-versions = ['v1beta3']";
+    let catalog = Catalog::new("/registry/", declared).unwrap();
+    let own = read_from(&catalog, "/api/v1/pods?fieldSelector=spec.nodeName=n1", "").selector;
+    let versions = [r#"{"spec":{"nodeName":"n1"}}"#, "{}", "{}"];
+    for count in [2, 3] {
+        let decoded = after_writing(&catalog, POD_KEY, &versions[..count]);
+        assert!(!is_served(&decoded) && own.matches(POD_KEY, &decoded));
+    }
+}

@@ -32,6 +32,8 @@ pub struct ReplacedVersions {
     completed: HashMap<Key, Arc<Record>>,
     /// Of all that has been put there.
     remembered_bytes: usize,
+    /// The source has said that a pod without a spec has a note if it needs one.
+    notes_lost_specs: bool,
 }
 
 impl ReplacedVersions {
@@ -40,6 +42,7 @@ impl ReplacedVersions {
             source: Source::new(upstream, start, upstream.members.preferred()),
             completed: HashMap::new(),
             remembered_bytes: 0,
+            notes_lost_specs: false,
         }
     }
 
@@ -51,10 +54,10 @@ impl ReplacedVersions {
     }
 
     /// The same for records that came in one of Tidemark's blocks. A pod without a spec has its
-    /// note there, if it needs one.
+    /// note there if it needs one, unless the source is older than 0.5.0.
     pub async fn complete_noted(&mut self, records: impl IntoIterator<Item = &mut Arc<Record>>) {
         for record in records {
-            if could_be_anybodys(record) {
+            if could_be_anybodys(record) || !self.notes_lost_specs {
                 self.complete(record, None).await;
             }
         }
@@ -88,6 +91,7 @@ impl ReplacedVersions {
                 Ok(replaced) => break replaced,
                 Err(failure) if is_compacted(&failure) => break None,
                 Err(failure) => {
+                    self.notes_lost_specs = false;
                     Box::pin(self.source.move_on("read a replaced version", &failure)).await;
                 }
             }
@@ -138,8 +142,7 @@ impl ReplacedVersions {
                             return Ok(Some(note));
                         }
                     }
-                    // Tidemark notes every pod without a spec that replaced one with a node.
-                    None if is_object(&version) && !self.source.is_plain => return Ok(None),
+                    None if is_object(&version) && self.notes_lost_specs => return Ok(None),
                     None => {}
                 }
             }
@@ -180,6 +183,7 @@ impl ReplacedVersions {
             return Ok(None);
         };
         revision_in(answer.header.as_ref(), self.source.start.identity)?;
+        self.notes_lost_specs = answer.notes_lost_specs;
         Ok(answer.value.map(|value| value[..].into()))
     }
 

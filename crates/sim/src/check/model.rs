@@ -19,9 +19,9 @@ pub struct Object {
 /// Why a value must never be sent over HTTP.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Flaw {
-    /// It cannot be parsed, and so keeps the node and the app of the version before it.
+    /// It cannot be parsed, and so is selected by the node and the app of the last good version.
     Damaged,
-    /// It names another object than its key.
+    /// It names another object than its key. It is selected by its own and by those of the last good version.
     Misnamed,
 }
 
@@ -103,6 +103,8 @@ pub struct Change {
 #[derive(Clone, Copy)]
 struct Version {
     object: Object,
+    /// The node and the app of the latest version without a flaw, which may be this one.
+    last_good: Option<(u8, u8)>,
     created: Revision,
     modified: Revision,
     count: i64,
@@ -188,14 +190,18 @@ impl Model {
                     let (old, mut object) = (self.version(key, head), *object);
                     let (created, count) =
                         old.map_or((head, 1), |old| (old.created, old.count + 1));
+                    let last_good = match object.flaw {
+                        None => Some((object.node, object.app)),
+                        Some(_) => old.and_then(|old| old.last_good),
+                    };
                     if object.flaw == Some(Flaw::Damaged) {
-                        (object.node, object.app) =
-                            old.map_or((NONE, NONE), |old| (old.object.node, old.object.app));
+                        (object.node, object.app) = last_good.unwrap_or((NONE, NONE));
                     }
                     self.change(
                         key,
                         Some(Version {
                             object,
+                            last_good,
                             created,
                             modified: head,
                             count,
@@ -338,11 +344,12 @@ impl Query {
         let Object {
             digest, node, app, ..
         } = version.object;
+        let takes = |(node, app)| {
+            self.node.is_none_or(|wanted| wanted == node)
+                && (self.app).is_none_or(|(named, is_wanted)| (named == app) == is_wanted)
+        };
         let is_selected = (self.start.as_str()..self.end.as_str()).contains(&key)
-            && self.node.is_none_or(|wanted| wanted == node)
-            && self
-                .app
-                .is_none_or(|(named, is_wanted)| (named == app) == is_wanted);
+            && (takes((node, app)) || version.last_good.is_some_and(takes));
         let lineage = (self.protocol == Protocol::Etcd).then_some((version.created, version.count));
         is_selected.then(|| Item {
             key: key.to_owned(),

@@ -1,0 +1,18 @@
+# New members made a starting cache of 0.4.0 fail every node
+
+Status: fixed.
+
+**Found by** a model tester of this release's fixes.
+
+**How it showed** With the members upgraded first, one pod with a misshapen `spec` failed all nodes' lists at a cache of 0.4.0 that started.
+
+**Cause** The fix for [overwritten pods](overwritten_pod_looks_deleted.md) wrote a note with two versions for it, which 0.4.0 cannot decode.
+
+**Fix** Where the version just before is good under both readings, the note is that version alone.
+
+**Test** `the_note_beside_a_pods_first_damage_is_the_plain_version_that_older_caches_read` in `crates/kube/tests/protocol/damage.rs`.
+
+**Cost** A pod that is overwritten twice in a row with such values still gets the new form. A cache of 0.4.0 that starts then fails all readers of
+pods, with an error, until it is upgraded or the key is rewritten.
+
+**Tried and failed** Nothing.
