@@ -3,6 +3,7 @@ package suite
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -170,4 +171,17 @@ func TestGatewayResumesWhatEtcdStillHasAfterAClientAskedForMore(t *testing.T) {
 	cache.Launch().Await()
 	z.expectExpired(resume(compacted))
 	assert.Equal(t, "ADDED", z.nextEvent(json.NewDecoder(resume(recent).Body)).Type)
+}
+
+// The survey that ends it would wait for a history that waits for that survey.
+func TestGatewayEndsTheWatchOfAVersionThatIsNoLongerServedWithoutWaiting(t *testing.T) {
+	z, _ := startShown(t)
+	widgets := z.defineWidgets("")
+	other := strings.Replace(widgets, "/v1/", "/v2/", 1)
+	z.expectFromMemory(other)
+	watch := z.open(z.cache + other + "?watch=1&resourceVersion=" + z.revision())
+	code, answer := fetch(t, z.client, "PATCH", z.URL()+widgetsDefinition,
+		`[{"op":"replace","path":"/spec/versions/1/served","value":false}]`, "Content-Type", "application/json-patch+json")
+	require.Equal(t, http.StatusOK, code, answer)
+	assert.Empty(t, string(sure(io.ReadAll(watch.Body))))
 }

@@ -10,8 +10,10 @@ use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use anyhow::Context;
 use arc_swap::{ArcSwap, ArcSwapOption};
 use futures::future::join_all;
 use http::HeaderMap;
@@ -21,13 +23,17 @@ use tidemark_net::{Authorities, Chain, Peer, PemFile};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use super::front_proxy::{SETTINGS, USUAL_PREFIX};
+use super::front_proxy::{SETTINGS, USUAL_PREFIX, is_also_a_client};
 use super::outer_proxies::{OuterProxies, name_of, signs};
 use super::{ApiServers, JSON, Lane, Query, ServerReport, Subjects};
 use crate::caller::{Certificate, Credential};
 use crate::refusal::Refusal;
 
 const READ_INTERVAL: Duration = Duration::from_secs(10);
+/// The same while one authority is published both for clients and for the front proxy.
+const READ_INTERVAL_IF_SHARED: Duration = Duration::from_secs(2);
+/// Enough to reach each of a few processes behind a balancer that picks at random.
+const DIALS_AFTER_A_CHANGE: usize = 16;
 /// The least time between two readings.
 const READ_PAUSE: Duration = Duration::from_millis(200);
 /// How long a caller is held while kube-apiserver's authorities have never been read.
@@ -52,6 +58,10 @@ pub struct ClientAuthorities {
 /// Whom kube-apiserver says that it believes.
 struct Published {
     clients: Vec<CertificateDer<'static>>,
+    /// The authority of the cache's proxy certificate, unless it is one of `clients`. Handshakes name it too.
+    only_for_proxies: Option<CertificateDer<'static>>,
+    /// Whether the list of clients' authorities has that one, so that only asking shows its removal.
+    shares_authority: bool,
     proxies: OuterProxies,
     /// The latest outcome of [`ClientAuthorities::standing`].
     standing: ArcSwapOption<Standing>,
@@ -67,10 +77,19 @@ struct Standing {
 }
 
 impl Standing {
-    fn new(published: &[CertificateDer], in_file: Arc<Reading>, named: Arc<Subjects>) -> Self {
-        let parsed = published.iter().filter_map(|der| {
+    fn new(published: &Published, in_file: Arc<Reading>, named: Arc<Subjects>) -> Self {
+        let of_proxies = published.only_for_proxies.as_ref();
+        let of_proxies = of_proxies.and_then(|der| x509_parser::parse_x509_certificate(der).ok());
+        let count_for_clients = |subject: &[u8]| {
+            let is_proxies =
+                (of_proxies.as_ref()).is_some_and(|(_, it)| it.subject().as_raw() == subject);
+            named
+                .get(subject)
+                .map_or(0, |count| count - usize::from(is_proxies))
+        };
+        let parsed = published.clients.iter().filter_map(|der| {
             let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
-            let is_candidate = named.contains_key(certificate.subject().as_raw());
+            let is_candidate = count_for_clients(certificate.subject().as_raw()) > 0;
             is_candidate.then_some((der, certificate))
         });
         let parsed = Vec::from_iter(parsed);
@@ -81,7 +100,7 @@ impl Standing {
                 other.subject().as_raw() == subject && in_file.certificates.contains(der)
             });
             let keys = BTreeSet::from_iter(namesakes.map(|(_, other)| other.public_key().raw));
-            match keys.len() <= named[subject] {
+            match keys.len() <= count_for_clients(subject) {
                 true => trusted.push((*der).clone()),
                 false => ambiguous.push((*der).clone()),
             }
@@ -255,7 +274,7 @@ impl ClientAuthorities {
         };
         let known = published.standing.load_full().filter(is_current);
         known.unwrap_or_else(|| {
-            let standing = Arc::new(Standing::new(&published.clients, in_file, named));
+            let standing = Arc::new(Standing::new(published, in_file, named));
             published.standing.store(Some(standing.clone()));
             standing
         })
@@ -298,9 +317,14 @@ impl ClientAuthorities {
                 is_news
             });
             sleep(READ_PAUSE).await;
-            if self.published.borrow().is_ok() {
+            let interval =
+                (self.published.borrow().as_ref().ok()).map(|it| match it.shares_authority {
+                    true => READ_INTERVAL_IF_SHARED,
+                    false => READ_INTERVAL,
+                });
+            if let Some(interval) = interval {
                 tokio::select! {
-                    _ = timeout(READ_INTERVAL, self.doubted.notified()) => {}
+                    _ = timeout(interval, self.doubted.notified()) => {}
                     // A process that has just started may have other flags.
                     _ = reports.changed() => {}
                 }
@@ -308,22 +332,47 @@ impl ClientAuthorities {
         }
     }
 
+    /// Whether every ready server that answers says so.
+    async fn is_proxy_also_a_client(&self) -> anyhow::Result<bool> {
+        let ready = self.servers.all().filter(|it| it.is_ready.load(Relaxed));
+        let answers = join_all(Vec::from_iter(ready.map(is_also_a_client))).await;
+        let verdict = answers
+            .into_iter()
+            .flatten()
+            .reduce(|one, other| one && other);
+        verdict.context("none says whether the front proxy's authority is also one of clients")
+    }
+
     async fn read_published(&self) -> anyhow::Result<Published> {
         let settings: Value = self.servers.ask(Query::get(SETTINGS, JSON)).await?.json()?;
-        let pem = settings["data"]["client-ca-file"].as_str();
-        let file = PemFile::new("client-ca-file".into(), pem.unwrap_or_default().into());
-        let clients = file.certificates().unwrap_or_default();
-        // Beside an older handshake, a new authority would look like one that has been dropped.
-        if (self.published.borrow().as_ref()).is_ok_and(|earlier| earlier.clients != clients) {
-            let dials = self.servers.all().map(|it| it.new_connection(Lane::Own));
-            join_all(Vec::from_iter(dials)).await;
-        }
+        let [mut clients, of_proxies] =
+            ["client-ca-file", "requestheader-client-ca-file"].map(|key| {
+                let pem = settings["data"][key].as_str().unwrap_or_default();
+                PemFile::new(key.into(), pem.into())
+                    .certificates()
+                    .unwrap_or_default()
+            });
         let own = self.own_chain();
+        let signs_own = |root: &CertificateDer| own.as_deref().is_some_and(|own| signs(root, own));
+        let shares_authority = clients.iter().any(signs_own);
+        let is_for_clients = shares_authority && self.is_proxy_also_a_client().await?;
+        if !is_for_clients {
+            clients.retain(|root| !signs_own(root));
+        }
+        // Beside older handshakes, or too few, a new authority would look like one that has been dropped.
+        let is_known = (self.published.borrow().as_ref()).is_ok_and(|it| it.clients == clients);
+        if !is_known && clients.len() > 1 {
+            let ready = self.servers.all().filter(|it| it.is_ready.load(Relaxed));
+            let dials = ready.flat_map(|it| [it; DIALS_AFTER_A_CHANGE]);
+            join_all(Vec::from_iter(dials.map(|it| it.new_connection(Lane::Own)))).await;
+        }
         let mut proxies = OuterProxies::new(&settings["data"], own.as_deref(), &self.proxy_names);
         let server = self.servers.in_turn().next().expect("there is a server");
         proxies.drop_unread_headers(server).await;
         Ok(Published {
             clients,
+            only_for_proxies: (of_proxies.into_iter().find(signs_own)).filter(|_| !is_for_clients),
+            shares_authority,
             proxies,
             standing: ArcSwapOption::empty(),
         })

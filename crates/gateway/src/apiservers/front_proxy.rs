@@ -9,6 +9,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use hyper::client::conn::{http1, http2};
 use serde_json::{Value, json};
 
+use super::Lane;
 use super::server::{Answer, JSON, Query, Server, exchange, own_message, read_whole};
 use crate::caller::User;
 
@@ -27,7 +28,12 @@ pub enum Link<'a> {
     Unshared(&'a Server, &'a mut http1::SendRequest<Body>),
 }
 
-impl Link<'_> {
+impl<'a> Link<'a> {
+    pub fn server(&self) -> &'a Server {
+        let (Self::Shared(server, _) | Self::Unshared(server, _)) = self;
+        server
+    }
+
     /// Asks whom kube-apiserver takes the sender of these headers for.
     pub async fn review(&mut self, headers: HeaderMap) -> anyhow::Result<Answer> {
         let review = json!({"apiVersion": "authentication.k8s.io/v1", "kind": "SelfSubjectReview"});
@@ -98,12 +104,11 @@ impl IdentityHeaders {
         if !names_nobody(&answer) {
             answer = self.review_nobody(link, HeaderMap::new()).await?;
         }
-        let (Link::Shared(server, _) | Link::Unshared(server, _)) = link;
         ensure!(
             names_nobody(&answer),
             "{} does not take --proxy-client-cert for a front proxy's ({}): it must come from \
              --requestheader-client-ca-file, with a name in --requestheader-allowed-names",
-            server.url,
+            link.server().url,
             answer.complaint()
         );
         Ok(())
@@ -183,6 +188,15 @@ impl IdentityHeaders {
         }
         Ok(())
     }
+}
+
+/// Whether `server` also takes the front proxy's authority for one of clients. It then knows the
+/// proxy itself as a user. Otherwise it closes the connection, so this has one of its own.
+pub(super) async fn is_also_a_client(server: &Server) -> anyhow::Result<bool> {
+    let connection = server.new_connection(Lane::FrontProxy).await?;
+    let mut link = Link::Shared(server, &connection.sender);
+    let answer = link.ask(Query::get(FORBIDDEN_PATH, JSON), HeaderMap::new());
+    Ok(answer.await?.status != StatusCode::UNAUTHORIZED)
 }
 
 pub fn remove_headers(headers: &mut HeaderMap, is_unwanted: impl Fn(&str) -> bool) {

@@ -5,59 +5,117 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use axum::body::Body;
+use hyper::client::conn::http2::SendRequest;
 use parking_lot::Mutex;
 use rustls::SignatureScheme;
 use rustls::client::ResolvesClientCert;
 use rustls::sign::CertifiedKey;
+use tokio::time::Instant;
+
+use super::process::Process;
+
+/// How long a process that is not reached any more goes on counting, if nothing else changes.
+const MEMORY: Duration = Duration::from_secs(600);
 
 /// How many authorities there are of each subject, which is given in DER.
 pub type Subjects = BTreeMap<Vec<u8>, usize>;
 
 #[derive(Default)]
 pub struct NamedAuthorities {
-    /// Those of each server's latest handshake, by its URL.
-    by_server: Mutex<BTreeMap<String, Subjects>>,
+    handshakes: Mutex<Handshakes>,
     common: ArcSwap<Subjects>,
 }
 
+#[derive(Default)]
+struct Handshakes {
+    /// Each server's latest, by its URL.
+    by_server: BTreeMap<String, Subjects>,
+    /// Each process's latest. While a namesake is added node by node, one that has it shows that
+    /// nothing was dropped, even if a balancer leads elsewhere or that process is restarting.
+    by_process: Vec<ProcessHandshake>,
+}
+
+struct ProcessHandshake {
+    url: String,
+    process: Process,
+    named: Subjects,
+    at: Instant,
+    /// It is closed once the process has ended.
+    connection: SendRequest<Body>,
+}
+
+fn has_shrunk(earlier: &Subjects, later: &Subjects) -> bool {
+    (earlier.iter()).any(|(subject, count)| later.get(subject) < Some(count))
+}
+
 impl NamedAuthorities {
-    /// The subjects that every server names, each with the highest count at any of them.
+    /// The subjects that every server names, each with the highest count at any process.
     pub fn current(&self) -> Arc<Subjects> {
         self.common.load_full()
     }
 
     /// Whether an authority has been removed since `earlier` was current.
     pub fn have_shrunk_since(&self, earlier: &Subjects) -> bool {
-        let current = self.common.load();
-        (earlier.iter()).any(|(subject, count)| current.get(subject) < Some(count))
+        has_shrunk(earlier, &self.common.load())
     }
 
     /// Takes in a server's handshake.
     pub(super) fn note(&self, url: &str, named: Subjects) {
-        let mut by_server = self.by_server.lock();
-        by_server.insert(url.to_owned(), named);
-        self.combine(&by_server);
+        let mut handshakes = self.handshakes.lock();
+        handshakes.by_server.insert(url.to_owned(), named);
+        self.combine(&handshakes);
+    }
+
+    /// The same, if it is known which process answered on `connection`.
+    pub(super) fn note_process(
+        &self,
+        url: &str,
+        named: Subjects,
+        process: &Process,
+        connection: &SendRequest<Body>,
+    ) {
+        let mut handshakes = self.handshakes.lock();
+        let known = &mut handshakes.by_process;
+        let earlier = known
+            .extract_if(.., |it| it.url == url && it.process == *process)
+            .next();
+        // A new process or a removal may be a later step of a rotation than any that has ended knew of.
+        let is_news = earlier.is_none_or(|earlier| has_shrunk(&earlier.named, &named));
+        known.retain(|it| it.at.elapsed() < MEMORY && !(is_news && it.connection.is_closed()));
+        known.push(ProcessHandshake {
+            url: url.to_owned(),
+            process: process.clone(),
+            named: named.clone(),
+            at: Instant::now(),
+            connection: connection.clone(),
+        });
+        handshakes.by_server.insert(url.to_owned(), named);
+        self.combine(&handshakes);
     }
 
     /// Leaves out a server that is gone, unless no other is known.
     pub(super) fn forget(&self, url: &str) {
-        let mut by_server = self.by_server.lock();
-        if by_server.len() > 1 && by_server.remove(url).is_some() {
-            self.combine(&by_server);
+        let mut handshakes = self.handshakes.lock();
+        if handshakes.by_server.len() > 1 && handshakes.by_server.remove(url).is_some() {
+            self.combine(&handshakes);
         }
     }
 
-    fn combine(&self, by_server: &BTreeMap<String, Subjects>) {
-        let common = by_server.values().cloned().reduce(|one, other| {
-            let in_both = one.into_iter().filter_map(|(subject, count)| {
-                let count = count.max(*other.get(&subject)?);
-                Some((subject, count))
+    fn combine(&self, handshakes: &Handshakes) {
+        let of_servers = || handshakes.by_server.values();
+        let all = || of_servers().chain(handshakes.by_process.iter().map(|it| &it.named));
+        let subjects = of_servers().take(1).flat_map(Subjects::keys);
+        let common = subjects
+            .filter(|subject| of_servers().all(|named| named.contains_key(*subject)))
+            .filter_map(|subject| {
+                let count = all().filter_map(|named| named.get(subject)).max()?;
+                Some((subject.clone(), *count))
             });
-            in_both.collect()
-        });
-        let common = common.unwrap_or_default();
+        let common = Subjects::from_iter(common);
         if common != **self.common.load() {
             self.common.store(common.into());
         }

@@ -74,6 +74,8 @@ pub struct Server {
     idle: Arc<Mutex<Vec<IdleConnection>>>,
     /// Cancelling it closes every HTTP/1.1 connection that has not been upgraded.
     unshared_end: Mutex<CancellationToken>,
+    /// When it last left a question about unknown headers unanswered.
+    pub(super) last_late_review: Mutex<Option<Instant>>,
     /// How many requests of callers wait for the beginning of its answer.
     pub(super) unanswered: AtomicUsize,
 }
@@ -205,6 +207,7 @@ impl Server {
             pools: Default::default(),
             idle: Arc::default(),
             unshared_end: Mutex::default(),
+            last_late_review: Mutex::default(),
             unanswered: AtomicUsize::new(0),
         })
     }
@@ -409,8 +412,13 @@ impl Server {
             Lane::FrontProxy | Lane::Bare => None,
         };
         // Only now is the other end known to be a kube-apiserver.
-        if let Some(named) = named {
-            self.named_authorities.note(&self.url, named);
+        let authorities = &self.named_authorities;
+        match (named, &process) {
+            (Some(named), Some(process)) => {
+                authorities.note_process(&self.url, named, process, &sender)
+            }
+            (Some(named), None) => authorities.note(&self.url, named),
+            (None, _) => {}
         }
         Ok(Arc::new(Connection {
             unknown_headers: UnknownHeaders::default(),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use http::{HeaderMap, HeaderName, StatusCode};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::front_proxy::{IdentityHeaders, Link};
 
@@ -37,6 +37,8 @@ const MAX_NAMES: usize = 256;
 const MAX_KEPT_NAME_BYTES: usize = 256;
 /// Before 1.37, an admission webhook that is down can hold a review.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// After that, callers are not made to wait for another for this long.
+const PAUSE_AFTER_LATE_REVIEW: Duration = Duration::from_secs(30);
 
 /// What the process at the other end of one connection has answered: for each name, whether it is harmless.
 #[derive(Debug, Default)]
@@ -59,18 +61,19 @@ impl UnknownHeaders {
                 None => unasked.push(name.clone()),
             }
         }
-        if (1..=MAX_NAMES).contains(&unasked.len()) {
+        let last_late = &link.server().last_late_review;
+        let is_paused = (last_late.lock()).is_some_and(|it| it.elapsed() < PAUSE_AFTER_LATE_REVIEW);
+        if (1..=MAX_NAMES).contains(&unasked.len()) && !is_paused {
             let asking = Box::pin(harmless_among(identity, link, unasked.clone()));
-            match timeout(PATIENCE, asking)
-                .await
-                .map_err(Into::into)
-                .flatten()
-            {
-                Ok(harmless) => {
+            match timeout(PATIENCE, asking).await {
+                Ok(Ok(harmless)) => {
                     self.remember(&unasked, &harmless);
                     unasked.retain(|name| !harmless.contains(name));
                 }
-                Err(why) => tracing::debug!(%why, "cannot ask about a caller's unknown headers"),
+                Ok(Err(why)) => {
+                    tracing::debug!(%why, "cannot ask about a caller's unknown headers")
+                }
+                Err(_) => *last_late.lock() = Some(Instant::now()),
             }
         }
         for name in unwanted.into_iter().chain(unasked) {

@@ -208,7 +208,8 @@ impl Surveyor {
         // Discovery may still name it, and then it only gets another plan.
         let running = self.running.iter();
         let ending = running.filter(|(name, running)| {
-            let is_defined = plans.get(name).is_some_and(|it| it.definition.is_some());
+            let is_defined =
+                (self.definitions.0.get(&name.0)).is_some_and(|(read_at, _)| *read_at > 0);
             running.plan.definition.is_some() && !is_defined
         });
         join_all(Vec::from_iter(ending.map(|(name, _)| memory.finish(name)))).await;

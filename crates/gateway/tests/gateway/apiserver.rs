@@ -51,6 +51,8 @@ pub struct Script {
     /// The URL of a server that answers nothing.
     pub frozen: String,
     pub ignores_identity_headers: bool,
+    /// Whether the front proxy's certificate gets 401 if it names nobody.
+    pub takes_the_proxy_for_no_client: bool,
     pub api_services: Vec<Value>,
     /// The status of the cache's own watches, unless that is 200.
     pub watch_refusal: Option<u16>,
@@ -225,6 +227,11 @@ fn document(script: &mut Script, request: &Parts) -> (u16, Value) {
                 "requestheader-group-headers": r#"["X-Remote-Group","X-Teams"]"#,
             });
             (200, json!({"data": data}))
+        }
+        "front-proxy-check"
+            if script.takes_the_proxy_for_no_client && caller(request).is_none() =>
+        {
+            (401, json!({}))
         }
         "front-proxy-check" if !script.ignores_identity_headers => {
             (403, json!({"message": caller(request)}))

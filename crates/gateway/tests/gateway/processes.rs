@@ -174,3 +174,62 @@ async fn a_front_proxy_names_no_group_in_a_header_that_kube_apiserver_has_droppe
         assert_eq!(groups, [expected, vec!["system:authenticated"]].concat());
     }
 }
+
+/// That is the first step of a rotation, which goes node by node.
+#[tokio::test]
+async fn a_namesake_that_only_a_stopped_server_had_added_locks_nobody_out() {
+    let mut world = World::new(1);
+    let (added, _) = World::other_authority(&world.authority_name());
+    let both = world.script.lock().authorities.clone() + &added;
+    let (file, behind) = (
+        world.directory.path().join("copy.crt"),
+        world.servers.remove(0),
+    );
+    std::fs::write(&file, &both).unwrap();
+    world.restart_trusting(&both);
+    world.script.lock().authorities = both;
+    world.options.apiservers.push(behind.url.clone());
+    let (gateway, ann) = (world.start_trusting(&file), world.certified("ann"));
+    let problems = || {
+        Vec::from_iter(
+            gateway
+                .report()
+                .apiservers
+                .iter()
+                .map(|it| it.problem.is_some()),
+        )
+    };
+    eventually("both are ready", || problems() == [false, false]).await;
+    until_it_goes_to(&gateway, &ann, PODS, "memory").await;
+
+    world.servers.clear();
+    eventually("one has stopped", || problems() == [true, false]).await;
+    // It counts as gone at its second check, and they are checked equally often.
+    let checks = world.seen("/readyz").len();
+    eventually("it is gone", || world.seen("/readyz").len() > checks + 2).await;
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    assert_eq!(gateway.check_ready(), Ok(()));
+}
+
+/// The handshake names the front proxy's authority too.
+#[tokio::test]
+async fn an_authority_that_is_left_only_for_the_front_proxy_vouches_for_no_client() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    world.script.lock().takes_the_proxy_for_no_client = true;
+    until_it_goes_to(&gateway, &ann, PODS, "401").await;
+}
+
+#[tokio::test]
+async fn a_review_that_hangs_is_not_waited_for_again_and_again() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    const REVIEWS: &str = "/apis/authentication.k8s.io/v1/selfsubjectreviews";
+    world.script.lock().stalls = Some(|seen| seen.uri == REVIEWS);
+    for uri in ["/apart%", "/shared"] {
+        let answer = get(&gateway, &ann, uri, &[("x-request-id", "1")]).await;
+        assert_eq!(source(&answer), world.servers[0].url);
+    }
+    assert_eq!(world.seen(REVIEWS).len(), 1);
+}
