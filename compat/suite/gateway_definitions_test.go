@@ -36,6 +36,16 @@ func (z *zoo) startCacheBefore(apiServer string) {
 	z.cache = cache.Launch().Await().HTTP
 }
 
+// awaitFromMemory outlasts the moment in which a new custom kind is still passed on.
+func (z *zoo) awaitFromMemory(path string) {
+	harness.Eventually(z.t, func() error {
+		if z.open(z.cache+path).Header.Get(fromMemoryHeader) == "" {
+			return fmt.Errorf("%s is passed on", path)
+		}
+		return nil
+	})
+}
+
 func (z *zoo) expectExpired(watch *http.Response) {
 	event := z.nextEvent(json.NewDecoder(watch.Body))
 	assert.Equal(z.t, "ERROR 410", fmt.Sprint(event.Type, " ", event.Object["code"]))
@@ -47,7 +57,7 @@ func TestGatewaySendsNoBookmarkPastAChangeOfACRDThatItHasNotReadYet(t *testing.T
 	z := newZoo(t, harness.Oldest.StartControlPlane(t, harness.OnEtcd.Start(t, 1), 2))
 	z.startCacheBefore(z.APIServers[1].HTTP)
 	widgets := z.defineWidgets("")
-	z.awaitOK(z.cache + widgets)
+	z.awaitFromMemory(widgets)
 	watch := json.NewDecoder(z.open(z.cache + widgets + "?watch=1&allowWatchBookmarks=true&resourceVersion=" + z.revision()).Body)
 	require.Equal(t, "BOOKMARK", z.nextEvent(watch).Type)
 	z.APIServers[1].Signal(syscall.SIGSTOP)
@@ -70,7 +80,7 @@ func TestGatewayRefusesAResumeAcrossACRDThatWasDeletedAndMadeAgain(t *testing.T)
 	require.NoError(t, err)
 	z.defineWidgets("")
 	cache.Launch().Await()
-	z.awaitOK(z.cache + widgets)
+	z.awaitFromMemory(widgets)
 	z.expectExpired(z.open(resume))
 }
 
@@ -78,7 +88,7 @@ func TestGatewayExpiresTheWatchOfADeletedKindWhoseLastChangesNobodyCanShow(t *te
 	z, _ := startShown(t)
 	widgets, key := z.defineWidgets(""), "/registry/shop.example/widgets/default/w"
 	z.write("POST", widgets, widget("w"))
-	z.expectFromMemory(widgets)
+	z.awaitFromMemory(widgets)
 	watch := z.open(z.cache + widgets + "?watch=1&resourceVersion=" + z.revision())
 	etcd := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...)
 	sure(etcd.Put(t.Context(), key, "unreadable"))
@@ -109,7 +119,7 @@ func TestGatewayExpiresAPageThatWouldNotContinueItsList(t *testing.T) {
 			widgets := z.defineWidgets("")
 			z.write("POST", widgets, widget("a"))
 			z.write("POST", widgets, widget("b"))
-			z.expectFromMemory(widgets)
+			z.awaitFromMemory(widgets)
 			_, first := fetch(t, z.client, "GET", z.cache+all, "")
 			disturb(z)
 			code, next := fetch(t, z.client, "GET", fmt.Sprint(z.cache, all, "&continue=", at(decodeAll(first)[0], "metadata")["continue"]), "")
@@ -125,6 +135,7 @@ func TestGatewayServesAKindWhateverKeysItsObjectsHave(t *testing.T) {
 	z.cache = cache.HTTP
 	for _, name := range []string{"listed", "watched"} {
 		z.createGadget("v1", name, `{"$serde_json::private::RawValue":"x"}`)
+		z.awaitFromMemory(gadgets("v1", "default"))
 		z.expectFromMemory(gadgets("v1", "default"))
 	}
 }
@@ -178,7 +189,7 @@ func TestGatewayEndsTheWatchOfAVersionThatIsNoLongerServedWithoutWaiting(t *test
 	z, _ := startShown(t)
 	widgets := z.defineWidgets("")
 	other := strings.Replace(widgets, "/v1/", "/v2/", 1)
-	z.expectFromMemory(other)
+	z.awaitFromMemory(other)
 	watch := z.open(z.cache + other + "?watch=1&resourceVersion=" + z.revision())
 	code, answer := fetch(t, z.client, "PATCH", z.URL()+widgetsDefinition,
 		`[{"op":"replace","path":"/spec/versions/1/served","value":false}]`, "Content-Type", "application/json-patch+json")

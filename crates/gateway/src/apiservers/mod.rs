@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use arc_swap::ArcSwap;
 use futures::future::join_all;
 use http::HeaderValue;
@@ -152,12 +152,25 @@ impl ApiServers {
     pub async fn ask(&self, query: Query<'_>) -> anyhow::Result<Answer> {
         let mut failure = None;
         for server in self.in_turn() {
-            match server.ask(query.clone()).await {
+            let answer = tokio::select! {
+                answer = server.ask(query.clone()) => answer,
+                () = self.fails_its_check(server), if server.is_ready.load(Relaxed) => {
+                    Err(anyhow!("{} has stopped answering", server.url))
+                }
+            };
+            match answer {
                 Ok(answer) => return Ok(answer),
                 Err(why) => failure = Some(why),
             }
         }
         Err(failure.expect("there is at least one server"))
+    }
+
+    /// Returns once `server` is not ready, while another is. A frozen one would hold a request much longer.
+    async fn fails_its_check(&self, server: &Server) {
+        while server.is_ready.load(Relaxed) || self.is_none_ready() {
+            sleep(CHECK_INTERVAL_WHILE_DOWN).await;
+        }
     }
 
     /// One ready server of each release, by release.

@@ -251,3 +251,23 @@ async fn a_page_that_selects_on_the_namespace_gets_kube_apiservers_own_count() {
         assert_eq!(source(&get(&gateway, &ann, &list, &[]).await), expected);
     }
 }
+
+/// Its connections would take 15 s to count as lost, and this one even answers their pings.
+#[tokio::test]
+async fn a_survey_leaves_a_server_that_has_frozen_under_it() {
+    let world = World::new(2);
+    world.memory.0.lock().is_cut_off = true;
+    let gateway = world.start();
+    let are_ready = || {
+        gateway
+            .report()
+            .apiservers
+            .iter()
+            .all(|it| it.problem.is_none())
+    };
+    eventually("both are ready", are_ready).await;
+    world.script.lock().frozen = world.servers[1].url.clone();
+    world.memory.0.lock().is_cut_off = false;
+    let surveyed = eventually("the kinds are known", || gateway.check_ready().is_ok());
+    timeout(Duration::from_secs(20), surveyed).await.unwrap();
+}

@@ -189,7 +189,8 @@ impl Follower {
             self.publish();
             self.ask();
             tokio::select! {
-                showing = showings.recv() => news.push(showing.ok_or(Ending::Broken)?),
+                // The supply ends just before this task is stopped, and that is no reason for a 410.
+                Some(showing) = showings.recv() => news.push(showing),
                 () = self.cursor.ready(), if self.held_ticks.is_none() => {}
                 () = definition::confirmation(&mut self.definition) => {}
                 () = self.shown.nudge.notified() => {}
