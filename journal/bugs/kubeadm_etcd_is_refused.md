@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** The set-up names the releases, and says to upgrade etcd first.
 
-**Test.** None, as only the manual changed. The script `bugs/scripts/kubeadm_etcd_is_refused.py` needs a build of etcd 3.6.5, and was not run again.
+**Test.** None, as only the manual changed. The tester's script needs a build of etcd 3.6.5, and was not run again.
 
 **Cost.** Nothing.
 

@@ -2,6 +2,8 @@
 
 Status: open.
 
+In front of kube-apiserver, an empty list of metadata has `[]` where kube-apiserver writes `null`, and on 1.34 a resource slice without devices lacks `"devices":null`.
+
 **Found by** a model tester of the cache in front of Kubernetes.
 
 **How it showed.** A daemon set's metadata had one more annotation. A page that selects on the namespace had `remainingItemCount`. An empty list of metadata had `[]` for `null`. On 1.34 a resource slice lacked `"devices":null`.
