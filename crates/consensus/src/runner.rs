@@ -164,6 +164,7 @@ impl<R: Send + 'static> Runner<R> {
                         membership: Some(fetched.membership),
                         // It may have promised more than the snapshot holds.
                         blank: true,
+                        former_last: fetched.former_last,
                         ..identity
                     };
                     let replacing = replace_data(disk, identity, fetched.snapshot);

@@ -156,6 +156,8 @@ pub struct Engine<R: Send + 'static> {
     trust: Trust,
     /// Set from when the disk is found empty until it holds all that this member may have promised.
     is_refilling: bool,
+    /// As in [`Identity`].
+    former_last: Option<Position>,
     readiness: Readiness,
     /// Whether clients may have seen this member's state since it was loaded.
     has_served: bool,
@@ -236,6 +238,7 @@ impl<R: Send + 'static> Engine<R> {
                 "asking the other members whether this disk is current".to_owned(),
             ),
             is_refilling: identity.blank,
+            former_last: identity.former_last,
             readiness: Readiness::Behind { rounds: 0 },
             has_served: false,
             peers: BTreeMap::new(),

@@ -274,7 +274,7 @@ impl<R: Send + 'static> Engine<R> {
             term: self.raft.term,
             last: Some(self.last_position()),
             trusted: self.trust.is_trusted(),
-            blank: self.is_blank() || self.is_refilling || self.changes.is_saved_as_blank,
+            blank: self.counts_as_lost(),
             seen: self.peers.values().filter_map(Peer::incarnation).collect(),
             needs_term: self.trust.promises().map_or(0, |promises| promises.term),
             fetching_snapshot: self.snapshots.fetching,
@@ -319,6 +319,14 @@ impl<R: Send + 'static> Engine<R> {
         self.shared.status.send_if_modified(|status| {
             std::mem::replace(&mut status.lowest_version, lowest) != lowest
         });
+    }
+
+    /// Whether this member may have held confirmed writes that no disk holds now.
+    fn counts_as_lost(&self) -> bool {
+        let peers = self.peers.values().filter(|peer| peer.is_compatible);
+        let mut logs = peers.filter_map(|peer| peer.report.as_ref()?.last);
+        let is_covered = (self.former_last).is_some_and(|former| logs.any(|last| last >= former));
+        self.is_blank() || (self.is_refilling || self.changes.is_saved_as_blank) && !is_covered
     }
 
     fn is_blank(&self) -> bool {

@@ -14,7 +14,7 @@ use super::{Engine, Event, Exit, Restart};
 use crate::config::ELECTION_TICKS;
 use crate::runner::RESTORED_POSITION;
 use crate::storage::snapshot::Staged;
-use crate::wire::{Ending, Membership, Report};
+use crate::wire::{Ending, Membership, Position, Report};
 use crate::{Fatal, MemberId};
 
 #[derive(Default)]
@@ -31,6 +31,8 @@ pub struct Fetched {
     pub id: MemberId,
     pub membership: Membership,
     pub snapshot: Staged,
+    /// As in [`Identity`](crate::wire::Identity).
+    pub former_last: Option<Position>,
 }
 
 impl<R: Send + 'static> Engine<R> {
@@ -235,6 +237,10 @@ impl<R: Send + 'static> Engine<R> {
         let (shared, disk) = (self.shared.clone(), self.disk.clone());
         let (url, membership) = (self.peers[&source].url.clone(), theirs.clone());
         let salt = self.random.random();
+        let undone = self
+            .unfinished_overrule()
+            .filter(|it| it.history == theirs.history);
+        let former_last = undone.and_then(|ending| ending.last);
         self.in_background("fetch-snapshot", async move {
             let fetched = async {
                 let writer = fetch(shared, &*disk, source, &url, &membership, salt).await?;
@@ -243,6 +249,7 @@ impl<R: Send + 'static> Engine<R> {
                     id,
                     snapshot: writer.stage().await?,
                     membership,
+                    former_last,
                 }))
             };
             Event::ReplacementFetched(fetched.await)

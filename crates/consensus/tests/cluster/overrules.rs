@@ -359,3 +359,39 @@ async fn a_member_that_reaches_itself_at_a_former_url_can_be_overruled() {
     cluster.node(0).overrule(command(9, 8)).await.unwrap();
     cluster.write(0, 1).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_abandoned_overrule_counts_as_a_lost_disk_only_if_nobody_holds_its_log() {
+    for emptied in [2, 1] {
+        let mut cluster = lose_one_in_a_power_cut().await;
+        if emptied == 1 {
+            // Only members 0 and 1 hold the last write.
+            cluster.boot(2);
+            cluster.settle().await;
+            cluster.kill(2).await;
+            cluster.write(0, 1).await;
+            for member in [0, 1] {
+                cluster.kill(member).await;
+                cluster.boot(member);
+            }
+            sleep(seconds(2)).await;
+        }
+        let (node, mut status) = (cluster.node(0), cluster.node(0).status());
+        tokio::select! {
+            outcome = node.overrule(command(9, 8)) => panic!("{outcome:?}"),
+            _ = status.wait_for(|it| it.phase == Phase::Loading) => {}
+        }
+        sleep(seconds(5)).await;
+        if emptied == 1 {
+            cluster.kill(1).await;
+        }
+        cluster.wipe(emptied);
+        cluster.start_all();
+        if emptied == 1 {
+            let reason = cluster.assert_waits(2).await;
+            assert!(reason.contains("a majority has lost"), "{reason}");
+        } else {
+            cluster.assert_holds_all_writes().await;
+        }
+    }
+}

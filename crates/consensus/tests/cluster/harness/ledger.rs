@@ -37,8 +37,9 @@ pub fn chunks(values: Vec<u64>) -> impl Iterator<Item = Bytes> + Send {
             .collect()
     };
     // A large ledger has large chunks, as a store with large values does.
+    let per_chunk = if values.len() > 700_000 { 400_000 } else { 64 };
     values
-        .chunks(64.max(values.len() / 2 * usize::from(values.len() > 700_000)))
+        .chunks(per_chunk)
         .map(encode)
         .collect::<Vec<Bytes>>()
         .into_iter()
