@@ -2,6 +2,8 @@
 
 Status: open.
 
+A store that grew from one member can lose writes if that member starts from an old or empty disk with its first `--members` while the others cannot reach it.
+
 **Found by** a model tester of the known issues.
 
 **How it showed.** The store grew from one member, whose `--members` still names only itself. It came back with an old or an empty disk while the others were paused, and confirmed a write that the cluster never got. With the empty disk it went on alone for good.
