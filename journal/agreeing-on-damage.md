@@ -29,6 +29,17 @@ owner's slice. The holder then looks that version up, as its feed does. An owner
 | A note whenever the `apiVersion` changes | After a migration of versions every object would keep its old value for good |
 | A field of the wrong type is damage | The store does not know the fields. It reads as a text that no selector equals |
 
+## Suspicions that were tried
+
+| Seen or read | Outcome |
+| --- | --- |
+| Continue tokens cross a change of `--collections` | Fixed with [resumes](bugs/resume_across_new_definition.md) |
+| An edge with another `--prefix` lends its right to secrets | Fixed by [the same check](bugs/edge_lends_right_to_secrets.md) as for another collection |
+| A `prefix` that starts with `registry/` or ends in a space lists nothing | It stops the start |
+| A default of `False` is taken as typed | Left so. Conditions have that text, and a declaration does not say a field's type |
+| A job's numbers are rewritten, and `"name": 7` is served | Fixed with [jobs](bugs/odd_job_aborts_servers.md) and [odd keys](bugs/two_keys_listed_as_one_name.md) |
+| Other panics that input can reach | A model read the `expect` and `assert` sites of `kube`, `slices` and the cache's HTTP side, and found none |
+
 ## What is left
 
 In front of etcd, a cache that starts after a compaction sees only `{}`. A pod that was created so, and one that was on a node before, look the same to it.

@@ -1,0 +1,18 @@
+# A starting cache dropped a pod that was emptied at a member of 0.4.0
+
+Status: fixed.
+
+**Found by** a model tester of this release's fixes.
+
+**How it showed** A member of 0.4.0 took `{}` over a bound pod. A running cache gave its node a 500, and one that started a 200 without the pod.
+
+**Cause** The cache took every Tidemark server to note such a value, and 0.4.0 does not.
+
+**Fix** A server says in `Refill.Replaced` that it makes these notes. Until one has said so, a cache searches the history as it does in front of etcd.
+
+**Test** Only the script, which passes now. The case needs a member of 0.4.0, which the Rust tests do not have.
+
+**Cost** One more call for each part of a refill that meets an updated pod without a `spec`. An edge that fetches a slice does not make this search.
+So for a write that a member of 0.4.0 applied, it still serves the pod as one without a node, as 0.4.0 does.
+
+**Tried and failed** Nothing.
