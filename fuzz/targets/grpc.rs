@@ -89,7 +89,7 @@ async fn answers(calls: &[Call<'_>], frame_bytes: usize) -> Vec<Answer> {
     let members = [("a".into(), "http://127.0.0.1:1".into())].into();
     let limits = Limits {
         history_age: Duration::from_secs(600),
-        history_bytes: 1 << 20,
+        history_bytes: Some(1 << 20),
         quota_bytes: 1 << 20,
     };
     let (routes, run) = assemble(
