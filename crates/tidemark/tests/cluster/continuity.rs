@@ -3,6 +3,7 @@
 use std::ops::ControlFlow::Continue;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tokio::net::{TcpListener, TcpStream};
@@ -153,6 +154,28 @@ async fn a_restart_of_the_only_member_costs_no_copy_and_no_watch() {
     }
     let refills = cluster.caches[0].metric("tidemark_cache_refills_total");
     assert_eq!(refills.await, 1.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rolling_restart_costs_no_comparison() {
+    let cluster = Cluster::start(3, 1).await;
+    let cache = &cluster.caches[0];
+    let followed = cache.http().json("/tidemark/status").await["upstream"].clone();
+    let mut stores = Vec::from_iter(&cluster.stores);
+    stores.sort_by_key(|store| followed == *store.proxied_url);
+    for store in stores {
+        store.restart().await;
+        let began = Instant::now();
+        until("the cache to connect", async || {
+            let probes = "tidemark_etcd_requests_total{method=\"Probe\"}";
+            store.metric(probes).await >= 2.0
+        })
+        .await;
+        // Its survey of all members comes only after 10 to 20 s.
+        assert!(began.elapsed() < Duration::from_secs(7));
+        names_once_served(cache).await;
+    }
+    assert!(!cache.log().contains("comparing"), "{}", cache.log());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -113,8 +113,8 @@ impl Connection {
 
     /// Whether it is broken, and not just slow.
     pub async fn has_ended(&self) -> bool {
-        let answer = timeout(PROBE_TIMEOUT, self.probe(Revision(0))).await;
-        matches!(answer, Ok(Err(failure)) if is_broken(&failure))
+        let answer = timeout(PROBE_TIMEOUT, greet(&self.channel, &self.keys)).await;
+        answer.is_ok_and(|it| self.unless_broken(it).is_err_and(|it| is_broken(&it)))
     }
 
     /// Succeeds if the run that was trusted is still there. It need not have a leader.

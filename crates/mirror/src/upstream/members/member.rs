@@ -217,6 +217,17 @@ impl Member {
         Ok(self.control.lock().get_or_insert(connection).clone())
     }
 
+    /// Replaces the connection for probes if it has broken since it was last used.
+    pub(super) async fn reconnect(&self, keys: &KeyRange) {
+        let control = self.control.lock().clone();
+        if let Some(control) = control
+            && control.has_ended().await
+        {
+            (self.control.lock()).take_if(|held| Arc::ptr_eq(held, &control));
+        }
+        _ = self.control(keys).await;
+    }
+
     /// Reads the revision linearizably, and returns the connection that it came over. That has a fresh
     /// roster if it is not trusted yet, or if the caller `wants_roster`.
     pub(super) async fn probe(
