@@ -111,6 +111,10 @@ impl Backend for EtcdSide {
         self.cache.mirror.first_revision()
     }
 
+    fn is_reissued(&self, revision: Revision) -> bool {
+        self.cache.mirror.is_reissued(revision)
+    }
+
     async fn evacuated_since(&self, arrived: Instant) {
         self.cache.hand_off.evacuated_since(arrived).await;
     }

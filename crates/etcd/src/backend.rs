@@ -68,6 +68,11 @@ pub trait Backend: Send + Sync + 'static {
         Revision(1)
     }
 
+    /// Whether a replaced history had this revision too, so that it does not say what a client holds.
+    fn is_reissued(&self, _revision: Revision) -> bool {
+        false
+    }
+
     /// Completes when the watches that were asked for at `arrived` should resume on another server.
     async fn evacuated_since(&self, _arrived: Instant) {
         std::future::pending().await

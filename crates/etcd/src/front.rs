@@ -13,6 +13,7 @@ use crate::backend::{Authority, Backend, Upstream};
 use crate::budget::Budget;
 use crate::grpc::Stalls;
 use crate::metrics::{Kind, Metrics};
+use crate::reissued::FirstCalls;
 
 /// The memory for large requests that are being received or served.
 const REQUEST_BUDGET_BYTES: usize = 256 << 20;
@@ -62,6 +63,7 @@ pub struct Front<B> {
     pub range_streams: Budget,
     pub unsent_calls: Budget,
     pub acknowledged: Acknowledged,
+    pub first_calls: FirstCalls,
     /// The last compaction that was asked for through this server. A cache has no other way to
     /// learn of one, and must refuse older revisions to the client that asked for it.
     last_compaction: Mutex<(HistoryKey, Revision)>,
@@ -91,6 +93,7 @@ impl<B: Backend> Front<B> {
             range_streams: Budget::new(RANGE_STREAM_BUDGET_BYTES),
             unsent_calls: Budget::new(UNSENT_BUDGET_BYTES),
             acknowledged: Acknowledged::default(),
+            first_calls: FirstCalls::default(),
             last_compaction: Mutex::default(),
         }
     }

@@ -22,6 +22,7 @@ mod lock;
 mod metrics;
 mod pass_on;
 mod refill;
+mod reissued;
 mod revocable;
 mod route;
 mod routes;

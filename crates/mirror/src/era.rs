@@ -2,7 +2,7 @@
 
 /// Revisions compare only within one era. The store's identity does not do for that, since etcd can
 /// keep it through a restore.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Era(pub u64);
 
 impl Era {

@@ -66,10 +66,20 @@ pub struct Course {
     /// The first revision that was served in this era, or `None` until then. In the first era it is
     /// that of an empty store.
     first_served: Option<Revision>,
-    /// The history that is being followed, and the highest revision that any has been followed to.
-    followed: Option<(HistoryId, Revision)>,
+    followed: Option<Followed>,
     /// The same as it stood when this era began.
-    replaced: Option<(HistoryId, Revision)>,
+    replaced: Option<Followed>,
+}
+
+/// How far the feeds have come.
+#[derive(Clone, Copy, Default)]
+struct Followed {
+    /// That of the latest feed.
+    identity: HistoryId,
+    /// The highest revision under that identity.
+    last: Revision,
+    /// The highest revision under any.
+    highest: Revision,
 }
 
 impl Phase {
@@ -114,24 +124,38 @@ impl Course {
     /// history. `names_history` says whether the store takes a new identity for each history.
     pub fn oldest(&self, names_history: bool) -> Revision {
         let first = self.first_served.expect("it is asked only while serving");
-        let identity = self.phase.start().map(|start| start.identity);
-        match self.replaced {
+        match self.replaced.map(|replaced| replaced.highest) {
             // Such a store has compacted all that lies before its new history, and refuses it itself.
-            Some((old, last)) if last < first && names_history && Some(old) != identity => last + 1,
+            Some(last) if last < first && names_history && self.is_renamed() => last + 1,
             // etcd's clients watch from the revision of a read, and expect that revision's events.
-            Some((_, last)) if last < first - 1 => first - 1,
+            Some(last) if last < first - 1 => first - 1,
             _ => first,
         }
     }
 
-    /// The highest revision that is known to have been used by a replaced history.
-    pub fn last_replaced(&self) -> Revision {
-        self.replaced.unwrap_or_default().1
+    /// The highest revision that a replaced history is known to have used, and that this one may use
+    /// again. Histories with names of their own share no revisions.
+    pub fn last_replaced(&self, names_history: bool) -> Revision {
+        let replaced = self.replaced.unwrap_or_default();
+        match names_history {
+            true if self.is_renamed() => Revision(0),
+            true => replaced.last,
+            false => replaced.highest,
+        }
+    }
+
+    fn is_renamed(&self) -> bool {
+        self.replaced.map(|it| it.identity) != self.phase.start().map(|it| it.identity)
     }
 
     /// Call after each feed, with the revision that it came to.
     pub fn note_followed(&mut self, identity: HistoryId, through: Revision) {
-        self.followed = Some((identity, through.max(self.followed.unwrap_or_default().1)));
+        let same = self.followed.filter(|it| it.identity == identity);
+        self.followed = Some(Followed {
+            identity,
+            last: through.max(same.unwrap_or_default().last),
+            highest: through.max(self.followed.unwrap_or_default().highest),
+        });
     }
 
     pub fn step(&mut self, input: Input) -> Step {

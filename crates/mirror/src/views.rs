@@ -99,6 +99,12 @@ impl Mirror {
         self.reach.extent().first
     }
 
+    /// Whether a replaced history had this revision too, so that it does not say what a client holds.
+    pub fn is_reissued(&self, revision: Revision) -> bool {
+        let reach = self.reach.extent();
+        reach.first < revision && revision <= reach.last_replaced
+    }
+
     /// Follows the changes after `after` that `read` may select. `view` is one that meets the read's
     /// need back to there, and that the caller has checked for unreadable values.
     pub fn watch(&self, view: &View, read: &Read, after: Revision) -> Watch {

@@ -67,7 +67,9 @@ pub async fn list(
     let (view, snapshot) = match (continued, freshness) {
         (Some(identity), Freshness::Exact(revision)) => {
             call.require_same_definition(revision)?;
-            call.continued_state(identity, revision).await?
+            let found = call.continued_state(identity, revision).await?;
+            call.require_same_history(revision)?;
+            found
         }
         _ => call.snapshot(freshness).await?,
     };

@@ -57,6 +57,14 @@ impl<B: Backend> WatchStream<B> {
         after > head + MAX_AHEAD || (after > head && self.call.front.backend.era() > 1)
     }
 
+    /// A cache that follows this one has a history of its own to go by.
+    fn may_be_of_replaced(&self, request: &WatchCreateRequest, after: Revision) -> bool {
+        let (front, connection) = (&self.call.front, self.call.peer.connection.id());
+        request.start_revision != 0
+            && !self.call.route.from_cache
+            && front.first_calls.doubts(&*front.backend, connection, after)
+    }
+
     pub(super) async fn create(&mut self, mut request: WatchCreateRequest) -> Result<(), Status> {
         if request.key.is_empty() {
             request.key = vec![0].into();
@@ -200,7 +208,7 @@ impl<B: Backend> WatchStream<B> {
             .await?;
         if request.start_revision != 0 && Revision(request.start_revision) < compacted {
             self.cancel_as_too_old(id, compacted).await?;
-        } else if self.seems_replaced(after, head) {
+        } else if self.seems_replaced(after, head) || self.may_be_of_replaced(&request, after) {
             self.cancel_as_too_old(id, head + 1).await?;
         }
         Ok(())

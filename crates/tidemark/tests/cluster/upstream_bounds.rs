@@ -4,76 +4,33 @@ use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
-use bytes::{Buf, BytesMut};
 use futures::{FutureExt, StreamExt, stream};
-use http_body_util::{BodyExt, BodyStream, StreamBody};
+use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
-use prost::Message;
 use tidemark_proto::tidemark::v1::SliceUpdate;
 use tonic::Status;
 use tonic::body::Body;
 use tower::ServiceExt;
 
+use crate::edited_slices::start_edge_behind;
 use crate::harness::*;
-
-/// Takes the whole messages out of `unread`, and returns those that answer no join.
-fn without_answers(unread: &mut BytesMut) -> BytesMut {
-    let mut kept = BytesMut::new();
-    while let Some(mut length) = unread.get(1..5)
-        && let end = 5 + length.get_u32() as usize
-        && unread.len() >= end
-    {
-        let message = unread.split_to(end);
-        if SliceUpdate::decode(&message[5..])
-            .unwrap()
-            .answers
-            .is_empty()
-        {
-            kept.extend(message);
-        }
-    }
-    kept
-}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_edge_whose_missed_events_never_come_does_not_keep_the_live_ones_for_ever() {
     let mut cluster = Cluster::start(1, 0).await;
     let store = cluster.stores[0].etcd();
-    let (channel, is_broken) = (store.channel.clone(), Arc::new(AtomicBool::new(false)));
+    let is_broken = Arc::new(AtomicBool::new(false));
     let breaks = is_broken.clone();
-    let url = go_between(&cluster, move |request| {
-        if !request.uri().path().ends_with("/Follow") {
-            return Continue(request);
+    start_edge_behind(&mut cluster, &["--window-bytes=2MiB"], move || {
+        let (breaks, is_later) = (breaks.clone(), breaks.load(SeqCst));
+        move |update: SliceUpdate| match is_later {
+            true => Ok(update.answers.is_empty().then_some(update)),
+            false if breaks.load(SeqCst) => Err(Status::unavailable("")),
+            false => Ok(Some(update)),
         }
-        let (channel, breaks, is_later) = (channel.clone(), breaks.clone(), breaks.load(SeqCst));
-        let answer = async move {
-            channel.oneshot(request).await.unwrap().map(|body| {
-                let mut unread = BytesMut::new();
-                let frames = BodyStream::new(body).map(move |frame| match frame? {
-                    frame if is_later && frame.is_data() => {
-                        unread.extend(frame.into_data().unwrap());
-                        Ok(Frame::data(without_answers(&mut unread).freeze()))
-                    }
-                    _ if breaks.load(SeqCst) => Err(Status::unavailable("")),
-                    frame => Ok(frame),
-                });
-                Body::new(StreamBody::new(frames))
-            })
-        };
-        Break(answer.boxed())
     })
     .await;
-    cluster.add_edge(0, &["--window-bytes=2MiB"]);
     let edge = &cluster.caches[0];
-    let upstream = &cluster.stores[0].proxied_url;
-    (edge
-        .arguments
-        .lock()
-        .iter_mut()
-        .filter(|it| *it == upstream))
-    .for_each(|it| it.clone_from(&url));
-    edge.start();
-    edge.ready().await;
     let path = "/api/v1/pods?fieldSelector=spec.nodeName=n1";
     let mut watch = edge.http().stream(path).await;
     watch.initial_state().await;

@@ -42,8 +42,9 @@ pub struct Definitions {
     first_use: SetOnce<Instant>,
     /// The cache's first revision.
     started: OnceLock<Revision>,
-    /// The lists under a disputed meaning, each with its connection. Only those are known to be ours.
-    listed: Mutex<HashSet<(u64, CollectionId, Revision)>>,
+    /// The lists under a disputed meaning or at a reissued revision, each with its connection. Only
+    /// those are known to be ours.
+    listed: Mutex<HashSet<(u64, CollectionId, Era, Revision)>>,
 }
 
 enum Knowledge {
@@ -301,7 +302,7 @@ impl Call {
 
     /// Notes that the client is being sent a list at `revision`.
     pub fn note_list(&self, revision: Revision) {
-        if self.validity().is_disputed {
+        if self.validity().is_disputed || self.api.mirror.is_reissued(revision) {
             let mut listed = self.api.definitions.listed.lock();
             if listed.len() >= MAX_REMEMBERED_LISTS {
                 listed.clear();
@@ -313,8 +314,7 @@ impl Call {
     /// Fails if the client may have been served `revision` under another definition.
     pub fn require_same_definition(&self, revision: Revision) -> Result<(), Status> {
         let Validity { since, is_disputed } = self.validity();
-        let is_ours = || (self.api.definitions.listed.lock()).contains(&self.list_at(revision));
-        match revision >= since && (!is_disputed || is_ours()) {
+        match revision >= since && (!is_disputed || self.has_listed(revision)) {
             true => Ok(()),
             false => Err(Status::expired(format!(
                 "too old resource version: {revision} may have been served under another definition of {}",
@@ -323,10 +323,27 @@ impl Call {
         }
     }
 
-    fn list_at(&self, revision: Revision) -> (u64, CollectionId, Revision) {
+    /// Fails if the client may have been served `revision` in a history that has been replaced.
+    pub fn require_same_history(&self, revision: Revision) -> Result<(), Status> {
+        match self.api.mirror.is_reissued(revision) && !self.has_listed(revision) {
+            false => Ok(()),
+            // kube-apiserver may have sent the list.
+            true if self.shown.is_some() => Err(Status::not_shown()),
+            true => Err(Status::expired(format!(
+                "too old resource version: the store was restored, and has used {revision} twice; list and watch on one connection"
+            ))),
+        }
+    }
+
+    fn has_listed(&self, revision: Revision) -> bool {
+        (self.api.definitions.listed.lock()).contains(&self.list_at(revision))
+    }
+
+    fn list_at(&self, revision: Revision) -> (u64, CollectionId, Era, Revision) {
         (
             self.transfer.connection.id(),
             self.read.collection().id,
+            self.api.mirror.era(),
             revision,
         )
     }

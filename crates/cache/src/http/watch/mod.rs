@@ -200,6 +200,7 @@ async fn resume(
         }
         // The window may have been replaced during that wait, so the resume is judged again.
     };
+    call.require_same_history(revision)?;
     hand_off.note_resume(call.transfer.connection.id());
     changes_after(call, &view, after, start, bookmarks)
 }
