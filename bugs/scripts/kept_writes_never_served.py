@@ -134,9 +134,9 @@ def check(rig):
     time.sleep(2)
     for n in new:
         processes[n].terminate(), processes[n].wait()
-    for n in new:
+    for n, listed_members in new.items():
         subprocess.run(["rm", "-r", rig.dir / f"m{n}"], check=True)
-        spawn(rig, n, new[n])
+        spawn(rig, n, listed_members)
     final = until(lambda: listed(2), 20, 0.3)
     for n in sorted({*new, 2, 3}):
         print(f"s{n}: {state(n)}")

@@ -9,6 +9,7 @@ import os
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from etcdrig import *
 from alone import TIDEMARK
@@ -20,14 +21,18 @@ def check(rig):
     s2 = next(port for port in started if status(port)[4] == status(port)[1, 2])  # The leader.
     s1, s3 = (port for port in started if port != s2)
     kv, id = Kv(s2), status(s1)[1, 2]
-    time.sleep(1)
-    started[s3].send_signal(signal.SIGSTOP)
-    print("confirmed at", kv.put("/confirmed", "yes"))
-    if os.environ.get("CONTROL") != "1":
-        need(
-            kv.call("Cluster/MemberRemove", f1=id) is not None or "removed" in (rig.dir / f"{s1}.log").read_text(),
-            "the removal was refused",
-        )
+    # A removal waits 2 s since 0.5.0, and is refused once s3 has been silent for long. So it may have to be sent before the stall.
+    for head_start in (0, 1.7):
+        started[s3].send_signal(signal.SIGCONT)
+        time.sleep(2)
+        remove = lambda: os.environ.get("CONTROL") == "1" or Kv(s2).call("Cluster/MemberRemove", f1=id) is not None
+        removal = ThreadPoolExecutor().submit(remove) if head_start else None
+        time.sleep(head_start)
+        started[s3].send_signal(signal.SIGSTOP)
+        print("confirmed at", kv.put(f"/confirmed/{head_start}", "yes"))
+        if is_removed := (removal.result() if removal else remove()) or "removed" in (rig.dir / f"{s1}.log").read_text():
+            break
+    need(is_removed, "the removal was refused")
     rig.kill(*started.values())
     for port in (s1, s3):
         rig.spawn(port, *started[port].args[1:-2])
@@ -45,7 +50,7 @@ def check(rig):
         print(f"overrule on {name}:", (done.stdout + done.stderr).strip())
         if not done.returncode:
             rig.ready(port)
-            is_there = Kv(port).call("KV/Range", f1="/confirmed")[4]
+            is_there = Kv(port).call("KV/Range", f1=f"/confirmed/{head_start}")[4]
             return [f"the overrule on {name} was accepted and dropped a confirmed write, which the running, reachable s1 held"] * (
                 not is_there
             )
