@@ -13,7 +13,7 @@ from alone import TIDEMARK
 
 
 def check(rig):
-    store = rig.store()
+    rig.store()
     rig.put("/a", "backed up"), rig.client("backup", "b")
     common = f'[store]\ndata-dir = "store"\nmembers = ["store-1={url(STORE)}"]\n'
     once = f"[restore]\nrevision = {int(time.time() * 1e6)}\n"
