@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `the_version_that_is_kept_beside_a_damaged_value_counts_against_the_quota` in `crates/tidemark/tests/cluster/store/limits.rs`.
 
-**Cost.** Within 512 MiB of the quota, each overwrite is decoded once more. A full store refuses to overwrite an object with a damaged value that is not empty.
+**Cost.** Within 512 MiB of the quota, each overwrite is decoded once more. A full store overwrites objects with damaged values only [within a margin](shorter_put_refused_at_quota.md).
 
 **Tried and failed.** Nothing.

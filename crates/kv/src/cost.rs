@@ -1,6 +1,7 @@
 //! What it takes to answer a read or to decide a transaction, worked out before any of it is done.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap};
 
 use tidemark_history::{Indexes, KeyRange, Revision, View};
 use tidemark_proto::etcdserverpb::compare::CompareTarget;
@@ -35,6 +36,10 @@ pub struct Cost {
     value_bytes: usize,
     /// A past state is made once, and shared by the reads of that revision.
     rewound: BTreeSet<i64>,
+    /// The ranges that are read in the past, and the most events since any of them.
+    past_ranges: Vec<KeyRange>,
+    most_undone: usize,
+    sorts_past_values: bool,
 }
 
 impl Cost {
@@ -49,6 +54,9 @@ impl Cost {
     pub fn of_txn<I: Indexes>(view: &View<I>, request: &TxnRequest) -> Result<Self, Error> {
         let mut cost = Self::default();
         cost.add_txn(view, request);
+        // Each event since may have deleted a key that a past range had. Reading those keys once is
+        // like reading the store once, so only ranges that overlap pay for them.
+        cost.keys += greatest_overlap(&cost.past_ranges).saturating_sub(1) * cost.most_undone;
         let is_within = cost.keys <= MAX_KEYS.max(view.head.records().len())
             && cost.value_bytes <= MAX_VALUE_BYTES_READ;
         is_within.then_some(cost).ok_or(Error::RequestTooLarge)
@@ -96,14 +104,20 @@ impl Cost {
         let is_range = !request.range_end.is_empty();
         if sorts_by_value {
             self.add_values(view, &keys());
-            self.value_bytes += view.window_bytes.min(undone * MAX_VALUE_BYTES);
+            // The values that have been replaced since are free once, as deleted keys are.
+            if undone > 0 && std::mem::replace(&mut self.sorts_past_values, true) {
+                self.value_bytes += view.window_bytes.min(undone * MAX_VALUE_BYTES);
+            }
         }
         if request.count_only || !is_range {
             self.keys += 1;
             return;
         }
-        // Each event since may have deleted a key that the range had then.
-        let in_range = view.head.positions(&keys()).len() + undone;
+        if undone > 0 {
+            self.past_ranges.push(keys());
+            self.most_undone = self.most_undone.max(undone);
+        }
+        let in_range = view.head.positions(&keys()).len();
         let scans = query::filters(request) || request.sort_target() != SortTarget::Key;
         let limit = usize::try_from(request.limit)
             .ok()
@@ -119,4 +133,22 @@ impl Cost {
             self.value_bytes += BYTES_PER_VALUE + record.value.len();
         }
     }
+}
+
+/// The most of `ranges` that hold one key.
+fn greatest_overlap(ranges: &[KeyRange]) -> usize {
+    let mut sorted = Vec::from_iter(ranges);
+    sorted.sort_by_key(|range| &range.start);
+    // The ends of the ranges that are open, nearest first. One without an end never closes.
+    let (mut ends, mut open, mut most) = (BinaryHeap::new(), 0, 0);
+    for range in sorted {
+        while ends.peek().is_some_and(|&Reverse(end)| end <= &range.start) {
+            ends.pop();
+            open -= 1;
+        }
+        ends.extend(range.end.as_ref().map(Reverse));
+        open += 1;
+        most = most.max(open);
+    }
+    most
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
-    CompactionRequest, LeaseGrantRequest, PutRequest, RequestOp, TxnRequest,
+    CompactionRequest, LeaseGrantRequest, LeaseRevokeRequest, PutRequest, RequestOp, TxnRequest,
 };
 use tidemark_proto::mvccpb::KeyValue;
 use tonic::Code;
@@ -65,6 +65,12 @@ pub async fn export(options: Export) -> anyhow::Result<()> {
         etcd.kv().compact(compaction).await.map_err(explain)?;
     }
     ensure_above(target, verifier.check_since(compared).await?)?;
+    for id in Vec::from_iter(verifier.expired()) {
+        match etcd.lease().lease_revoke(LeaseRevokeRequest { id }).await {
+            Err(refusal) if refusal.code() != Code::NotFound => return Err(explain(refusal)),
+            _ => {}
+        }
+    }
     Ok(writeln!(
         stdout(),
         "exported and verified {} keys and {} leases from revision {}; the etcd is at revision {}",

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_history::{Record, Revision, Snapshot, Value};
 use tidemark_kv::validate::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
-use tidemark_mvcc::{Machine, State};
+use tidemark_mvcc::{Command, Machine, State};
 use tidemark_proto::mvccpb::KeyValue;
 use tidemark_store::restore::{Founder, Restored};
 
@@ -43,6 +43,14 @@ pub async fn import(options: Import) -> anyhow::Result<()> {
     let pairs = stream::iter(records.map(|record| Ok(to_pair(record))));
     let mut verifier = Verifier::new(&etcd, &leases);
     let compared = verifier.compare(pairs.boxed(), KeyValue::eq).await?;
+    let compared = verifier.check_since(compared).await?;
+    for id in verifier.expired() {
+        // It fails only for a lease that the copy never had.
+        _ = machine.apply(Command::Revoke(id), 0);
+    }
+    let copied = state.view.revision();
+    let state = machine.state();
+    let reached = Revision(compared).max(state.view.revision());
     let last_check = async |start: Revision| {
         let reached = verifier.check_since(compared).await?;
         ensure!(
@@ -54,15 +62,13 @@ pub async fn import(options: Import) -> anyhow::Result<()> {
 
     let Restored {
         keys,
-        source_revision,
         history,
         revision,
-    } = founding
-        .finish(machine, Revision(compared), last_check)
-        .await?;
+        ..
+    } = founding.finish(machine, reached, last_check).await?;
     Ok(writeln!(
         stdout(),
-        "imported and verified {keys} keys and {} leases from revision {source_revision} as history {history:x}, at revision {revision}\n\
+        "imported and verified {keys} keys and {} leases from revision {copied} as history {history:x}, at revision {revision}\n\
          Now start this member, and every other with an empty data directory.",
         state.leases.all().len()
     )?)

@@ -94,6 +94,12 @@ impl<'a> Verifier<'a> {
         Ok(reached)
     }
 
+    /// The leases that were excused so far. End them in the copy too: one may have been revoked
+    /// when it had little time left, or before it was read, and that cannot be told from an expiry.
+    pub fn expired(&self) -> impl Iterator<Item = i64> {
+        self.expired.iter().copied()
+    }
+
     async fn has_expired(&mut self, id: i64) -> anyhow::Result<bool> {
         if id == 0 {
             return Ok(false);

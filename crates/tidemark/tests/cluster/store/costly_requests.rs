@@ -100,3 +100,31 @@ async fn a_caller_without_the_role_is_refused_before_its_request_is_read() {
         assert_eq!(status.unwrap().code(), tonic::Code::PermissionDenied);
     }
 }
+
+#[tokio::test]
+async fn ranges_in_the_past_pay_for_later_events_only_if_they_overlap() {
+    let cluster = stores(1, &[]).await;
+    let etcd = cluster.stores[0].etcd();
+    let revision = etcd.put("/0/a", "").await;
+    for _ in 0..140 {
+        let pairs = (0..128).map(|key| (format!("/other/{key}"), String::new()));
+        etcd.put_all(pairs).await;
+    }
+    let reading = |prefixes: usize| {
+        let reads = (0..128).map(|index| {
+            let prefix = format!("/{}/", index % prefixes);
+            Request::RequestRange(pb::RangeRequest {
+                range_end: prefix_end(&prefix),
+                key: prefix.into(),
+                revision,
+                ..Default::default()
+            })
+        });
+        pb::TxnRequest {
+            success: reads.flat_map(|read| operations(read, 1)).collect(),
+            ..Default::default()
+        }
+    };
+    etcd.kv().txn(reading(128)).await.unwrap();
+    assert_too_large(&etcd, reading(1)).await;
+}

@@ -68,6 +68,7 @@ async fn an_import_fails_unless_it_was_only_the_expiry_of_a_lease() {
         (COMPARISON, 1000, DELETE, false),
         (COMPARISON, 1000, REVOKE, false),
         (BEFORE_COMPARISON, 1000, REVOKE, false),
+        (COPY, 1000, REVOKE, true),
         (COMPARISON, 2, EXPIRE, true),
         (BEFORE_COMPARISON, 2, EXPIRE, true),
     ] {
@@ -83,6 +84,7 @@ async fn an_import_fails_unless_it_was_only_the_expiry_of_a_lease() {
         .await;
         assert_eq!(output.succeeded, is_harmless, "{output:?}");
         assert_eq!(output.stderr.contains("/late changed"), !is_harmless);
+        assert_eq!(output.stdout.contains("0 keys and 0 leases"), is_harmless);
         assert_eq!(directory.join("member").exists(), is_harmless);
     }
 }

@@ -192,3 +192,13 @@ async fn tiny_writes_to_a_key_that_once_held_much_json_add_little_history() {
     }
     assert!(store.metric("tidemark_store_history_bytes").await < 3e6);
 }
+
+#[tokio::test]
+async fn a_full_store_takes_a_shorter_value_that_is_no_object() {
+    let cluster = stores(1, &["--quota-bytes=1MiB"]).await;
+    let etcd = cluster.stores[0].etcd();
+    etcd.put("/app/a", json_of(5000)).await;
+    etcd.put("/fill", "x".repeat((1 << 20) - 6000)).await;
+    etcd.put("/app/a", "x".repeat(4000)).await;
+    assert!(etcd.try_put("/app/a", "x".repeat(4001)).await.is_err());
+}
