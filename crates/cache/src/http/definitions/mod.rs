@@ -38,7 +38,7 @@ pub struct Definitions {
     key: Bytes,
     own: Vec<Meaning>,
     knowledge: watch::Sender<Knowledge>,
-    /// When the first list or watch came.
+    /// When the first list or watch could have been served.
     first_use: SetOnce<Instant>,
     /// The cache's first revision.
     started: OnceLock<Revision>,
@@ -154,13 +154,8 @@ impl Definitions {
         })
     }
 
-    /// A meaning that could not be recorded holds from `started`, the cache's first revision.
     fn limits_in(&self, record: &Record, started: Revision) -> Vec<(usize, Validity)> {
-        let unrecorded = Validity {
-            since: started,
-            is_disputed: false,
-        };
-        let all = (self.own.iter()).map(|own| record.validity(own).unwrap_or(unrecorded));
+        let all = self.own.iter().map(|own| record.validity(own, started));
         all.enumerate()
             .filter(|(_, it)| *it != Validity::default())
             .collect()
@@ -174,21 +169,21 @@ impl Definitions {
         for (position, _) in limits
             .iter()
             .filter(is_new)
-            .filter(|(_, it)| it.is_disputed)
+            .filter(|(_, it)| it.is_disputed())
         {
             tracing::warn!(
                 name = self.own[*position].name,
                 "another cache defines this differently, so its watchers have to list again instead of resuming; give every cache the same --collections"
             );
         }
-        if !has_dispute(&limits) {
+        if before.limits().is_some_and(has_dispute) && !has_dispute(&limits) {
             *self.listed.lock() = HashSet::new();
         }
     }
 }
 
 fn has_dispute(limits: &[(usize, Validity)]) -> bool {
-    limits.iter().any(|(_, validity)| validity.is_disputed)
+    limits.iter().any(|(_, validity)| validity.is_disputed())
 }
 
 impl HttpApi {
@@ -262,9 +257,9 @@ impl Call {
     /// Waits until the cache may serve a revision that its client could go on from elsewhere.
     pub async fn wait_for_definitions(&self) -> Result<(), Status> {
         let definitions = &self.api.definitions;
-        _ = definitions.first_use.set(Instant::now());
         // A cache that cannot serve at all has a better reason to give.
         self.any_view(Need::Changes).await?;
+        _ = definitions.first_use.set(Instant::now());
         let mut knowledge = definitions.knowledge.subscribe();
         let goes_on_from = match self.read.verb {
             Verb::Watch {
@@ -283,7 +278,7 @@ impl Call {
             && definitions
                 .started
                 .get()
-                .is_some_and(|it| *it <= goes_on_from)
+                .is_some_and(|it| *it < goes_on_from)
         {
             let gives_up = *definitions.first_use.wait().await + DEFINITIONS_INTERVAL;
             let read = knowledge.wait_for(|it| !matches!(it, Knowledge::None));
@@ -302,7 +297,7 @@ impl Call {
 
     /// Notes that the client is being sent a list at `revision`.
     pub fn note_list(&self, revision: Revision) {
-        if self.validity().is_disputed || self.api.mirror.is_reissued(revision) {
+        if revision <= self.validity().doubtful_through || self.api.mirror.is_reissued(revision) {
             let mut listed = self.api.definitions.listed.lock();
             if listed.len() >= MAX_REMEMBERED_LISTS {
                 listed.clear();
@@ -313,8 +308,9 @@ impl Call {
 
     /// Fails if the client may have been served `revision` under another definition.
     pub fn require_same_definition(&self, revision: Revision) -> Result<(), Status> {
-        let Validity { since, is_disputed } = self.validity();
-        match revision >= since && (!is_disputed || self.has_listed(revision)) {
+        let validity = self.validity();
+        let is_ours = revision > validity.doubtful_through || self.has_listed(revision);
+        match revision >= validity.since && is_ours {
             true => Ok(()),
             false => Err(Status::expired(format!(
                 "too old resource version: {revision} may have been served under another definition of {}",
@@ -354,7 +350,8 @@ impl Call {
         for (position, validity) in knowledge.borrow().limits().unwrap_or_default() {
             if own[*position].concerns(&self.read.selector) {
                 combined.since = combined.since.max(validity.since);
-                combined.is_disputed |= validity.is_disputed;
+                combined.doubtful_through =
+                    combined.doubtful_through.max(validity.doubtful_through);
             }
         }
         combined

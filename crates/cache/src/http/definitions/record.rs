@@ -29,8 +29,17 @@ struct Entry {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Validity {
     pub since: Revision,
-    /// Other caches give the name another meaning, so any revision may have come from one of those.
-    pub is_disputed: bool,
+    /// Up to here a revision may have come from a cache with another meaning, or from this one.
+    pub doubtful_through: Revision,
+}
+
+const EVERY_REVISION: Revision = Revision(i64::MAX);
+
+impl Validity {
+    /// Whether other caches give the name another meaning at present.
+    pub fn is_disputed(self) -> bool {
+        self.doubtful_through == EVERY_REVISION
+    }
 }
 
 /// For each name and meaning, its count and when one cache first saw that.
@@ -72,14 +81,17 @@ impl Record {
         }
     }
 
-    /// `None` unless the record has `own`, if only because that is the built-in meaning.
-    pub fn validity(&self, own: &Meaning) -> Option<Validity> {
-        let Some(entry) = self.0.get(&own.name) else {
-            return own.is_built_in().then(Validity::default);
+    /// `started` is the cache's first revision, which counts if `own` could not be recorded.
+    pub fn validity(&self, own: &Meaning, started: Revision) -> Validity {
+        let (since, doubtful_through) = match self.0.get(&own.name) {
+            None if own.is_built_in() => (0, Revision(0)),
+            None => (0, started),
+            Some(entry) if entry.meanings.keys().eq([&own.text]) => (entry.since, Revision(0)),
+            Some(entry) => (entry.since, EVERY_REVISION),
         };
-        entry.meanings.contains_key(&own.text).then_some(Validity {
-            since: Revision(entry.since),
-            is_disputed: entry.meanings.len() > 1,
-        })
+        Validity {
+            since: Revision(since),
+            doubtful_through,
+        }
     }
 }

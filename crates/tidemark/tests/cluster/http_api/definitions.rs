@@ -1,10 +1,13 @@
 //! No watch and no paged list goes on under another definition than it began with.
 
+use std::ops::ControlFlow::Continue;
+
 use tidemark_net::Role;
 use tidemark_net::pki::Subject;
+use tonic::Status;
 
 use super::*;
-use crate::harness::{Cluster, Http, Node, eventually};
+use crate::harness::{Cluster, Http, Node, eventually, refuse, start_cache_behind};
 
 const TASKS: &str = "/apis/example.com/v1/tasks";
 
@@ -112,4 +115,47 @@ async fn an_edge_passes_no_read_on_to_a_cache_that_takes_it_for_other_keys() {
     let reader = cluster.credentials(&Subject::client("r", &[Role::Reader]));
     let answer = Http::new(&reader, &cluster.caches[1].url).get(TASKS).await;
     assert!(expect_status(&answer, 429).contains("other keys"));
+}
+
+#[tokio::test]
+async fn a_cache_that_cannot_record_its_definition_resumes_nobody_from_before_its_start() {
+    for (method, refusal) in [
+        ("/Txn", Status::resource_exhausted("")),
+        ("/Range", Status::permission_denied("")),
+    ] {
+        let mut cluster = start_with_tasks().await;
+        let listed = revision_of(&cluster.caches[0].http().json(TASKS).await);
+        cluster.caches[0].kill();
+        let file = declare(&cluster, "new", "paths = { host = 'wish' }");
+        let arguments = [&file, "--allow-empty-prefix"];
+        start_cache_behind(&mut cluster, &arguments, move |request| {
+            match request.uri().path().ends_with(method) {
+                true => refuse(refusal.clone()),
+                false => Continue(request),
+            }
+        })
+        .await;
+        cluster.caches[1].ready().await;
+        assert!(has_expired(&cluster, &cluster.caches[1], ON_N1, listed).await);
+    }
+}
+
+#[tokio::test]
+async fn a_cache_that_has_not_read_the_record_resumes_nobody_from_its_first_revision() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let first = cluster.stores[0].etcd().put_pod("a", "n1").await;
+    start_cache_behind(
+        &mut cluster,
+        &["--allow-empty-prefix"],
+        |request| match request.uri().path().ends_with("/Range") {
+            true => refuse(Status::unavailable("")),
+            false => Continue(request),
+        },
+    )
+    .await;
+    cluster.ready().await;
+    let http = cluster.caches[0].http();
+    assert_eq!(http.names(PODS).await, ["a"]);
+    let resumed = http.try_send("GET", &watch_path(first, "")).await;
+    assert_eq!(resumed.unwrap().status(), 429);
 }

@@ -1,0 +1,20 @@
+# A full store hid a change of definition
+
+Status: fixed.
+
+**Found by** a model tester of this release's fixes.
+
+**How it showed** The store was at its quota while a cache restarted with another path for a field. A watch resumed across that with no 410.
+
+**Cause** A meaning that could not be recorded held from the cache's first revision, which on a store without writes is also the client's. The other
+meaning in the record was ignored.
+
+**Fix** If the record has another meaning, that is a dispute even when ours cannot be added. If it says nothing, a client goes on from the first
+revision, or an earlier one, only after a list on its own connection.
+
+**Test** `a_cache_that_cannot_record_its_definition_resumes_nobody_from_before_its_start` in `crates/tidemark/tests/cluster/http_api/definitions.rs`.
+
+**Cost** Until the record can be written, those watchers list again instead of resuming. Caches with the recorded meaning do not hear of such a
+dispute.
+
+**Tried and failed** Nothing.

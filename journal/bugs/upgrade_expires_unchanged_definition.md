@@ -1,0 +1,14 @@
+# An upgrade expires the watches of an unchanged definition
+
+Status: open.
+
+If your `--collections` file moves one of Kubernetes' own kinds or fields, that kind's watchers list again once when you upgrade from 0.4.0, although nothing changed.
+
+**Found by** a model tester of this release's fixes.
+
+**How it showed** With pods under a prefix of their own, the upgraded cache was ready 5 s late, and a resume got 410.
+
+**Cause** A store with no [record of definitions](resume_across_new_definition.md) implies the built-in ones.
+
+**Tried and failed** I built nothing. Caches of 0.4.0 with the file and caches of this release without it both leave no record, and after the second a resume would be wrong.
+Telling them apart takes a write by every cache, also in clusters that declare nothing.
