@@ -3,14 +3,18 @@ package suite
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -194,24 +198,67 @@ func TestImportFailsWhileEtcdTakesWritesButNotWhileLeasesEnd(t *testing.T) {
 	require.Error(t, err, report)
 	assert.Contains(t, report, "busy changed during the copy")
 
-	// Leases of five to seven seconds expire during one import or another.
-	for i := range 300 {
-		lease, err := client.Grant(t.Context(), int64(5+i%3))
+	for i := range 3 {
+		lease, err := client.Grant(t.Context(), 6)
 		require.NoError(t, err)
 		_, err = client.Put(t.Context(), fmt.Sprint("event/", i), "", clientv3.WithLease(lease.ID))
 		require.NoError(t, err)
 	}
-	for left := int64(1); left > 0; {
-		report, err = during(func(int) error {
-			// A running cache answers the end of a lease with this write.
-			_, err := client.Put(t.Context(), "tidemark_advance_key", "")
-			return err
-		})
-		require.NoError(t, err, report)
-		events, err := client.Get(t.Context(), "event/", clientv3.WithPrefix(), clientv3.WithCountOnly())
-		require.NoError(t, err)
-		left = events.Count
+	// The import's copy has the leased keys, and reaches it only after they have expired.
+	var expiredMeanwhile atomic.Bool
+	etcd = &harness.Server{Node: cluster.Node{Endpoint: holdingAt(t, etcd.Endpoint, "event/0", func() {
+		for t.Context().Err() == nil {
+			events, err := client.Get(t.Context(), "event/", clientv3.WithPrefix(), clientv3.WithCountOnly())
+			if err == nil && events.Count == 0 {
+				expiredMeanwhile.Store(true)
+				return
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+	})}}
+	report, err = during(func(int) error {
+		// A running cache answers the end of a lease with this write.
+		_, err := client.Put(t.Context(), "tidemark_advance_key", "")
+		return err
+	})
+	require.NoError(t, err, report)
+	assert.True(t, expiredMeanwhile.Load(), "the import never read a leased key")
+	assert.Contains(t, report, " and 0 leases")
+}
+
+// holdingAt returns a way to endpoint that calls hold before it hands on bytes that contain marker.
+// It also reads no more until then, so hold must be quicker than the client's keepalive.
+func holdingAt(t *testing.T, endpoint, marker string, hold func()) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	relay := func(near net.Conn) {
+		defer near.Close()
+		far, err := net.Dial("tcp", strings.TrimPrefix(endpoint, "http://"))
+		if err != nil {
+			return
+		}
+		go func() { io.Copy(far, near); far.Close() }()
+		piece, tail := make([]byte, 1<<16), ""
+		for {
+			n, err := far.Read(piece)
+			if err != nil {
+				return
+			}
+			seen := tail + string(piece[:n])
+			if strings.Contains(seen, marker) {
+				hold()
+			}
+			tail = seen[max(0, len(seen)-len(marker)+1):]
+			near.Write(piece[:n])
+		}
 	}
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			go relay(near)
+		}
+	}()
+	return "http://" + listener.Addr().String()
 }
 
 // kube-apiserver and a stock informer run throughout. Each source is cut off from its writers by
