@@ -257,8 +257,12 @@ impl Call {
     /// Waits until the cache may serve a revision that its client could go on from elsewhere.
     pub async fn wait_for_definitions(&self) -> Result<(), Status> {
         let definitions = &self.api.definitions;
-        // A cache that cannot serve at all has a better reason to give.
-        self.any_view(Need::Changes).await?;
+        // A cache that cannot serve at all has a better reason to give. A stale view may not give
+        // a consistent read one that no longer holds.
+        match self.read.verb.is_consistent() {
+            true => self.fresh_view(Need::Changes).await?,
+            false => self.any_view(Need::Changes).await?,
+        };
         _ = definitions.first_use.set(Instant::now());
         let mut knowledge = definitions.knowledge.subscribe();
         let goes_on_from = match self.read.verb {
