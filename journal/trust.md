@@ -14,6 +14,8 @@ histories that it takes on. So trust is given to a *run*: a process, and that co
 | A trusted run answered a probe after this run was seen | A history is replaced only while its servers are down. Both ran at one time, in one cluster |
 | It has the cache's latest events, and at the cache's revision every key, revision and value of its state | The feed then goes on from a state that this history really had |
 
+"One cluster" is the identity, for our store. An etcd that splits off can keep that, so it must also list at least half of the known members. A cache in front of etcd is asked for that list too.
+
 Each second the cache connects to the members that have been restarted, so a rolling restart stays within the second case.
 
 etcd names no run. There each connection for probes holds a watch open. A proxy can keep a connection open across a restart, but not a

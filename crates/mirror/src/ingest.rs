@@ -213,10 +213,13 @@ impl<'a> Ingest<'a> {
     /// Publishes a history that does not continue the last one.
     fn serve(&mut self, mut history: History<Index>, course: &Course) {
         let names_history = self.upstream.proof.names_history();
-        let (oldest, last_replaced) = (
+        let (mut oldest, last_replaced) = (
             course.oldest(names_history),
             course.last_replaced(names_history),
         );
+        if self.upstream.members.may_hide_restore() {
+            oldest = oldest.max(self.start.revision);
+        }
         if last_replaced > oldest {
             tracing::warn!(
                 through = last_replaced.0,

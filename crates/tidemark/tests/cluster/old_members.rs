@@ -56,3 +56,28 @@ async fn its_overrule_is_followed() {
     survivor.etcd().put_pod("a", "n1").await;
     assert_eq!(names_once_served(cache).await, ["a"]);
 }
+
+/// It cannot say whether the store has been restored since that revision.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_watch_resumes_from_before_the_start_of_the_cache() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let held = cluster.stores[0].etcd().put_pod("a", "n1").await;
+    cluster.stores[0].etcd().put_pod("b", "n1").await;
+    let old = old_member(&cluster).await;
+    let mut arguments = cluster.add_edge(0, &[]).arguments.lock().clone();
+    let flag = arguments.iter().position(|it| it == "--upstream").unwrap();
+    arguments[flag + 1] = old;
+    let edge = &cluster.caches[0];
+    *edge.arguments.lock() = arguments;
+    edge.start();
+    edge.ready().await;
+    let first_event = async |after| {
+        let path = "/api/v1/namespaces/default/pods?fieldSelector=metadata.name=a&watch=true";
+        let path = format!("{path}&resourceVersion={after}");
+        edge.http().watch(&path).await.next_change().await
+    };
+    let listed = cluster.stores[0].etcd().put_pod("c", "n1").await;
+    cluster.stores[0].etcd().put_pod("a", "n2").await;
+    assert_eq!(first_event(held).await["object"]["code"], 410);
+    assert_eq!(first_event(listed).await["type"], "MODIFIED");
+}

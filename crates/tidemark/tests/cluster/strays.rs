@@ -1,6 +1,12 @@
 //! One member leaves its cluster and serves a history of its own, at the address that caches know.
 
+use std::ops::ControlFlow::{Break, Continue};
 use std::time::Duration;
+
+use futures::FutureExt;
+use tidemark_proto::etcdserverpb::{MemberListRequest, MemberListResponse};
+use tonic::Status;
+use tonic_prost::ProstCodec;
 
 use crate::harness::*;
 
@@ -131,6 +137,40 @@ async fn a_cache_with_a_wider_prefix_starts_while_one_of_its_two_caches_is_down(
     cache.start();
     cache.ready().await;
     assert_eq!(names_once_served(cache).await, ["a"]);
+}
+
+/// etcd keeps its cluster id with `--force-new-cluster`, so only its members differ.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_that_follows_a_stray_etcd_is_a_stray_too() {
+    let mut cluster = start_as_if_on_etcd(&[]).await;
+    let stray = go_between(&cluster, |request| match request.uri().path() {
+        path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
+        path if path.ends_with("/MemberList") => {
+            let list = tower::service_fn(async |_: tonic::Request<MemberListRequest>| {
+                Ok(tonic::Response::new(MemberListResponse {
+                    header: Some(Default::default()),
+                    members: vec![Default::default()],
+                }))
+            });
+            let mut server = tonic::server::Grpc::new(ProstCodec::default());
+            Break(async move { server.unary(list, request).await }.boxed())
+        }
+        _ => Continue(request),
+    });
+    let stray = stray.await;
+    cluster.add_cache(&stray, &[]);
+    let both = [0, 1].map(|at| cluster.caches[at].proxied_etcd_url.clone());
+    cluster.add_cache(&both.join(","), &[]).start();
+    let [good, other, outer] = &cluster.caches[..] else {
+        unreachable!()
+    };
+    outer.ready().await;
+    other.start();
+    other.ready().await;
+    good.kill();
+    let list = outer.http().get(PODS).await;
+    assert_eq!(list.status, 429, "{}", list.text());
+    assert_eq!(outer.metric(STRAYS).await, 1.0);
 }
 
 #[tokio::test]

@@ -8,7 +8,9 @@ use parking_lot::Mutex;
 use tidemark_history::{HistoryId, KeyRange, Revision};
 use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
-use tidemark_proto::etcdserverpb::{MemberListRequest, MemberListResponse, RangeRequest};
+use tidemark_proto::etcdserverpb::{
+    MemberListRequest, MemberListResponse, RangeRequest, ResponseHeader,
+};
 use tidemark_proto::tidemark::v1::barrier_client::BarrierClient;
 use tidemark_proto::tidemark::v1::{ProbeRequest, ProbeResponse};
 use tokio::time::timeout;
@@ -56,7 +58,8 @@ pub struct Connection {
     pub differed_at: Mutex<Option<(Era, Run)>>,
     /// How long each step of a comparison may take.
     pub patience: Mutex<Patience>,
-    /// The members of the cluster that it leads to, unless it leads to a cache or they are kept secret.
+    /// The members of the cluster that it leads to, unless they are kept secret. A cache is asked
+    /// only in front of etcd, and gives its own URL for each.
     pub roster: Mutex<Option<Arc<Roster>>>,
     /// The histories that the member's has replaced, as of its latest answer.
     pub predecessors: Mutex<Vec<HistoryId>>,
@@ -109,6 +112,12 @@ impl Connection {
     /// Whether it leads to a member of a release before 0.4.0, which answers a greeting like any probe.
     pub fn is_before_0_4(&self) -> bool {
         (self.greeted.header).is_some_and(|it| it.revision > 0 && it.member_id != 0)
+    }
+
+    pub fn is_cache(&self) -> bool {
+        // Before 0.4.0 a greeting is answered like any probe, and a cache shows by having no id.
+        let has_no_id = |it: ResponseHeader| it.member_id == 0 && it.revision > 0;
+        self.greeted.is_cache || self.greeted.header.is_some_and(has_no_id)
     }
 
     /// Whether it is broken, and not just slow.

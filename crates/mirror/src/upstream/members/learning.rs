@@ -114,7 +114,9 @@ impl Members {
         free.map(|(seat, url)| (seat.id, url.clone())).collect()
     }
 
+    /// The cluster's members, if the mirror follows them itself and not through caches.
     pub(super) fn roster(&self) -> Option<Arc<Roster>> {
-        self.believed.lock().clone()?.roster.lock().clone()
+        let believed = self.believed.lock().clone().filter(|it| !it.is_cache())?;
+        believed.roster.lock().clone()
     }
 }

@@ -8,7 +8,6 @@ use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use tidemark_history::{HistoryId, KeyRange, Revision};
 use tidemark_net::Dialer;
-use tidemark_proto::etcdserverpb::ResponseHeader;
 use tidemark_proto::tidemark::v1::ProbeResponse;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout};
@@ -197,9 +196,7 @@ impl Member {
             "it is sought elsewhere by now"
         );
         let greeted = &connection.greeted;
-        // Before 0.4.0 a greeting is answered like any probe, and a cache shows by having no id.
-        let has_no_id = |it: ResponseHeader| it.member_id == 0 && it.revision > 0;
-        let is_cache = greeted.is_cache || greeted.header.is_some_and(has_no_id);
+        let is_cache = connection.is_cache();
         self.is_cache.store(is_cache, Relaxed);
         _ = self.began_as_cache.set(is_cache);
         (self.has_same_prefix).store(greeted.has_same_prefix, Relaxed);
@@ -250,7 +247,8 @@ impl Member {
             check_identity(&control.url, &header)?;
             let (run, is_cache) = (Run::of(&answer), self.is_cache.load(Relaxed));
             let is_new = control.trusted_at.lock().is_none_or(|it| it.1 != run);
-            if !is_cache && (wants_roster || is_new) {
+            // Behind a cache too, only its members tell a stray etcd from the cluster.
+            if !(is_cache && answer.names_history) && (wants_roster || is_new) {
                 control.read_roster().await?;
             }
             *control.predecessors.lock() = answer.predecessors.into_iter().map(HistoryId).collect();

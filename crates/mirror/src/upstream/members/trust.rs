@@ -77,6 +77,12 @@ impl Members {
         self.doubts.load(SeqCst)
     }
 
+    /// Whether the member that was believed last is of a release before 0.4.0. Such a one says that a
+    /// restored key has been quiet since it was written, so a resume could cross the restore.
+    pub fn may_hide_restore(&self) -> bool {
+        (self.believed.lock().as_ref()).is_some_and(|it| it.is_before_0_4())
+    }
+
     /// Finds out whether an answer comes from the mirror's history, or is a vote for another.
     pub(super) async fn verify(
         &self,
@@ -259,7 +265,9 @@ impl Members {
 
     /// Whether a cluster with these members lacks most members of the mirror's.
     fn has_split_off(&self, theirs: Option<&Roster>) -> bool {
-        (theirs.zip(self.roster())).is_some_and(|(theirs, own)| !theirs.continues(&own))
+        let believed = self.believed.lock().clone();
+        let own = believed.and_then(|it| it.roster.lock().clone());
+        (theirs.zip(own)).is_some_and(|(theirs, own)| !theirs.continues(&own))
     }
 
     /// Compares all that the mirror holds, and says whether that was a whole copy. Nothing less can
@@ -365,7 +373,7 @@ impl Upstream {
         patience: &mut Patience,
     ) -> anyhow::Result<Channel> {
         let (channel, serial) = patience.wait(member.connect()).await?;
-        if self.is_etcd(member) {
+        if !self.proof.names_history() {
             let url = member.address();
             let roster = patience.wait(read_roster(&url, &channel)).await?;
             let has_split_off = self.members.has_split_off(roster.as_ref());

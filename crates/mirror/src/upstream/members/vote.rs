@@ -114,12 +114,10 @@ impl Election<'_> {
         let agreeing = voters.iter().filter(|it| it.agrees_with(vote)).count();
         // Two addresses have no majority while one is down. A cluster that lists both as its
         // members is the one that was meant, and a cache has held this vote itself.
-        let breaks_tie = match &vote.roster {
-            Some(roster) => self.addresses.iter().all(|url| roster.lists(url)),
-            None => {
-                let is_unopposed = self.has_tried_all && agreeing == voters.len();
-                vote.is_cache && self.held.is_none() && is_unopposed
-            }
+        let breaks_tie = match vote.is_cache {
+            true => self.held.is_none() && self.has_tried_all && agreeing == voters.len(),
+            false => (vote.roster.as_ref())
+                .is_some_and(|roster| self.addresses.iter().all(|url| roster.lists(url))),
         };
         2 * agreeing + usize::from(breaks_tie) > counted
     }
