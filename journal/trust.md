@@ -16,7 +16,7 @@ histories that it takes on. So trust is given to a *run*: a process, and that co
 
 "One cluster" is the identity, for our store. An etcd that splits off can keep that, so it must also list at least half of the known members. A cache in front of etcd is asked for that list too.
 
-Each second the cache connects to the members that have been restarted, so a rolling restart stays within the second case.
+Every 0.2 s the cache connects to the members that have been restarted, so a rolling restart stays within the second case.
 
 etcd names no run. There each connection for probes holds a watch open. A proxy can keep a connection open across a restart, but not a
 stream, and its reset arrives before any later answer.

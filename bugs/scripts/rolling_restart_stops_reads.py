@@ -4,6 +4,7 @@ docs/guarantees.md: "A cache goes on with a server process ... that ran beside o
 link to the cache carries 4 MB a second. CONTROL=1: the cache is of 0.4.0 ($RELEASED).
 """
 
+import itertools
 import threading
 import alone
 from alone import *
@@ -68,7 +69,7 @@ def check(rig):
         ended = time.monotonic()
         need(until(lambda: served[-1] > ended + 0.5, 30), "the cache never served again")
         compared = "comparing its state" in (rig.dir / f"{FULL}.log").read_text()
-        gap = max(b - a for a, b in zip(served, served[1:]))
+        gap = max(b - a for a, b in itertools.pairwise(served))
         if refused:
             return [
                 f"{len(refused)} reads were refused, and none was served for {gap:.1f} s; the cache compared its whole state: {compared}"

@@ -23,6 +23,7 @@ pub async fn run(mirror: Arc<Mirror>, history: History<Index>, random: SmallRng)
     tasks.spawn(send_probes(upstream.clone()));
     tasks.spawn(keep_time(upstream.clone(), mirror.slices.clone()));
     tasks.spawn(tend_connections(upstream.clone(), random));
+    tasks.spawn(stay_connected(upstream.clone()));
     tasks.spawn(learn_members(upstream.clone()));
     let packing = threads::run_pooled(tidemark_kv::keep_packed(upstream.history.clone()));
     tasks.spawn(async { match packing.await {} });
@@ -59,6 +60,11 @@ async fn tend_connections(upstream: Arc<Upstream>, mut random: SmallRng) -> anyh
         tokio::join!(upstream.members.connect_all(), pause);
         upstream.members.survey(upstream.proof.trial_probe()).await;
     }
+}
+
+async fn stay_connected(upstream: Arc<Upstream>) -> anyhow::Error {
+    let vouch = || upstream.proof.request_probe();
+    match upstream.members.stay_connected(vouch).await {}
 }
 
 async fn learn_members(upstream: Arc<Upstream>) -> anyhow::Error {

@@ -5,14 +5,10 @@
 
 use std::sync::Arc;
 
-use futures::future::join_all;
-use tokio::time::timeout;
-
 use super::Members;
 use super::connection::Connection;
 use super::member::Member;
 use super::roster::{Roster, Seat, is_same_address};
-use crate::timing::ROSTER_INTERVAL;
 
 /// Whom one place leads to.
 #[derive(Default)]
@@ -43,19 +39,11 @@ impl Member {
 
 impl Members {
     /// Reads the members from the one that was believed last. Call it only while proofs are fresh.
-    ///
-    /// It also connects to those that have been restarted, so that the next probe vouches for them.
-    /// A rolling restart would otherwise end with no known server, and a comparison of the whole state.
     pub async fn learn(&self) {
         let believed = self.believed.lock().clone();
-        let reading = async {
-            if let Some(believed) = believed.filter(|it| it.roster.lock().is_some()) {
-                _ = believed.read_roster().await;
-            }
-        };
-        let idle = (self.all.iter()).filter(|it| it.position != self.preferred().position);
-        let reconnecting = join_all(idle.map(|member| member.reconnect(&self.keys)));
-        _ = tokio::join!(reading, timeout(ROSTER_INTERVAL / 2, reconnecting));
+        if let Some(believed) = believed.filter(|it| it.roster.lock().is_some()) {
+            _ = believed.read_roster().await;
+        }
     }
 
     /// The URLs of the cluster's voters.

@@ -214,15 +214,16 @@ impl Member {
         Ok(self.control.lock().get_or_insert(connection).clone())
     }
 
-    /// Replaces the connection for probes if it has broken since it was last used.
-    pub(super) async fn reconnect(&self, keys: &KeyRange) {
+    /// Replaces the connection for probes if it has broken since it was last used, and says whether it did.
+    pub(super) async fn reconnect(&self, keys: &KeyRange) -> bool {
         let control = self.control.lock().clone();
         if let Some(control) = control
             && control.has_ended().await
         {
             (self.control.lock()).take_if(|held| Arc::ptr_eq(held, &control));
         }
-        _ = self.control(keys).await;
+        let is_lost = self.control.lock().is_none();
+        is_lost && self.control(keys).await.is_ok()
     }
 
     /// Reads the revision linearizably, and returns the connection that it came over. That has a fresh

@@ -13,11 +13,12 @@ mod version;
 mod vote;
 mod witness;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, select_all};
 use parking_lot::Mutex;
 use tidemark_history::{HistoryId, KeyRange, Reader};
 use tidemark_net::Dialer;
@@ -30,7 +31,7 @@ pub use self::member::{Answer, Member};
 use self::trust::Vouched;
 use self::witness::Witness;
 use crate::slices::{Slices, Sources};
-use crate::timing::{BULK_SILENCE, MISSED_HEARTBEAT, TRICKLE_FACTOR};
+use crate::timing::{BULK_SILENCE, MISSED_HEARTBEAT, RECONNECT_INTERVAL, TRICKLE_FACTOR};
 use crate::{Era, Index, Settings};
 
 pub struct Members {
@@ -171,6 +172,25 @@ impl Members {
             }
         });
         join_all(connecting).await;
+    }
+
+    /// Connects to each member soon after it has been restarted, and has a probe `vouch` for it. A rolling
+    /// restart would otherwise end with no known server, and a comparison of the whole state.
+    pub async fn stay_connected(&self, vouch: impl Fn()) -> Infallible {
+        let vouch = &vouch;
+        let keeping = self.all.iter().map(|member| {
+            Box::pin(async move {
+                loop {
+                    sleep(RECONNECT_INTERVAL).await;
+                    // The probes look after that one.
+                    let is_preferred = member.position == self.preferred.load(Relaxed);
+                    if !is_preferred && member.reconnect(&self.keys).await {
+                        vouch();
+                    }
+                }
+            })
+        });
+        select_all(keeping).await.0
     }
 
     /// Completes if `member` misses a heartbeat of its stream of slices, and does not answer a greeting
