@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** That member still answers pings, and nothing else could end the call. etcd heeds `hasleader` only on streams.
 
-**Fix.** Beside a Lock or Campaign that has waited for a second, the cache holds an empty watch stream with `hasleader`. If that member has no leader both before and after the store has answered the cache, the call fails with `Unavailable`. The caller can then call again, and keeps its place, or revoke its lease.
+**Fix.** Beside a Lock or Campaign that has waited for a second, the cache holds an empty watch stream with `hasleader`. If that member still has no leader 5 s after the store has answered the cache, the call fails with `Unavailable`. The caller can then call again, and keeps its place, or revoke its lease.
 
 **Test.** `etcd_api::passed_on::a_lock_call_fails_once_the_member_that_has_it_is_cut_off_from_a_store_that_goes_on` hung without the fix. The script is `bugs/scripts/lock_waits_at_cut_off_member.py`.
 

@@ -15,4 +15,7 @@ Status: fixed.
 | `a_mass_delete_is_not_fetched…` | The feed kept leaving its member | Fixed in 0.4.0 (802fa0f) |
 
 A model that wrote none of these changes read the first four. It found two a little looser: nothing showed that the workload dials like Go, and a write that
-the cache never made could pass for a slow one. Both checks were added then.
+the cache never made could pass for a slow one. Both checks were added then. A second model still found that nothing shows the extra dials on real processes, and that a slow write which comes only now and then would pass.
+
+Four tests also failed once in a run at a load of over 100 on 32 cores, and passed three times each at a load of 50: `unread_lists_of_leases…`, `large_reads_over_the_limit…`,
+`nothing_prepared_for_a_replaced_history…` and `a_mass_delete_is_not_fetched…`. In the second the test's client hung up on a ping that was 5 s late, and in the last two the cache could not prove that it was fresh in time. They were not changed.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tidemark_kv::Error;
 use tidemark_proto::etcdserverpb::WatchRequest;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
+use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 
 use crate::backend::Backend;
@@ -15,16 +16,23 @@ use crate::route::Route;
 
 /// Before each stream, so that a call which is answered soon needs none.
 const PAUSE: Duration = Duration::from_secs(1);
+/// After an outage, members hear of the new leader one by one. This is ample for the last.
+const GRACE: Duration = Duration::from_secs(5);
 
-/// Completes once the server behind `channel` has had no leader, both before and after the store
-/// answered this process. While the whole store has none, a waiter keeps its place.
+/// Completes once the server behind `channel` has no leader, [`GRACE`] after the store answered this
+/// process. While the whole store has none, a waiter keeps its place.
 pub async fn awaited(backend: &impl Backend, channel: Channel) {
     loop {
-        tokio::time::sleep(PAUSE).await;
-        if loses_leader(channel.clone()).await
-            && backend.barrier_for_watches().await.is_ok()
-            && let Ok(true) = tokio::time::timeout(PAUSE, loses_leader(channel.clone())).await
-        {
+        sleep(PAUSE).await;
+        if !loses_leader(channel.clone()).await || backend.barrier_for_watches().await.is_err() {
+            continue;
+        }
+        sleep(GRACE).await;
+        // The store may have lost its leader again meanwhile, so it must answer without a wait.
+        let is_left_out = async {
+            backend.barrier_for_watches().await.is_ok() && loses_leader(channel.clone()).await
+        };
+        if let Ok(true) = timeout(PAUSE, is_left_out).await {
             return;
         }
     }

@@ -52,7 +52,12 @@ pub async fn watch<B: Backend>(
     let arrived = Instant::now();
     call.front.backend.ready_to_watch().await?;
     let requests = call.requests();
-    let (writer, mut response) = call.begin_response(CHUNK_BYTES);
+    let (mut writer, mut response) = call.begin_response(CHUNK_BYTES);
+    // A cache reads each watch that it has passed on only in its turn among its client's others. It
+    // bounds their number, and ends them all if that client stalls.
+    if call.peer.caller.acts_for().is_some() {
+        writer = writer.allowing_pauses();
+    }
     let mut apart = None;
     if call.accepts_zstd {
         grpc::announce_zstd(&mut response);

@@ -278,3 +278,27 @@ async fn after_a_replacement_only_a_watch_from_beyond_the_store_is_too_old() {
         assert_eq!((response.watch_id, response.canceled), expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_that_a_cache_has_passed_on_may_pause_while_its_client_reads_the_others() {
+    let mut server = Server::at(1);
+    (0..20).for_each(|_| drop(server.put("key", 100 << 10)));
+    let create = WatchRequest {
+        request_union: Some(RequestUnion::CreateRequest(WatchCreateRequest {
+            key: "key".into(),
+            start_revision: 2,
+            ..Default::default()
+        })),
+    };
+    for (roles, expected) in [
+        ([Role::Reader, Role::Secrets], tidemark_net::State::Open),
+        ([Role::Reader, Role::Reader], tidemark_net::State::Aborted),
+    ] {
+        let peer = Peer::detached(Caller::new("cache", roles));
+        let mut request = framed("Watch/Watch", &create);
+        request.headers_mut().insert("tidemark-client", 7.into());
+        let _unread = server.connect_as(peer.clone()).oneshot(request).await;
+        sleep(Duration::from_secs(120)).await;
+        assert_eq!(peer.connection.state(), expected);
+    }
+}

@@ -15,6 +15,7 @@ use tidemark_net::pki::Subject;
 use tidemark_proto::etcdserverpb::*;
 use tidemark_proto::v3lockpb::LockRequest;
 use tidemark_proto::v3lockpb::lock_client::LockClient;
+use tokio::task::JoinHandle;
 use tonic::Code;
 use tonic::body::Body;
 
@@ -217,22 +218,53 @@ async fn one_slow_reader_of_a_cache_leaves_its_other_clients_their_share_of_the_
     begin_list(connect("other")).await.unwrap();
 }
 
+/// Starts a Lock call at the cache, which waits at the first member behind the key `line/holder`.
+async fn wait_at_first_member(cluster: &Cluster) -> JoinHandle<Result<(), tonic::Status>> {
+    let (cache, store) = (&cluster.caches[0], cluster.stores[1].etcd());
+    store.put_eventually("line/holder", "").await;
+    let (name, lease) = (bytes("line"), store.grant(600).await);
+    cluster.separate(cache, &cluster.stores[1..], Link::Cut);
+    cache.etcd().put_eventually("settled", "").await;
+    let mut client = LockClient::new(cache.etcd().channel);
+    let call =
+        tokio::spawn(async move { client.lock(LockRequest { name, lease }).await.map(drop) });
+    until("its key", async || store.list("line/").await.0.len() == 2).await;
+    cluster.heal();
+    call
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_lock_call_fails_once_the_member_that_has_it_is_cut_off_from_a_store_that_goes_on() {
     let cluster = Cluster::start(3, 1).await;
-    let (cache, member) = (&cluster.caches[0], &cluster.stores[0]);
-    let store = cluster.stores[1].etcd();
-    store.put_eventually("line/holder", "").await;
-    let (name, lease) = (bytes("line"), store.grant(600).await);
-    cluster.separate(cache, cluster.stores_except(member), Link::Cut);
-    cache.etcd().put_eventually("settled", "").await;
-    let mut client = LockClient::new(cache.etcd().channel);
-    let call = tokio::spawn(async move { client.lock(LockRequest { name, lease }).await });
-    until("its key", async || store.list("line/").await.0.len() == 2).await;
-    cluster.heal();
-    cluster.separate(member, &cluster.stores, Link::Cut);
+    let call = wait_at_first_member(&cluster).await;
+    cluster.separate(&cluster.stores[0], &cluster.stores, Link::Cut);
     let failure = patiently("its end", call).await.unwrap().unwrap_err();
     assert_eq!(failure.code(), Code::Unavailable, "{failure}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lock_call_outlasts_an_outage_from_which_its_member_is_the_last_to_recover() {
+    let cluster = Cluster::start(3, 1).await;
+    let call = wait_at_first_member(&cluster).await;
+    let (member, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    for store in &cluster.stores {
+        cluster.separate(store, &cluster.stores, Link::Cut);
+    }
+    until("the outage", async || !member.is_ready().await).await;
+    // By then the member has told the cache that it has no leader.
+    until("a refusal", async || {
+        cache.etcd().try_get(&pod_key("a")).await.is_err()
+    })
+    .await;
+    cluster.separate(&cluster.stores[1], &cluster.stores[2..], Link::Open);
+    cache.ready().await;
+    // The cache looks at the member again once a second.
+    tokio::time::sleep(std::time::Duration::from_millis(1200)).await;
+    cluster.heal();
+    member.ready().await;
+    member.etcd().put_eventually("settled", "").await;
+    member.etcd().delete("line/holder").await;
+    patiently("the lock", call).await.unwrap().unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

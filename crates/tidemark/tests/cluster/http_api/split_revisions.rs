@@ -65,7 +65,13 @@ async fn lists_and_bookmarks_of_an_idle_store_name_a_revision_that_any_cache_res
             store.compact(split).await;
             cluster.caches[0].restart().await;
         }
-        let asked = std::time::Instant::now();
+        let failures = || {
+            cluster.caches[0]
+                .log()
+                .matches("cannot write the key")
+                .count()
+        };
+        let (asked, failed_before) = (std::time::Instant::now(), failures());
         let revision = match (way, live) {
             (_, Some(mut live)) => {
                 expect_change(&mut live, "MODIFIED", "a", split).await;
@@ -77,7 +83,7 @@ async fn lists_and_bookmarks_of_an_idle_store_name_a_revision_that_any_cache_res
             _ => revision_of(&http.json(PODS).await),
         };
         if revision == split && way != "bookmark" && asked.elapsed().as_secs() >= 1 {
-            let has_failed = || cluster.caches[0].log().contains("cannot write the key");
+            let has_failed = || failures() > failed_before;
             let has_tried = async || store.revision().await > split || has_failed();
             until("that write to arrive or fail", has_tried).await;
             return None;
