@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A member that was writing its overrule's snapshot counted as gone, and neither history had ended the other.
 
-**Fix.** An overrule is refused while another member asks, loads, or holds another overrule's data. If two were accepted out of each other's reach, one side stops when they meet. See rule 1 and rule 6 of [the overrule](../recovery.md#the-overrule).
+**Fix.** An overrule is refused while another member asks, loads, or holds another overrule's data. If two were accepted out of each other's reach, one side stops when they meet. `tidemark status` fails while members keep different histories, which `store::stray_endpoints::status_fails_while_members_keep_different_histories` checks. See rule 1 and rule 6 of [the overrule](../recovery.md#the-overrule).
 
 **Test.** `overrules::of_two_overrules_that_overlap_at_most_one_is_accepted` and `of_two_members_that_were_overruled_apart_one_stops_when_they_meet` in `crates/consensus/tests/cluster` failed without the fix. The script is `bugs/scripts/two_overrules_split_the_store.py`.
 

@@ -1,6 +1,6 @@
 //! `tidemark status`: what each node says about itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::io::{Write, stdout};
 
@@ -178,6 +178,11 @@ impl Answer {
     fn member_id(&self) -> u64 {
         self.status.header.unwrap_or_default().member_id
     }
+
+    /// Zero while it knows none.
+    fn history(&self) -> u64 {
+        self.status.header.unwrap_or_default().cluster_id
+    }
 }
 
 /// Asks the given endpoints, and then any other members that those list.
@@ -205,6 +210,18 @@ async fn store_rows(security: &Security, endpoints: &[String]) -> Vec<Row> {
         .filter(|url| answers.iter().all(|(_, asked)| asked != *url));
     let others = others.cloned().collect();
     answers.extend(ask_all(others).await);
+    // Each side of a split is ready by its own account.
+    let histories = BTreeSet::from_iter(answered(&answers).map(Answer::history));
+    if histories.range(1..).count() > 1 {
+        let answered = answers.iter_mut().filter_map(|(it, _)| it.as_mut().ok());
+        for answer in answered.filter(|it| it.health.state == State::Ready) {
+            let reason = format!(
+                "serves history {:x}, and another member does not",
+                answer.history()
+            );
+            answer.health.state = State::NotReady(reason);
+        }
+    }
     answers
         .into_iter()
         .map(|(answer, url)| store_row(url, answer, &members))

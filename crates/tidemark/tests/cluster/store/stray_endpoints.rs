@@ -30,3 +30,11 @@ async fn commands_take_the_cluster_of_most_addresses_or_fail() {
         .failure();
     assert!(error.contains("only 1 of 3"), "{error}");
 }
+
+#[tokio::test]
+async fn status_fails_while_members_keep_different_histories() {
+    let (one, other) = (stores(1, &[]).await, stores(1, &[]).await);
+    let urls = format!("{},{}", one.stores[0].url, other.stores[0].url);
+    let error = tidemark(["status", "--endpoints", &urls]).await.failure();
+    assert!(error.contains("2 of 2 nodes are not ready"), "{error}");
+}
