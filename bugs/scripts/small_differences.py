@@ -30,7 +30,10 @@ def small_differences(rig):
         # The manual says that these two are passed on, so there only their kind must come from memory.
         is_passed_on = "?" in path or path.startswith(sets) and "as=" in accept
         probe = (path.partition("?")[0], "application/json") if is_passed_on else (path, accept)
-        need(until(lambda: "Tidemark-Revision" in rig.call(CACHE, probe[0], headers=[("Accept", probe[1])]).headers, 20), f"{probe[0]} does not come from memory")
+        need(
+            until(lambda: "Tidemark-Revision" in rig.call(CACHE, probe[0], headers=[("Accept", probe[1])]).headers, 20),
+            f"{probe[0]} does not come from memory",
+        )
         answers = [read(port).json() for port in (CACHE, API)]
         for answer in answers:
             answer["metadata"].update({"continue": None, "resourceVersion": None})
