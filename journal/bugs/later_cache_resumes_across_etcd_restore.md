@@ -2,6 +2,8 @@
 
 Status: open.
 
+If etcd is restored without a new cluster id and a higher revision, a cache that starts afterwards resumes watches from before the restore, as kube-apiserver does.
+
 **Found by** a model tester who reproduced the known faults.
 
 **How it showed.** etcd was restored with default flags, and passed the revision of a client. That client resumed on a new cache, kept a lost pod, and never got a new one. kube-apiserver does the same.
