@@ -104,7 +104,7 @@ func TestGatewayLetsNoOddHeadBreakOtherCallersRequests(t *testing.T) {
 	watch := json.NewDecoder(z.open(z.cache + events + "?watch=1&resourceVersion=" + z.revision()).Body)
 	client := clientOver(t, z.ControlPlane, "http/1.1")
 	for _, c := range []wireCase{
-		{method: "GET", target: "/version", headers: http.Header{"Many": slices.Repeat([]string{strings.Repeat("x", 50)}, 16_000)}},
+		{method: "GET", target: "/version", headers: http.Header{"Many": slices.Repeat([]string{strings.Repeat("x", 165)}, 5_900)}},
 		{method: "GET", target: inDefault + "configmaps/50%"},
 	} {
 		theirs, _ := c.ask(t, client, z.URL())
@@ -112,6 +112,9 @@ func TestGatewayLetsNoOddHeadBreakOtherCallersRequests(t *testing.T) {
 		assert.Equal(t, theirs.Status, ours.Status, c)
 		assert.Equal(t, theirs.Body, ours.Body, c)
 	}
+	// The HTTP library aborts on more headers than this, if their names collide.
+	tooMany, _ := wireCase{method: "GET", target: "/version", headers: http.Header{"Many": slices.Repeat([]string{"x"}, 6_001)}}.ask(t, client, z.cache)
+	assert.Equal(t, http.StatusRequestHeaderFieldsTooLarge, tooMany.Status)
 	z.write("POST", events, `{"metadata":{"name":"e"},"involvedObject":{"namespace":"default"}}`)
 	assert.Equal(t, "ADDED", z.nextEvent(watch).Type)
 }

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The request filled its `HeaderMap`. The gateway then added its own headers with `insert`, which panics on a map that cannot grow.
 
-**Fix.** A request may have 6,000 header names, and gets 431 beyond that. By the source of the `http` crate, names that collide can make a map of 6,554 fail to grow, so HTTP/1.1's limit of 16,384 went down to 6,000 too. That case was read and not run.
+**Fix.** A request may have 6,000 header names, and gets 431 beyond that. That is so far below the map's size because of [names that collide](colliding_header_names_abort_cache.md).
 
 **Test.** `http2::headers::a_request_always_has_room_for_the_headers_that_a_gateway_adds` in `crates/net` failed without the fix. The script is `bugs/scripts/many_header_names_abort_cache.py`.
 
