@@ -1,17 +1,19 @@
-# After an interrupted overrule the store stayed down
+# After an interrupted overrule on the longest log, the store stays down
 
-Status: fixed.
+Status: open.
+
+If you interrupt an overrule on the member with the longest log, the store stays down when the others return, until you overrule again.
 
 **Found by** a model tester of this round's fixes.
 
-**How it showed.** All members were back on their own disks, and nobody served: if the founder had the longest log, if it had been interrupted twice, or if the others ran 0.4.0.
+**How it showed.** All members were back on their own disks, and nobody served. The script's cases `twice` and `mixed` are fixed, and `overrules::a_member_rejoins_after_overrules_that_were_abandoned` checks the first.
 
-**Cause.** The founder rejoined only from a leader or a log as long as its own, and looked only at its last overrule. Members of 0.4.0 joined a history that it never led.
+**Cause.** The founder's log has become the new history's snapshot, so it can rejoin only by giving that log up.
 
-**Fix.** It also rejoins once all other voters are back with their data, follows a row of unfinished overrules back, and sends no reports to members of 0.4.0. See rule 2 of [the overrule](../recovery.md#the-overrule).
+**Fix.** None yet. An overrule that has not finished should be undone with the founder's log kept, which needs the former snapshot to stay on the disk until then.
 
-**Test.** `overrules::a_member_with_the_longest_log_rejoins_after_overrules_that_were_abandoned` in `crates/consensus/tests/cluster` failed without the fix. The script is `bugs/scripts/interrupted_overrule_never_rejoins.py`.
+**Test.** `bugs/scripts/interrupted_overrule_never_rejoins.py` is expected to fail.
 
 **Cost.** None.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** Rejoining once all other voters reported data lost confirmed writes, and was undone: see [abandoned_overrule_trusts_old_disk](abandoned_overrule_trusts_old_disk.md).

@@ -19,7 +19,8 @@ pub struct Peer {
     pub url: String,
     /// The URL that its latest subscription gave as its own.
     own_url: Option<String>,
-    /// Whether it has gone silent at `url`, and says that it is where the command line has it.
+    /// Whether it is dialled where the command line has it, although a removed namesake was there.
+    /// This flips when it is silent at one of the two URLs, and gives the other as its own.
     has_moved: bool,
     link_number: u64,
     _link: AbortOnDropHandle<()>,
@@ -252,11 +253,19 @@ impl<R: Send + 'static> Engine<R> {
         let mut has_one_moved = false;
         for member in &self.membership.members {
             let listed = self.shared.config.members.get(&member.name);
-            if let Some(peer) = self.peers.get_mut(&member.id)
-                && self.now > peer.heard_at + 3 * ELECTION_TICKS
-                && listed.is_some_and(|url| *url != peer.url && Some(url) == peer.own_url.as_ref())
+            let Some(peer) = self.peers.get_mut(&member.id) else {
+                continue;
+            };
+            let other_url = if peer.has_moved {
+                Some(&member.url)
+            } else {
+                listed
+            };
+            if self.now > peer.heard_at + 3 * ELECTION_TICKS
+                && other_url
+                    .is_some_and(|url| *url != peer.url && Some(url) == peer.own_url.as_ref())
             {
-                (peer.has_moved, has_one_moved) = (true, true);
+                (peer.has_moved, has_one_moved) = (!peer.has_moved, true);
             }
         }
         if has_one_moved {

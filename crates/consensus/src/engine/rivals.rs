@@ -49,7 +49,7 @@ impl<R: Send + 'static> Engine<R> {
         of_peers.or_else(|| {
             self.unfinished_overrule().map(|_| {
                 "an overrule of this member did not finish, and has ended nothing; bring the other \
-                 members back, or run `tidemark overrule` again"
+                 members back, and if it still waits, run `tidemark overrule` again"
                     .to_owned()
             })
         })
@@ -168,7 +168,9 @@ impl<R: Send + 'static> Engine<R> {
         let is_founder = ending.founder == self.id;
         let waits_alone = self.trust.promises().is_none() && self.membership.voters().eq([self.id]);
         if self.unfinished_overrule() == Some(ending) {
-            if report.has_leader || report.last >= ending.last || self.are_all_back(theirs) {
+            // Any other peer may be an old disk or a removed machine, and lack confirmed writes.
+            let is_served = report.has_leader && theirs.index >= ending.membership_index;
+            if is_served || report.last >= ending.last {
                 self.replace_data(report, theirs, "an overrule of this member did not finish");
             }
         } else if !report.has_leader {
@@ -183,19 +185,6 @@ impl<R: Send + 'static> Engine<R> {
             );
             self.stand_down(report.id, reason);
         }
-    }
-
-    /// Whether the other voters of `theirs` are there with their data, so that this member's log
-    /// holds no confirmed write that they lack.
-    fn are_all_back(&self, theirs: &Membership) -> bool {
-        let is_back = |voter| {
-            self.recent_reports().any(|it| {
-                let history = it.membership.as_ref().map(|its| its.history);
-                it.id == voter && !it.blank && history == Some(theirs.history)
-            })
-        };
-        let mut others = theirs.voters().filter(|id| *id != self.id).peekable();
-        others.peek().is_some() && others.all(is_back)
     }
 
     /// A fork begins with one voter on an old disk, so the side with more voters is the cluster.

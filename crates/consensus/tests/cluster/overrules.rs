@@ -330,14 +330,17 @@ async fn later_writes_are_served_again_once_the_new_historys_members_are_gone() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_member_with_the_longest_log_rejoins_after_overrules_that_were_abandoned() {
+async fn a_member_rejoins_after_overrules_that_were_abandoned() {
     for attempts in [1, 2] {
         let mut cluster = Cluster::start(3, 1).await;
         cluster.lead(0, &[0, 1, 2]).await;
         cluster.write(0, 1).await;
+        sleep(seconds(1)).await;
         cluster.kill(1).await;
         cluster.kill(2).await;
-        cluster.node(0).propose(command(7, 8)).await.unwrap_err();
+        cluster.kill(0).await;
+        cluster.boot(0);
+        sleep(seconds(2)).await;
         for _ in 0..attempts {
             let (node, mut status) = (cluster.node(0), cluster.node(0).status());
             tokio::select! {
@@ -394,4 +397,27 @@ async fn an_abandoned_overrule_counts_as_a_lost_disk_only_if_nobody_holds_its_lo
             cluster.assert_holds_all_writes().await;
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_an_abandoned_overrule_a_member_keeps_the_only_copy_of_a_write() {
+    let mut cluster = Cluster::start(3, 1).await;
+    sleep(seconds(1)).await;
+    let old_copy = cluster.members[1].disk.copy();
+    cluster.kill(2).await;
+    cluster.write(0, 1).await;
+    cluster.kill(1).await;
+    cluster.members[1].disk = old_copy;
+    sleep(seconds(5)).await;
+    let (node, mut status) = (cluster.node(0), cluster.node(0).status());
+    tokio::select! {
+        outcome = node.overrule(command(9, 8)) => panic!("{outcome:?}"),
+        _ = status.wait_for(|it| it.phase == Phase::Loading) => {}
+    }
+    sleep(seconds(1)).await;
+    cluster.start_all();
+    cluster.assert_waits(0).await;
+    assert!(cluster.files(0, "aside-").is_empty());
+    node.overrule(command(8, 8)).await.unwrap();
+    cluster.assert_holds(&[0, 9, 8]).await;
 }

@@ -159,4 +159,9 @@ async fn a_member_can_move_to_the_url_of_its_removed_namesake() {
         cluster.boot(member);
     }
     cluster.assert_holds_all_writes().await;
+
+    // The others follow it back to the membership's URL too.
+    cluster.kill(2).await;
+    cluster.boot(new);
+    cluster.assert_holds_all_writes().await;
 }
