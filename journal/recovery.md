@@ -198,8 +198,8 @@ The operator accepts one loss: writes from before the command, on members that d
    gone. One that loads, has a leader, holds a longer log or holds another overrule's data refuses it. A member marks itself as
    asking before it asks, and shows that mark, so of two that reach each other at least one is refused.
 2. **It is finished once its founder has logged an entry in the new history,** and the command succeeds only after that. A founder
-   that starts on an unfinished one never leads it, and no member with data joins it. It rejoins the old history from a member that has a leader
-   or a log as long as its own was. Otherwise it keeps its data until it is overruled again: peers that look whole may be old disks. It sends no reports to members of 0.4.0, which would obey them. What is left is an answer that is lost on its way, and then rule 4 holds.
+   that starts on an unfinished one never leads it, and nobody joins it. It rejoins the old history from a member that has a leader
+   or, once all voters run, a log as long as its own was. Otherwise it keeps its data until it is overruled again: peers that look whole may be old disks. It sends no reports to members of 0.4.0, which would obey them. What is left is an answer that is lost on its way, and then rule 4 holds.
 3. **Only a member ends a history.** The new membership records who was overruled, at which log position, under which membership,
    and when. A member whose later membership lacks that founder ignores it. Once it has a leader, the founder exits, and those that joined it stop.
 4. **A member that has logged a write since the overrule never joins.** It stops while the new history is served, and keeps its data.

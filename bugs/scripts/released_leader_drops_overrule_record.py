@@ -115,7 +115,7 @@ def spawn(rig, n, members, name=None, binary=TIDEMARK):
 def check(rig):
     members = {n: n for n in range(1, 6)}
     net = Network(members)
-    processes = {n: spawn(rig, n, members, binary=os.environ["RELEASED"] if n == 2 else TIDEMARK) for n in members}
+    [spawn(rig, n, members, binary=os.environ["RELEASED"] if n == 2 else TIDEMARK) for n in members]
     [rig.ready(real(n)) for n in members]
     need(put(1, "first") and listed(2), "no first write")
     net.split(1, 2)

@@ -1,19 +1,17 @@
-# An empty member joins an interrupted overrule
+# An empty member joined an interrupted overrule
 
-Status: open.
-
-A member that starts empty while only the member of an interrupted overrule runs never catches up, and the store waits for it.
+Status: fixed.
 
 **Found by** a model tester of this round's fixes.
 
-**How it showed.** It stayed in the abandoned history after the founder had left that, also across restarts.
+**How it showed.** It stayed in the abandoned history after the founder had left that, and the store waited for it.
 
-**Cause.** Discovery takes the unfinished history when nobody has a leader, and only the founder has a way back from it.
+**Cause.** Discovery took the unfinished history when nobody had a leader.
 
-**Fix.** None yet. An overrule that has not finished should be undone with the founder's log kept, which needs the former snapshot to stay on the disk until then.
+**Fix.** An empty member never takes the history of an unfinished overrule.
 
-**Test.** `bugs/scripts/empty_member_joins_abandoned_overrule.py` is expected to fail.
+**Test.** `overrules::after_an_abandoned_overrule_nothing_moves_until_every_voter_is_back` in `crates/consensus/tests/cluster` failed without the fix. The script is `bugs/scripts/empty_member_joins_abandoned_overrule.py`.
 
 **Cost.** None.
 
-**Tried and failed.** Nothing yet.
+**Tried and failed.** Nothing.

@@ -170,7 +170,9 @@ impl<R: Send + 'static> Engine<R> {
         if self.unfinished_overrule() == Some(ending) {
             // Any other peer may be an old disk or a removed machine, and lack confirmed writes.
             let is_served = report.has_leader && theirs.index >= ending.membership_index;
-            if is_served || report.last >= ending.last {
+            // A snapshot lacks the end of the peer's log, which only a leader can send.
+            let can_be_served = report.last >= ending.last && self.are_all_running(theirs);
+            if is_served || can_be_served {
                 self.replace_data(report, theirs, "an overrule of this member did not finish");
             }
         } else if !report.has_leader {
@@ -185,6 +187,16 @@ impl<R: Send + 'static> Engine<R> {
             );
             self.stand_down(report.id, reason);
         }
+    }
+
+    /// Whether every other voter of `theirs` is there, in that history.
+    fn are_all_running(&self, theirs: &Membership) -> bool {
+        theirs.voters().filter(|id| *id != self.id).all(|voter| {
+            self.recent_reports().any(|it| {
+                let history = it.membership.as_ref().map(|its| its.history);
+                it.id == voter && history == Some(theirs.history)
+            })
+        })
     }
 
     /// A fork begins with one voter on an old disk, so the side with more voters is the cluster.

@@ -391,8 +391,9 @@ async fn an_abandoned_overrule_counts_as_a_lost_disk_only_if_nobody_holds_its_lo
         cluster.wipe(emptied);
         cluster.start_all();
         if emptied == 1 {
-            let reason = cluster.assert_waits(2).await;
-            assert!(reason.contains("a majority has lost"), "{reason}");
+            cluster.assert_waits(2).await;
+            cluster.node(0).overrule(command(8, 8)).await.unwrap();
+            cluster.assert_holds(&[0, 1, 9, 8]).await;
         } else {
             cluster.assert_holds_all_writes().await;
         }
@@ -420,4 +421,25 @@ async fn after_an_abandoned_overrule_a_member_keeps_the_only_copy_of_a_write() {
     assert!(cluster.files(0, "aside-").is_empty());
     node.overrule(command(8, 8)).await.unwrap();
     cluster.assert_holds(&[0, 9, 8]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_an_abandoned_overrule_nothing_moves_until_every_voter_is_back() {
+    for is_empty_one_first in [false, true] {
+        let mut cluster = lose_one_in_a_power_cut().await;
+        cluster.kill(1).await;
+        let (node, mut status) = (cluster.node(0), cluster.node(0).status());
+        tokio::select! {
+            outcome = node.overrule(command(9, 8)) => panic!("{outcome:?}"),
+            _ = status.wait_for(|it| it.phase == Phase::Loading) => {}
+        }
+        sleep(seconds(1)).await;
+        cluster.wipe(2);
+        cluster.boot(if is_empty_one_first { 2 } else { 1 });
+        sleep(seconds(3)).await;
+        assert!(cluster.files(0, "aside-").is_empty());
+        assert_eq!(cluster.files(2, "member").len(), 0);
+        cluster.start_all();
+        cluster.assert_holds_all_writes().await;
+    }
 }

@@ -1,0 +1,17 @@
+# A leader of 0.4.0 dropped the record of an overrule
+
+Status: fixed.
+
+**Found by** a model tester of this round's fixes.
+
+**How it showed.** During an upgrade it led the new history through a removal. Upgraded members of the old history then set aside their later writes.
+
+**Cause.** Its membership lacked the record, and the upgraded members of the new history adopted it as it was.
+
+**Fix.** They keep their own copy of the record.
+
+**Test.** `bugs/scripts/released_leader_drops_overrule_record.py`, which needs a build of 0.4.0, failed for the tester and passes with the fix. No test in the crates runs two releases.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.
