@@ -2,7 +2,7 @@
 
 Status: open.
 
-After a burst of 100,000 new pods with about 30 labels each, a cache that has no idle cores can refuse consistent reads for 10 s or more.
+After a burst of 100,000 new pods with about 30 labels each, a cache can refuse consistent reads for 5 s, and for longer if it has few cores.
 
 **Found by** a model tester of scale and overload.
 
@@ -16,4 +16,4 @@ After a burst of 100,000 new pods with about 30 labels each, a cache that has no
 
 **Cost.** The work is the same, so a cache with few cores gains little.
 
-**Tried and failed.** With that change the script still failed, with refusals for 19 s, on a development build and a machine with several times more work than cores. It was not measured on a release build.
+**Tried and failed.** That change cut the stall from 12.5 s (one run) to 4.1 to 5.3 s (three), with release builds on 32 overloaded cores. Reads are refused after 3 s, so the script still fails. It was not run on an idle machine.

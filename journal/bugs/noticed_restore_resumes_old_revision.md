@@ -8,10 +8,10 @@ Status: fixed.
 
 **Cause.** A cache refused only the revisions below the new history's first, and those above the store's present one. It forgot how far the old history had come.
 
-**Fix.** It remembers that. Up to there, an HTTP watch or a later page is served only on the connection that was sent a list at that revision. An etcd watch is served only if its connection made another call when the store was no further than the watch's start. In front of kube-apiserver, other watches are passed on.
+**Fix.** It remembers that. Up to there, an HTTP watch or a later page is served only on the connection that was sent a list at that revision. An etcd watch is served only if its connection read those keys at the watch's start. In front of kube-apiserver, other watches are passed on.
 
 **Test.** `crates/tidemark/tests/cluster/reissued_revisions.rs`.
 
 **Cost.** Until etcd has passed the old history, or the cache restarts, every other resume gets 410. A client that lists and watches on different connections cannot watch until then, except by a streamed list. A restore with the documented flags has none of this.
 
-**Tried and failed.** Nothing. Refusing all those revisions was rejected, since no informer could have watched at all.
+**Tried and failed.** The first form had two gaps: [any call vouched for a watch](any_call_vouches_for_old_watch.md), and [the first revision was trusted](restore_trusts_first_revision.md). Refusing all those revisions was rejected, since no informer could have watched at all.

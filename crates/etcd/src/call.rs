@@ -62,9 +62,6 @@ impl<B: Backend> Call<B> {
         {
             return Err(Error::NoLeader.into());
         }
-        if !method.path.ends_with("/Watch") {
-            (front.first_calls).note(&*front.backend, peer.connection.id());
-        }
         let reader =
             Some(RequestReader::new(body, front.request_budget.clone(), peer.clone()).into());
         Ok(Self {

@@ -13,7 +13,7 @@ use crate::backend::{Authority, Backend, Upstream};
 use crate::budget::Budget;
 use crate::grpc::Stalls;
 use crate::metrics::{Kind, Metrics};
-use crate::reissued::FirstCalls;
+use crate::reissued::ReissuedReads;
 
 /// The memory for large requests that are being received or served.
 const REQUEST_BUDGET_BYTES: usize = 256 << 20;
@@ -63,7 +63,7 @@ pub struct Front<B> {
     pub range_streams: Budget,
     pub unsent_calls: Budget,
     pub acknowledged: Acknowledged,
-    pub first_calls: FirstCalls,
+    pub reissued_reads: ReissuedReads,
     /// The last compaction that was asked for through this server. A cache has no other way to
     /// learn of one, and must refuse older revisions to the client that asked for it.
     last_compaction: Mutex<(HistoryKey, Revision)>,
@@ -93,7 +93,7 @@ impl<B: Backend> Front<B> {
             range_streams: Budget::new(RANGE_STREAM_BUDGET_BYTES),
             unsent_calls: Budget::new(UNSENT_BUDGET_BYTES),
             acknowledged: Acknowledged::default(),
-            first_calls: FirstCalls::default(),
+            reissued_reads: ReissuedReads::default(),
             last_compaction: Mutex::default(),
         }
     }
@@ -123,14 +123,14 @@ impl<B: Backend> Front<B> {
     }
 
     /// Where to pass a request for `revision`, if that lies before a cache's window and the store may
-    /// still have it.
+    /// still have it. Upstream would take one of a replaced history for its own.
     pub fn upstream_for_past(&self, revision: Revision) -> Option<Arc<dyn Upstream>> {
         let Authority::Upstream(upstream) = &self.authority else {
             return None;
         };
         let floor = self.view().floor;
         let is_past = (self.backend.first_revision()..floor).contains(&revision);
-        is_past.then(|| upstream.clone())
+        (is_past && !self.backend.is_reissued(revision)).then(|| upstream.clone())
     }
 
     /// The oldest revision that may still be asked for, whatever the window holds.

@@ -1,43 +1,88 @@
 //! Tells which history a watch belongs to, while a restored etcd uses revisions for the second time.
 //!
-//! A client that has made another call on its connection, when the store was no further than the
-//! watch's start, has that start from this history. One that resumes from the old history begins
-//! with its watch, or has passed the store by until now.
+//! Only a client that has read the watch's keys at its start, on the same connection, is known to
+//! have that revision from this history.
 
 use std::collections::HashMap;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_history::Revision;
+use tidemark_history::{KeyRange, Revision};
 
 use crate::backend::Backend;
 
-const MAX_CONNECTIONS: usize = 1 << 18;
+/// Beyond this all reads are forgotten, and their clients read again.
+const MAX_BYTES: usize = 64 << 20;
+/// What a read takes beside its keys.
+const READ_BYTES: usize = 256;
+/// Stands for the revision of a read that was passed on.
+const UNSEEN: Revision = Revision(0);
 
-/// For each era and connection, the head at its first call.
+/// The keys that were read at reissued revisions, by era, connection and revision.
 #[derive(Default)]
-pub struct FirstCalls(Mutex<HashMap<(u64, u64), Revision>>);
+pub struct ReissuedReads(Mutex<Reads>);
 
-impl FirstCalls {
-    /// Call for each call that is no watch.
-    pub fn note(&self, backend: &impl Backend, connection: u64) {
-        let era = backend.era();
-        if era == 1 {
-            return;
-        }
-        let head = backend.history().view().revision();
-        if backend.is_reissued(head) || backend.is_reissued(head + 1) {
-            let mut heads = self.0.lock();
-            if heads.len() >= MAX_CONNECTIONS {
-                heads.clear();
-            }
-            heads.entry((era, connection)).or_insert(head);
-        }
+#[derive(Default)]
+struct Reads {
+    keys: HashMap<(u64, u64, Revision), Vec<KeyRange>>,
+    bytes: usize,
+}
+
+impl ReissuedReads {
+    /// Notes that `keys` are being answered as they are at `head`.
+    pub fn note(&self, backend: &impl Backend, connection: u64, keys: &KeyRange, head: Revision) {
+        self.note_as(head, backend, connection, keys, head);
     }
 
-    /// Whether a watch of the changes after `after` may have begun in a replaced history.
-    pub fn doubts(&self, backend: &impl Backend, connection: u64, after: Revision) -> bool {
-        backend.is_reissued(after)
-            && (self.0.lock().get(&(backend.era(), connection)))
-                .is_none_or(|&head| head > after + 1)
+    /// The same for keys that upstream answers for, at a revision that the cache does not see.
+    pub fn note_passed_on(&self, backend: &impl Backend, connection: u64, keys: &KeyRange) {
+        let head = backend.history().view().revision();
+        self.note_as(UNSEEN, backend, connection, keys, head);
+    }
+
+    fn note_as(
+        &self,
+        revision: Revision,
+        backend: &impl Backend,
+        connection: u64,
+        keys: &KeyRange,
+        head: Revision,
+    ) {
+        let era = backend.era();
+        if era == 1 || !(backend.is_reissued(head) || backend.is_reissued(head - 1)) {
+            return;
+        }
+        let mut reads = self.0.lock();
+        if reads.bytes > MAX_BYTES {
+            *reads = Reads::default();
+        }
+        reads.bytes += READ_BYTES + keys.start.len() + keys.end.as_ref().map_or(0, Bytes::len);
+        // A copy, since the request's bytes share the connection's buffer.
+        let keys = KeyRange {
+            start: Bytes::copy_from_slice(&keys.start),
+            end: keys.end.as_deref().map(Bytes::copy_from_slice),
+        };
+        reads
+            .keys
+            .entry((era, connection, revision))
+            .or_default()
+            .push(keys);
+    }
+
+    /// Whether a watch of the changes after `after` may have begun in a replaced history. Clients
+    /// watch from the revision after a read, or from the read's own.
+    pub fn doubts(
+        &self,
+        backend: &impl Backend,
+        connection: u64,
+        keys: &KeyRange,
+        after: Revision,
+    ) -> bool {
+        let was_read = |revision| {
+            let reads = self.0.lock();
+            let read = reads.keys.get(&(backend.era(), connection, revision));
+            read.is_some_and(|read| read.iter().any(|it| it.covers(keys)))
+        };
+        backend.is_reissued(after) && ![after, after + 1, UNSEEN].into_iter().any(was_read)
     }
 }

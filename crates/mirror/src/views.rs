@@ -102,7 +102,7 @@ impl Mirror {
     /// Whether a replaced history had this revision too, so that it does not say what a client holds.
     pub fn is_reissued(&self, revision: Revision) -> bool {
         let reach = self.reach.extent();
-        reach.first < revision && revision <= reach.last_replaced
+        (reach.first..=reach.last_replaced).contains(&revision)
     }
 
     /// Follows the changes after `after` that `read` may select. `view` is one that meets the read's

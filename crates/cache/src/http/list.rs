@@ -67,9 +67,7 @@ pub async fn list(
     let (view, snapshot) = match (continued, freshness) {
         (Some(identity), Freshness::Exact(revision)) => {
             call.require_same_definition(revision)?;
-            let found = call.continued_state(identity, revision).await?;
-            call.require_same_history(revision)?;
-            found
+            call.continued_state(identity, revision).await?
         }
         _ => call.snapshot(freshness).await?,
     };

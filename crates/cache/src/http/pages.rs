@@ -28,10 +28,15 @@ impl Call {
                 outcome => Some(outcome?),
             };
             if let Some(found) = found.filter(|(view, _)| view.identity == identity) {
-                return Ok(found);
+                match self.require_same_history(revision) {
+                    // Its refusal comes with a token, as every other does.
+                    Err(too_old) if too_old.code == 410 => {}
+                    outcome => return outcome.map(|()| found),
+                }
             }
         }
         let latest = self.fresh_view(Need::Changes).await?;
+        self.note_list(latest.revision());
         Err(Status::continue_expired(&Continue {
             identity: latest.identity,
             revision: latest.revision(),

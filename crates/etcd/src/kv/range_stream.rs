@@ -32,6 +32,11 @@ const PASSED_ON_BYTES: usize = 10 << 20;
 pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     let (request, keys) = range_request(&mut call).await?;
     if let Some(upstream) = call.front.upstream_for(&keys) {
+        (call.front.reissued_reads).note_passed_on(
+            &*call.front.backend,
+            call.peer.connection.id(),
+            &keys,
+        );
         return pass_on(&call, &*upstream, request).await;
     }
     let memory = call
@@ -46,7 +51,11 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     }
     let is_ordered_by_hand = query::sorts(&request) || query::filters(&request);
     let is_large = Cost::of_range(&view, &request).visits() > SMALL_KEYS;
+    let connection = call.peer.connection.id();
     let choose = move |front: &Front<B>, view: &View<B::Indexes>| {
+        if request.revision <= 0 {
+            (front.reissued_reads).note(&*front.backend, connection, &keys, view.revision());
+        }
         let selection = select(front, view, &request)?;
         let summary = selection.summary(front.header(view.identity, view.revision()));
         Ok((selection, summary))

@@ -30,6 +30,11 @@ type Note<B> = <<B as Backend>::Indexes as Indexes>::Note;
 pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
     let (request, keys) = range_request(&mut call).await?;
     if let Some(upstream) = call.front.upstream_for(&keys) {
+        (call.front.reissued_reads).note_passed_on(
+            &*call.front.backend,
+            call.peer.connection.id(),
+            &keys,
+        );
         if keys.single_key().is_some() {
             let framed = call
                 .ask_upstream_framed(&*upstream, request.clone())
@@ -48,7 +53,11 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
         return call.pipe(&*upstream, request).await;
     }
     let visits = Cost::of_range(&view, &request).visits();
+    let connection = call.peer.connection.id();
     respond(&call, view, visits, move |front, view| {
+        if request.revision <= 0 {
+            (front.reissued_reads).note(&*front.backend, connection, &keys, view.revision());
+        }
         range_answer(
             front,
             view,
@@ -70,6 +79,13 @@ pub async fn txn<B: Backend>(call: &Call<B>, request: TxnRequest, footprint: Foo
             .find_map(|keys| call.front.upstream_for(keys)),
     };
     if let Some(upstream) = upstream {
+        for keys in &footprint.keys {
+            (call.front.reissued_reads).note_passed_on(
+                &*call.front.backend,
+                call.peer.connection.id(),
+                keys,
+            );
+        }
         if request.success.is_empty() && request.failure.is_empty() {
             return Box::pin(pass_on_compares(call, &*upstream, request)).await;
         }
@@ -85,7 +101,11 @@ pub async fn txn<B: Backend>(call: &Call<B>, request: TxnRequest, footprint: Foo
         return write::pass_on(call, &*upstream, request, &footprint).await;
     }
     let visits = Cost::of_txn(&view, &request)?.visits();
+    let connection = call.peer.connection.id();
     respond(call, view, visits, move |front, view| {
+        for keys in footprint.keys.iter().filter(|_| newest <= 0) {
+            (front.reissued_reads).note(&*front.backend, connection, keys, view.revision());
+        }
         // A large read gets a later view, in which its ranges may have grown.
         Cost::of_txn(view, &request)?;
         txn_answer(

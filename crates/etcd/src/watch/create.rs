@@ -60,9 +60,17 @@ impl<B: Backend> WatchStream<B> {
     /// A cache that follows this one has a history of its own to go by.
     fn may_be_of_replaced(&self, request: &WatchCreateRequest, after: Revision) -> bool {
         let (front, connection) = (&self.call.front, self.call.peer.connection.id());
-        request.start_revision != 0
-            && !self.call.route.from_cache
-            && front.first_calls.doubts(&*front.backend, connection, after)
+        if request.start_revision == 0 || self.call.route.from_cache || front.backend.era() == 1 {
+            return false;
+        }
+        let keys = KeyRange::from_etcd(&request.key, &request.range_end);
+        // The window refuses this for the keys that it holds.
+        let is_early =
+            front.upstream_for(&keys).is_some() && after < front.backend.first_revision();
+        is_early
+            || front
+                .reissued_reads
+                .doubts(&*front.backend, connection, &keys, after)
     }
 
     pub(super) async fn create(&mut self, mut request: WatchCreateRequest) -> Result<(), Status> {
@@ -88,7 +96,7 @@ impl<B: Backend> WatchStream<B> {
         let objection = self.objection(&request, &keys);
         let mut upstream = self.call.front.upstream_for(&keys);
         if upstream.is_none() && objection.is_none() {
-            upstream = upstream_at_floor(&self.call, Revision(request.start_revision)).await;
+            upstream = upstream_at_floor(&self.call, &keys, Revision(request.start_revision)).await;
         }
         let bytes = if upstream.is_some() {
             RELAY_BYTES
@@ -286,12 +294,16 @@ impl<B: Backend> WatchStream<B> {
 /// that they replaced. On an idle etcd that is the current revision.
 async fn upstream_at_floor<B: Backend>(
     call: &Call<B>,
+    keys: &KeyRange,
     start: Revision,
 ) -> Option<Arc<dyn Upstream>> {
     let front = &call.front;
     let is_at_floor = || {
         let view = front.view();
-        start == view.floor && view.revision() <= start + MAX_RELAYED_BEHIND
+        // Keys that are known to have been quiet need nothing from upstream.
+        start == view.floor
+            && view.revision() <= start + MAX_RELAYED_BEHIND
+            && view.last_forgotten_in(keys) >= start
     };
     if front.backend.names_history() || call.route.from_cache || !is_at_floor() {
         return None;

@@ -491,3 +491,20 @@ async fn a_cache_that_is_starved_of_time_and_has_no_proof_sends_its_watchers_awa
         () = starve => panic!("the watcher is still there"),
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn in_front_of_etcd_a_quiet_key_resumes_from_exactly_the_floor() {
+    let cluster = start_as_if_on_etcd(&["--window-age=1s"]).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    store.put("/registry/lock/a", "").await;
+    let floor = store.put("/registry/busy/a", "").await;
+    let head = store.put("/registry/busy/a", "").await;
+    until("the window to move on", async || {
+        cache.metric("tidemark_cache_window_floor").await == floor as f64
+    })
+    .await;
+    store.compact(head).await;
+    let mut watch = cache.etcd().watch("/registry/lock/", floor).await;
+    store.delete("/registry/lock/a").await;
+    assert_eq!(watch.events(1).await.len(), 1);
+}

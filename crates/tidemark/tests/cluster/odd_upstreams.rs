@@ -176,6 +176,8 @@ async fn a_compaction_is_forgotten_with_the_history_that_it_was_made_in() {
     store.start();
     until("the older history", async || revision().await == Some(kept)).await;
 
+    // The old history had this revision too, so only a client that has read it may watch from it.
+    assert_eq!(etcd.list("/registry/").await.1, kept);
     let mut watch = etcd.watch("/registry/", kept + 1).await;
     store.etcd().put_pod("new", "n1").await;
     let response = watch.next().await;
