@@ -1,6 +1,8 @@
 # A backlog's chunks ended where no watch could resume
 
-Status: fixed.
+Status: open.
+
+If an edge dies while it passes a backlog on, its controllers can be left at a revision of several events, and have to list again.
 
 **Found by** a model tester of scale and overload.
 
@@ -14,4 +16,4 @@ Status: fixed.
 
 **Cost.** A watcher that stalls inside such a revision holds up to 120 KiB instead of 60.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** The fix holds for a cache's own clients, but not through an edge. There the script failed in all three runs of a release build, with 5 or 6 of about 80 chunks ending badly, after it had passed on a development build. The edge probably passes on the HTTP/2 frames as they arrive, which are not cut where the full cache's chunks are. That was not confirmed.

@@ -1,6 +1,8 @@
 # A reset during the copy is taken for a restore
 
-Status: fixed.
+Status: open.
+
+On a busy machine, a cache whose connection to etcd is reset while it starts can now and then answer 410 to a recent resume.
 
 **Found by** a model tester who checked a record of requests.
 
@@ -14,4 +16,4 @@ Status: fixed.
 
 **Cost.** A cache that loses every member of our store during its copy now copies again too.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** The script failed once on a release build and a busy machine: the resume got 410, although the cache had not taken the reset for a restore and served the later page. Two more runs of that build passed. The cause is not known. The script's window is 10 s, which a slow fill may outlast.
