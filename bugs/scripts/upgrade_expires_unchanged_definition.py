@@ -1,23 +1,20 @@
 """A cache that is upgraded from 0.4.0 with the same --collections lets its watchers resume.
 
-The file gives pods a prefix of their own. $RELEASED is the binary of 0.4.0. CONTROL=1: the cache restarts as 0.4.0.
+The file gives pods a prefix of their own. A cache of 0.4.0 leaves nothing in the store, so the resume is from a revision before the first start.
+CONTROL=1: a cache of this release has run with the file before.
 """
 
-import alone
 from alone import *
+from etcdrig import Kv
 
 
 def check(rig):
     rig.store()
-    rig.put("/registry/moved/a/one", pod("one"))
-    (rig.dir / "kinds.toml").write_text('[[collection]]\ngroup = ""\nplural = "pods"\nprefix = "moved"\n')
-    alone.TIDEMARK = Path(os.environ["RELEASED"]).resolve()
-    old = rig.cache(FULL, "--collections", "kinds.toml")
-    if os.environ.get("CONTROL") != "1":
-        alone.TIDEMARK = TIDEMARK
-    revision = json.loads(get(FULL, "/api/v1/pods")[1])["metadata"]["resourceVersion"]
-    old.terminate()
-    old.wait()
+    kinds = '[[collection]]\ngroup = ""\nplural = "pods"\nprefix = "moved"\n'
+    (rig.dir / "kinds.toml").write_text(kinds)
+    if os.environ.get("CONTROL") == "1":
+        rig.kill(rig.cache(FULL, "--collections", "kinds.toml"))
+    revision = Kv(STORE).put("/registry/moved/a/one", pod("one"))
     began = time.monotonic()
     rig.cache(FULL, "--collections", "kinds.toml")
     took = time.monotonic() - began
