@@ -1,0 +1,267 @@
+# Bugs
+
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. The testers were models. [The scripts](../../bugs/README.md) show each on real processes.
+
+## Lost data
+
+- [A hung member that was replaced under its name kept its vote](replaced_member_keeps_its_vote.md)
+- [A removed member ended the history of a healthy store](removed_member_ends_the_history.md)
+- [An overrule took a loading member for gone](overrule_while_survivor_loads.md)
+- [An overrule skipped its checks just after a start](overrule_right_after_start.md)
+- [Two overrules that overlapped split the store](two_overrules_split_the_store.md)
+- [The store went on with two of three disks empty](majority_empty_goes_on.md)
+- [An unfinished restore looked like a first boot](unfinished_restore_founds_empty_cluster.md)
+- [A restored cluster confirmed writes that had one copy](restore_confirms_one_copy.md)
+- [An import said "verified" although a key was written during its comparison](import_misses_write_during_comparison.md)
+- [A lease ended the moment that a lost majority returned](lease_ends_after_lost_majority.md)
+- [A leader that had been blocked revoked leases that were being renewed](blocked_leader_ends_leases.md)
+- [One frozen follower ended all leases that were renewed through a cache](renewals_stuck_behind_one.md)
+- [A bad last block of the log passed for a torn tail](bad_last_sector.md)
+- [A fork's list of members removed the real ones](fork_removes_real_members.md)
+- [The last intact copy was set aside on the word of empty members](empty_member_makes_last_copy_go.md)
+- [An empty member that was about to found a cluster voted in the real one](empty_founder_votes_without_recovery.md)
+- [A serving majority gave up its writes to an overrule](overrule_beside_serving_majority.md)
+- [A member deleted the data that it had set aside](aside_files_are_deleted.md)
+- [`--cluster` lost to endpoints from the environment](flag_loses_to_environment.md)
+- [`certs` replaced an authority in silence](certs_replaces_authority.md)
+- [A former sole voter serves alone while nobody can reach it](former_sole_voter_serves_alone.md) (**open**)
+- [A member refilled from a wrong log helped to outvote the healthy one](log_copy_outvotes_healthy.md)
+- [A removed member's overrule went on beside the store](disowned_overrule_splits_the_store.md)
+- [A replaced process counted again after the others had restarted](replaced_process_counts_after_restarts.md)
+- [A clock that was ahead hid writes since an overrule](overrule_time_by_wrong_clock.md)
+- [A member of 0.4.0 made an upgraded one give up later writes](released_member_undoes_overrule_rule.md)
+- [After an interrupted overrule, a member gave up the only copy of a write](abandoned_overrule_trusts_old_disk.md)
+- [After an interrupted overrule, a member took a removed machine's data](abandoned_overrule_trusts_removed_members.md)
+- [An interrupted overrule shortened its member's log](abandoned_overrule_shortens_the_log.md)
+- [A leader of 0.4.0 dropped the record of an overrule](released_leader_drops_overrule_record.md)
+- [An overrule that had failed took effect at the next start](failed_overrule_takes_effect_later.md)
+- [An overrule ignored a removed member's longer log](overrule_ignores_removed_members_log.md)
+- [A backup could come from a stray at one of its addresses](backup_takes_the_stray.md)
+- [An export dropped the keys of a lease that was still alive](export_drops_keys_of_live_lease.md)
+- [An overrule could undo a confirmed removal](overrule_undoes_removal.md)
+
+## Wrong answer
+
+- [In front of etcd, a Txn with only compares read stale data](compare_only_txn_is_stale.md)
+- [A declared annotation hid pods from a newer Kubernetes](annotation_field_hides_newer_pods.md)
+- [A watch resumed across a change of its collection's definition](resume_across_new_definition.md)
+- [A cache leaves its store for an empty cluster at former addresses](caches_follow_former_addresses.md)
+- [A stray at the only address replaces the members that a cache knows](stray_wins_at_only_address.md)
+- [A stray wins beside a cache that is starting](stray_wins_beside_starting_cache.md)
+- [A cache follows a stray through another cache](stray_wins_through_a_cache.md)
+- [A stray etcd with the cluster id wins beside a cache](stray_etcd_wins_beside_cache.md)
+- [A starting cache took a version from before a gap for the previous one](stale_previous_after_member_catches_up.md)
+- [A starting cache took a version from before a gap for the previous one](stale_previous_after_skipped_revision.md)
+- [A paged list ended early once the cache had lost its own rights](later_page_skips_objects.md)
+- [A deleted CRD's watches ended cleanly without its deletions](deleted_kind_loses_deletions.md)
+- [A passed-on watch ended cleanly inside its initial state](paused_state_ends_cleanly.md)
+- [An overwritten pod looked deleted](overwritten_pod_looks_deleted.md)
+- [A label that was no string left its selector](odd_label_leaves_selector.md)
+- [A cache that has seen no write misses an older disk](quiet_cache_misses_rollback.md)
+- [An edge misses older disks](edge_misses_rollback.md)
+- [An older disk hides behind the same 64 events](rollback_hides_behind_same_events.md)
+- [An HTTP/2 proxy hides a restore of etcd](proxy_hides_etcd_restore.md)
+- [A cache behind one with a narrower prefix mixes two histories](wider_cache_mixes_histories.md)
+- [A bookmark carried an informer past a change of its CRD](bookmark_past_new_definition.md)
+- [Informers kept the old form if kube-apiserver applied a CRD late](definition_applied_late.md)
+- [A watch resumed across a CRD that was deleted and made again](recreated_definition_resumes.md)
+- [A new history just above the last revision used that revision again](restore_just_above_last_revision.md)
+- [`overrule` printed the old history's revision](overrule_prints_old_revision.md)
+- [In front of members of 0.3.0, an edge resumes across a restore](edge_resumes_across_old_restore.md)
+- [Members of an older release hid a damaged pod from an edge](old_members_hide_damaged_pod.md)
+- [A damaged object of a kind called `pods` looked deleted](kind_named_pods_loses_damaged_object.md)
+- [A field whose last name is `spec` hid valid pods](annotation_named_spec_hides_pod.md)
+- [A fallback was read without its own default and fallback](fallback_ignores_its_field.md)
+- [A field declared by its alias selected nothing](declared_alias_selects_nothing.md)
+- [A list or an object read as the field's default](field_of_wrong_type_reads_as_default.md)
+- [Two keys were served under one name](two_keys_listed_as_one_name.md)
+- [A wrong prefix that has some key lists nothing](wrong_prefix_with_keys.md)
+- [A member served before it had caught up, if its leader died](serves_before_caught_up.md)
+- [A hand-off's bookmark covered a revision that the client had only part of](hand_off_bookmark_inside_revision.md)
+- [An etcd watch from a later history stayed silent for ever](etcd_watch_from_other_history_waits.md)
+- [A new history started below an earlier one whose clock was ahead](new_history_reissues_revisions.md)
+- [A cache that starts after a restore of etcd resumes across it](later_cache_resumes_across_etcd_restore.md) (**open**)
+- [A starting cache dropped a pod that was emptied at a member of 0.4.0](starting_cache_drops_emptied_pod.md)
+- [An emptied pod looked deleted where pods have `equivalent-versions`](declared_pods_drop_emptied_pod.md)
+- [A full store hid a change of definition](full_store_hides_new_definition.md)
+- [A healthy cache vouches for one that follows a stray etcd](cache_vouches_for_strays_cache.md)
+- [A resume that came early crossed a change of definition](early_resume_crosses_definition.md)
+- [`overrule --revision` took a revision that the survivor had confirmed](overrule_takes_confirmed_revision.md)
+- [A learner went on serving a fork](learner_keeps_serving_fork.md)
+- [A cache on a node that was cut off streamed a stale list](cut_off_node_streams_stale_state.md)
+- [A cache that had noticed a restore resumed a revision of the old history](noticed_restore_resumes_old_revision.md)
+- [An import brought back leases that had been revoked](import_undoes_revocation.md)
+- [A fork's member kept its data when it was added to the real cluster](forks_member_is_merged.md)
+- [A member that still ran wrote into a restored directory](running_member_overwrites_restore.md)
+- [etcd's progress overtakes an event, and the cache loses it](progress_overtakes_events.md)
+
+## Security
+
+- [One GET with many headers aborted a cache in front of kube-apiserver](many_header_names_abort_cache.md)
+- [A new identity header made any user with a certificate an administrator](new_group_header_is_not_removed.md)
+- [Two calls by a reader aborted a member](lease_after_scan_aborts_member.md)
+- [One valid job aborted caches and members](odd_job_aborts_servers.md)
+- [One custom object stopped its whole kind](one_custom_object_stops_its_kind.md)
+- [An authority that kube-apiserver had dropped still got in through the cache](removed_authority_stays_trusted.md)
+- [An authority that was commented out of `--ca` stayed trusted](commented_out_authority_stays_trusted.md)
+- [A user whom a webhook denies read secrets at the cache](denying_webhook_is_skipped.md)
+- [An edge lent a reader its right to secrets](edge_lends_right_to_secrets.md)
+- [A client that was shut out started new watches on an open stream](shut_out_client_starts_new_watches.md)
+- [One Txn of value compares stopped all writes](value_compares_stall_store.md)
+- [One read-only Txn took gigabytes](read_txn_takes_gigabytes.md)
+- [Any certificate could take a member's memory](node_fills_member_memory.md)
+- [A stalled audit log let a stranger take the cache's memory](stalled_audit_log_takes_memory.md)
+- [Passed-on watches used up the descriptors, and the cache then aborted](relayed_watches_use_up_files.md)
+- [Callers without credentials got the metrics through a front proxy](front_proxy_opens_metrics.md)
+- [The front proxy's authority hid that a client authority had been dropped](namesake_proxy_authority_hides_drop.md)
+- [An error told a node the name of another node's pod](node_is_told_of_others_object.md)
+- [One HTTP/1.1 GET with colliding header names aborted a cache in front of kube-apiserver](colliding_header_names_abort_cache.md)
+- [Suspected wrong answers and leaks in front of kube-apiserver](suspicions_about_the_gateway.md)
+
+## Outage or memory
+
+- [In front of an etcd with TLS, a restarted cache served no resume](tls_etcd_blocks_resumes.md)
+- [A burst of large puts deadlocked their connection](large_puts_freeze_connection.md)
+- [One large damaged value made every backup fail](backup_of_large_damaged_value.md)
+- [A leader with a stalled disk never handed over](stalled_leader_keeps_leading.md)
+- [A replacement with its predecessor's name was dialled at the old URL](replaced_under_same_name.md)
+- [Caches do not follow a member that moves and keeps its id](caches_lose_members_that_move.md)
+- [A cache's feed never opens over a long link](feed_never_opens_on_slow_link.md)
+- [After a cache restarts on a full network link, its clients' dials can keep its own feed from the store, so that none becomes fresh](reconnects_starve_the_feed.md) (**open**)
+- [One large value on a slow link cut a member off for good](large_entry_on_slow_link.md)
+- [A new member on a thin link never finished its copy](member_never_joins_on_thin_link.md)
+- [On a link of a few Mbit/s, one large write takes an edge out for a minute](edge_stuck_on_thin_link.md) (**open**)
+- [An edge that was slower than its feed grew without limit](slow_edge_hoards_events.md)
+- [A cache that had lost etcd kept every event of kube-apiserver](cut_off_cache_hoards_events.md)
+- [A cache whose kube-apiserver was down kept every change of etcd](cache_without_apiserver_hoards_events.md)
+- [A kube-apiserver that shut down behind a balancer stopped services for a minute](draining_apiserver_stalls_services.md)
+- [Watchers stayed silent while kube-apiserver refused both a list and a change](unshown_change_silences_watchers.md)
+- [A removal counted a voter that was stuck](remove_counts_stuck_voter.md)
+- [A new member was ready before it voted](ready_member_has_no_vote.md)
+- [After a restore, empty members joined the former history](restore_with_forgotten_member.md)
+- [A quick move of all members leaves a cache without its store](caches_miss_quick_move.md)
+- [A cache does not follow the overrule of a member of 0.3.0](overrule_during_upgrade.md)
+- [A stream with passed-on watches hung with no error](passed_on_watches_hang.md)
+- [SIGTERM to an etcd member with TLS ended passed-on watches for good](etcd_restart_ends_watches.md)
+- [A cache behind two caches stays down after both start over](cache_behind_two_caches_stays_down.md)
+- [A Lock call waited at a cut-off member, and blocked the lock](lock_waits_at_cut_off_member.md)
+- [When a member crashes, the keys of the Lock calls that waited there block the lock until their leases end or their callers call again, as in etcd](lock_key_outlives_its_call.md) (**open**)
+- [Writes at a cut-off cache failed after 10, 21, 31, 42 and 52 s](writes_queue_behind_dials.md)
+- [In front of a busy etcd, a cache that was paused for about 15 s refuses reads for up to a minute more](paused_cache_never_catches_etcd.md) (**open**)
+- [A starved cache kept its watchers without any proof](starved_cache_keeps_watchers.md)
+- [An edge held all damaged values once for each node](damaged_values_multiply_on_edge.md)
+- [One client's stalled lists froze an edge's passed-on reads](stalled_lists_freeze_edge.md)
+- [Cancelled Txns kept a member's cores busy for minutes](cancelled_reads_stop_edges.md)
+- [One full cache that was not ready made every wide read on an edge wait 15 s](unready_full_cache_holds_wide_reads.md)
+- [An edge waits longer for each frozen member](lanes_lose_patience.md)
+- [An idle edge stays on a frozen member](idle_edge_stays_on_frozen_member.md)
+- [A cache with an empty prefix falls behind](empty_prefix_starves_cache.md)
+- [A distant member never got its vote under load](distant_member_never_votes.md)
+- [A follower with a stalled disk stopped serving after an election](stalled_follower_stops_serving.md)
+- [A member with a stalled disk held its clients after SIGTERM](stop_on_stalled_disk_holds_clients.md)
+- [A member that never started blocked the restart of a lone store](unstarted_member_blocks_restart.md)
+- [Two caches that name each other refuse a restore](caches_in_a_ring_refuse_restore.md)
+- [A cache with a wider prefix does not start while one of two caches is down](wider_cache_needs_both_upstreams.md)
+- [A watch got 429 at every resume](mixed_encodings_stall_watch.md)
+- [One misshapen pod under another prefix failed every node](moved_pods_fail_all_nodes.md)
+- [One damaged secret failed other lists on an edge](damaged_secret_fails_others_on_edge.md)
+- [A burst of pods with 31 labels stops all consistent reads](labels_under_the_limit_stall_cache.md) (**open**)
+- [Passed-on writes escaped every budget while the member was paused](passed_on_writes_escape_budget.md)
+- [An unread passed-on watch held 8.8 MiB and counted as 256 KiB](unread_passed_on_watches_take_memory.md)
+- [Each WebSocket watcher kept its own copy of a large event](websocket_watchers_copy_events.md)
+- [A selector of 14 KB made a watch take 297 KB](selectors_multiply_watch_memory.md)
+- [Requests that were going to be refused took 9 MB on each connection](unanswered_streams_take_gigabytes.md)
+- [A starting cache added gigabytes to etcd's heap](large_values_multiply_etcd_memory.md)
+- [One node's watches of long names used up an edge](one_node_uses_up_edge.md)
+- [One slow reader took a cache's whole share of large reads at a member](one_reader_takes_caches_share.md)
+- [Unread answers of up to 2 MiB were never reset](unread_answers_never_reset.md)
+- [One pod's row blocked a serving thread](one_pod_table_hangs_cache.md)
+- [Stalled anonymous uploads held up every other anonymous request](unfinished_requests_hold_up_strangers.md)
+- [Silent connections locked out clients that have certificates](silent_connections_fill_server.md)
+- [A burst of requests delayed a ping past our dialer's patience](burst_of_requests_delays_ping.md)
+- [A large write failed with PROTOCOL_ERROR](large_write_gets_protocol_error.md)
+- [A member could not move to its removed namesake's URL](member_cannot_move_back.md)
+- [After an interrupted overrule on the longest log, the store stays down](interrupted_overrule_never_rejoins.md) (**open**)
+- [An overrule asked its own member, and was refused](overrule_asks_itself.md)
+- [Members that kept later writes never served again](kept_writes_never_served.md)
+- [An interrupted overrule counted as a lost disk](interrupted_overrule_counts_as_lost_disk.md)
+- [Adding an authority of the same name refused the old one's clients](added_authority_locks_out_all.md)
+- [A slow admission webhook kept WebSockets from opening](slow_webhook_fails_upgrades.md)
+- [New members made a starting cache of 0.4.0 fail every node](old_cache_fails_all_nodes.md)
+- [Another, frozen kube-apiserver silenced a custom kind for 14 s](frozen_apiserver_holds_custom_kind.md)
+- [A quick rolling restart makes a cache compare its whole state](rolling_restart_stops_reads.md)
+- [An empty member joined an interrupted overrule](empty_member_joins_abandoned_overrule.md)
+- [After an interrupted overrule, an empty member does not bring the store back](abandoned_overrule_waits_for_empty_member.md) (**open**)
+- [A retired machine kept its namesake's place](retired_machine_keeps_the_place.md)
+- [A damaged pod in protobuf without a type failed every node](untyped_protobuf_loses_good_version.md)
+- [The daily renewal signed with an authority that no client trusted yet](timer_signs_with_untrusted_authority.md)
+
+## Needless "too old"
+
+- [One stale client made every informer of its kind list again](one_old_resume_expires_all.md)
+- [One controller's old resume made all agents list again](one_old_resume_fails_the_agents.md)
+- [A restarted cache reached back only half as far](restart_halves_the_window.md)
+- [Behind a new cache, one old resume made all later ones too old](old_resume_closes_chained_past.md)
+- [A fresh resume got 410 when the cache that it waited on started over](waiting_resume_told_too_old.md)
+- [A reset during the copy is taken for a restore](reset_while_filling_taken_for_restore.md)
+- [In front of etcd, a restarted cache answers every resume with 410 after 20,000 revisions, which is 7 s at 3,000 writes a second](etcd_outage_expires_all_resumes.md) (**open**)
+- [A backlog's chunks ended where no watch could resume](chunk_ends_inside_revision.md)
+- [By default the window grew with the data and the store's history did not](history_shorter_than_window.md)
+- [A state that took over a minute to read could never be followed](long_initial_state_never_follows.md)
+- [An edge refused the resume of an idle slice](edge_refuses_resume_of_idle_slice.md)
+- [Watches with nothing to read got 410 when other writes overflowed the window](quiet_watch_falls_out_of_window.md)
+- [A cache that followed a restore late refused revisions of the new history](late_cache_refuses_new_history.md)
+- [In front of an idle etcd, a watch from the current revision was cancelled](watch_at_compacted_head.md)
+- [Behind another cache, a continue token expired with that cache's window](pages_expire_behind_a_cache.md)
+- [After a restore of etcd, a cache served no old page](no_old_pages_after_etcd_restore.md)
+- [One client's wide list expired another's small token](wide_list_expires_small_token.md)
+- [A client that accepted zstd could not resume a quiet key](zstd_client_cannot_resume.md)
+- [An upgrade expires the watches of an unchanged definition](upgrade_expires_unchanged_definition.md) (**open**)
+- [The member of an interrupted overrule does not join a later one](abandoned_overrule_misses_the_next.md) (**open**)
+- [One damaged pod made all idle nodes list again](damaged_pod_expires_idle_nodes.md)
+- [Tiny writes to one key pushed out all history](tiny_writes_empty_history.md)
+
+## Smaller
+
+- [The manual's restore failed as the service's user](restore_cannot_make_directory.md)
+- [A killed restore could not be run again](killed_restore_cannot_be_repeated.md)
+- [700 values of 3 MiB could not be exported](export_of_large_values.md)
+- [Removing a healthy member failed the writes that were under way on it](removal_fails_writes.md)
+- [A lagging follower refused a put for space after a confirmed delete](quota_refuses_after_delete.md)
+- [A snapshot that had failed was not tried again](failed_snapshot_not_retried.md)
+- [A large delete that is the last write stays in history](last_delete_stays_in_history.md) (**open**)
+- [SIGTERM can cut the last bytes of a slow reader's list, which then fails](stop_cuts_end_of_slow_list.md) (**open**)
+- [A steady HTTP/2 reader had its lists reset as stalled](many_lists_on_one_connection.md)
+- [A steady WebSocket reader was cut off inside a large event](slow_websocket_is_dropped.md)
+- [Some held clients never reached the one cache that was back](balancer_misses_only_cache.md)
+- [A node could tell whether another node's object exists](node_probes_others_objects.md)
+- [Some requests were neither audited nor counted as lost](own_paths_are_not_audited.md)
+- [Under an authority with name constraints, some malformed URIs and IPv4-mapped addresses in a client's certificate pass, which Go refuses](odd_names_pass_constraints.md) (**open**)
+- [Each stopped backup left a hidden file with the store's data](stopped_backup_leaves_secrets.md)
+- [A server's certificate with a critical policy is refused, where Go takes it](server_with_critical_policy_is_refused.md) (**open**)
+- [A client that puts a port or brackets in its TLS server name fails the handshake, where kube-apiserver serves it](odd_server_name.md) (**open**)
+- [A cache on its own cannot serve `customresourcedefinitions` or `podcertificaterequests` that are declared by group and plural](declared_kind_is_unreadable.md) (**open**)
+- [An edge refused a kind of another group that is called `secrets`](edge_refuses_kind_named_secrets.md)
+- [A failed pod was shown as `Completed`](failed_pod_shown_completed.md)
+- [`kubectl describe configmap` fails on a cache on its own, unless events are declared](describe_configmap_fails.md) (**open**)
+- [Four small differences from kube-apiserver's answers](small_differences.md) (**open**)
+- [A host name in `[store.members]` was mangled](host_name_in_members_table.md)
+- [The fleet simulator counts a lost TCP reset as watches that ended with no cause](lost_reset_counts_as_lost_watch.md) (**open**)
+- [`certs` did not recognise the signatures of a P-521 authority](certs_cannot_renew_under_p521.md)
+- [A CRD that stopped serving a version held up its other versions for 3 s](unserved_version_stalls_survey.md)
+- [A full store refused a put that shortened a value](shorter_put_refused_at_quota.md)
+- [A Txn that read a few keys in the past was refused](txn_of_few_past_keys_is_refused.md)
+- [An import still brought back some revoked leases](import_misses_revocation.md)
+- [Lock calls at a cache failed when a lost majority returned](lock_waiters_fail_when_majority_returns.md)
+- [A steady reader of many passed-on watches lost its stream](steady_reader_of_passed_on_watches_is_dropped.md)
+- [Overwrites took the live data to twice the quota](overwrites_pass_quota.md)
+- [A passed-on watch of events was broken off after its state](watch_of_events_breaks_off.md)
+- [The set-up for kubeadm did not say which etcd it needs](kubeadm_etcd_is_refused.md)
+- [kube-apiserver's prefix without a slash leaves the cache empty](etcd_prefix_without_slash.md)
+- [A revision left in the settings started a second history at the same number](leftover_revision_is_reused.md)
+- [A failed renewal had already replaced the key](certs_loses_working_key.md)
+- [`member remove ""` removed a member that had not started](empty_name_removes_member.md)
+
+## Tests
+
+- [Eight tests failed now and then](tests_that_failed_now_and_then.md)
