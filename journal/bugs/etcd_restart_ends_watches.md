@@ -12,6 +12,8 @@ Status: fixed.
 
 **Test.** `etcd_api::passed_on::a_passed_on_watch_that_ends_with_no_status_can_be_resumed` failed without the fix. The script is `bugs/scripts/etcd_restart_ends_watches.py`.
 
+Since the fix that script has given no verdict in five runs, because its own comparison, a watch straight at etcd, ended first. Without its two clients at etcd it passed twice, and failed on 0.4.0.
+
 **Cost.** None.
 
 **Tried and failed.** Nothing.

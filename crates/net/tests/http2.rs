@@ -32,7 +32,8 @@ struct Client {
     io: DuplexStream,
     /// The handle of each request that the service has seen.
     seen: Arc<Mutex<Vec<Connection>>>,
-    /// The most requests that had been opened at once, and not yet polled.
+    /// The requests that have been opened and not yet polled, and the most that there were at once.
+    unpolled: Arc<AtomicUsize>,
     most_unpolled: Arc<AtomicUsize>,
 }
 
@@ -72,6 +73,10 @@ async fn respond(request: Request<Body>) -> Result<Response<Body>, Infallible> {
             let _start = body.frame().await;
             std::future::pending().await
         }
+        "/slow" => {
+            std::thread::sleep(Duration::from_millis(3));
+            "done".into()
+        }
         "/ignore" => std::future::pending().await,
         _ => head.uri.to_string().into(),
     }))
@@ -87,6 +92,7 @@ impl Client {
     async fn with_window(bytes: u32) -> Self {
         let ((io, server), service) = (tokio::io::duplex(1 << 26), Recorder::default());
         let (seen, most_unpolled) = (service.seen.clone(), service.most_unpolled.clone());
+        let unpolled = service.unpolled.clone();
         tokio::spawn(serve_stream(
             server,
             service,
@@ -95,6 +101,7 @@ impl Client {
         let mut client = Self {
             io,
             seen,
+            unpolled,
             most_unpolled,
         };
         client
@@ -471,4 +478,18 @@ async fn a_burst_of_requests_is_opened_bit_by_bit_and_a_ping_behind_it_goes_firs
     let pongs = Vec::from_iter(pongs.map(|(at, _)| at));
     assert!(pongs.len() == 1 && pongs[0] < sent.len() / 10, "{pongs:?}");
     assert_eq!(client.seen.lock().len(), REQUESTS);
+}
+
+#[tokio::test]
+async fn what_has_been_framed_does_not_wait_for_a_whole_batch_of_slow_requests() {
+    let mut client = Client::connect().await;
+    // As a task, it has its turn as soon as the connection yields.
+    let begun_at_first_answer = tokio::spawn(tokio::task::unconstrained(async move {
+        for nth in 0..100 {
+            client.request(2 * nth + 1, "/slow", END_STREAM, &[]).await;
+        }
+        client.io.read_u8().await.unwrap();
+        100 - client.unpolled.load(Relaxed)
+    }));
+    assert!(begun_at_first_answer.await.unwrap() < 20);
 }

@@ -37,6 +37,8 @@ const READ_BYTES: usize = 64 << 10;
 const READS_PER_TURN: usize = 4;
 /// Not every poll uses up tokio's allowance, and what has been framed must not wait for thousands.
 const POLLS_PER_TURN: usize = 256;
+/// Nor for a few that are slow, such as those that begin large lists.
+const LONGEST_TURN: Duration = Duration::from_millis(2);
 /// A client that leaves this much unread is not read either, or its pings could fill our memory.
 const MAX_UNSENT_BYTES: usize = 4 * WRITE_BYTES;
 /// How many turns a busy connection takes before other tasks may run.
@@ -273,7 +275,12 @@ impl Driver {
             let id = self.session.sender.waiting.pop_front();
             self.send_on(id.expect("they were counted"), true);
         }
-        for _ in 0..POLLS_PER_TURN {
+        let mut began = None;
+        for polls in 0..POLLS_PER_TURN {
+            // Most turns poll one row, and read no clock.
+            if polls > 0 && began.get_or_insert_with(Instant::now).elapsed() >= LONGEST_TURN {
+                break;
+            }
             match has_budget_remaining().then(|| self.session.next_woken()) {
                 Some(Some(id)) => self.send_on(id, false),
                 _ => break,
