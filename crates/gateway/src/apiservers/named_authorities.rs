@@ -44,6 +44,8 @@ struct ProcessHandshake {
     process: Process,
     named: Subjects,
     at: Instant,
+    /// Another process has dropped an authority that this one still names, so it counts only while it runs.
+    is_behind: bool,
     /// It is closed once the process has ended.
     connection: SendRequest<Body>,
 }
@@ -84,13 +86,23 @@ impl NamedAuthorities {
             .extract_if(.., |it| it.url == url && it.process == *process)
             .next();
         // A new process or a removal may be a later step of a rotation than any that has ended knew of.
-        let is_news = earlier.is_none_or(|earlier| has_shrunk(&earlier.named, &named));
-        known.retain(|it| it.at.elapsed() < MEMORY && !(is_news && it.connection.is_closed()));
+        let is_news = (earlier.as_ref()).is_none_or(|earlier| has_shrunk(&earlier.named, &named));
+        let has_dropped = match &earlier {
+            Some(_) => is_news,
+            None => (known.iter()).any(|it| {
+                it.url == url && it.connection.is_closed() && has_shrunk(&it.named, &named)
+            }),
+        };
+        known.retain_mut(|it| {
+            it.is_behind |= has_dropped && has_shrunk(&it.named, &named);
+            it.at.elapsed() < MEMORY && !((is_news || it.is_behind) && it.connection.is_closed())
+        });
         known.push(ProcessHandshake {
             url: url.to_owned(),
             process: process.clone(),
             named: named.clone(),
             at: Instant::now(),
+            is_behind: earlier.is_some_and(|it| it.is_behind && it.named == named),
             connection: connection.clone(),
         });
         handshakes.by_server.insert(url.to_owned(), named);
@@ -147,5 +159,33 @@ impl ResolvesClientCert for SubjectRecorder {
 
     fn has_certs(&self) -> bool {
         self.certificate.has_certs()
+    }
+}
+
+#[tokio::test]
+async fn a_process_that_ends_after_another_has_dropped_a_namesake_stops_counting() {
+    use hyper_util::rt::{TokioExecutor, TokioIo};
+
+    // The drop comes by a reload of the file, or by a restart.
+    for after_drop in ["a", "a again"] {
+        let (authorities, mut running) = (NamedAuthorities::default(), BTreeMap::new());
+        for name in ["a", "a again", "b"] {
+            let (near, far) = tokio::io::duplex(1 << 16);
+            let opening =
+                hyper::client::conn::http2::handshake(TokioExecutor::new(), TokioIo::new(near));
+            running.insert(name, (opening.await.unwrap(), far));
+        }
+        let senders = BTreeMap::from_iter(running.iter().map(|(name, it)| (*name, it.0.0.clone())));
+        let names = |process: &str, count| {
+            let (url, named) = (&process[..1], Subjects::from([(vec![7], count)]));
+            authorities.note_process(url, named, &Process(process.into()), &senders[process]);
+            authorities.current()[&vec![7]]
+        };
+        assert_eq!([names("a", 2), names("b", 2)], [2, 2]);
+        running.retain(|name, _| *name != "a" || after_drop == "a");
+        assert_eq!([names(after_drop, 1), names("b", 2)], [2, 2]);
+        running.remove("b");
+        authorities.forget("b");
+        assert_eq!(names(after_drop, 1), 1);
     }
 }

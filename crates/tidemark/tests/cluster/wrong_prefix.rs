@@ -246,3 +246,19 @@ async fn a_cache_with_an_empty_prefix_does_not_read_the_other_keys_again_for_eac
     }
     assert_eq!(store.metric(ranges).await, before);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_with_other_keys_serves_again_once_the_misplaced_objects_are_gone() {
+    let cluster = store_with_caches(&["--prefix=/registy/"]).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    store.put("/registy/lock", "").await;
+    store.put_pod("a", "n1").await;
+    cache.start();
+    cache.ready().await;
+    expect_refusal(cache).await;
+    store.delete(&pod_key("a")).await;
+    until("the next search", async || {
+        cache.http().get(ON_N1).await.status == 200
+    })
+    .await;
+}

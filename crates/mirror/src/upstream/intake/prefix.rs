@@ -72,10 +72,9 @@ impl PrefixCheck {
                     if goes_on || matches!(found, Found::NotMissed) =>
                 {
                     proof.awaits_object.store(true, Relaxed);
-                    if !note(&self.upstream, &found) {
-                        let looking = keep_looking(self.upstream.clone(), self.start, through);
-                        self.background = Some(AbortOnDropHandle::new(tokio::spawn(looking)));
-                    }
+                    note(&self.upstream, &found);
+                    let looking = keep_looking(self.upstream.clone(), self.start, through);
+                    self.background = Some(AbortOnDropHandle::new(tokio::spawn(looking)));
                     proof.prefix.send_replace(Prefix::Right);
                 }
                 Found::Elsewhere(key) => {
@@ -119,8 +118,8 @@ fn settle(upstream: &Upstream) {
     });
 }
 
-/// Has reads by collection refused if objects were `found` elsewhere, and says whether they were.
-fn note(upstream: &Upstream, found: &Found) -> bool {
+/// Has reads by collection refused if objects were `found` elsewhere.
+fn note(upstream: &Upstream, found: &Found) {
     let proof = &upstream.proof;
     // The lock keeps this from overtaking `settle`.
     let _prefix = proof.prefix.borrow();
@@ -128,15 +127,14 @@ fn note(upstream: &Upstream, found: &Found) -> bool {
         Found::Elsewhere(key) if proof.awaits_object.load(Relaxed) => Some(key),
         _ => None,
     };
-    proof.misses_objects.store(elsewhere.is_some(), Release);
-    if let Some(key) = elsewhere {
+    let was_known = proof.misses_objects.swap(elsewhere.is_some(), Release);
+    if let Some(key) = elsewhere.filter(|_| !was_known) {
         tracing::warn!(
             prefix = upstream.settings.prefix,
             elsewhere = %key.escape_ascii(),
             "the store's objects lie in none of the collections under --prefix, so only the etcd port is served"
         );
     }
-    elsewhere.is_some()
 }
 
 /// Searches again whenever the store has moved on from `checked`, in a small share of the time.
@@ -149,8 +147,8 @@ async fn keep_looking(upstream: Arc<Upstream>, start: Probed, mut checked: Revis
         let began = Instant::now();
         match search.run(None, checked).await.0 {
             Found::Here => return settle(&upstream),
-            found if note(&upstream, &found) => return,
-            _ => sleep((began.elapsed() * BACKGROUND_REST_FACTOR).min(MAX_BACKGROUND_REST)).await,
+            found => note(&upstream, &found),
         }
+        sleep((began.elapsed() * BACKGROUND_REST_FACTOR).min(MAX_BACKGROUND_REST)).await;
     }
 }
