@@ -86,6 +86,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A full store hid a change of definition](full_store_hides_new_definition.md)
 - [A healthy cache vouches for one that follows a stray etcd](cache_vouches_for_strays_cache.md)
 - [A resume that came early crossed a change of definition](early_resume_crosses_definition.md)
+- [After a restore of etcd, the cache's first revision was trusted](restore_trusts_first_revision.md)
+- [After a restore of etcd, any call vouched for an old watch](any_call_vouches_for_old_watch.md)
+- [After a restore of etcd, an old Range was answered from the new history](old_range_crosses_restore.md)
+- [After a restore of etcd, a watch outside the prefix resumed with a gap](passed_on_watch_crosses_restore.md)
+- [If the store pauses while a rolling restart removes the last declaration from `--collections`, a watch can resume across that change, and its client keeps the wrong objects](brief_outage_hides_old_definition.md) (**open**)
+- [A wrong `--prefix` lists nothing, with no error, if 500 or more plain keys lie directly in the objects' real root and sort before them](search_skips_objects_beside_flat_keys.md) (**open**)
+- [A cache that was frozen while `--collections` changed can serve a list under the old definition, from which a new cache then resumes](woken_cache_crosses_definition.md) (**open**)
 - [`overrule --revision` took a revision that the survivor had confirmed](overrule_takes_confirmed_revision.md)
 - [A learner went on serving a fork](learner_keeps_serving_fork.md)
 - [A cache on a node that was cut off streamed a stale list](cut_off_node_streams_stale_state.md)
@@ -114,6 +121,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Passed-on watches used up the descriptors, and the cache then aborted](relayed_watches_use_up_files.md)
 - [Callers without credentials got the metrics through a front proxy](front_proxy_opens_metrics.md)
 - [The front proxy's authority hid that a client authority had been dropped](namesake_proxy_authority_hides_drop.md)
+- [A stopped kube-apiserver kept a dropped authority trusted](stopped_apiserver_keeps_dropped_authority.md)
 - [An error told a node the name of another node's pod](node_is_told_of_others_object.md)
 - [One HTTP/1.1 GET with colliding header names aborted a cache in front of kube-apiserver](colliding_header_names_abort_cache.md)
 - [Suspected wrong answers and leaks in front of kube-apiserver](suspicions_about_the_gateway.md)
@@ -203,9 +211,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restarted cache reached back only half as far](restart_halves_the_window.md)
 - [Behind a new cache, one old resume made all later ones too old](old_resume_closes_chained_past.md)
 - [A fresh resume got 410 when the cache that it waited on started over](waiting_resume_told_too_old.md)
-- [A reset during the copy is taken for a restore](reset_while_filling_taken_for_restore.md)
+- [A reset during the copy is taken for a restore](reset_while_filling_taken_for_restore.md) (**open**)
 - [In front of etcd, a restarted cache answers every resume with 410 after 20,000 revisions, which is 7 s at 3,000 writes a second](etcd_outage_expires_all_resumes.md) (**open**)
-- [A backlog's chunks ended where no watch could resume](chunk_ends_inside_revision.md)
+- [A backlog's chunks ended where no watch could resume](chunk_ends_inside_revision.md) (**open**)
 - [By default the window grew with the data and the store's history did not](history_shorter_than_window.md)
 - [A state that took over a minute to read could never be followed](long_initial_state_never_follows.md)
 - [An edge refused the resume of an idle slice](edge_refuses_resume_of_idle_slice.md)
@@ -217,6 +225,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One client's wide list expired another's small token](wide_list_expires_small_token.md)
 - [A client that accepted zstd could not resume a quiet key](zstd_client_cannot_resume.md)
 - [An upgrade expires the watches of an unchanged definition](upgrade_expires_unchanged_definition.md) (**open**)
+- [In front of etcd, a quiet watch from exactly the window's floor was cancelled](quiet_watch_at_floor_is_cancelled.md)
 - [The member of an interrupted overrule does not join a later one](abandoned_overrule_misses_the_next.md) (**open**)
 - [One damaged pod made all idle nodes list again](damaged_pod_expires_idle_nodes.md)
 - [Tiny writes to one key pushed out all history](tiny_writes_empty_history.md)
@@ -254,6 +263,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An import still brought back some revoked leases](import_misses_revocation.md)
 - [Lock calls at a cache failed when a lost majority returned](lock_waiters_fail_when_majority_returns.md)
 - [A steady reader of many passed-on watches lost its stream](steady_reader_of_passed_on_watches_is_dropped.md)
+- [After a restore of etcd, the token in a 410 was refused too](token_of_410_is_refused.md)
+- [A cache went on refusing reads after the only misplaced key was deleted](refusal_outlasts_misplaced_key.md)
 - [Overwrites took the live data to twice the quota](overwrites_pass_quota.md)
 - [A passed-on watch of events was broken off after its state](watch_of_events_breaks_off.md)
 - [The set-up for kubeadm did not say which etcd it needs](kubeadm_etcd_is_refused.md)
