@@ -8,10 +8,10 @@ Status: fixed.
 
 **Cause.** A removed member hears nothing more of the log, so it cannot learn the outcome of the writes that it has sent to the leader.
 
-**Fix.** The member that takes the request first asks the other to step aside. For 2 s that one passes new writes on, as it does after SIGTERM, and it answers once its own are finished. Then the removal is proposed.
+**Fix.** The member that takes the request first asks the other to step aside. For 10 s that one passes new writes on, as it does after SIGTERM, and it answers once its own are finished. Then the removal is proposed.
 
 **Test.** `crates/tidemark/tests/cluster/store/removals.rs`. It does not force the moment: without the fix it failed in 2 of 6 runs, and with it in none of 6.
 
 **Cost.** One call between members, and up to 1 s more to remove a member that is frozen. A member of 0.4.0 lacks the call and is removed as before.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** Standing aside for 2 s. The test then failed once on a busy machine, where the removal took several seconds. That the 2 s had run out is likely and not proven.

@@ -46,7 +46,8 @@ pub(crate) const GUARDED_REVOKE_VERSION: u32 = 1;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const DRAIN_POLL: Duration = Duration::from_millis(10);
 /// How long a member passes writes on before its removal. It takes them again if that was refused.
-const TIME_ASIDE: Duration = Duration::from_secs(2);
+/// The removal may take as long to commit as any request.
+const TIME_ASIDE: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub(crate) struct Service(pub Arc<Requests>);
