@@ -20,4 +20,5 @@ the cache never made could pass for a slow one. Both checks were added then. A s
 Four tests also failed once in a run at a load of over 100 on 32 cores, and passed three times each at a load of 50: `unread_lists_of_leases…`, `large_reads_over_the_limit…`,
 `nothing_prepared_for_a_replaced_history…` and `a_mass_delete_is_not_fetched…`. In the second the test's client hung up on a ping that was 5 s late, and in the last two the cache could not prove that it was fresh in time. They were not changed.
 In a second busy run, four tests whose data goes through the test's own proxy timed out: `a_mass_delete…` again, `a_past_of_objects…`, `a_fill_whose_scans_fail…` and `a_cache_calls_no_revision…`.
-So these tests still need a machine that is not overloaded.
+Some failed again on an idle machine, where the tests' process held 1.8 GB and spent its time in the kernel. It started each server by a fork, to ask for a signal
+at its own death. It now starts them through `setpriv`, which needs no fork.

@@ -15,16 +15,16 @@ pub struct Process(Child);
 impl Process {
     /// The binary under test, killed if the thread that spawns it ends.
     pub fn command(arguments: impl IntoIterator<Item: AsRef<std::ffi::OsStr>>) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_tidemark"));
+        // Asking for that signal ourselves would take a fork, which copies the page tables of all the
+        // tests' memory, and stalls every other test and its proxies meanwhile.
+        let mut command = Command::new("setpriv");
+        command.args(["--pdeathsig", "KILL", env!("CARGO_BIN_EXE_tidemark")]);
         // Dozens of nodes run at once, and none needs a thread for every core.
         command
             .args(arguments)
             .env("TOKIO_WORKER_THREADS", "4")
             .env("RAYON_NUM_THREADS", "4");
         command.stdin(Stdio::null());
-        before_exec(&mut command, || {
-            rustix::process::set_parent_process_death_signal(Some(Signal::KILL))
-        });
         command
     }
 
