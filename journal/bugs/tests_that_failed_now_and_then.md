@@ -22,3 +22,6 @@ Four tests also failed once in a run at a load of over 100 on 32 cores, and pass
 In a second busy run, four tests whose data goes through the test's own proxy timed out: `a_mass_delete…` again, `a_past_of_objects…`, `a_fill_whose_scans_fail…` and `a_cache_calls_no_revision…`.
 Some failed again on an idle machine, where the tests' process held 1.8 GB and spent its time in the kernel. It started each server by a fork, to ask for a signal
 at its own death. It now starts them through `setpriv`, which needs no fork.
+
+`a_cache_with_an_empty_prefix_does_not_read_the_other_keys_again…` demanded no Range at all, and once counted two. A cache also reads the record of definitions once a second, so the
+test now allows for those reads. Nobody else has checked that change yet.

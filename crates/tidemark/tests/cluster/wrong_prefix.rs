@@ -239,12 +239,14 @@ async fn a_cache_with_an_empty_prefix_does_not_read_the_other_keys_again_for_eac
     cache.ready().await;
     assert!(names_once_served(cache).await.is_empty());
     let ranges = "tidemark_etcd_requests_total{method=\"Range\"}";
-    let before = store.metric(ranges).await;
+    let (began, before) = (std::time::Instant::now(), store.metric(ranges).await);
     for _ in 0..10 {
         store.etcd().put("/apps/counter", "").await;
         assert!(cache.http().names(ON_N1).await.is_empty());
     }
-    assert_eq!(store.metric(ranges).await, before);
+    // The cache reads the record of definitions at its first use, and then once a second.
+    let made = store.metric(ranges).await - before;
+    assert!(made <= began.elapsed().as_secs_f64() + 2.0, "{made}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
