@@ -89,6 +89,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a restore of etcd, the cache's first revision was trusted](restore_trusts_first_revision.md)
 - [After a restore of etcd, any call vouched for an old watch](any_call_vouches_for_old_watch.md)
 - [After a restore of etcd, an old Range was answered from the new history](old_range_crosses_restore.md)
+- [After a restore of etcd, a Range at a reused revision was answered from the new history](range_at_reused_revision.md)
 - [After a restore of etcd, a watch outside the prefix resumed with a gap](passed_on_watch_crosses_restore.md)
 - [If the store pauses while a rolling restart removes the last declaration from `--collections`, a watch can resume across that change, and its client keeps the wrong objects](brief_outage_hides_old_definition.md) (**open**)
 - [A wrong `--prefix` lists nothing, with no error, if 500 or more plain keys lie directly in the objects' real root and sort before them](search_skips_objects_beside_flat_keys.md) (**open**)

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** [Passing old reads upstream](pages_expire_behind_a_cache.md) did not ask whether their revision had been used twice.
 
-**Fix.** Such a read is not passed on. While that revision is in the window, the etcd port still answers it from the new history, as etcd and 0.4.0 do.
+**Fix.** Such a read is not passed on. [Reads inside the window](range_at_reused_revision.md) were fixed later.
 
 **Test.** `crates/tidemark/tests/cluster/reissued_revisions.rs`: `a_read_at_such_a_revision_is_not_passed_on`.
 

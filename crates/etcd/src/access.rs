@@ -36,8 +36,8 @@ fn values_returned(asks: bool, range_end: &[u8]) -> usize {
 pub struct Footprint {
     /// The keys of every compare and operation.
     pub keys: Vec<KeyRange>,
-    /// The past revisions that it reads.
-    pub revisions: Vec<i64>,
+    /// The revisions that its reads name, with their keys.
+    pub past_reads: Vec<(i64, KeyRange)>,
     pub writes: bool,
     /// The most values that its answer can hold.
     pub values_returned: usize,
@@ -72,7 +72,8 @@ impl Footprint {
         };
         // A compare, a put and a read of one key come in a row, and need one lookup.
         let mut distinct = self.keys.chunk_by(|first, second| first == second);
-        self.revisions.is_empty() && distinct.all(|same| same[0].single_key().is_some_and(is_small))
+        self.past_reads.is_empty()
+            && distinct.all(|same| same[0].single_key().is_some_and(is_small))
     }
 
     pub fn authorize(&self, caller: &Caller) -> Result<(), Error> {
@@ -105,10 +106,10 @@ impl Footprint {
         for request in operations.filter_map(|operation| operation.request.as_ref()) {
             match request {
                 Request::RequestRange(range) => {
-                    self.keys
-                        .push(KeyRange::from_etcd(&range.key, &range.range_end));
-                    self.revisions
-                        .extend((range.revision > 0).then_some(range.revision));
+                    let keys = KeyRange::from_etcd(&range.key, &range.range_end);
+                    (self.past_reads)
+                        .extend((range.revision > 0).then(|| (range.revision, keys.clone())));
+                    self.keys.push(keys);
                     let limit = usize::try_from(range.limit).ok().filter(|&limit| limit > 0);
                     let values = values_returned(!range.count_only, &range.range_end);
                     self.returns(values.clamp(1, limit.unwrap_or(usize::MAX)));

@@ -1,15 +1,19 @@
-//! Tells which history a watch belongs to, while a restored etcd uses revisions for the second time.
+//! Tells which history a watch or a read belongs to, while a restored etcd uses revisions for the second time.
 //!
-//! Only a client that has read the watch's keys at its start, on the same connection, is known to
-//! have that revision from this history.
+//! Only a client that has read the same keys at a revision, on the same connection, is known to have
+//! that revision from this history.
 
 use std::collections::HashMap;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_history::{KeyRange, Revision};
+use tidemark_kv::Error;
+use tonic::Status;
 
 use crate::backend::Backend;
+use crate::call::Call;
+use crate::front::Front;
 
 /// Beyond this all reads are forgotten, and their clients read again.
 const MAX_BYTES: usize = 64 << 20;
@@ -28,16 +32,103 @@ struct Reads {
     bytes: usize,
 }
 
-impl ReissuedReads {
+/// Where a read comes from.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    connection: u64,
+    /// A cache that follows this one has a history of its own to go by.
+    is_cache: bool,
+}
+
+impl Origin {
+    pub fn of<B: Backend>(call: &Call<B>) -> Self {
+        Self {
+            connection: call.peer.connection.id(),
+            is_cache: call.route.from_cache,
+        }
+    }
+
     /// Notes that `keys` are being answered as they are at `head`.
-    pub fn note(&self, backend: &impl Backend, connection: u64, keys: &KeyRange, head: Revision) {
-        self.note_as(head, backend, connection, keys, head);
+    pub fn note<B: Backend>(self, front: &Front<B>, keys: &KeyRange, head: Revision) {
+        (front.reissued_reads).note_as(head, &*front.backend, self.connection, keys, head);
     }
 
     /// The same for keys that upstream answers for, at a revision that the cache does not see.
-    pub fn note_passed_on(&self, backend: &impl Backend, connection: u64, keys: &KeyRange) {
-        let head = backend.history().view().revision();
-        self.note_as(UNSEEN, backend, connection, keys, head);
+    pub fn note_passed_on<B: Backend>(self, front: &Front<B>, keys: &KeyRange) {
+        let head = front.view().revision();
+        (front.reissued_reads).note_as(UNSEEN, &*front.backend, self.connection, keys, head);
+    }
+
+    /// Refuses a read of `keys` at a `revision` that may be from a replaced history.
+    pub fn check<B: Backend>(
+        self,
+        front: &Front<B>,
+        keys: &KeyRange,
+        revision: i64,
+    ) -> Result<(), Error> {
+        let (backend, revision) = (&*front.backend, Revision(revision));
+        if self.is_cache || backend.era() == 1 {
+            return Ok(());
+        }
+        let was_read = |at| (front.reissued_reads).has(backend, self.connection, keys, at);
+        let is_doubted = revision < backend.first_revision()
+            || (backend.is_reissued(revision) && !was_read(revision) && !was_read(UNSEEN));
+        match is_doubted {
+            true => Err(Error::Compacted),
+            false => Ok(()),
+        }
+    }
+
+    /// The same for a read that upstream is to answer.
+    pub async fn check_passed_on<B: Backend>(
+        self,
+        front: &Front<B>,
+        keys: &KeyRange,
+        revision: i64,
+    ) -> Result<(), Status> {
+        // Calls reach a restored etcd as soon as the cache has noticed, but the new era begins only
+        // with the cache's new window.
+        if !front.backend.names_history() {
+            front.backend.ready_to_watch().await?;
+        }
+        Ok(self.check(front, keys, revision)?)
+    }
+
+    /// Checks a Range that upstream is to answer if it names a revision, and otherwise notes it.
+    pub async fn pass_on<B: Backend>(
+        self,
+        front: &Front<B>,
+        keys: &KeyRange,
+        revision: i64,
+    ) -> Result<(), Status> {
+        match revision {
+            1.. => self.check_passed_on(front, keys, revision).await?,
+            _ => self.note_passed_on(front, keys),
+        }
+        Ok(())
+    }
+
+    /// The same for a Range that is answered from a view at `head`.
+    pub fn answer<B: Backend>(
+        self,
+        front: &Front<B>,
+        keys: &KeyRange,
+        revision: i64,
+        head: Revision,
+    ) -> Result<(), Error> {
+        match revision {
+            1.. => self.check(front, keys, revision)?,
+            _ => self.note(front, keys, head),
+        }
+        Ok(())
+    }
+}
+
+impl ReissuedReads {
+    fn has(&self, backend: &impl Backend, connection: u64, keys: &KeyRange, at: Revision) -> bool {
+        let reads = self.0.lock();
+        let read = reads.keys.get(&(backend.era(), connection, at));
+        read.is_some_and(|read| read.iter().any(|it| it.covers(keys)))
     }
 
     fn note_as(
@@ -78,11 +169,7 @@ impl ReissuedReads {
         keys: &KeyRange,
         after: Revision,
     ) -> bool {
-        let was_read = |revision| {
-            let reads = self.0.lock();
-            let read = reads.keys.get(&(backend.era(), connection, revision));
-            read.is_some_and(|read| read.iter().any(|it| it.covers(keys)))
-        };
+        let was_read = |at| self.has(backend, connection, keys, at);
         backend.is_reissued(after) && ![after, after + 1, UNSEEN].into_iter().any(was_read)
     }
 }

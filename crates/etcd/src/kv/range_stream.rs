@@ -19,6 +19,7 @@ use crate::bulk;
 use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::{self, Reply, ResponseWriter};
+use crate::reissued::Origin;
 
 /// `RangeStreamResponse.range_response`.
 const RANGE_RESPONSE: u32 = 1;
@@ -31,12 +32,9 @@ const PASSED_ON_BYTES: usize = 10 << 20;
 
 pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     let (request, keys) = range_request(&mut call).await?;
+    let origin = Origin::of(&call);
     if let Some(upstream) = call.front.upstream_for(&keys) {
-        (call.front.reissued_reads).note_passed_on(
-            &*call.front.backend,
-            call.peer.connection.id(),
-            &keys,
-        );
+        origin.pass_on(&call.front, &keys, request.revision).await?;
         return pass_on(&call, &*upstream, request).await;
     }
     let memory = call
@@ -51,11 +49,8 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     }
     let is_ordered_by_hand = query::sorts(&request) || query::filters(&request);
     let is_large = Cost::of_range(&view, &request).visits() > SMALL_KEYS;
-    let connection = call.peer.connection.id();
     let choose = move |front: &Front<B>, view: &View<B::Indexes>| {
-        if request.revision <= 0 {
-            (front.reissued_reads).note(&*front.backend, connection, &keys, view.revision());
-        }
+        origin.answer(front, &keys, request.revision, view.revision())?;
         let selection = select(front, view, &request)?;
         let summary = selection.summary(front.header(view.identity, view.revision()));
         Ok((selection, summary))

@@ -20,6 +20,7 @@ use crate::budget::Claim;
 use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::Reply;
+use crate::reissued::Origin;
 
 /// A read that visits more keys than this, or returns more bytes, is a large one.
 pub const SMALL_KEYS: usize = 2048;
@@ -29,12 +30,9 @@ type Note<B> = <<B as Backend>::Indexes as Indexes>::Note;
 
 pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
     let (request, keys) = range_request(&mut call).await?;
+    let origin = Origin::of(&call);
     if let Some(upstream) = call.front.upstream_for(&keys) {
-        (call.front.reissued_reads).note_passed_on(
-            &*call.front.backend,
-            call.peer.connection.id(),
-            &keys,
-        );
+        origin.pass_on(&call.front, &keys, request.revision).await?;
         if keys.single_key().is_some() {
             let framed = call
                 .ask_upstream_framed(&*upstream, request.clone())
@@ -53,11 +51,8 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
         return call.pipe(&*upstream, request).await;
     }
     let visits = Cost::of_range(&view, &request).visits();
-    let connection = call.peer.connection.id();
     respond(&call, view, visits, move |front, view| {
-        if request.revision <= 0 {
-            (front.reissued_reads).note(&*front.backend, connection, &keys, view.revision());
-        }
+        origin.answer(front, &keys, request.revision, view.revision())?;
         range_answer(
             front,
             view,
@@ -70,6 +65,12 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
 
 pub async fn txn<B: Backend>(call: &Call<B>, request: TxnRequest, footprint: Footprint) -> Reply {
     call.authorize_all(&footprint)?;
+    let origin = Origin::of(call);
+    let revisions = || footprint.past_reads.iter().map(|(revision, _)| *revision);
+    let (oldest, newest) = (
+        revisions().min().unwrap_or(0),
+        revisions().max().unwrap_or(0),
+    );
     // A client cannot tell that a Txn only reads, so it retries none.
     let upstream = match call.authority()? {
         Authority::Upstream(members) if !call.front.is_cache() => Some(members),
@@ -79,20 +80,14 @@ pub async fn txn<B: Backend>(call: &Call<B>, request: TxnRequest, footprint: Foo
             .find_map(|keys| call.front.upstream_for(keys)),
     };
     if let Some(upstream) = upstream {
-        for keys in &footprint.keys {
-            (call.front.reissued_reads).note_passed_on(
-                &*call.front.backend,
-                call.peer.connection.id(),
-                keys,
-            );
+        for keys in footprint.keys.iter().filter(|_| newest <= 0) {
+            origin.note_passed_on(&call.front, keys);
         }
         if request.success.is_empty() && request.failure.is_empty() {
             return Box::pin(pass_on_compares(call, &*upstream, request)).await;
         }
         return write::pass_on(call, &*upstream, request, &footprint).await;
     }
-    let oldest = footprint.revisions.iter().copied().min().unwrap_or(0);
-    let newest = footprint.revisions.iter().copied().max().unwrap_or(0);
     let may_be_stale =
         is_serializable(&request) && Revision(newest) <= call.front.view().revision();
     let view = fresh_view(&call.front, may_be_stale, oldest).await?;
@@ -101,10 +96,12 @@ pub async fn txn<B: Backend>(call: &Call<B>, request: TxnRequest, footprint: Foo
         return write::pass_on(call, &*upstream, request, &footprint).await;
     }
     let visits = Cost::of_txn(&view, &request)?.visits();
-    let connection = call.peer.connection.id();
     respond(call, view, visits, move |front, view| {
         for keys in footprint.keys.iter().filter(|_| newest <= 0) {
-            (front.reissued_reads).note(&*front.backend, connection, keys, view.revision());
+            origin.note(front, keys, view.revision());
+        }
+        for (revision, keys) in &footprint.past_reads {
+            origin.check(front, keys, *revision)?;
         }
         // A large read gets a later view, in which its ranges may have grown.
         Cost::of_txn(view, &request)?;

@@ -17,6 +17,7 @@ use crate::backend::{Authority, Backend, Upstream};
 use crate::budget::Claim;
 use crate::call::{Call, UNMETERED_BYTES};
 use crate::grpc::Reply;
+use crate::reissued::Origin;
 use crate::{access, bulk};
 
 /// An answer of up to this many values is small enough to be held whole.
@@ -97,6 +98,9 @@ pub async fn pass_on<B: Backend>(
     request: impl Message + 'static,
     footprint: &Footprint,
 ) -> Reply {
+    for (revision, keys) in &footprint.past_reads {
+        (Origin::of(call).check_passed_on(&call.front, keys, *revision)).await?;
+    }
     let _turn = match footprint.values_returned {
         0 => None,
         1..=FEW_VALUES => Some(call.front.reading_writes.take(&call.peer, 1).await?),

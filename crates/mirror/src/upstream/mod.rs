@@ -36,6 +36,7 @@ use tidemark_kube::Catalog;
 use tidemark_net::Dialer;
 use tidemark_proto::etcdserverpb::ResponseHeader;
 use tokio::time::Instant;
+use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
 
 use crate::index::{Index, View};
@@ -121,6 +122,15 @@ pub fn revision_in(
 /// A key among `keys` for the calls that need just any one. Being absent, it keeps the answer small.
 fn absent_key(keys: &KeyRange) -> Bytes {
     [&keys.start[..], b"tidemark-probe"].concat().into()
+}
+
+/// Marks a request as this cache's own. A cache upstream then does not doubt which history its
+/// revision is from.
+fn own_request<T>(message: T) -> tonic::Request<T> {
+    let mut request = tonic::Request::new(message);
+    let is_set = MetadataValue::from_static("true");
+    request.metadata_mut().insert("tidemark-from-cache", is_set);
+    request
 }
 
 fn is_compacted(failure: &anyhow::Error) -> bool {

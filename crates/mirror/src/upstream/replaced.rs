@@ -197,7 +197,10 @@ impl ReplacedVersions {
         let source = &mut self.source;
         let mut client =
             KvClient::new(source.channel().await?).max_decoding_message_size(usize::MAX);
-        let answer = source.patience.wait(client.range(request)).await?;
+        let answer = source
+            .patience
+            .wait(client.range(super::own_request(request)))
+            .await?;
         let answer = answer.into_inner();
         revision_in(answer.header.as_ref(), source.start.identity)?;
         let before = answer.kvs.first();

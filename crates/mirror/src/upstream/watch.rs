@@ -17,8 +17,8 @@ use tonic::metadata::MetadataValue;
 use tonic::transport::Channel;
 use tonic::{Code, Streaming};
 
-use super::revision_in;
 use super::unsuitable::check_live;
+use super::{own_request, revision_in};
 use crate::change::RawEvent;
 use crate::timing::PROGRESS_RETRY;
 
@@ -100,10 +100,9 @@ impl WatchOptions {
         let (mut requests, outgoing) = mpsc::channel(2);
         let request_union = Some(RequestUnion::CreateRequest(create));
         (requests.try_send(WatchRequest { request_union })).expect("the queue is empty");
-        let mut request = tonic::Request::new(outgoing);
+        let mut request = own_request(outgoing);
         let is_set = MetadataValue::from_static("true");
-        request.metadata_mut().insert("hasleader", is_set.clone());
-        request.metadata_mut().insert("tidemark-from-cache", is_set);
+        request.metadata_mut().insert("hasleader", is_set);
         let max_bytes = match (allows_fragments, self.with_previous) {
             (true, _) => usize::MAX,
             (false, true) => MAX_WHOLE_BYTES_WITH_PREVIOUS,

@@ -10,7 +10,7 @@ use crate::harness::*;
 const PODS: &str = "/api/v1/pods";
 
 #[tokio::test(flavor = "multi_thread")]
-async fn such_a_revision_is_resumed_only_by_a_client_that_is_known_to_have_it_from_the_new_history()
+async fn such_a_revision_is_served_only_to_a_client_that_is_known_to_have_it_from_the_new_history()
 {
     let cluster = start_as_if_on_etcd(&[]).await;
     let (member, cache) = (&cluster.stores[0], &cluster.caches[0]);
@@ -58,6 +58,19 @@ async fn such_a_revision_is_resumed_only_by_a_client_that_is_known_to_have_it_fr
             old.next().await.compact_revision > after,
             "{after} of {first} to {held}"
         );
+    }
+
+    let page = |key: &str, revision| RangeRequest {
+        key: key.to_owned().into(),
+        revision,
+        ..Default::default()
+    };
+    for key in [&*pod_key("new"), "/other/a"] {
+        let refusal = returning.try_range(page(key, held)).await.unwrap_err();
+        assert!(refusal.message().contains("compacted"), "{refusal}");
+        let first = returning.try_range(page(key, 0)).await.unwrap();
+        let second = page(key, first.header.unwrap().revision);
+        assert_eq!(returning.try_range(second).await.unwrap().kvs, first.kvs);
     }
 
     let socket = tokio::net::TcpStream::connect(cache.url.trim_start_matches("http://"));

@@ -17,8 +17,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::connection::Connection;
 use super::witness::Witness;
 use crate::index::{Record, Snapshot};
-use crate::upstream::is_compacted;
 use crate::upstream::watch::{Update, Watch, WatchOptions};
+use crate::upstream::{is_compacted, own_request};
 
 /// etcd holds up its writes while it reads all revisions after the first that is replayed.
 const MAX_ETCD_REPLAY_REVISIONS: i64 = 20_000;
@@ -175,7 +175,11 @@ async fn compare_page(
         ..RangeRequest::default()
     };
     let mut client = KvClient::new(channel).max_decoding_message_size(usize::MAX);
-    let theirs = match client.range(request).await.map_err(anyhow::Error::from) {
+    let theirs = match client
+        .range(own_request(request))
+        .await
+        .map_err(anyhow::Error::from)
+    {
         Ok(answer) => answer.into_inner().kvs,
         Err(failure) if is_compacted(&failure) => return Ok(Verdict::Unknown),
         Err(failure) => return Err(failure),
