@@ -17,6 +17,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A leader that had been blocked revoked leases that were being renewed](blocked_leader_ends_leases.md)
 - [One frozen follower ended all leases that were renewed through a cache](renewals_stuck_behind_one.md)
 - [A bad last block of the log passed for a torn tail](bad_last_sector.md)
+- [After a power cut, a bad last block still passed for a torn tail](power_cut_hides_bad_last_block.md)
 - [A fork's list of members removed the real ones](fork_removes_real_members.md)
 - [The last intact copy was set aside on the word of empty members](empty_member_makes_last_copy_go.md)
 - [An empty member that was about to found a cluster voted in the real one](empty_founder_votes_without_recovery.md)

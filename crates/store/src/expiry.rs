@@ -22,6 +22,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// A probe that takes longer than this has met an outage. A longer gap between ticks means the same,
 /// or that this process was frozen.
 const LONGEST_COUNTED_GAP: Duration = Duration::from_millis(500);
+/// While every probe is slow, that is the store's pace and no outage, so up to this much of it counts.
+const SLOWEST_COUNTED_PACE: Duration = Duration::from_secs(2);
 /// A command of this many takes a few milliseconds to apply, and other writes get in between.
 const EXPIRIES_PER_COMMAND: usize = 2000;
 /// Enough that one command is being applied while the next are being synced.
@@ -84,7 +86,7 @@ impl Countdowns {
 #[derive(Clone, Copy, PartialEq)]
 enum Probe {
     Prompt,
-    Slow,
+    Slow(Duration),
     Failed,
 }
 
@@ -93,6 +95,7 @@ pub(crate) async fn run(member: &Member, countdowns: &Mutex<Countdowns>) -> Infa
     let mut quorum = member.has_quorum.subscribe();
     // The time that has been counted since the last probe.
     let (mut unproven, mut last_probe) = (Duration::ZERO, Probe::Prompt);
+    let mut longest_counted = LONGEST_COUNTED_GAP;
     loop {
         sleep(TICK).await;
         let Some(term) = member.leading_term() else {
@@ -101,7 +104,8 @@ pub(crate) async fn run(member: &Member, countdowns: &Mutex<Countdowns>) -> Infa
         };
         let leases = member.published.state().leases.clone();
         let now = Instant::now();
-        let elapsed = (now - counted_until).min(LONGEST_COUNTED_GAP);
+        let elapsed = (now - counted_until).min(longest_counted);
+        longest_counted = LONGEST_COUNTED_GAP;
         let has_kept_quorum = {
             let has_quorum = quorum.borrow_and_update();
             *has_quorum && !has_quorum.has_changed()
@@ -126,8 +130,13 @@ pub(crate) async fn run(member: &Member, countdowns: &Mutex<Countdowns>) -> Infa
         }
         let probe = probe(member, term).await;
         // Two slow commits in a row show a store that is slow and works. Its leases must still end.
-        let is_working =
-            probe == Probe::Prompt || (probe, last_probe) == (Probe::Slow, Probe::Slow);
+        let is_working = match (probe, last_probe) {
+            (Probe::Slow(took), Probe::Slow(before)) => {
+                longest_counted = took.min(before).min(SLOWEST_COUNTED_PACE);
+                true
+            }
+            _ => probe == Probe::Prompt,
+        };
         if is_working {
             expire(member, term, &expired).await;
         } else {
@@ -146,7 +155,7 @@ async fn probe(member: &Member, term: u64) -> Probe {
         .await
     {
         Ok(Ok(_)) if began.elapsed() <= LONGEST_COUNTED_GAP => Probe::Prompt,
-        Ok(Ok(_)) => Probe::Slow,
+        Ok(Ok(_)) => Probe::Slow(began.elapsed()),
         _ => Probe::Failed,
     }
 }

@@ -30,7 +30,8 @@ const READ_BACK_BYTES: u64 = 4 << 20;
 
 /// The batches on their way to the disk.
 pub struct Writes {
-    writer: mpsc::UnboundedSender<Batch>,
+    /// With each batch goes whether this member's sync alone may commit it.
+    writer: mpsc::UnboundedSender<(Batch, bool)>,
     unsynced: VecDeque<Unsynced>,
     unsynced_bytes: u64,
     /// The term and vote that were last given to the writer. `synced_vote` holds the last durable
@@ -70,7 +71,7 @@ impl Writes {
         events: mpsc::UnboundedSender<Event>,
         random: StdRng,
     ) -> Self {
-        let (writer, mut batches) = mpsc::unbounded_channel::<Batch>();
+        let (writer, mut batches) = mpsc::unbounded_channel::<(Batch, bool)>();
         let mut log = LogWriter::new(
             disk.clone(),
             &loaded.log,
@@ -79,17 +80,18 @@ impl Writes {
         );
         let metrics = shared.metrics.clone();
         workers.spawn("log", async move {
-            while let Some(first) = batches.recv().await {
+            while let Some((first, mut is_only_copy)) = batches.recv().await {
                 let mut bytes = weight(&first.entries);
                 let mut group = vec![first];
                 while bytes < GROUP_COMMIT_BYTES
-                    && let Ok(batch) = batches.try_recv()
+                    && let Ok((batch, is_alone)) = batches.try_recv()
                 {
                     bytes += weight(&batch.entries);
+                    is_only_copy |= is_alone;
                     group.push(batch);
                 }
                 let start = Instant::now();
-                match log.commit(&group).await {
+                match log.commit(&group, is_only_copy).await {
                     Ok(written) => metrics.log_written_bytes.inc_by(written),
                     Err(error) => return drop(events.send(Event::DiskFailed(error))),
                 };
@@ -304,14 +306,15 @@ impl<R: Send + 'static> Engine<R> {
         writes.unsynced_bytes += bytes;
         writes.written_vote = vote;
         let (commit, restart_after) = (self.raft.raft_log.committed, writes.restart_after.take());
-        drop(writes.writer.send(Batch {
+        let batch = Batch {
             term: vote.0,
             vote: vote.1,
             commit,
             restart_after,
             entries,
             logged_at: writes.logged_at,
-        }));
+        };
+        drop(self.writes.writer.send((batch, self.may_lead_alone())));
     }
 
     pub(super) fn handle_synced(&mut self, batches: usize) {

@@ -26,15 +26,16 @@ impl<R: Send + 'static> Engine<R> {
         membership.voters().eq([self.id])
     }
 
+    /// Whether this member is the only voter, or a change in its log would make it that.
+    pub(super) fn may_lead_alone(&self) -> bool {
+        let is_sole_voter = |membership: &Membership| self.is_sole_voter(membership);
+        is_sole_voter(&self.membership) || self.proposed_memberships().iter().any(is_sole_voter)
+    }
+
     /// Fails, with the reason, while this member might lead alone and someone on its command line
     /// might know better.
     pub(super) fn hear_outsiders(&mut self) -> Result<(), String> {
-        let mut memberships = self.proposed_memberships();
-        memberships.push(self.membership.clone());
-        if !memberships
-            .iter()
-            .any(|membership| self.is_sole_voter(membership))
-        {
+        if !self.may_lead_alone() {
             self.outsiders.questions.clear();
             return Ok(());
         }

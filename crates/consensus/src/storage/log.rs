@@ -170,7 +170,10 @@ impl LogWriter {
     }
 
     /// Makes `batches` durable with one write and one sync. Returns the bytes written.
-    pub async fn commit(&mut self, batches: &[Batch]) -> io::Result<u64> {
+    ///
+    /// If this disk may hold the only copy, a second sync makes the [`synced`] note durable. The two
+    /// cannot overlap: a note that arrived before its records would turn a torn tail into damage.
+    pub async fn commit(&mut self, batches: &[Batch], is_only_copy: bool) -> io::Result<u64> {
         let (file, start) = match self.open.take() {
             Some(open) => open,
             None => self.start_segment().await?,
@@ -201,9 +204,14 @@ impl LogWriter {
             let size = file.write(self.synced_size, self.synced_size, &[])?;
             let note = match &self.note {
                 Some(note) => note,
-                None => self.note.insert(SyncedNote::open_or_create(&*self.disk)?),
+                None => self
+                    .note
+                    .insert(SyncedNote::open_or_create(&*self.disk).await?),
             };
             note.write(&file, self.synced_size)?;
+            if is_only_copy {
+                note.sync().await?;
+            }
             (file, size)
         } else {
             // A full segment gets no empty record, because it must end with synced bytes. That the

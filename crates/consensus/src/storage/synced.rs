@@ -4,7 +4,8 @@
 //! same block. If that block goes bad, confirmed writes look like a torn tail. So the same empty
 //! record is also written to a file of its own. Its salt ties it to its segment.
 //!
-//! The note itself is never synced. One that is old, torn or missing merely shows less.
+//! A note that is old, torn or missing merely shows less. The member then has an old disk, which
+//! the other voters make good. An only voter has no such help, so it syncs the note as well.
 
 use std::io;
 
@@ -17,17 +18,24 @@ const NOTE_FILE: &str = "synced";
 pub struct SyncedNote(Box<dyn File>);
 
 impl SyncedNote {
-    pub fn open_or_create(disk: &dyn Disk) -> io::Result<Self> {
-        match exists(disk, NOTE_FILE)? {
-            true => disk.open(NOTE_FILE).map(Self),
-            false => disk.create(NOTE_FILE).map(Self),
+    pub async fn open_or_create(disk: &dyn Disk) -> io::Result<Self> {
+        // A name that was there at the start has been made durable by the load.
+        if exists(disk, NOTE_FILE)? {
+            return disk.open(NOTE_FILE).map(Self);
         }
+        let file = disk.create(NOTE_FILE)?;
+        disk.sync_names().await?;
+        Ok(Self(file))
     }
 
     pub fn write(&self, segment: &RecordFile, synced_size: u64) -> io::Result<()> {
         let mut record = Vec::new();
         segment.encode(&mut record, 0, synced_size, |_| {});
         self.0.write_at(0, &record)
+    }
+
+    pub async fn sync(&self) -> io::Result<()> {
+        self.0.sync().await
     }
 }
 

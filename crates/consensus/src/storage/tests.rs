@@ -81,11 +81,14 @@ impl Modelled {
             .map(entry)
             .collect();
         self.entries.extend(entries.clone());
-        block_on(self.writer.commit(&[Batch {
-            term: self.term,
-            entries,
-            ..Batch::default()
-        }]))
+        block_on(self.writer.commit(
+            &[Batch {
+                term: self.term,
+                entries,
+                ..Batch::default()
+            }],
+            true,
+        ))
         .map(drop)
     }
 }

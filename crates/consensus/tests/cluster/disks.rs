@@ -96,6 +96,28 @@ async fn damage_is_repaired_from_the_others_or_else_reported() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_only_voter_reports_a_bad_end_of_its_log_after_a_power_cut() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::start(1, seed).await;
+        cluster.write(0, 2).await;
+        let name = cluster.files(0, "log-").pop().unwrap();
+        let log = cluster.members[0].disk.open(&name).unwrap();
+        let before = log.read_at(0, log.size().unwrap() as usize).unwrap();
+        cluster.write(0, 1).await;
+        cluster.cut_power(0).await;
+        // The last write is gone, and so is everything in the log that vouched for it.
+        log.truncate(0).unwrap();
+        log.write_at(0, &before).unwrap();
+        cluster.boot(0);
+        let error = cluster.exit_of(0).await.unwrap_err();
+        assert!(
+            matches!(&error, Fatal::Damaged(what) if what.contains(&name)),
+            "{error}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn damage_on_every_disk_does_not_pass_for_a_first_boot() {
     let mut cluster = Cluster::start(3, 1).await;
     cluster.write(0, 10).await;
