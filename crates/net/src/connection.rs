@@ -1,7 +1,7 @@
 //! What a service knows about the connection behind a request.
 
 use std::net::{IpAddr, SocketAddr};
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 
 use crate::task::Mailbox;
 use crate::tls::Tls;
-use crate::wire::{Sent, Wire};
+use crate::wire::{self, Sent, Wire};
 use crate::{Caller, Chain};
 
 /// The other end of a connection. [`serve`](crate::serve) puts one in every request's extensions.
@@ -69,7 +69,10 @@ pub(crate) struct Shared {
     state_changed: Notify,
     pub mailbox: Mutex<Mailbox>,
     /// Only if the peer is on another machine.
-    pub wire: Option<(IpAddr, Wire)>,
+    remote: Option<IpAddr>,
+    pub wire: Wire,
+    /// It has carried a request that a shutdown waits for.
+    pub is_awaited: AtomicBool,
     /// The threads that are to serve it, once that has been decided.
     pub destination: OnceLock<Handle>,
     /// Whose authorities the client's certificate must go on satisfying, if the port demands one.
@@ -108,9 +111,9 @@ impl Connection {
             state: AtomicU8::new(State::Open as u8),
             state_changed: Notify::new(),
             mailbox: Mutex::default(),
-            wire: address
-                .filter(is_remote)
-                .map(|it| (it.ip(), Wire::default())),
+            remote: address.filter(is_remote).map(|it| it.ip()),
+            wire: Wire::default(),
+            is_awaited: AtomicBool::new(false),
             destination: OnceLock::new(),
             judge: OnceLock::new(),
         });
@@ -139,22 +142,28 @@ impl Connection {
     }
 
     pub(crate) fn remote_address(&self) -> Option<IpAddr> {
-        Some(self.shared.wire.as_ref()?.0)
+        self.shared.remote
     }
 
     /// Whether its bytes cross a network.
     pub(crate) fn is_remote(&self) -> bool {
-        self.shared.wire.is_some()
+        self.shared.remote.is_some()
     }
 
     /// What it has just sent across a network, if the acknowledgement of that will show the network's delay.
     pub(crate) fn sent(&self) -> Option<Sent> {
-        self.shared.wire.as_ref()?.1.lock().and_then(Sent::on)
+        self.shared.remote?;
+        self.shared.wire.lock().and_then(Sent::on)
     }
 
     /// Whether the peer has acknowledged `sent`. `None` once the connection has ended.
     pub(crate) fn has_arrived(&self, sent: Sent) -> Option<bool> {
-        (self.shared.wire.as_ref()?.1.lock()).and_then(|socket| sent.has_arrived(socket))
+        (self.shared.wire.lock()).and_then(|socket| sent.has_arrived(socket))
+    }
+
+    /// Whether the kernel still holds bytes for a peer that is taking them.
+    pub(crate) fn is_delivering(&self) -> bool {
+        self.shared.wire.lock().is_some_and(wire::is_delivering)
     }
 
     /// Has other threads serve this connection from now on, unless it has moved already. Only its

@@ -87,9 +87,7 @@ impl Socket {
     /// Once `connection` is aborted, closing resets it. An orderly close would leave the unsent
     /// bytes in the kernel for as long as a stalled reader stays alive.
     pub fn serving(mut self, connection: Connection) -> Self {
-        if let Some((_, wire)) = &connection.shared.wire {
-            *wire.lock() = Some(self.stream.as_raw_fd());
-        }
+        *connection.shared.wire.lock() = Some(self.stream.as_raw_fd());
         self.connection = Some(connection);
         self
     }
@@ -155,9 +153,7 @@ impl Drop for Socket {
         let Some(connection) = &self.connection else {
             return;
         };
-        if let Some((_, wire)) = &connection.shared.wire {
-            *wire.lock() = None;
-        }
+        *connection.shared.wire.lock() = None;
         if connection.state() == State::Aborted {
             // Fails only if the connection is already gone.
             let _ = self.stream.set_zero_linger();

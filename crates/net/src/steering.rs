@@ -1,11 +1,12 @@
 //! Lets a service act on all the connections of its port at once.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use slab::Slab;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
@@ -13,6 +14,8 @@ use crate::{Connection, State};
 
 /// The longest that kube-apiserver works on a request, and waits for one when it stops.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(60);
+/// The kernel gives no notice when a socket has sent everything.
+const DELIVERY_RECHECK: Duration = Duration::from_millis(250);
 
 /// A handle on a [`Listener`](crate::Listener)'s connections.
 #[derive(Clone, Debug, Default)]
@@ -79,16 +82,26 @@ impl Steering {
         )
     }
 
-    /// While the result is held, a shutdown cuts off nothing, for up to a minute.
-    pub fn finish_before_shutdown(&self) -> TaskTrackerToken {
+    /// A shutdown cuts off nothing, for up to a minute, while the result is held, and then while the
+    /// answer is on its way out of `connection`'s buffers.
+    pub fn finish_before_shutdown(&self, connection: &Connection) -> TaskTrackerToken {
+        connection.shared.is_awaited.store(true, Relaxed);
         self.unfinished.token()
     }
 
     /// Whether there was anything to wait for.
     pub(crate) async fn await_unfinished(&self) -> bool {
         self.unfinished.close();
-        let had_some = !self.unfinished.is_empty();
-        _ = timeout(FINISH_TIMEOUT, self.unfinished.wait()).await;
+        let is_owed = |it: &Connection| it.shared.is_awaited.load(Relaxed) && it.is_delivering();
+        let is_any_owed = || self.all().iter().any(is_owed);
+        let had_some = !self.unfinished.is_empty() || is_any_owed();
+        let finishing = async {
+            self.unfinished.wait().await;
+            while is_any_owed() {
+                sleep(DELIVERY_RECHECK).await;
+            }
+        };
+        _ = timeout(FINISH_TIMEOUT, finishing).await;
         had_some
     }
 }

@@ -5,9 +5,24 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-/// The socket of a connection to another machine. It is `None` before the socket is closed, so that
-/// the number never names another one.
+/// A connection's socket. It is `None` before the socket is closed, so that the number never names
+/// another one.
 pub(crate) type Wire = Mutex<Option<RawFd>>;
+
+#[cfg(target_os = "linux")]
+pub(crate) fn is_delivering(socket: RawFd) -> bool {
+    /// A slow reader makes room in large steps, with pauses between them.
+    const STALLED_MS: u32 = 10_000;
+    crate::socket::kernel::info(socket).is_ok_and(|info| {
+        (info.tcpi_notsent_bytes > 0 || info.tcpi_unacked > 0)
+            && info.tcpi_last_data_sent < STALLED_MS
+    })
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn is_delivering(_: RawFd) -> bool {
+    false
+}
 
 /// What a connection had sent at one moment.
 #[derive(Clone, Copy, Debug)]

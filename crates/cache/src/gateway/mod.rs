@@ -71,8 +71,8 @@ pub fn routes(gateway: Arc<Gateway>, own: Router, steering: Steering) -> Router 
         .fallback(async move |request: Request| {
             let (request, body) = request.into_parts();
             let peer = peer(&request.extensions).clone();
-            let unfinished =
-                (!is_long_running(&request)).then(|| steering.finish_before_shutdown());
+            let unfinished = (!is_long_running(&request))
+                .then(|| steering.finish_before_shutdown(&peer.connection));
             let response = gateway
                 .respond(&peer, Request::from_parts(request, body))
                 .await;

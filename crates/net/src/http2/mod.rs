@@ -45,7 +45,7 @@ const MAX_UNSENT_BYTES: usize = 4 * WRITE_BYTES;
 const TURNS_PER_POLL: usize = 2;
 /// A client that takes no data on any stream for this long has stopped reading the whole connection.
 const STUCK: Duration = Duration::from_secs(10);
-/// How long a client has to close its side after ours.
+/// How long a client has to close its side, after it has got our last byte.
 const LINGER: Duration = Duration::from_secs(1);
 
 struct Driver {
@@ -87,12 +87,20 @@ pub(crate) async fn serve(
     driver.session.streams.clear();
     // Closing with bytes unread is a reset, which would destroy what the client has yet to read.
     let Driver { io, session, .. } = &mut *driver;
-    let closing = async {
+    let connection = session.peer.connection.clone();
+    let mut closing = Box::pin(async {
         poll_fn(|cx| session.sender.outbox.poll_write(&mut **io, cx)).await?;
         io.shutdown().await?;
         tokio::io::copy(io, &mut tokio::io::sink()).await
-    };
-    _ = Box::pin(timeout(LINGER, closing)).await;
+    });
+    loop {
+        let was_delivering = connection.is_delivering();
+        if Box::pin(timeout(LINGER, &mut closing)).await.is_ok()
+            || !(was_delivering || connection.is_delivering())
+        {
+            break;
+        }
+    }
     outcome.map_err(|reason| anyhow::anyhow!("the client broke HTTP/2's rules: {reason}"))
 }
 
