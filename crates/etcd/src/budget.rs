@@ -41,6 +41,13 @@ pub fn client_number(peer: &Peer) -> u64 {
 /// A part of a budget, returned on drop.
 pub type Claim = [OwnedSemaphorePermit; 2];
 
+/// Returns what `claim` holds beyond `amount`.
+pub fn shrink(claim: &mut Claim, amount: usize) {
+    for permit in claim {
+        drop(permit.split(permit.num_permits().saturating_sub(amount)));
+    }
+}
+
 impl Budget {
     pub fn new(total: usize) -> Self {
         Self {

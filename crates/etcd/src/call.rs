@@ -23,8 +23,10 @@ use crate::tally::Tally;
 use crate::unsent::not_serving;
 use crate::{access, bulk};
 
-/// A response up to this size takes nothing from the shared budget.
+/// A response up to this size needs no part of its client's share of memory.
 pub const UNMETERED_BYTES: usize = 32 << 10;
+/// A response up to this size is not counted at all, as its stream takes about as much.
+const TINY_BYTES: usize = 2 << 10;
 
 /// An admitted call.
 pub struct Call<B> {
@@ -161,12 +163,12 @@ impl<B: Backend> Call<B> {
         self.reply(answer).await
     }
 
-    /// The same for a decision that may take any time, such as who holds a lock.
-    pub async fn delegate_until_interrupted<Q, A, F>(
-        mut self,
+    /// Like [`Call::ask`], for a decision that may take any time, such as who holds a lock.
+    pub async fn ask_until_interrupted<Q, A, F>(
+        &mut self,
         request: Q,
         locally: impl FnOnce(Arc<dyn Store>, Q) -> F,
-    ) -> Reply
+    ) -> Result<A, Status>
     where
         Q: Message + 'static,
         A: Headed,
@@ -176,7 +178,7 @@ impl<B: Backend> Call<B> {
         tokio::select! {
             biased;
             status = self.interruption() => Err(status),
-            reply = self.delegate(request, locally) => reply,
+            answer = self.ask(self.method.path, request, locally) => answer,
         }
     }
 
@@ -224,8 +226,14 @@ impl<B: Backend> Call<B> {
 
     /// Answers with the `length` bytes that `frame` makes, if there is memory for them now.
     pub fn try_reply(&self, length: usize, frame: impl FnOnce() -> Vec<u8>) -> Option<Reply> {
-        if length <= UNMETERED_BYTES {
+        if length <= TINY_BYTES {
             return Some(self.reply_framed(frame().into()));
+        }
+        if length <= UNMETERED_BYTES
+            && let Ok(memory) =
+                (self.front.small_responses.clone()).try_acquire_many_owned(length as u32)
+        {
+            return Some(self.reply_framed(grpc::claimed(frame(), memory)));
         }
         let memory = self.front.response_budget.try_take(&self.peer, length)?;
         let stall = self.front.stalls.watch_whole(self.peer.connection.clone());

@@ -3,8 +3,8 @@
 use prost::Message;
 use tidemark_history::{KeyRange, Record, Revision};
 use tidemark_kv::query::{header, key_value};
-use tidemark_proto::etcdserverpb::Compare;
 use tidemark_proto::etcdserverpb::compare::{CompareTarget, TargetUnion};
+use tidemark_proto::etcdserverpb::{Compare, RangeRequest, RangeResponse};
 use tidemark_proto::v3electionpb::{
     CampaignRequest, CampaignResponse, LeaderKey, LeaderRequest, LeaderResponse, ProclaimRequest,
     ProclaimResponse, ResignRequest, ResignResponse,
@@ -21,6 +21,7 @@ use crate::waiting_line::{self, Changes};
 
 /// The piece in which an Observe stream leaves.
 const CHUNK_BYTES: usize = 4 << 10;
+const RANGE: &str = "/etcdserverpb.KV/Range";
 
 pub async fn campaign<B: Backend>(mut call: Call<B>) -> Reply {
     let request: CampaignRequest = call.request().await?;
@@ -28,7 +29,7 @@ pub async fn campaign<B: Backend>(mut call: Call<B>) -> Reply {
     let line = waiting_line::authorize(&call, &request.name)?;
     let memory = waiting_line::admit(&call, request.encoded_len()).await?;
     let front = call.front.clone();
-    call.delegate_until_interrupted(request, async move |store, request| {
+    let campaigning = call.ask_until_interrupted(request, async move |store, request| {
         let place =
             waiting_line::acquire(front, store, memory, line, request.lease, request.value).await?;
         let leader = LeaderKey {
@@ -41,8 +42,31 @@ pub async fn campaign<B: Backend>(mut call: Call<B>) -> Reply {
             header: None,
             leader: Some(leader),
         })
-    })
-    .await
+    });
+    let elected = campaigning.await?;
+    if let Authority::Upstream(upstream) = &call.front.authority
+        && !call.front.backend.names_history()
+        && let Some(leader) = &elected.leader
+    {
+        confirm(&call, &**upstream, leader).await?;
+    }
+    call.reply(elected).await
+}
+
+/// etcd elects a candidate once the keys ahead of it are gone, even if its own has gone too.
+async fn confirm<B: Backend>(
+    call: &Call<B>,
+    upstream: &dyn Upstream,
+    leader: &LeaderKey,
+) -> Result<(), Status> {
+    let request = RangeRequest {
+        key: leader.key.clone(),
+        keys_only: true,
+        ..RangeRequest::default()
+    };
+    let found: RangeResponse = call.ask_upstream(upstream, RANGE, request).await?;
+    let is_there = found.kvs.iter().any(|it| it.create_revision == leader.rev);
+    is_there.then_some(()).ok_or_else(waiting_line::expired)
 }
 
 pub async fn proclaim<B: Backend>(mut call: Call<B>) -> Reply {

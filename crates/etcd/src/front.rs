@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tidemark_history::{HistoryId, KeyRange, Revision, View};
 use tidemark_proto::etcdserverpb::ResponseHeader;
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::acknowledged::Acknowledged;
@@ -19,6 +20,8 @@ use crate::reissued::ReissuedReads;
 const REQUEST_BUDGET_BYTES: usize = 256 << 20;
 /// The memory for responses that are encoded whole.
 const RESPONSE_BUDGET_BYTES: usize = 256 << 20;
+/// The memory for small responses, which is quicker to take. When it is used up they count as large.
+const SMALL_RESPONSES_BYTES: usize = 64 << 20;
 /// How many writes that return values may be under way. A write cannot be refused once it is
 /// applied, so this is what bounds the answers that wait for memory.
 const READING_WRITES: usize = 512;
@@ -53,6 +56,7 @@ pub struct Front<B> {
     pub stalls: Arc<Stalls>,
     pub request_budget: Arc<Budget>,
     pub response_budget: Budget,
+    pub small_responses: Arc<Semaphore>,
     pub reading_writes: Budget,
     pub watch_budget: Budget,
     pub large_reads: Budget,
@@ -83,6 +87,7 @@ impl<B: Backend> Front<B> {
             metrics,
             request_budget: Arc::new(Budget::new(REQUEST_BUDGET_BYTES)),
             response_budget: Budget::new(RESPONSE_BUDGET_BYTES),
+            small_responses: Arc::new(Semaphore::new(SMALL_RESPONSES_BYTES)),
             reading_writes: Budget::new(READING_WRITES),
             watch_budget: Budget::new(WATCH_BUDGET_BYTES),
             large_reads: Budget::new(LARGE_READS),

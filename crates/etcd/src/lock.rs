@@ -16,15 +16,16 @@ pub async fn lock<B: Backend>(mut call: Call<B>) -> Reply {
     let line = waiting_line::authorize(&call, &request.name)?;
     let memory = waiting_line::admit(&call, request.name.len()).await?;
     let front = call.front.clone();
-    call.delegate_until_interrupted(request, async move |store, request| {
+    let locking = call.ask_until_interrupted(request, async move |store, request| {
         let place =
             waiting_line::acquire(front, store, memory, line, request.lease, Bytes::new()).await?;
         Ok(LockResponse {
             header: None,
             key: place.key,
         })
-    })
-    .await
+    });
+    let locked = locking.await?;
+    call.reply(locked).await
 }
 
 pub async fn unlock<B: Backend>(mut call: Call<B>) -> Reply {

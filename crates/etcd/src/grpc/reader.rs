@@ -13,7 +13,7 @@ use tonic::Status;
 
 use super::framing::{PREFIX_BYTES, claimed};
 use super::gzip;
-use crate::budget::{Budget, Claim};
+use crate::budget::{self, Budget, Claim};
 
 /// How long a call may take to send its only message.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -87,7 +87,7 @@ impl RequestReader {
             }
         }
         let plain = Box::pin(self.inflate(max_bytes)).await;
-        self.compressed = None;
+        (self.compressed, self.claim) = (None, None);
         plain.map(Some)
     }
 
@@ -97,9 +97,16 @@ impl RequestReader {
         if length.max(message.len()) <= UNMETERED_BYTES {
             return gzip::inflate(&message, length);
         }
-        let claim = self.budget.take(&self.peer, length).await?;
-        threads::run_pooled(async move { Ok(claimed(gzip::inflate(&message, length)?, claim)) })
-            .await
+        let mut claim = match self.claim.take() {
+            Some(claim) => claim,
+            None => self.budget.take(&self.peer, length).await?,
+        };
+        threads::run_pooled(async move {
+            let plain = gzip::inflate(&message, length)?;
+            budget::shrink(&mut claim, length);
+            Ok(claimed(plain, claim))
+        })
+        .await
     }
 
     async fn next_as_sent(&mut self, max_bytes: usize) -> Result<Option<Bytes>, Status> {
@@ -116,11 +123,14 @@ impl RequestReader {
             },
         };
         if length > UNMETERED_BYTES && self.claim.is_none() {
-            self.claim = Some(Box::pin(self.budget.take(&self.peer, length)).await?);
+            // It takes all that it may need at once. Messages that each held a part and waited for
+            // the rest would wait for each other.
+            let bytes = length + if self.is_compressed { max_bytes } else { 0 };
+            self.claim = Some(Box::pin(self.budget.take(&self.peer, bytes)).await?);
         }
         let mut message = self.take(length).await?.ok_or_else(cut_short)?;
         self.length = None;
-        if let Some(claim) = self.claim.take() {
+        if let Some(claim) = self.claim.take_if(|_| !self.is_compressed) {
             message = claimed(message, claim);
         }
         Ok(Some(message))
@@ -218,6 +228,27 @@ mod tests {
             read(&[1, 0, 0, 0, 1, 0], 7),
             Err(tonic::Code::Unimplemented)
         );
+    }
+
+    #[tokio::test]
+    async fn gzipped_messages_that_fill_their_clients_share_do_not_wait_for_each_other() {
+        let noise = (0..25_000_u64).map(|it| xxhash_rust::xxh3::xxh3_64(&it.to_be_bytes()));
+        let value = Bytes::from_iter(noise.flat_map(u64::to_be_bytes));
+        let sent = Bytes::from(gzipped(&value.encode_to_vec()));
+        let budget = Arc::new(Budget::new(4 << 20));
+        let peer = Peer::detached(tidemark_net::Caller::anonymous());
+        let reads = (0..8).map(|_| {
+            // Every reader has begun its message before any has all of it.
+            let pieces = futures::stream::iter([sent.slice(..100), sent.slice(100..)]);
+            let pieces = futures::StreamExt::then(pieces, async |piece| {
+                tokio::task::yield_now().await;
+                Ok::<_, Infallible>(piece)
+            });
+            let body = Body::from_stream(pieces);
+            let mut reader = RequestReader::new(body, budget.clone(), peer.clone());
+            async move { reader.only(300_000).await.map(drop).map_err(|it| it.code()) }
+        });
+        assert_eq!(futures::future::join_all(reads).await, [Ok(()); 8]);
     }
 
     proptest! {

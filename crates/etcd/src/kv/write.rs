@@ -142,8 +142,10 @@ async fn respond<B: Backend>(call: &Call<B>, outcome: TxnOutcome, layout: Layout
         false => layout(outcome, header),
     };
     let answer = send::framed(answer?)?;
-    if answer.length() <= UNMETERED_BYTES {
-        return call.reply_framed(answer.to_vec().into());
+    if answer.length() <= UNMETERED_BYTES
+        && let Some(reply) = call.try_reply(answer.length(), || answer.to_vec())
+    {
+        return reply;
     }
     // A large answer waits for memory, as its write cannot be refused now. It unpacks nothing until
     // then, and afterwards only what it is sending.

@@ -39,6 +39,11 @@ pub struct Place {
     pub created: Revision,
 }
 
+/// What a caller is told whose lease ended while it waited.
+pub fn expired() -> Status {
+    Status::unknown("mutex: session is expired")
+}
+
 /// Checks that the caller may see the line called `name`, and returns its keys.
 pub fn authorize<B: Backend>(call: &Call<B>, name: &[u8]) -> Result<KeyRange, Error> {
     if name.len() > validate::MAX_KEY_BYTES {

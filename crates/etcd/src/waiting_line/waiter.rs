@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
 
-use super::{Changes, Place, compare, delete, just_ahead, put, run, transaction};
+use super::{Changes, Place, compare, delete, expired, just_ahead, put, run, transaction};
 use crate::backend::{Backend, Store};
 use crate::budget::Claim;
 use crate::front::Front;
@@ -117,7 +117,6 @@ impl<B: Backend> Waiter<B> {
         &'a self,
         latest: &mut Option<Joining<'a>>,
     ) -> Result<Place, Status> {
-        let expired = || Status::unknown("mutex: session is expired");
         loop {
             let was_in_line = latest.is_some();
             let joining = latest.insert(self.join().boxed().shared()).clone();

@@ -35,6 +35,7 @@ pub struct Relay {
     requests: mpsc::Sender<WatchRequest>,
     responses: Streaming<WatchResponse>,
     identity: HistoryId,
+    wants_previous: bool,
     /// The rest of the last response, in whole revisions.
     unread: VecDeque<Event>,
     /// Every event up to this revision has been received.
@@ -51,7 +52,7 @@ impl Relay {
         channel: Channel,
         request: WatchCreateRequest,
     ) -> Result<(Self, WatchResponse), Status> {
-        let start_revision = request.start_revision;
+        let (start_revision, wants_previous) = (request.start_revision, request.prev_kv);
         assert!(start_revision > 0, "a relay starts at a stated revision");
         let create = WatchCreateRequest {
             watch_id: 0,
@@ -76,6 +77,7 @@ impl Relay {
             requests,
             responses,
             identity: HistoryId(header.cluster_id),
+            wants_previous,
             unread: VecDeque::new(),
             received: Revision(start_revision - 1),
             ending: None,
@@ -163,6 +165,14 @@ impl Relay {
             || response.events.iter().any(|event| event.kv.is_none())
         {
             return Err(Ending::Stream(Error::Unhealthy.into()));
+        }
+        // etcd leaves out a previous value that it has compacted, and the change looks like a creation.
+        let lacks_previous = |event: &&Event| {
+            let is_creation = event.kv.as_ref().is_some_and(|kv| kv.version == 1);
+            self.wants_previous && !is_creation && event.prev_kv.is_none()
+        };
+        if let Some(event) = response.events.iter().rfind(lacks_previous) {
+            return Err(Ending::TooOld(revision_of(event) + 1));
         }
         // The header of a response with events may be ahead of them.
         let through = response

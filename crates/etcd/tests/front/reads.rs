@@ -194,3 +194,22 @@ async fn an_unread_answer_that_is_sent_whole_is_dropped_like_any_other() {
     sleep(Duration::from_secs(2)).await;
     assert_eq!(peer.connection.state(), tidemark_net::State::Aborted);
 }
+
+#[tokio::test(start_paused = true)]
+async fn unread_small_answers_are_counted_too() {
+    let mut server = Server::at(1);
+    server.put("small", 30 << 10);
+    let mut unread = Vec::new();
+    let refusal = loop {
+        let request = framed("KV/Range", &everything());
+        let response = server.connect("greedy").oneshot(request).await.unwrap();
+        match Status::from_header_map(response.headers()) {
+            None => unread.push(response),
+            Some(status) => break status,
+        }
+        assert!(unread.len() < 5000, "one client holds 150 MB of answers");
+    };
+    assert!(Error::TooManyRequests.is(&refusal), "{refusal}");
+    let mut other = KvClient::new(server.connect("other"));
+    assert_eq!(other.range(everything()).await.unwrap().get_ref().count, 1);
+}
