@@ -43,6 +43,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Wrong answer
 
+- [A watch that was passed on to etcd could lack `prev_kv`](passed_on_watch_lacks_previous_value.md)
+- [In front of etcd, a candidate whose lease had ended was told that it leads](campaign_at_etcd_outlives_its_lease.md)
 - [In front of etcd, a Txn with only compares read stale data](compare_only_txn_is_stale.md)
 - [A declared annotation hid pods from a newer Kubernetes](annotation_field_hides_newer_pods.md)
 - [A watch resumed across a change of its collection's definition](resume_across_new_definition.md)
@@ -130,6 +132,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Outage or memory
 
+- [Nothing counted unread answers of up to 32 KiB](unread_small_answers_are_not_counted.md)
+- [Large gzipped requests waited for each other's memory](gzipped_requests_wait_for_each_other.md)
 - [In front of an etcd with TLS, a restarted cache served no resume](tls_etcd_blocks_resumes.md)
 - [A burst of large puts deadlocked their connection](large_puts_freeze_connection.md)
 - [One large damaged value made every backup fail](backup_of_large_damaged_value.md)
@@ -234,6 +238,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Smaller
 
+- [Seventeen statements of the manual contradicted others](pages_that_contradicted_each_other.md)
 - [The manual's restore failed as the service's user](restore_cannot_make_directory.md)
 - [A killed restore could not be run again](killed_restore_cannot_be_repeated.md)
 - [700 values of 3 MiB could not be exported](export_of_large_values.md)
@@ -241,7 +246,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A lagging follower refused a put for space after a confirmed delete](quota_refuses_after_delete.md)
 - [A snapshot that had failed was not tried again](failed_snapshot_not_retried.md)
 - [A large delete that is the last write stays in history](last_delete_stays_in_history.md) (**open**)
-- [SIGTERM can cut the last bytes of a slow reader's list, which then fails](stop_cuts_end_of_slow_list.md) (**open**)
+- [SIGTERM cut the last bytes of a slow reader's list](stop_cuts_end_of_slow_list.md)
 - [A steady HTTP/2 reader had its lists reset as stalled](many_lists_on_one_connection.md)
 - [A steady WebSocket reader was cut off inside a large event](slow_websocket_is_dropped.md)
 - [Some held clients never reached the one cache that was back](balancer_misses_only_cache.md)
