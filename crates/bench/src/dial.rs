@@ -30,6 +30,7 @@ use tonic::transport::{Channel, Endpoint};
 use crate::certificates::Authority;
 use crate::cluster::Credentials;
 use crate::workload::Dialing;
+pub use socket::KEEPALIVE_SECONDS;
 use socket::Socket;
 use trust::Trust;
 

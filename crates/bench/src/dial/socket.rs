@@ -10,9 +10,10 @@ use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
-/// Starts after the same idle time as Go's.
+/// The idle time before a connection's first keepalive, as in Go.
+pub const KEEPALIVE_SECONDS: u64 = 15;
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
-    .with_time(Duration::from_secs(15))
+    .with_time(Duration::from_secs(KEEPALIVE_SECONDS))
     .with_interval(Duration::from_secs(2))
     .with_retries(3);
 /// Holds until the server has sent something. A dying server's kernel resets each connection that

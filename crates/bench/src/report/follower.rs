@@ -1,15 +1,22 @@
 //! Turns one follower's observations into the spells during which it lacked a current copy.
 
 use crate::clock::{Micros, SECOND};
+use crate::dial::KEEPALIVE_SECONDS;
 use crate::objects::Revision;
 use crate::observation::{Interruption, Observation};
 
 /// A resumed watch that ends sooner, with the follower no further on, served nothing.
 const SHORTEST_WATCH: Micros = SECOND;
+/// A follower may notice that its cache died only this long after the next one started.
+const NOTICE: Micros = SECOND;
+/// By then a silent connection has had its first keepalive answered.
+const LONGEST_UNNOTICED: Micros = KEEPALIVE_SECONDS as Micros * SECOND + NOTICE;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Spell {
     pub began: Micros,
+    /// Its cause came no earlier than this.
+    pub caused_after: Micros,
     /// It began with the follower's birth, not with an interruption.
     pub first: bool,
     pub ended: Option<Micros>,
@@ -34,23 +41,25 @@ pub enum Follower {
 
 impl Follower {
     pub fn new(at: Micros) -> Self {
-        Self::waiting(at, true)
+        Self::waiting(at, at, true)
     }
 
-    fn waiting(began: Micros, first: bool) -> Self {
+    fn waiting(began: Micros, caused_after: Micros, first: bool) -> Self {
         Self::Waiting(Spell {
             began,
+            caused_after,
             first,
             ended: None,
             relisted: false,
         })
     }
 
-    /// Returns the spell that this observation ends for good, if any. With the observation, the
-    /// follower has every change that was acknowledged before `current_until`.
+    /// Returns the spell that this observation ends for good, if any. The one before it was at
+    /// `last_heard`. With this one, the follower has every change that was acknowledged before `current_until`.
     pub fn observe(
         &mut self,
         at: Micros,
+        last_heard: Micros,
         observation: &Observation,
         current_until: Micros,
     ) -> Option<Spell> {
@@ -59,6 +68,12 @@ impl Follower {
             ended: spell.ended.or((current_until >= asked).then_some(at)),
             ..spell
         };
+        // The reset from a cache that died can be lost, and then only a keepalive shows the break.
+        let caused_after = match observation {
+            Interrupted(Interruption::Broken) => last_heard.max(at - LONGEST_UNNOTICED),
+            _ => at,
+        };
+        let interrupted = Self::waiting(at, caused_after.min(at - NOTICE), false);
         let (next, over) = match (*self, observation) {
             (Self::Waiting(spell), Synced(_)) => (
                 Self::Current(at),
@@ -107,7 +122,7 @@ impl Follower {
                 Self::Resumed { spell, .. },
                 Interrupted(Interruption::Closed | Interruption::Broken),
             ) if spell.ended.is_some_and(|ended| ended < at - SHORTEST_WATCH) => {
-                (Self::waiting(at, false), Some(spell))
+                (interrupted, Some(spell))
             }
             (Self::Resumed { spell, .. }, Interrupted(_)) => (
                 Self::Waiting(Spell {
@@ -116,7 +131,7 @@ impl Follower {
                 }),
                 None,
             ),
-            (Self::Current(_), Interrupted(_)) => (Self::waiting(at, false), None),
+            (Self::Current(_), Interrupted(_)) => (interrupted, None),
             (unchanged, _) => (unchanged, None),
         };
         *self = next;
@@ -148,11 +163,11 @@ mod tests {
             after: 1,
             asked: 10,
         };
-        let mut follower = Follower::waiting(0, false);
-        assert_eq!(follower.observe(11, &watching, 5), None);
-        assert_eq!(follower.observe(12, &Observation::Bookmark(2), 9), None);
+        let mut follower = Follower::waiting(0, 0, false);
+        assert_eq!(follower.observe(11, 0, &watching, 5), None);
+        assert_eq!(follower.observe(12, 11, &Observation::Bookmark(2), 9), None);
         assert_eq!(follower.unfinished().unwrap().ended, None);
-        let spell = follower.observe(13, &Observation::Bookmark(3), 12);
+        let spell = follower.observe(13, 12, &Observation::Bookmark(3), 12);
         assert_eq!(spell.unwrap().ended, Some(13));
     }
 }

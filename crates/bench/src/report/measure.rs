@@ -13,8 +13,6 @@ use crate::observation::{Interruption, Observation, ReaderId, Record};
 use crate::workload::{Class, Phase, Workload};
 use crate::writer::Books;
 
-/// A follower may notice that its cache died only this long after the next one started.
-const NOTICE: Micros = SECOND;
 /// A follower that is fresh only this long after the writes stopped did not manage it under load.
 const GRACE: Micros = 5 * SECOND;
 /// Caches move watchers to even out their load. A watch counts as lost only if that takes longer.
@@ -71,8 +69,8 @@ pub struct Measurer<'a> {
     /// By class.
     must_be_fresh: Vec<bool>,
     tallies: Vec<PhaseTally>,
-    /// Each with its worker.
-    followers: HashMap<ReaderId, (Follower, u32)>,
+    /// Each with its worker, and the time of its last observation.
+    followers: HashMap<ReaderId, (Follower, u32, Micros)>,
     workers: BTreeMap<u32, Consumption>,
     /// The first few different errors that servers reported.
     errors: Vec<String>,
@@ -135,13 +133,13 @@ impl<'a> Measurer<'a> {
     pub fn followers(&self) -> impl Iterator<Item = (ReaderId, bool)> {
         self.followers
             .iter()
-            .map(|(reader, (follower, _))| (*reader, !matches!(follower, Follower::Waiting(_))))
+            .map(|(reader, (follower, ..))| (*reader, !matches!(follower, Follower::Waiting(_))))
     }
 
     /// Nothing is known of a lost worker's followers, so they count neither as fresh nor as never.
     pub fn forget_workers(&mut self, lost: &HashSet<u32>) {
         self.followers
-            .retain(|_, (_, worker)| !lost.contains(worker));
+            .retain(|_, (_, worker, _)| !lost.contains(worker));
     }
 
     /// `None` once the last phase is over.
@@ -232,15 +230,17 @@ impl<'a> Measurer<'a> {
         let (over, since) = match record.observation {
             Observation::Started(_) => (
                 self.followers
-                    .insert(record.reader, (Follower::new(record.at), worker))?
+                    .insert(record.reader, (Follower::new(record.at), worker, record.at))?
                     .0
                     .unfinished(),
                 None,
             ),
             Observation::Stopped => (self.followers.remove(&record.reader)?.0.unfinished(), None),
             _ => {
-                let (follower, _) = self.followers.get_mut(&record.reader)?;
-                let over = follower.observe(record.at, &record.observation, current_until);
+                let (follower, _, heard) = self.followers.get_mut(&record.reader)?;
+                let last_heard = std::mem::replace(heard, record.at.min(current_until));
+                let over =
+                    follower.observe(record.at, last_heard, &record.observation, current_until);
                 (
                     over,
                     if let Follower::Current(since) = follower {
@@ -259,16 +259,11 @@ impl<'a> Measurer<'a> {
         let deadline = self.played.last().map_or(0, |last| last.end) + GRACE;
         let ended = spell.ended.filter(|ended| *ended < deadline);
         // Time to fresh runs from the first cache to start, whichever served in the end.
-        let noticed = if spell.first {
-            spell.began
-        } else {
-            spell.began - NOTICE
-        };
         let restart = self
             .cache_starts
             .iter()
             .copied()
-            .find(|start| (noticed..ended.unwrap_or(deadline)).contains(start));
+            .find(|start| (spell.caused_after..ended.unwrap_or(deadline)).contains(start));
         let is_lost = !spell.first
             && restart.is_none()
             && ended.is_none_or(|ended| ended - spell.began > HANDOVER);
@@ -312,7 +307,7 @@ impl<'a> Measurer<'a> {
     }
 
     pub fn finish(mut self, books: &Books, processes: &[Process], verdict: Verdict) -> Outcome {
-        for (reader, (follower, _)) in std::mem::take(&mut self.followers) {
+        for (reader, (follower, ..)) in std::mem::take(&mut self.followers) {
             follower
                 .unfinished()
                 .inspect(|spell| self.count(reader, *spell));

@@ -109,6 +109,21 @@ fn a_resume_that_is_sent_on_with_only_a_bookmark_does_not_end_the_interruption()
 }
 
 #[test]
+fn a_restart_explains_a_break_that_is_noticed_only_by_a_keepalive() {
+    let broken = (16, Observation::Interrupted(Interruption::Broken));
+    let silent = figures(&[&[(10, synced()), broken.clone(), (19, synced())]]);
+    assert_eq!(silent.get("lost_watches"), None);
+    assert_eq!(silent.get("fresh_max_s").map(f64::round), Some(7.0));
+
+    let bookmark = (14, Observation::Bookmark(2));
+    let served_since = figures(&[&[(10, synced()), bookmark, broken, (19, synced())]]);
+    assert_eq!(served_since.get("lost_watches"), Some(1.0));
+    let closed = (16, Observation::Interrupted(Interruption::Closed));
+    let sent_away = figures(&[&[(10, synced()), closed, (19, synced())]]);
+    assert_eq!(sent_away.get("lost_watches"), Some(1.0));
+}
+
+#[test]
 fn a_follower_that_never_syncs_under_load_counts_as_infinite() {
     let figures = figures(&[&[(14, synced())], &[(14, synced())], &[], &[(29, synced())]]);
     assert_eq!(figures.get("fresh_p50_s").map(f64::round), Some(2.0));
