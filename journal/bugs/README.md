@@ -159,7 +159,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [SIGTERM to an etcd member with TLS ended passed-on watches for good](etcd_restart_ends_watches.md)
 - [A cache behind two caches stays down after both start over](cache_behind_two_caches_stays_down.md)
 - [A Lock call waited at a cut-off member, and blocked the lock](lock_waits_at_cut_off_member.md)
-- [When a member crashes, the keys of the Lock calls that waited there block the lock until their leases end or their callers call again, as in etcd](lock_key_outlives_its_call.md) (**open**)
+- [When a member crashed, the keys of the Lock calls that waited there blocked the lock](lock_key_outlives_its_call.md)
 - [Writes at a cut-off cache failed after 10, 21, 31, 42 and 52 s](writes_queue_behind_dials.md)
 - [In front of a busy etcd, a cache that was paused for about 15 s refuses reads for up to a minute more](paused_cache_never_catches_etcd.md) (**open**)
 - [A starved cache kept its watchers without any proof](starved_cache_keeps_watchers.md)
@@ -262,7 +262,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`kubectl describe configmap` fails on a cache on its own, unless events are declared](describe_configmap_fails.md) (**open**)
 - [Four small differences from kube-apiserver's answers](small_differences.md) (**open**)
 - [A host name in `[store.members]` was mangled](host_name_in_members_table.md)
-- [The fleet simulator counts a lost TCP reset as watches that ended with no cause](lost_reset_counts_as_lost_watch.md) (**open**)
+- [The fleet simulator counted a lost TCP reset as watches that ended with no cause](lost_reset_counts_as_lost_watch.md)
 - [`certs` did not recognise the signatures of a P-521 authority](certs_cannot_renew_under_p521.md)
 - [A CRD that stopped serving a version held up its other versions for 3 s](unserved_version_stalls_survey.md)
 - [A full store refused a put that shortened a value](shorter_put_refused_at_quota.md)

@@ -74,7 +74,7 @@ pub async fn proclaim<B: Backend>(mut call: Call<B>) -> Reply {
     let (leader, still_leads) = authorize_leader(&call, &request.leader)?;
     call.delegate(request, async move |store, request| {
         let put = waiting_line::put(leader.key, request.value, leader.lease);
-        let outcome = waiting_line::run(&*store, Some(still_leads), put).await?;
+        let outcome = waiting_line::run(&*store, [still_leads], [put]).await?;
         match outcome.succeeded {
             true => Ok(ProclaimResponse {
                 header: header(outcome.revision),
@@ -90,7 +90,7 @@ pub async fn resign<B: Backend>(mut call: Call<B>) -> Reply {
     let (leader, still_leads) = authorize_leader(&call, &request.leader)?;
     call.delegate(request, async move |store, _| {
         let delete = waiting_line::delete(leader.key);
-        let outcome = waiting_line::run(&*store, Some(still_leads), delete).await?;
+        let outcome = waiting_line::run(&*store, [still_leads], [delete]).await?;
         Ok(ResignResponse {
             header: header(outcome.revision),
         })

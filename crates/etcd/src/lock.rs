@@ -33,7 +33,7 @@ pub async fn unlock<B: Backend>(mut call: Call<B>) -> Reply {
     access::require(call.peer.caller.may_write())?;
     call.authorize(&KeyRange::key(&request.key))?;
     call.delegate(request, async |store, request| {
-        let outcome = waiting_line::run(&*store, None, waiting_line::delete(request.key)).await?;
+        let outcome = waiting_line::run(&*store, [], [waiting_line::delete(request.key)]).await?;
         Ok(UnlockResponse {
             header: header(outcome.revision),
         })

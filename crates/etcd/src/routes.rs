@@ -15,7 +15,7 @@ use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::Reply;
 use crate::metrics::Kind::{self, Health, Other, Write};
-use crate::{admin, election, health, kv, lease, lock, refill, slices, watch};
+use crate::{admin, election, health, kv, lease, lock, refill, slices, waiting_line, watch};
 
 /// The etcd v3 API and the refill protocol, for `tidemark_net::serve`. Open streams end at
 /// `shutdown`, with an error that makes clients resume elsewhere.
@@ -25,6 +25,7 @@ pub fn routes<B: Backend>(
     shutdown: CancellationToken,
 ) -> Router {
     let front = Arc::new(Front::new(backend, registry, shutdown));
+    waiting_line::start_sweeping(front.clone());
     let frames = Arc::new(refill::SharedFrames::default());
     let groups = Arc::new(watch::Groups::default());
     let slices = slices::Slices::start(front.clone(), frames.clone());

@@ -4,6 +4,7 @@
 //! the holder's. etcd's Go client does the same for itself, so the two kinds of caller exclude each
 //! other. Only members run this code; a cache passes the calls on.
 
+mod marks;
 mod waiter;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use tidemark_proto::etcdserverpb::{
 };
 use tonic::Status;
 
+pub use self::marks::start_sweeping;
 pub use self::waiter::acquire;
 use crate::backend::{Backend, Store};
 use crate::budget::Claim;
@@ -147,28 +149,42 @@ impl<I: Indexes> Changes<I> {
     }
 }
 
-/// Carries out `operation`, if all `conditions` hold.
+/// Carries out `operations`, if all `conditions` hold.
 pub async fn run(
     store: &dyn Store,
     conditions: impl IntoIterator<Item = Compare>,
-    operation: Request,
+    operations: impl IntoIterator<Item = Request>,
 ) -> Result<TxnOutcome, Status> {
-    store.txn(transaction(conditions, operation)?).await
+    store.txn(transaction(conditions, operations)?).await
 }
 
 fn transaction(
     conditions: impl IntoIterator<Item = Compare>,
-    operation: Request,
+    operations: impl IntoIterator<Item = Request>,
 ) -> Result<TxnRequest, Status> {
-    let request = TxnRequest {
-        compare: Vec::from_iter(conditions),
-        success: vec![RequestOp {
-            request: Some(operation),
-        }],
-        failure: Vec::new(),
-    };
+    let request = branch(conditions, operations, []);
     validate::txn(&request)?;
     Ok(request)
+}
+
+fn branch(
+    conditions: impl IntoIterator<Item = Compare>,
+    success: impl IntoIterator<Item = Request>,
+    failure: impl IntoIterator<Item = Request>,
+) -> TxnRequest {
+    let operation = |request| RequestOp {
+        request: Some(request),
+    };
+    TxnRequest {
+        compare: Vec::from_iter(conditions),
+        success: success.into_iter().map(operation).collect(),
+        failure: failure.into_iter().map(operation).collect(),
+    }
+}
+
+fn written_at(key: Bytes, revision: Revision) -> Compare {
+    let written = TargetUnion::ModRevision(revision.0);
+    compare(key, CompareTarget::Mod, written)
 }
 
 /// The condition that `target` of `key` equals `operand`.

@@ -4,6 +4,7 @@
 //! on different members, so they agree through the key alone. The call that created it deletes it
 //! only if nobody has written it since. Any other call writes it just before it reports success, and
 //! deletes it only while another key is ahead. So a key that a caller relies on is never deleted.
+//! If the member fails, the [mark](super::marks) lets the others delete the key.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,12 +15,16 @@ use futures::future::{BoxFuture, Shared};
 use tidemark_history::{KeyRange, Revision};
 use tidemark_kv::Error;
 use tidemark_proto::etcdserverpb::compare::{CompareTarget, TargetUnion};
+use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{Compare, LeaseGrantRequest};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
 
-use super::{Changes, Place, compare, delete, expired, just_ahead, put, run, transaction};
+use super::marks::mark_of;
+use super::{
+    Changes, Place, branch, compare, delete, expired, just_ahead, put, run, transaction, written_at,
+};
 use crate::backend::{Backend, Store};
 use crate::budget::Claim;
 use crate::front::Front;
@@ -50,8 +55,10 @@ pub async fn acquire<B: Backend>(
     }
     let sign = if lease < 0 { "-" } else { "" };
     let suffix = format!("{sign}{:x}", lease.unsigned_abs());
+    let key = Bytes::from([&line.start[..], suffix.as_bytes()].concat());
     let waiter = Waiter {
-        key: [&line.start[..], suffix.as_bytes()].concat().into(),
+        mark: mark_of(&key),
+        key,
         front,
         store,
         line,
@@ -75,6 +82,7 @@ struct Waiter<B> {
     store: Arc<dyn Store>,
     line: KeyRange,
     key: Bytes,
+    mark: Option<Bytes>,
     lease: i64,
     value: Bytes,
 }
@@ -126,15 +134,16 @@ impl<B: Backend> Waiter<B> {
                 joined => joined,
             }?;
             match self.wait_until_first(joined).await {
-                Some(created) if joined.is_creator || self.write_again(created).await? => {
+                Some(created) if self.claim(joined, created).await? => {
                     return Ok(Place {
                         key: self.key.clone(),
                         lease: self.lease,
                         created,
                     });
                 }
-                None if joined.is_creator => return Err(expired()),
-                // The call that created the key may have given up, and taken it away.
+                // A client has deleted the key.
+                None if joined.is_creator && self.is_marked() => return Err(expired()),
+                // The call that created the key may have given up, or this one was taken for gone.
                 _ => {}
             }
         }
@@ -142,8 +151,15 @@ impl<B: Backend> Waiter<B> {
 
     async fn join(&self) -> Result<Joined, Status> {
         let is_absent = created_at(self.key.clone(), Revision(0));
-        let put = put(self.key.clone(), self.value.clone(), self.lease);
-        let request = transaction([is_absent], put)?;
+        let marking = self.mark.clone().map(|mark| {
+            let line_is_empty = Compare {
+                range_end: self.line.end.clone().unwrap_or_default(),
+                ..created_at(self.line.start.clone(), Revision(0))
+            };
+            let put = put(mark, self.key.clone(), self.lease);
+            Request::RequestTxn(branch([line_is_empty], self.unmarking(), [put]))
+        });
+        let request = transaction([is_absent], [self.writing()].into_iter().chain(marking))?;
         let outcome = self.store.patient_txn(request).await?;
         let (history, revision) = (self.front.backend.history(), outcome.revision);
         history.wait_until(|view| view.revision() >= revision).await;
@@ -188,12 +204,32 @@ impl<B: Backend> Waiter<B> {
         }
     }
 
-    /// Keeps the key's creator from deleting it. Returns false if the key is gone already.
-    async fn write_again(&self, created: Revision) -> Result<bool, Status> {
+    fn writing(&self) -> Request {
+        put(self.key.clone(), self.value.clone(), self.lease)
+    }
+
+    fn unmarking(&self) -> Option<Request> {
+        self.mark.clone().map(delete)
+    }
+
+    fn is_marked(&self) -> bool {
+        let view = self.front.view();
+        (self.mark.as_ref()).is_some_and(|mark| view.head.get(mark).is_some())
+    }
+
+    /// Keeps the key's creator and the other members from deleting it. Returns false if the key is
+    /// gone already.
+    async fn claim(&self, joined: Joined, created: Revision) -> Result<bool, Status> {
+        if joined.is_creator && !self.is_marked() {
+            // Key and mark are evicted together, so the key must be looked at second.
+            let view = self.front.view();
+            return Ok((view.head.get(&self.key)).is_some_and(|it| it.create_revision == created));
+        }
         loop {
             let is_there = created_at(self.key.clone(), created);
-            let put = put(self.key.clone(), self.value.clone(), self.lease);
-            match run(&*self.store, [is_there], put).await {
+            let writing = (!joined.is_creator).then(|| self.writing());
+            let operations = writing.into_iter().chain(self.unmarking());
+            match run(&*self.store, [is_there], operations).await {
                 // Had the write taken effect, a failure here would leave a key that nobody deletes.
                 Err(status) if status.code() == Code::Unavailable => sleep(RETRY_PAUSE).await,
                 outcome => return Ok(outcome?.succeeded),
@@ -204,7 +240,10 @@ impl<B: Backend> Waiter<B> {
     /// Deletes the key unless a caller may rely on it, however long the store has no leader.
     async fn leave(&self, joined: Joined) {
         while let Some(conditions) = self.conditions_to_leave(joined).await {
-            let outcome = run(&*self.store, conditions, delete(self.key.clone())).await;
+            let operations = [delete(self.key.clone())]
+                .into_iter()
+                .chain(self.unmarking());
+            let outcome = run(&*self.store, conditions, operations).await;
             if outcome.is_ok_and(|outcome| outcome.succeeded) {
                 return;
             }
@@ -219,8 +258,7 @@ impl<B: Backend> Waiter<B> {
         if own.mod_revision > joined.revision {
             return None;
         }
-        let unchanged = TargetUnion::ModRevision(own.mod_revision.0);
-        let mut conditions = vec![compare(self.key.clone(), CompareTarget::Mod, unchanged)];
+        let mut conditions = vec![written_at(self.key.clone(), own.mod_revision)];
         if !joined.is_creator {
             let ahead = just_ahead(&view, &self.line, own.create_revision).await?;
             let key = Bytes::copy_from_slice(&ahead.key);

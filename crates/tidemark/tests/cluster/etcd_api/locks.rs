@@ -14,6 +14,7 @@ use tidemark_proto::v3electionpb::{
 };
 use tidemark_proto::v3lockpb::lock_client::LockClient;
 use tidemark_proto::v3lockpb::{LockRequest, UnlockRequest};
+use tokio::task::JoinHandle;
 use tonic::{Code, Status};
 
 use super::{bytes, chain};
@@ -334,4 +335,68 @@ async fn a_waiter_loses_its_place_also_on_a_member_that_is_cut_off_or_stops() {
     assert!(member.stop().await.success());
     assert_eq!(call.await.unwrap().unwrap_err().code(), Code::Unavailable);
     assert_eq!(etcd.list("mutex/").await.0.len(), 1);
+}
+
+/// The first key holds the lock. The second one's call waits at `member`, and the third one's at `etcd`.
+async fn line_of_three(
+    etcd: &Etcd,
+    member: &Node,
+) -> (Bytes, [JoinHandle<Result<Bytes, Status>>; 2]) {
+    let held = lock(etcd.clone(), "mutex", etcd.grant(600).await).await;
+    let second = tokio::spawn(lock(member.etcd(), "mutex", etcd.grant(600).await));
+    until_line_has(&member.etcd(), "mutex/", 2).await;
+    let third = tokio::spawn(lock(etcd.clone(), "mutex", etcd.grant(600).await));
+    until_line_has(etcd, "mutex/", 3).await;
+    (held.unwrap(), [second, third])
+}
+
+async fn unlock(etcd: &Etcd, key: Bytes) {
+    let mut client = LockClient::new(etcd.channel.clone());
+    client.unlock(UnlockRequest { key }).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiter_loses_its_place_when_its_member_is_gone_for_good() {
+    let cluster = Cluster::start(3, 0).await;
+    let leader = cluster.leader().await;
+    let (etcd, member) = (leader.etcd(), cluster.stores_except(leader)[0]);
+    let (held, [_, third]) = line_of_three(&etcd, member).await;
+    member.kill();
+    unlock(&etcd, held).await;
+    let key = third.await.unwrap().unwrap();
+    let left = etcd.list("mutex/").await.0;
+    assert_eq!(Vec::from_iter(left.into_iter().map(|it| it.key)), [key]);
+    assert_eq!(etcd.list("tidemark_waiting_").await.0, []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiter_that_was_taken_for_gone_waits_again_behind_the_new_holder() {
+    let cluster = Cluster::start(3, 0).await;
+    let leader = cluster.leader().await;
+    let (etcd, member) = (leader.etcd(), cluster.stores_except(leader)[0]);
+    let (held, [second, third]) = line_of_three(&etcd, member).await;
+    member.pause();
+    unlock(&etcd, held).await;
+    let held = third.await.unwrap().unwrap();
+    member.resume();
+    until_line_has(&etcd, "mutex/", 2).await;
+    assert!(!second.is_finished());
+    unlock(&etcd, held).await;
+    second.await.unwrap().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_caller_that_waited_keeps_its_lock_when_its_member_is_gone() {
+    let cluster = Cluster::start(3, 0).await;
+    let leader = cluster.leader().await;
+    let (etcd, member) = (leader.etcd(), cluster.stores_except(leader)[0]);
+    let (held, [second, third]) = line_of_three(&etcd, member).await;
+    unlock(&etcd, held).await;
+    let held = second.await.unwrap().unwrap();
+    member.kill();
+    // Only the mark of the third call is left, and without one no key is evicted.
+    let marks = etcd.list("tidemark_waiting_").await.0;
+    assert!(marks.len() == 1 && marks[0].value != held);
+    unlock(&etcd, held).await;
+    third.await.unwrap().unwrap();
 }
