@@ -40,4 +40,4 @@ Only the last row was built.
   We first meant to hold each cancelled request until its answer. That would let a write run long after its client had given up.
 
 **Left as a limit.** HTTP/1.1 has no ping, and the health check sees only the process that a balancer gives it. So behind a balancer,
-a request with a token can wait at a frozen process until the balancer or the client gives up.
+a request with a token can wait at a frozen process until the balancer or the client gives up. [That is now fixed](bugs/token_waits_at_frozen_apiserver.md).

@@ -34,9 +34,9 @@ func (z *zoo) listedAt(path string) string {
 	return fmt.Sprint(z.cache, path, "?watch=1&resourceVersion=", revisionOf(decodeAll(list)[0]))
 }
 
-// outcomeOf changes the stateful set, and returns the type of the watch's next event, or the code of its error.
-func (z *zoo) outcomeOf(sets string, watch *http.Response) string {
-	z.write("PATCH", sets+"/s", fmt.Sprintf(`{"metadata":{"labels":{"at":%q}}}`, z.revision()))
+// outcomeOf changes the object named s, and returns the type of the watch's next event, or the code of its error.
+func (z *zoo) outcomeOf(kind string, watch *http.Response) string {
+	z.write("PATCH", kind+"/s", fmt.Sprintf(`{"metadata":{"labels":{"at":%q}}}`, z.revision()))
 	event := z.nextEvent(json.NewDecoder(watch.Body))
 	if event.Type == "ERROR" {
 		return fmt.Sprint(event.Object["code"])
@@ -96,8 +96,9 @@ func TestGatewayNoticesNewDefaultsInAKindThatOnlyAnotherCacheHadShown(t *testing
 }
 
 // kube-apiserver asks the webhook at each get, and nothing in etcd says that the webhook was upgraded.
+// Only its restart brings the new form to lists and watches, and then its informers list again.
 func TestGatewayGetsWhatAnUpgradedConversionWebhookMakes(t *testing.T) {
-	z, _ := startShown(t)
+	z, cache := startShown(t)
 	var mode atomic.Value
 	webhook := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var review struct {
@@ -122,9 +123,26 @@ func TestGatewayGetsWhatAnUpgradedConversionWebhookMakes(t *testing.T) {
 	z.write("POST", stored, widget("w"))
 	converted := strings.Replace(stored, "/v1/", "/v2/", 1)
 	z.awaitOK(z.URL() + converted)
-	z.listedAt(converted)
+	// The informer's revision lies well within this run of kube-apiserver.
+	z.write("POST", stored, widget("s"))
+	z.write("POST", inDefault+"configmaps", `{"metadata":{"name":"first"}}`)
+	resume := z.listedAt(converted)
 
 	mode.Store("new")
 	got, _ := z.answerOf(z.cache + converted + "/w")
 	assert.Equal(t, "new", at(got, "spec")["mode"])
+
+	z.write("PATCH", stored+"/s", `{"metadata":{"labels":{"missed":"once"}}}`)
+	cache.Crash()
+	cache.Launch().Await()
+	z.awaitOK(z.cache + converted)
+	assert.Equal(t, "MODIFIED", z.outcomeOf(stored, z.open(resume)), "after a restart of the cache alone")
+
+	resume = z.listedAt(converted)
+	cache.Crash()
+	z.APIServers[0].Crash()
+	z.APIServers[0].Launch().Await()
+	cache.Launch().Await()
+	z.awaitOK(z.cache + converted)
+	assert.Equal(t, "410", z.outcomeOf(stored, z.open(resume)), "after a restart of both")
 }

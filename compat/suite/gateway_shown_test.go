@@ -414,3 +414,33 @@ func TestGatewayAsksOnlyOneOfTheKubeAPIServersBehindABalancer(t *testing.T) {
 }
 
 var exactListsOfServices = regexp.MustCompile(`(?m)^apiserver_request_total\{code="200".*,resource="services",.*verb="LIST".*\} (\d+)$`)
+
+func TestGatewayKeepsTheChangesAfterAStateThatIsReadSlowly(t *testing.T) {
+	z, usual := startShown(t)
+	usual.Crash()
+	z.cache = z.StartCaches(1, "--window-age=1s")[0].HTTP
+	// 40 MB, which is more than the buffers on the way hold.
+	const count, maps = 200, inDefault + "configmaps"
+	for i := range count {
+		z.write("POST", maps, fmt.Sprintf(`{"metadata":{"name":"c%d"},"data":{"pad":%q}}`, i, strings.Repeat("x", 200_000)))
+	}
+	z.write("POST", maps, `{"metadata":{"name":"s"}}`)
+	z.write("POST", inDefault+"secrets", `{"metadata":{"name":"s"}}`)
+	z.awaitFromMemory(maps)
+	z.awaitFromMemory(inDefault + "secrets")
+	slow := openStream(t, clientOver(t, z.ControlPlane, "http/1.1"), z.cache+maps+"?watch=1")
+	sure(slow.Peek(1))
+	z.write("PATCH", maps+"/s", `{"data":{"a":"b"}}`)
+	// Another kind shows when the window would have moved on.
+	for range 2 {
+		resume := z.listedAt(inDefault + "secrets")
+		harness.Eventually(t, func() error {
+			if outcome := z.outcomeOf(inDefault+"secrets", z.open(resume)); outcome != "410" {
+				return fmt.Errorf("an old resume still gets %s", outcome)
+			}
+			return nil
+		})
+	}
+	sure(readAdded(slow, count+1))
+	assert.Equal(t, "MODIFIED", z.nextEvent(json.NewDecoder(slow)).Type)
+}

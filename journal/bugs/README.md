@@ -105,6 +105,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A fork's member kept its data when it was added to the real cluster](forks_member_is_merged.md)
 - [A member that still ran wrote into a restored directory](running_member_overwrites_restore.md)
 - [etcd's progress overtakes an event, and the cache loses it](progress_overtakes_events.md)
+- [A passed-on watch in CBOR ended cleanly inside its initial state](cbor_watch_ends_inside_state.md)
+- [An informer kept old conversions after a restart of kube-apiserver and the cache](upgraded_webhook_is_missed.md)
 
 ## Security
 
@@ -209,6 +211,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A retired machine kept its namesake's place](retired_machine_keeps_the_place.md)
 - [A damaged pod in protobuf without a type failed every node](untyped_protobuf_loses_good_version.md)
 - [The daily renewal signed with an authority that no client trusted yet](timer_signs_with_untrusted_authority.md)
+- [Behind a balancer, a request with a token waited for ever at a frozen kube-apiserver](token_waits_at_frozen_apiserver.md)
 
 ## Needless "too old"
 
@@ -235,6 +238,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The member of an interrupted overrule does not join a later one](abandoned_overrule_misses_the_next.md) (**open**)
 - [One damaged pod made all idle nodes list again](damaged_pod_expires_idle_nodes.md)
 - [Tiny writes to one key pushed out all history](tiny_writes_empty_history.md)
+- [In front of kube-apiserver, a state that was read slowly could never be followed](slow_state_never_follows_gateway.md)
 
 ## Smaller
 

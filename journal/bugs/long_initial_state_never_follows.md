@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The window was trimmed by age whatever was being sent. A list followed by a watch had the same fault.
 
-**Fix.** The changes after a state or a list begin to age only once that has been sent (`crates/mirror/src/holds.rs`). `--window-bytes` still applies. The histories in front of kube-apiserver are trimmed as before.
+**Fix.** The changes after a state or a list begin to age only once that has been sent (`crates/mirror/src/holds.rs`). `--window-bytes` still applies. The histories in front of kube-apiserver [followed later](slow_state_never_follows_gateway.md).
 
 **Test.** `crates/tidemark/tests/cluster/needless_relists.rs`: `a_state_that_takes_longer_to_read_than_the_window_lasts_can_be_followed`.
 

@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `a_pause_proves_nothing_and_only_a_list_lets_a_bare_state_end_cleanly` in `crates/gateway` failed with the fix taken out. The script is `bugs/scripts/paused_state_ends_cleanly.py`.
 
-**Cost.** One list for each such end. A whole state is broken off if it has over 10,000 objects, if the caller may not list, or if an object changes just then. A watch in CBOR is still relayed as kube-apiserver ends it.
+**Cost.** One list for each such end. A whole state is broken off if it has over 10,000 objects, if the caller may not list, or if an object changes just then. CBOR [followed later](cbor_watch_ends_inside_state.md).
 
 **Tried and failed.** Nothing was built. Counting the objects would let deletions hide a missing one.

@@ -51,7 +51,7 @@ const CANCELLATIONS_PER_PAUSE: usize = 64;
 const CANCELLATION_PAUSE: Duration = Duration::from_millis(100);
 const MAX_PACING: Duration = Duration::from_secs(5);
 
-/// A response, and the shared connection on which it occupies a stream until its body ends.
+/// A response, and the HTTP/2 connection on which it occupies a stream until its body ends.
 pub type Forwarded = (Response<Body>, Option<Arc<Connection>>);
 
 /// One request to pass on.

@@ -96,6 +96,10 @@ pub trait Archive: Send + Sync {
 
     /// What changed after `revision`. It ends after a few seconds, or at any failure.
     fn replay(&self, revision: i64) -> BoxStream<'static, Replayed>;
+
+    /// Whether objects may have had another form at `revision`, for a cause that leaves no sign in
+    /// the store. `None` if kube-apiserver does not say at present.
+    async fn may_have_differed_at(&self, revision: i64) -> Option<bool>;
 }
 
 /// All that the cache needs to follow a kind.

@@ -17,6 +17,7 @@ pub struct Holds(Arc<Mutex<BTreeMap<Revision, (usize, Instant)>>>);
 pub struct Hold(Holds, Revision);
 
 impl Holds {
+    /// Keeps the events from `revision` on.
     pub fn hold(&self, revision: Revision) -> Hold {
         let mut held = self.0.lock();
         held.entry(revision).or_insert((0, Instant::now())).0 += 1;

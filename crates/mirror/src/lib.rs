@@ -32,7 +32,7 @@ mod watch;
 
 pub use barrier::Unproven;
 pub use era::Era;
-pub use holds::Hold;
+pub use holds::{Hold, Holds};
 pub use index::{Event, Index, IndexPart, Record, Snapshot, View, foreign_topic, malformed_topic};
 pub use metrics::Metrics;
 pub use mirror::Mirror;

@@ -33,6 +33,9 @@ pub trait ShownKind: Send + Sync {
 
     /// Whether the kind has no event between `revision` and the window, and at most one in it.
     fn was_quiet_from(&self, revision: Revision) -> bool;
+
+    /// Keeps the changes from `revision` on from ageing.
+    fn hold_window(&self, revision: Revision) -> Hold;
 }
 
 /// What a read needs of a kind.
@@ -80,8 +83,11 @@ impl Call {
     }
 
     /// Keeps the changes after a state for as long as that is being sent.
-    pub fn hold_window(&self, revision: Revision) -> Option<Hold> {
-        (self.shown.is_none()).then(|| self.api.mirror.hold_window(revision))
+    pub fn hold_window(&self, revision: Revision) -> Hold {
+        match &self.shown {
+            Some(kind) => kind.hold_window(revision),
+            None => self.api.mirror.hold_window(revision),
+        }
     }
 
     pub fn was_quiet_from(&self, view: &View, revision: Revision) -> bool {

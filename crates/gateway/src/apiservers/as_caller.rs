@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use axum::body::Body;
 use http::header::{AUTHORIZATION, HOST};
@@ -10,6 +11,7 @@ use http::uri::PathAndQuery;
 use http::{HeaderValue, Request, Response};
 use hyper::body::Incoming;
 use hyper::client::conn::http1;
+use tokio::time::timeout;
 
 use super::failure::{Failed, MAX_TURNED_AWAY, Progress};
 use super::front_proxy::Link;
@@ -22,8 +24,11 @@ use crate::replay::Replayable;
 
 /// Beyond one for each server, because a server that is up may have just closed a connection.
 const EXTRA_ATTEMPTS: usize = 3;
+/// HTTP/1.1 has no pings to show that a process behind a balancer has frozen. One that runs gives up
+/// on a request after 60 s by default.
+const HTTP1_PATIENCE: Duration = Duration::from_secs(70);
 
-/// A response, and the shared connection on which it occupies a stream until its body ends.
+/// A response, and the HTTP/2 connection on which it occupies a stream until its body ends.
 pub type Sent = (Response<Incoming>, Option<Arc<Connection>>);
 
 /// A request that kube-apiserver is to take for the caller's own.
@@ -123,15 +128,19 @@ impl AsCaller<'_> {
                 Some(lane) => Some(server.connection(lane).await?),
                 None => None,
             };
-            let mut unshared = match shared.is_none() || self.needs_http1 {
+            let mut unshared = match self.needs_http1 {
                 true => Some(server.unshared_connection(shared.as_deref()).await?),
                 false => None,
             };
             let head = self.head_for(server, shared.as_deref(), unshared.as_mut());
             let head = head.await?;
-            anyhow::Ok((head, shared, unshared))
+            let connection = match shared {
+                None if unshared.is_none() => Some(server.exclusive_connection().await?),
+                shared => shared,
+            };
+            anyhow::Ok((head, connection, unshared))
         };
-        let (head, shared, unshared) = preparing.await.map_err(Failed::unsent)?;
+        let (head, connection, unshared) = preparing.await.map_err(Failed::unsent)?;
         // The connection may be the first to a process that has dropped the caller's authority.
         if self.shared_lane() == Some(Lane::FrontProxy)
             && servers.named_authorities.have_shrunk_since(self.judged_by)
@@ -141,14 +150,15 @@ impl AsCaller<'_> {
         }
         let request = Request::from_parts(head, body);
         if let Some(mut sender) = unshared {
-            let response = sender.try_send_request(request).await?;
-            if shared.is_none() {
-                server.recycle(sender);
-            }
-            return Ok((response, None));
+            let answer = timeout(HTTP1_PATIENCE, sender.try_send_request(request)).await;
+            return Ok((answer.map_err(|_| Failed::unanswered(&server.url))??, None));
         }
-        let shared = shared.expect("there is one connection or the other");
-        Ok((server.send_on(&shared, request).await?, Some(shared)))
+        let connection = connection.expect("there is one connection or the other");
+        let response = match self.shared_lane() {
+            Some(_) => server.send_on(&connection, request).await?,
+            None => server.send_exclusively(&connection, request).await?,
+        };
+        Ok((response, Some(connection)))
     }
 
     async fn head_for(

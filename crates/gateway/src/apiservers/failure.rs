@@ -33,6 +33,11 @@ impl Failed {
         let progress = Progress::Unsent;
         Self { why, progress }
     }
+
+    pub fn unanswered(url: &str) -> Self {
+        let (why, progress) = (anyhow::anyhow!("{url} does not answer"), Progress::Unknown);
+        Self { why, progress }
+    }
 }
 
 impl From<TrySendError<Request<Body>>> for Failed {

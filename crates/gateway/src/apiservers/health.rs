@@ -63,6 +63,7 @@ pub(super) async fn check(server: &Server) -> (ServerReport, Reach) {
         Ok(_) => Reach::Up,
         Err(_) => reach_of_unready(server).await,
     };
+    server.close_spare_connections();
     let mut last_heard = server.last_heard.lock();
     if reach != Reach::Gone {
         *last_heard = Instant::now();

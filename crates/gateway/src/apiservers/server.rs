@@ -10,7 +10,7 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use axum::body::Body;
 use bytes::Bytes;
 use futures::FutureExt;
-use http::header::{ACCEPT, CONTENT_TYPE, USER_AGENT, VIA};
+use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, USER_AGENT, VIA};
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, Uri};
 use http_body_util::BodyExt;
@@ -46,8 +46,6 @@ const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 /// Each warning about an object is a header of its own.
 const MAX_ANSWER_HEADERS: usize = 4096;
 const MAX_IDLE: usize = 64;
-/// kube-apiserver closes an idle connection after 90 s, which must not meet a write on its way.
-const IDLE_LIFETIME: Duration = Duration::from_secs(60);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For each of the cache's own requests.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -70,17 +68,16 @@ pub struct Server {
     named_authorities: Arc<NamedAuthorities>,
     /// By lane.
     pools: [Pool; 3],
-    /// HTTP/1.1 connections with no certificate, each with the time since which it is unused.
-    idle: Arc<Mutex<Vec<IdleConnection>>>,
-    /// Cancelling it closes every HTTP/1.1 connection that has not been upgraded.
+    /// Connections with no certificate that carry one request at a time, and that kube-apiserver keeps open.
+    exclusive: Mutex<Vec<Arc<Connection>>>,
+    /// Cancelling it closes every HTTP/1.1 connection that has not been upgraded, and ends the waits
+    /// for an answer on the exclusive ones.
     unshared_end: Mutex<CancellationToken>,
     /// When it last left a question about unknown headers unanswered.
     pub(super) last_late_review: Mutex<Option<Instant>>,
     /// How many requests of callers wait for the beginning of its answer.
     pub(super) unanswered: AtomicUsize,
 }
-
-type IdleConnection = (http1::SendRequest<Body>, Instant);
 
 #[derive(Default)]
 struct Pool {
@@ -205,7 +202,7 @@ impl Server {
             credentials,
             named_authorities,
             pools: Default::default(),
-            idle: Arc::default(),
+            exclusive: Mutex::default(),
             unshared_end: Mutex::default(),
             last_late_review: Mutex::default(),
             unanswered: AtomicUsize::new(0),
@@ -369,7 +366,7 @@ impl Server {
         for lane in [Lane::FrontProxy, Lane::Bare] {
             self.pools[lane as usize].connections.lock().clear();
         }
-        self.idle.lock().clear();
+        self.exclusive.lock().clear();
     }
 
     async fn dial(&self, lane: Lane) -> anyhow::Result<Arc<Connection>> {
@@ -432,7 +429,7 @@ impl Server {
         }))
     }
 
-    /// An HTTP/1.1 connection, which carries one request at a time. With `like`, it shows the same
+    /// A new HTTP/1.1 connection, which carries one request at a time. With `like`, it shows the same
     /// certificate as that connection.
     pub async fn unshared_connection(
         &self,
@@ -442,11 +439,6 @@ impl Server {
             Some(like) => (like.lane, like.credentials.clone()),
             None => (Lane::Bare, self.credentials.load_full()),
         };
-        if lane == Lane::Bare
-            && let Some(sender) = self.idle_connection()
-        {
-            return Ok(sender);
-        }
         let opening = timeout(
             CONNECT_TIMEOUT,
             Box::pin(self.open(&credentials, lane, b"http/1.1")),
@@ -474,22 +466,44 @@ impl Server {
         std::mem::take(&mut *self.unshared_end.lock()).cancel();
     }
 
-    fn idle_connection(&self) -> Option<http1::SendRequest<Body>> {
-        let mut idle = self.idle.lock();
-        idle.retain(|(sender, since)| sender.is_ready() && since.elapsed() < IDLE_LIFETIME);
-        idle.pop().map(|(sender, _)| sender)
+    /// A connection with no certificate, on which no other request is under way. It speaks HTTP/2 for
+    /// the pings: behind a balancer, only they show that the process at its other end has frozen.
+    pub async fn exclusive_connection(&self) -> anyhow::Result<Arc<Connection>> {
+        let credentials = self.credentials.load_full();
+        let is_usable = |it: &Arc<Connection>| is_idle(it) && it.takes_requests(&credentials);
+        {
+            let mut exclusive = self.exclusive.lock();
+            if let Some(position) = exclusive.iter().rposition(is_usable) {
+                return Ok(exclusive.remove(position));
+            }
+        }
+        let dialed = self.new_connection(Lane::Bare).await;
+        dialed.inspect_err(|_| self.is_ready.store(false, Relaxed))
     }
 
-    /// Takes back an HTTP/1.1 connection with no certificate, once its response has been read.
-    pub fn recycle(&self, mut sender: http1::SendRequest<Body>) {
-        let idle = self.idle.clone();
-        tokio::spawn(async move {
-            if sender.ready().await.is_ok() {
-                let mut idle = idle.lock();
-                if idle.len() < MAX_IDLE {
-                    idle.push((sender, Instant::now()));
-                }
-            }
+    /// As [`Server::send_on`]. The connection carries another request once nobody holds it, unless
+    /// kube-apiserver does not know the caller and is about to close it.
+    pub async fn send_exclusively(
+        &self,
+        connection: &Arc<Connection>,
+        request: Request<Body>,
+    ) -> Result<Response<Incoming>, Failed> {
+        let has_token = request.headers().contains_key(AUTHORIZATION);
+        let end = self.unshared_end.lock().child_token();
+        let sent = end.run_until_cancelled(self.send_on(connection, request));
+        let response = sent.await.ok_or_else(|| Failed::unanswered(&self.url))??;
+        if has_token && response.status() != StatusCode::UNAUTHORIZED {
+            self.exclusive.lock().push(connection.clone());
+        }
+        Ok(response)
+    }
+
+    /// Lets go of the exclusive connections that are spent, or that a burst has left idle.
+    pub(super) fn close_spare_connections(&self) {
+        let (credentials, mut idle) = (self.credentials.load(), 0);
+        self.exclusive.lock().retain(|connection| {
+            idle += usize::from(is_idle(connection));
+            connection.takes_requests(&credentials) && (idle <= MAX_IDLE || !is_idle(connection))
         });
     }
 
@@ -517,6 +531,10 @@ impl Server {
             .with_context(|| format!("the TLS handshake with {} failed", self.url))?;
         Ok((stream, recorder.map(|it| it.named.lock().clone())))
     }
+}
+
+fn is_idle(pooled: &Arc<Connection>) -> bool {
+    Arc::strong_count(pooled) == 1
 }
 
 /// The request that `query` stands for, with no server's address and no identity.

@@ -24,6 +24,7 @@ const REPLAY_SECONDS: u64 = 3;
 #[derive(Clone)]
 pub struct KindArchive {
     pub kind: Kind,
+    pub is_converted_by_webhook: bool,
     pub servers: Arc<ApiServers>,
     /// The process that shows the kind, whose end is noticed. While there is none any will do,
     /// since a list will replace whatever that shows.
@@ -125,5 +126,25 @@ impl Archive for KindArchive {
         };
         let limit = tokio::time::sleep(Duration::from_secs(REPLAY_SECONDS + 1));
         replay.take_until(limit).boxed()
+    }
+
+    /// kube-apiserver keeps a webhook's conversions for as long as it runs, and takes no resume from
+    /// before that. So where it takes one, the watcher has missed no upgrade of the webhook.
+    async fn may_have_differed_at(&self, revision: i64) -> Option<bool> {
+        if !self.is_converted_by_webhook {
+            return Some(false);
+        }
+        let asking = async {
+            let (source, path) = (self.source.load_full()?, self.kind.watch_path(revision, 1));
+            let opened = source
+                .open_stream(Query::get(&path, self.kind.accept()))
+                .await;
+            let (response, _connection) = opened.ok().filter(|(it, _)| it.status().is_success())?;
+            match Wire::new(response).event().await.ok()? {
+                Some(Event::Failure(code)) => (code == 410).then_some(true),
+                _ => Some(false),
+            }
+        };
+        timeout(FETCH_TIMEOUT, asking).await.ok()?
     }
 }

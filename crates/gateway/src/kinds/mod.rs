@@ -261,6 +261,8 @@ impl Surveyor {
                     key: [DEFINITIONS_PREFIX, &name.0].concat(),
                     unchanged_through: unchanged_through.subscribe(),
                 }),
+                is_converted_by_webhook: (plan.definition.as_ref())
+                    .is_some_and(|it| it.is_converted_by_webhook),
                 defaults: Mutex::default(),
             };
             AbortOnDropHandle::new(tokio::spawn(async move {

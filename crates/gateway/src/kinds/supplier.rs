@@ -47,6 +47,7 @@ pub struct Supplier {
     pub kind: Kind,
     /// Only a custom kind has one.
     pub definition: Option<StoredDefinition>,
+    pub is_converted_by_webhook: bool,
     /// When its definition last changed, or zero.
     pub defined_at: i64,
     /// The name of the defaults that the kind's watchers have been shown, and since when they hold.
@@ -90,6 +91,7 @@ impl Supplier {
             let (sender, showings) = mpsc::channel(MAX_UNREAD_SHOWINGS);
             let archive = Arc::new(KindArchive {
                 kind: self.kind.clone(),
+                is_converted_by_webhook: self.is_converted_by_webhook,
                 servers: servers.clone(),
                 source: Arc::default(),
             });

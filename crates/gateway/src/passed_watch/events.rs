@@ -3,6 +3,7 @@
 use bytes::{Bytes, BytesMut};
 
 use super::PassedWatch;
+use super::cbor;
 use super::state_check::MAX_CHECKED_OBJECTS;
 use crate::kinds::{Event, parse_event};
 
@@ -16,18 +17,26 @@ pub enum Framing {
     Lines,
     /// Protobuf.
     LengthFirst,
-    /// Either encoding. kube-apiserver sends each event as one frame.
+    /// One item after another.
+    Cbor,
+    /// Any encoding. kube-apiserver sends each event as one frame.
     WebSocket,
 }
 
 impl Framing {
     /// Where the first event begins and ends, if all of it is there. It does not end before `searched`.
-    fn first(self, stream: &[u8], searched: usize) -> Option<(usize, usize)> {
+    fn first(
+        self,
+        stream: &[u8],
+        searched: usize,
+        item: &mut cbor::Search,
+    ) -> Option<(usize, usize)> {
         let (start, length) = match (self, stream) {
             (Self::Lines, _) => (
                 0,
                 searched + memchr::memchr(b'\n', &stream[searched..])? + 1,
             ),
+            (Self::Cbor, _) => (0, item.length(stream)?),
             (Self::LengthFirst, _) => (4, u32::from_be_bytes(*stream.first_chunk()?) as usize),
             (Self::WebSocket, [_, 127, rest @ ..]) => {
                 (10, u64::from_be_bytes(*rest.first_chunk()?) as usize)
@@ -41,13 +50,25 @@ impl Framing {
     }
 }
 
-/// Go writes the type first in both encodings.
-fn has_type(event: &[u8], name: &str) -> bool {
-    let rest = match event {
-        [0x0a, _length, rest @ ..] => rest,
-        _ => event.strip_prefix(br#"{"type":""#).unwrap_or_default(),
-    };
-    rest.starts_with(name.as_bytes())
+/// What an event says from its type on. Go writes that first in JSON and in protobuf.
+fn from_type(event: &[u8]) -> Option<&[u8]> {
+    match event {
+        [0x0a, _length, rest @ ..] => Some(rest),
+        [b'{', ..] => event.strip_prefix(br#"{"type":""#),
+        _ => cbor::string_at(event, &["type"]),
+    }
+}
+
+/// The revision of the object that an event brings.
+fn revision_of(event: &[u8]) -> Option<i64> {
+    if let [0x0a | b'{', ..] = event {
+        return match parse_event(Bytes::copy_from_slice(event)) {
+            Ok(Event::Written(version)) => Some(version.revision),
+            _ => None,
+        };
+    }
+    let revision = cbor::string_at(event, &["object", "metadata", "resourceVersion"])?;
+    str::from_utf8(revision).ok()?.parse().ok()
 }
 
 /// Follows a stream from event to event.
@@ -56,6 +77,8 @@ pub struct Events {
     drops_bookmarks: bool,
     /// The start of an event. It is held back, so that the client's stream can end at any moment.
     pub partial: BytesMut,
+    /// How far `partial` has been searched, if it is CBOR.
+    item: cbor::Search,
     pub has_sent: bool,
     /// A state consists of ADDED events, so any other kind of event shows that it is over.
     pub is_in_state: bool,
@@ -71,6 +94,7 @@ impl Events {
             framing,
             drops_bookmarks: watch.adds_bookmarks,
             partial: BytesMut::new(),
+            item: cbor::Search::default(),
             has_sent: false,
             is_in_state: watch.begins_with_state,
             state: watch.may_need_state_check.then(Vec::new),
@@ -82,22 +106,20 @@ impl Events {
     pub fn whole_ones(&mut self, chunk: &[u8]) -> Bytes {
         let (mut whole, mut searched) = (BytesMut::new(), self.partial.len());
         self.partial.extend_from_slice(chunk);
-        while let Some((start, end)) = self.framing.first(&self.partial, searched) {
+        while let Some((start, end)) = self.framing.first(&self.partial, searched, &mut self.item) {
             let event = self.partial.split_to(end);
             if self.framing == Framing::WebSocket && event[0] == CLOSE {
                 self.has_closed = true;
                 break;
             }
-            let is = |name| has_type(&event[start..], name);
+            let named = from_type(&event[start..]).unwrap_or_default();
+            let is = |name: &str| named.starts_with(name.as_bytes());
             self.is_in_state &= !["MODIFIED", "DELETED", "BOOKMARK", "ERROR"]
                 .into_iter()
                 .any(is);
             self.state = self.state.take().and_then(|mut state| {
                 let has_room = self.is_in_state && state.len() < MAX_CHECKED_OBJECTS;
-                match has_room.then(|| parse_event(Bytes::copy_from_slice(&event[start..])))? {
-                    Ok(Event::Written(version)) => state.push(version.revision),
-                    _ => return None,
-                }
+                state.push(has_room.then(|| revision_of(&event[start..]))??);
                 Some(state)
             });
             if !(self.drops_bookmarks && is("BOOKMARK")) {

@@ -4,6 +4,7 @@
 //! that would skip the objects that were still to come, so such a stream is broken off instead.
 //! Everywhere else a clean end is worth having, since a reset makes an informer list again.
 
+mod cbor;
 mod events;
 mod state_check;
 #[cfg(test)]
@@ -16,7 +17,7 @@ use std::time::Duration;
 use axum::body::Body;
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
-use http::header::{ACCEPT, CONTENT_ENCODING, CONTENT_TYPE};
+use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use http::request::Parts;
 use http::{Response, StatusCode};
 use tidemark_net::{Io, State};
@@ -63,14 +64,9 @@ impl PassedWatch {
         let revision = option(request, "resourceVersion").unwrap_or_default();
         let names_no_revision = revision.bytes().all(|digit| digit == b'0');
         let begins_with_state = flag("sendInitialEvents").unwrap_or(names_no_revision);
-        let accept = request.headers.get(ACCEPT).and_then(|it| it.to_str().ok());
         let takes_bookmarks = flag("allowWatchBookmarks") == Some(true);
-        // The first event of a table names the columns, even if it is a bookmark. In CBOR we
-        // would not find the bookmarks again.
-        let adds_bookmarks = begins_with_state
-            && !takes_bookmarks
-            && !wants_table(request)
-            && !accept.is_some_and(|accept| accept.contains("cbor"));
+        // The first event of a table names the columns, even if it is a bookmark.
+        let adds_bookmarks = begins_with_state && !takes_bookmarks && !wants_table(request);
         let is_bookmark_due =
             flag("sendInitialEvents") == Some(true) && (takes_bookmarks || adds_bookmarks);
         Some(Self {
@@ -233,6 +229,7 @@ fn framing_of(response: &Response<Body>) -> Option<Framing> {
         .next()?
     {
         "application/json" => Some(Framing::Lines),
+        "application/cbor-seq" => Some(Framing::Cbor),
         "application/vnd.kubernetes.protobuf" => Some(Framing::LengthFirst),
         _ => None,
     }

@@ -5,6 +5,7 @@ use http::Request;
 use super::*;
 
 const JSON: &str = "application/json";
+const CBOR: &str = "application/cbor-seq";
 const PROTOBUF: &str = "application/vnd.kubernetes.protobuf;stream=watch";
 
 fn watch(uri: &str) -> Option<PassedWatch> {
@@ -14,6 +15,19 @@ fn watch(uri: &str) -> Option<PassedWatch> {
 fn event(content_type: &str, name: &str) -> Vec<u8> {
     if content_type == JSON {
         return format!("{{\"type\":\"{name}\",\"object\":{{}}}}\n").into_bytes();
+    }
+    if content_type == CBOR {
+        // As from kube-apiserver: tagged, with bytes for strings, and its members in any order.
+        let object =
+            b"\xd9\xd9\xf7\xa2\x46object\xd9\xd9\xf7\xa2\x44type\x83\x19\x01\x00\xf6\x41\xa1";
+        let metadata = b"\x48metadata\xa1\x4fresourceVersion\x417\x44type";
+        return [
+            &object[..],
+            metadata,
+            &[0x40 + name.len() as u8],
+            name.as_bytes(),
+        ]
+        .concat();
     }
     let message = [&[0x0a, name.len() as u8], name.as_bytes(), &[0x12, 0]].concat();
     [&(message.len() as u32).to_be_bytes()[..], &message].concat()
@@ -59,7 +73,7 @@ fn a_watch_is_recognised_however_it_is_asked_for() {
 
 #[tokio::test(start_paused = true)]
 async fn wherever_a_stream_is_cut_it_ends_cleanly_only_after_the_state() {
-    for content_type in [JSON, PROTOBUF] {
+    for content_type in [JSON, PROTOBUF, CBOR] {
         let events = ["ADDED", "ADDED", "BOOKMARK", "ADDED"].map(|name| event(content_type, name));
         let (stream, state_length) = (events.concat(), events[..3].concat().len());
         for (cut, is_broken) in (0..=stream.len()).flat_map(|cut| [(cut, true), (cut, false)]) {
@@ -90,20 +104,25 @@ async fn a_watch_that_should_move_first_finishes_its_state() {
 #[tokio::test(start_paused = true)]
 async fn a_pause_proves_nothing_and_only_a_list_lets_a_bare_state_end_cleanly() {
     let added = r#"{"type":"ADDED","object":{"metadata":{"resourceVersion":"7"}}}"#;
-    for (options, listed, is_safe) in [
-        ("", vec![7], true),
-        ("", vec![7, 8], false),
-        ("&sendInitialEvents=true", vec![7], false),
+    for (content_type, options, listed, is_safe) in [
+        (JSON, "", vec![7], true),
+        (JSON, "", vec![7, 8], false),
+        (JSON, "&sendInitialEvents=true", vec![7], false),
+        (CBOR, "", vec![7], true),
+        (CBOR, "", vec![7, 8], false),
     ] {
         let chunks = async_stream::stream! {
-            yield io::Result::Ok(format!("{added}\n"));
+            yield io::Result::Ok(match content_type {
+                JSON => format!("{added}\n").into_bytes(),
+                _ => event(CBOR, "ADDED"),
+            });
             sleep(10 * PAUSE_AFTER_STATE).await;
         };
-        let response = response(JSON, Vec::new()).map(|_| Body::from_stream(chunks));
+        let response = response(content_type, Vec::new()).map(|_| Body::from_stream(chunks));
         let check: StateCheck = Box::new(move |sent| Box::pin(ready(sent == listed)));
         let watch = watch(&format!("/api/v1/pods?watch=1{options}")).unwrap();
         let (_, is_clean) = read(watch.relay(response, None, Some(check), pending())).await;
-        assert_eq!(is_clean, is_safe, "{options}");
+        assert_eq!(is_clean, is_safe, "{content_type} {options}");
     }
 }
 

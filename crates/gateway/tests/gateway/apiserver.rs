@@ -8,7 +8,7 @@ use axum::body::Body;
 use axum::extract::Request;
 use futures::StreamExt;
 use http::request::Parts;
-use http::{HeaderMap, Response, StatusCode, Version};
+use http::{HeaderMap, Response, StatusCode};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -80,7 +80,6 @@ pub struct Seen {
     pub connection: SocketAddr,
     /// The name in the connection's certificate.
     pub certificate: Option<String>,
-    pub version: Version,
     pub headers: HeaderMap,
 }
 
@@ -127,7 +126,6 @@ async fn answer(script: &Mutex<Script>, url: &str, request: Request) -> Response
         connection: peer.address,
         uri: request.uri.path_and_query().unwrap().to_string(),
         certificate: has_certificate.then(|| peer.caller.name().to_owned()),
-        version: request.version,
         headers: request.headers.clone(),
     };
     let stalls = script.lock().stalls.is_some_and(|stalls| stalls(&seen));
@@ -143,7 +141,7 @@ async fn answer(script: &Mutex<Script>, url: &str, request: Request) -> Response
             return Response::new(format!("process_start_time_seconds {process}\n").into());
         }
         PODS if request.uri.to_string().contains("?watch=1") => return silent_watch(),
-        "/exec" => return switch_to_echo(),
+        "/exec" | "/exec%" => return switch_to_echo(),
         _ => {}
     }
     let body = body.collect().await.unwrap().to_bytes();

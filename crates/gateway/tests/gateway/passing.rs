@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use futures::StreamExt;
-use http::{Request, Version};
+use http::Request;
 use tidemark_gateway::Gateway;
 use tidemark_net::{Peer, Security, serve};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -48,10 +48,68 @@ async fn tokens_and_anonymous_callers_never_travel_with_a_certificate_of_ours() 
     assert!(!anonymous.headers.contains_key("authorization"));
     for seen in [bearer, anonymous] {
         assert_eq!(seen.certificate, None);
-        // kube-apiserver would close a shared HTTP/2 connection on a caller that it does not know.
-        assert_eq!(seen.version, Version::HTTP_11);
         assert!(!seen.headers.contains_key("x-remote-user"));
     }
+}
+
+/// kube-apiserver closes an HTTP/2 connection on a caller whom it does not know.
+#[tokio::test]
+async fn a_stranger_shares_no_connection_and_only_a_good_tokens_is_used_again() {
+    let world = World::new(1);
+    let (gateway, stranger) = (world.ready_gateway().await, uncertified());
+    let mut unread = Vec::new();
+    for headers in [&FORGED[..1], &FORGED[..1], &[], &[]] {
+        unread.push(get(&gateway, &stranger, "/at-once", headers).await);
+    }
+    drop(unread);
+    let connections = |uri| Vec::from_iter(world.seen(uri).iter().map(|it| it.connection));
+    let first = connections("/at-once");
+    assert_eq!(BTreeSet::from_iter(&first).len(), 4);
+
+    // The two that had a token serve a refused token and an anonymous caller, and nobody after them.
+    for headers in [&[("authorization", "Bearer bad")][..], &[], &FORGED[..1]] {
+        get(&gateway, &stranger, "/selfsubjectreviews", headers).await;
+    }
+    let later = connections("/selfsubjectreviews");
+    assert_eq!(later[..2], [first[1], first[0]]);
+    assert!(!first.contains(&later[2]));
+}
+
+/// The checks of the address go on succeeding, since they reach another process.
+#[tokio::test]
+async fn a_read_with_a_token_leaves_a_frozen_process_behind_a_balancer() {
+    let mut world = World::new(1);
+    let behind = world.servers[0].url.replace("https://", "");
+    let balancer = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    world.options.apiservers = vec![balancer.local_addr().unwrap().to_string()];
+    let frozen = tokio::sync::watch::Sender::new(BTreeSet::new());
+    let freezing = frozen.subscribe();
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = balancer.accept().await {
+            let mut server = tokio::net::TcpStream::connect(&behind).await.unwrap();
+            let (own, mut freezing) = (server.local_addr().unwrap(), freezing.clone());
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    _ = freezing.wait_for(|it| it.contains(&own)) => {}
+                    _ = tokio::io::copy_bidirectional(&mut client, &mut server) => return,
+                }
+                std::future::pending().await
+            });
+        }
+    });
+    let (gateway, robot) = (world.ready_gateway().await, uncertified());
+    let used = || BTreeSet::from_iter(world.seen("/first").iter().map(|it| it.connection));
+    // Until a connection is used again, so that the next read would take one too.
+    while used().len() == world.seen("/first").len() {
+        let first = get(&gateway, &robot, "/first", &FORGED[..1]).await;
+        axum::body::to_bytes(first.into_body(), 100).await.unwrap();
+        tokio::task::yield_now().await;
+    }
+    frozen.send_replace(used());
+    tokio::task::yield_now().await;
+    let second = within_a_minute(get(&gateway, &robot, "/second", &FORGED[..1])).await;
+    assert_eq!(source(&second), world.servers[0].url);
 }
 
 #[tokio::test]
@@ -210,6 +268,7 @@ async fn strangers_who_never_finish_their_requests_hold_up_neither_a_good_token_
 #[tokio::test]
 async fn a_request_that_asked_for_no_upgrade_gets_no_tunnel() {
     let world = World::new(1);
-    let answer = get(&world.start(), &uncertified(), "/exec", &[]).await;
+    // Its broken escape gets it a connection with HTTP/1.1, which alone can switch protocols.
+    let answer = get(&world.start(), &uncertified(), "/exec%", &[]).await;
     assert_eq!(source(&answer), "502");
 }

@@ -61,6 +61,8 @@ struct Follower {
     refused_since: Option<Instant>,
     /// When the head stood at which revision, oldest first.
     ages: VecDeque<(Instant, Revision)>,
+    /// The latest revision that has left `ages`.
+    aged: Revision,
 }
 
 /// Writes `history` for as long as it can be continued. `settings` bound its window.
@@ -135,6 +137,7 @@ pub async fn follow(
         loss: None,
         refused_since: None,
         ages: VecDeque::new(),
+        aged: Revision(0),
     };
     drop(view);
     follower.matcher.limit_past(Revision(defined_at.max(1) - 1));
@@ -285,6 +288,8 @@ impl Follower {
                 self.matcher.note_compacted_past(floor, &revisions)
             }
             Past::Forgotten(below) => self.forgotten_below = self.forgotten_below.max(below),
+            Past::Unlike(below) => self.matcher.limit_past(below),
+            Past::Unanswered => {}
         }
     }
 
@@ -378,7 +383,8 @@ impl Follower {
         let (matcher, known) = (&self.matcher, self.matcher.past_floor());
         if wanted < known && matcher.lowest() < known {
             let (mirror, wanted) = (self.shown.mirror.clone(), wanted.max(matcher.lowest()));
-            return Some(past::in_store(mirror, self.keys.clone(), wanted, known).boxed());
+            let looking = past::in_store(mirror, self.keys.clone(), wanted, known);
+            return Some(past::if_alike(self.archive.clone(), wanted, looking).boxed());
         }
         let (quiet, archive) = (matcher.quiet(), self.archive.clone());
         let may_be_quiet =
@@ -403,11 +409,14 @@ impl Follower {
 
     fn trim(&mut self, limit: usize) {
         let (now, view) = (Instant::now(), self.matcher.draft());
-        let mut floor = view.floor_to_fit(limit);
         let is_old = |(at, _): &mut (Instant, Revision)| now - *at >= self.settings.window_age;
         while let Some((_, aged)) = self.ages.pop_front_if(is_old) {
-            floor = floor.max(aged);
+            self.aged = aged;
         }
+        let held = (self.shown.holds).lowest(view.floor, self.settings.window_age);
+        // A watch that resumes at a revision needs that revision's own events too.
+        let aged = held.map_or(self.aged, |held| self.aged.min(held - 1));
+        let floor = view.floor_to_fit(limit).max(aged);
         self.ages.push_back((now, view.revision()));
         self.matcher.trim(floor);
     }

@@ -22,7 +22,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_history::{History, HistoryId, Reader, Revision};
 use tidemark_kube::Catalog;
-use tidemark_mirror::{Era, Index, Mirror, Need, View};
+use tidemark_mirror::{Era, Hold, Holds, Index, Mirror, Need, View};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -75,6 +75,7 @@ pub struct Shown {
     /// The lowest revision that a reader waits for the window to reach back to.
     wanted_past: Mutex<Option<Revision>>,
     is_window_wanted: AtomicBool,
+    holds: Holds,
     /// Has the follower look at the mirror and at the readers' wishes. It is woken by the kind's
     /// own events, but not by those of the others.
     nudge: Notify,
@@ -105,6 +106,7 @@ impl Shown {
             }),
             wanted_past: Mutex::default(),
             is_window_wanted: false.into(),
+            holds: Holds::default(),
             nudge: Notify::new(),
             give_up: CancellationToken::new(),
             has_stopped: CancellationToken::new(),
@@ -225,5 +227,9 @@ impl ShownKind for Shown {
 
     fn was_quiet_from(&self, revision: Revision) -> bool {
         self.reach.borrow().quiet_from <= revision
+    }
+
+    fn hold_window(&self, revision: Revision) -> Hold {
+        self.holds.hold(revision)
     }
 }

@@ -1,11 +1,14 @@
 //! Finds out what happened to a kind before its history began, for watchers that resume.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use tidemark_gateway::{Archive, Replayed};
 use tidemark_history::{KeyRange, Revision, Topic};
 use tidemark_mirror::{Event, Mirror};
+
+const RETRY: Duration = Duration::from_millis(250);
 
 /// What was found out about the revisions after `floor`.
 pub enum Past {
@@ -22,6 +25,26 @@ pub enum Past {
     },
     /// Nothing can be learnt from below this revision.
     Forgotten(Revision),
+    /// Below this revision, objects may have had another form.
+    Unlike(Revision),
+    /// kube-apiserver did not answer, so those who still wait have to ask again.
+    Unanswered,
+}
+
+/// The outcome of `looking`, if a watcher at `wanted` holds objects as they are shown now.
+pub async fn if_alike(
+    archive: Arc<dyn Archive>,
+    wanted: Revision,
+    looking: impl Future<Output = Past>,
+) -> Past {
+    match archive.may_have_differed_at(wanted.0).await {
+        Some(false) => looking.await,
+        Some(true) => Past::Unlike(wanted + 1),
+        None => {
+            tokio::time::sleep(RETRY).await;
+            Past::Unanswered
+        }
+    }
 }
 
 /// The store's events under `keys` from after `wanted`, or as far back as it has them, up to `through`.

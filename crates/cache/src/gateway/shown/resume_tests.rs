@@ -48,6 +48,10 @@ impl ShownKind for WithoutStore {
     fn was_quiet_from(&self, revision: Revision) -> bool {
         self.0.was_quiet_from(revision)
     }
+
+    fn hold_window(&self, revision: Revision) -> tidemark_mirror::Hold {
+        self.0.hold_window(revision)
+    }
 }
 
 /// The empty window of an abandoned history would pass for a quiet one, and the watch would stay
@@ -89,6 +93,10 @@ struct StartedAtFive;
 
 #[async_trait::async_trait]
 impl Archive for StartedAtFive {
+    async fn may_have_differed_at(&self, _: i64) -> Option<bool> {
+        Some(false)
+    }
+
     async fn fetch(&self, _: &str, _: &[u8], _: i64) -> Result<Version, Unfetched> {
         unreachable!("a quiet past needs no version")
     }
