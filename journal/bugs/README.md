@@ -94,9 +94,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a restore of etcd, an old Range was answered from the new history](old_range_crosses_restore.md)
 - [After a restore of etcd, a Range at a reused revision was answered from the new history](range_at_reused_revision.md)
 - [After a restore of etcd, a watch outside the prefix resumed with a gap](passed_on_watch_crosses_restore.md)
-- [If the store pauses while a rolling restart removes the last declaration from `--collections`, a watch can resume across that change, and its client keeps the wrong objects](brief_outage_hides_old_definition.md) (**open**)
-- [A wrong `--prefix` lists nothing, with no error, if 500 or more plain keys lie directly in the objects' real root and sort before them](search_skips_objects_beside_flat_keys.md) (**open**)
-- [A cache that was frozen while `--collections` changed can serve a list under the old definition, from which a new cache then resumes](woken_cache_crosses_definition.md) (**open**)
+- [A pause of the store let a watch resume across a removed declaration](brief_outage_hides_old_definition.md)
+- [The search for misplaced objects skipped those below a directory of many keys](search_skips_objects_beside_flat_keys.md)
+- [A cache that woke from a freeze served under a definition that had been dropped](woken_cache_crosses_definition.md)
 - [`overrule --revision` took a revision that the survivor had confirmed](overrule_takes_confirmed_revision.md)
 - [A learner went on serving a fork](learner_keeps_serving_fork.md)
 - [A cache on a node that was cut off streamed a stale list](cut_off_node_streams_stale_state.md)

@@ -1,13 +1,17 @@
-# If the store pauses while a rolling restart removes the last declaration from `--collections`, a watch can resume across that change, and its client keeps the wrong objects
+# A pause of the store let a watch resume across a removed declaration
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of this release's fixes.
 
 **How it showed.** A declaration was removed in a rolling restart, and the store paused for 2 s as the clients moved to the new cache. They resumed with no 410, and kept the wrong objects, in 3 of 3 runs.
 
-**Cause.** A cache with only built-in kinds waits 1 s for the [record of definitions](resume_across_new_definition.md), and then serves a resume from after its own start (`wait_for_definitions` in `crates/cache/src/http/definitions/mod.rs`). It does not end that watch once it has read the record.
+**Cause.** A cache with only built-in kinds first read the [record of definitions](resume_across_new_definition.md) at its first list or watch. So that stale reads would go on in an outage, it served without the record after 1 s.
 
-**Fix.** None has been tried yet.
+**Fix.** No cache serves a list or a watch without the record. Each reads it from its start, so it knows it when an outage begins. Until its first list or watch, one with only built-in kinds still writes nothing.
 
-**Test.** `bugs/scripts/brief_outage_hides_old_definition.py`, which is expected to fail.
+**Test.** `a_cache_that_has_not_read_the_record_neither_lists_nor_resumes` in `crates/tidemark/tests/cluster/http_api/definitions.rs`. It replaces a test that expected such a cache to list.
+
+**Cost.** A cache on its own that serves only etcd's clients now also reads one key a second.
+
+**Tried and failed.** I set aside ending such watches once the record is read. That leaves the lists, from which a client can resume at another cache.

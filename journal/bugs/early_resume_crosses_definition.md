@@ -10,9 +10,9 @@ resumed with no 410.
 **Cause** A cache with only built-in kinds serves without the record if it cannot read that for a second. The second counted from the first request,
 and the cache took its own first revision for one that it had served.
 
-**Fix** The second counts from when the cache could serve, and a resume from its first revision always waits for the record.
+**Fix** The second counts from when the cache could serve, and a resume from its first revision always waits for the record. [Now every read does](brief_outage_hides_old_definition.md).
 
-**Test** `a_cache_that_has_not_read_the_record_resumes_nobody_from_its_first_revision` in `crates/tidemark/tests/cluster/http_api/definitions.rs`.
+**Test** `a_cache_that_has_not_read_the_record_neither_lists_nor_resumes` in `crates/tidemark/tests/cluster/http_api/definitions.rs`.
 
 **Cost** Such a resume gets a 429 while the record has never been read and the store cannot be reached.
 

@@ -19,8 +19,8 @@ s, so that the others know of it.
 `crates/tidemark/tests/cluster/http_api/definitions.rs`.
 
 **Cost** Each cache reads one key a second. The first list or watch at a cache waits for one read. While definitions differ, the watchers concerned
-list again instead of resuming. Three gaps are left. A cache that was frozen or cut off for over 5 s during a dispute serves under its meaning for a
-second or two before the others know again. Caches of 0.4.0 record nothing. And a change of `--prefix` looks like another tenant.
+list again instead of resuming. Two gaps are left, since [that of a frozen cache](woken_cache_crosses_definition.md) is closed.
+Caches of 0.4.0 record nothing. And a change of `--prefix` looks like another tenant.
 
 **Tried and failed** I set two designs aside without building them. If superseded caches stopped serving, one cache that was started without the file
 would stop all others. A lease for each cache would make every cluster write.

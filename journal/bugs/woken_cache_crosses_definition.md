@@ -1,13 +1,17 @@
-# A cache that was frozen while `--collections` changed can serve a list under the old definition, from which a new cache then resumes
+# A cache that woke from a freeze served under a definition that had been dropped
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of this release's fixes.
 
 **How it showed.** A cache with the old file was paused while the first new one started. A client listed at it as it woke, resumed at the new one with no 410, and kept a deleted object, in 2 of 2 runs.
 
-**Cause.** The woken cache serves on what it last read of the [record of definitions](resume_across_new_definition.md), however old. The new cache does not end an open watch when the dispute comes back (`crates/cache/src/http/definitions/mod.rs`).
+**Cause.** The woken cache served on what it last read of the [record of definitions](resume_across_new_definition.md), however old. Its open watches had the same fault.
 
-**Fix.** None has been tried yet.
+**Fix.** A look at the record is a lease of 4 s, and others wait 5 s before they drop a meaning or serve under a new one. A cache sends lists, events and bookmarks, and accepts resumes, only at revisions that the store had reached before its lease ended. So stale reads go on in an outage, and anything newer waits for the next look. A cache that finds that it may have been dropped ends those watches and announces itself again, as at its start. A list at an exact revision is judged like a later page, since a cache that is cut off would let its client go on from there.
 
-**Test.** `bugs/scripts/woken_cache_crosses_definition.py`, which is expected to fail.
+**Test.** `a_cache_whose_definition_has_been_dropped_hands_out_no_later_revision` and `no_list_begins_at_a_revision_of_another_definition` in `crates/tidemark/tests/cluster/http_api/definitions.rs`.
+
+**Cost.** After a freeze or an outage of over 3 s, the first answer waits for one more round trip. The record is read on the probes' connection, and again every half second while there is no answer, so that it fails only when they do. Each write of a watcher reads the clock once more. The lease needs a clock that runs while the cache is frozen, which that of a suspended machine may not.
+
+**Tried and failed.** I set aside ending the new cache's watches when the dispute returns. The old cache may die before it has told anybody.

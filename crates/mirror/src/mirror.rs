@@ -209,6 +209,11 @@ impl Mirror {
         self.upstream.members.preferred().passing_on()
     }
 
+    /// The connection of that probe while it lasts, for a tiny call that must not queue behind clients' calls.
+    pub fn probed_channel(&self) -> Option<Channel> {
+        self.upstream.members.preferred().probed_channel()
+    }
+
     /// A new connection to the same member.
     pub fn dedicated_channel(&self) -> Channel {
         self.upstream.members.preferred().dial()

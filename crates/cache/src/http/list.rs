@@ -64,15 +64,18 @@ pub async fn list(
     limit: Option<u64>,
     continued: Option<HistoryId>,
 ) -> Result<Response<Body>, Status> {
+    // Also for a first page, since a cache that is cut off would let its client go on from there.
+    if let Freshness::Exact(revision) = freshness {
+        call.require_same_definition(revision).await?;
+    }
     let (view, snapshot) = match (continued, freshness) {
         (Some(identity), Freshness::Exact(revision)) => {
-            call.require_same_definition(revision)?;
             call.continued_state(identity, revision).await?
         }
         _ => call.snapshot(freshness).await?,
     };
     let (identity, revision) = (view.identity, snapshot.revision);
-    call.note_list(revision);
+    call.hand_out(revision).await?;
     let bad =
         Unreadable::find(&view, &snapshot, &call.read).map_err(|bad| call.unreadable(&bad))?;
     let selection = Selection::new(&view, snapshot, &call.read);

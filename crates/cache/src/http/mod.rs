@@ -110,6 +110,7 @@ impl HttpApi {
     pub(crate) fn tick(&self, now: Ticks) {
         let (allowance, dropped) = (self.snapshot_allowance(), &self.metrics.stalled_dropped);
         (self.transfers).tick(now, allowance, &self.scheduler, dropped);
+        self.definitions.lease.keep_up_with(&self.mirror);
         self.readers.tick(now);
         self.blocks.tick(now);
     }

@@ -36,7 +36,7 @@ impl Call {
             }
         }
         let latest = self.fresh_view(Need::Changes).await?;
-        self.note_list(latest.revision());
+        self.hand_out(latest.revision()).await?;
         Err(Status::continue_expired(&Continue {
             identity: latest.identity,
             revision: latest.revision(),

@@ -241,8 +241,8 @@ async fn dispatch(call: &Arc<Call>, request: &Parts) -> Result<Response<Body>, S
     let is_urgent = call.read.selector.is_narrow() && !matches!(call.read.verb, Verb::Get(_));
     let _urgent = is_urgent.then(|| call.api.scheduler.urgent());
     let is_get = matches!(call.read.verb, Verb::Get(_));
-    if call.shown.is_none() && !is_get && !call.api.definitions.are_known() {
-        Box::pin(call.wait_for_definitions()).await?;
+    if call.shown.is_none() && !is_get {
+        call.wait_for_definitions().await?;
     }
     call.rule_out_misplaced().await?;
     match call.read.verb {

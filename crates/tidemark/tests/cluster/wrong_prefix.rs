@@ -135,6 +135,22 @@ async fn objects_under_another_root_are_found_behind_thousands_of_custom_ones() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn objects_are_found_below_a_directory_whose_own_keys_fill_a_page() {
+    let cluster = store_with_caches(&[]).await;
+    let store = cluster.stores[0].etcd();
+    let locks = (0..600).map(|nth| (format!("/zone/lock-{nth}"), String::new()));
+    for some in Vec::from_iter(locks).chunks(100) {
+        store.put_all(some.to_vec()).await;
+    }
+    store.put("/zone/west/pods/default/a", "{}").await;
+    for cache in &cluster.caches {
+        cache.start();
+        cache.listening().await;
+        assert_eq!(cache.http().get(ON_N1).await.status, 429);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_empty_store_is_served_and_no_bookmark_passes_the_first_object_elsewhere() {
     let cluster = store_with_caches(&["--prefix=/registy", "--window-age=1s"]).await;
     cluster.caches.iter().for_each(Node::start);
@@ -244,7 +260,7 @@ async fn a_cache_with_an_empty_prefix_does_not_read_the_other_keys_again_for_eac
         store.etcd().put("/apps/counter", "").await;
         assert!(cache.http().names(ON_N1).await.is_empty());
     }
-    // The cache reads the record of definitions at its first use, and then once a second.
+    // The cache reads the record of definitions once a second.
     let made = store.metric(ranges).await - before;
     assert!(made <= began.elapsed().as_secs_f64() + 2.0, "{made}");
 }

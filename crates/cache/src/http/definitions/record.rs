@@ -5,13 +5,14 @@
 //! dropped, and every revision up to then may have been served under it.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tidemark_history::Revision;
 use tidemark_kube::Meaning;
 use tokio::time::Instant;
 
-use crate::timing::{DEFINITIONS_INTERVAL, DEFINITIONS_SILENCE};
+use crate::timing::DEFINITIONS_SILENCE;
 
 /// By the meanings' names.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -48,8 +49,14 @@ pub struct Sightings(HashMap<(String, String), (u64, Instant)>);
 
 impl Record {
     /// Adds `own`, or keeps it alive, and drops the meanings that no cache has any longer. The
-    /// record was read at `revision`.
-    pub fn amend(&mut self, own: &Meaning, seen: &mut Sightings, revision: Revision, now: Instant) {
+    /// record was read at `revision`, some time `during` that span.
+    pub fn amend(
+        &mut self,
+        own: &Meaning,
+        seen: &mut Sightings,
+        revision: Revision,
+        during: &Range<Instant>,
+    ) {
         if !self.0.contains_key(&own.name) && own.is_built_in() {
             return;
         }
@@ -64,17 +71,17 @@ impl Record {
         }
         let before = entry.meanings.len();
         entry.meanings.retain(|text, count| {
-            let sighting = seen.0.entry((own.name.clone(), text.clone()));
-            let sighting = sighting.or_insert((*count, now));
-            if sighting.0 != *count {
-                *sighting = (*count, now);
-            }
-            let unchanged_for = now - sighting.1;
+            let key = (own.name.clone(), text.clone());
+            let earlier = seen.0.get(&key).copied();
+            let unchanged = earlier.filter(|(earlier, _)| earlier == count);
+            let sighting = unchanged.unwrap_or((*count, during.end));
+            seen.0.insert(key, sighting);
             // Of many caches with one meaning, only the first in each interval writes.
-            if *text == own.text && unchanged_for >= DEFINITIONS_INTERVAL {
+            let has_risen = earlier.is_some() && unchanged.is_none();
+            if *text == own.text && !has_risen {
                 *count += 1;
             }
-            *text == own.text || unchanged_for < DEFINITIONS_SILENCE
+            *text == own.text || during.start - sighting.1 < DEFINITIONS_SILENCE
         });
         if entry.meanings.len() < before {
             entry.since = revision.0 + 1;

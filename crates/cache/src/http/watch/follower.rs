@@ -137,6 +137,11 @@ impl Follower {
         })
     }
 
+    /// Nothing that it has rendered is of a later revision.
+    pub fn revision(&self) -> Revision {
+        self.cursor.position()
+    }
+
     pub fn position(&self) -> Position {
         let at = self.cursor.position();
         if self.cursor.has_deferred() {

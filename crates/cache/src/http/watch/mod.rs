@@ -70,6 +70,7 @@ async fn with_state(
     let view = call.fresh_view(need).await?;
     let view = call.view_from(view, not_older_than, need).await?;
     let (view, state) = call.resumable_state(view).await;
+    call.wait_until_covered(state.revision).await?;
     let (transfer, revision) = (open_transfer(call)?, state.revision);
     let bad = Unreadable::find(&view, &state, &call.read).map_err(|bad| call.unreadable(&bad))?;
     if let Some(record) = bad.selected {
@@ -172,7 +173,7 @@ async fn resume(
                 return Err(call.retry_later(Unproven::Stale));
             }
         }
-        call.require_same_definition(revision)?;
+        call.require_same_definition(revision).await?;
         // This comes first, because the history may be replaced while it waits.
         let view = call.view_back_to(need, oldest_needed).await?;
         if view.floor > oldest_needed {

@@ -157,7 +157,7 @@ impl Search {
         Ok(answer.has_same_prefix && answer.has_right_prefix)
     }
 
-    /// A misplaced key in `range`. It reads to the end, but skips the rest of a directory that fills a page.
+    /// A misplaced key in `range`. It skips nothing, since objects may lie below any directory.
     async fn find_object(&mut self, mut range: KeyRange) -> anyhow::Result<Option<Bytes>> {
         let (upstream, mut limit) = (self.source.upstream.clone(), FIRST_PAGE_KEYS);
         loop {
@@ -166,11 +166,7 @@ impl Search {
             let (None, Some(last)) = (found, page.get(limit as usize - 1)) else {
                 return Ok(found.cloned());
             };
-            let slash = last.iter().rposition(|&byte| byte == b'/');
-            let directory = slash.filter(|&at| at > 0).map(|at| &last[..=at]);
-            let directory = directory.filter(|it| page[0].starts_with(it));
-            let beyond = directory.and_then(|it| KeyRange::prefix(it).end);
-            range.start = beyond.unwrap_or_else(|| KeyRange::successor(last));
+            range.start = KeyRange::successor(last);
             (limit, self.was_long) = (MAX_PAGE_KEYS.min(2 * limit), true);
         }
     }

@@ -1,6 +1,8 @@
 //! No watch and no paged list goes on under another definition than it began with.
 
 use std::ops::ControlFlow::Continue;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use tidemark_net::Role;
 use tidemark_net::pki::Subject;
@@ -140,22 +142,79 @@ async fn a_cache_that_cannot_record_its_definition_resumes_nobody_from_before_it
     }
 }
 
-#[tokio::test]
-async fn a_cache_that_has_not_read_the_record_resumes_nobody_from_its_first_revision() {
-    let mut cluster = Cluster::start(1, 0).await;
-    let first = cluster.stores[0].etcd().put_pod("a", "n1").await;
-    start_cache_behind(
-        &mut cluster,
-        &["--allow-empty-prefix"],
-        |request| match request.uri().path().ends_with("/Range") {
+/// Starts a cache that can follow the store, but cannot read the record while the flag is set.
+async fn start_cache_kept_from_record(
+    cluster: &mut Cluster,
+    arguments: &[&str],
+    is_kept: bool,
+) -> Arc<AtomicBool> {
+    let is_kept = Arc::new(AtomicBool::new(is_kept));
+    let flag = is_kept.clone();
+    let arguments = [arguments, &["--allow-empty-prefix"]].concat();
+    start_cache_behind(cluster, &arguments, move |request| {
+        match flag.load(SeqCst) && request.uri().path().ends_with("/Range") {
             true => refuse(Status::unavailable("")),
             false => Continue(request),
-        },
-    )
+        }
+    })
     .await;
-    cluster.ready().await;
+    cluster.caches.last().unwrap().ready().await;
+    is_kept
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_that_has_not_read_the_record_neither_lists_nor_resumes() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let first = cluster.stores[0].etcd().put_pod("a", "n1").await;
+    let is_kept = start_cache_kept_from_record(&mut cluster, &[], true).await;
+    let later = cluster.stores[0].etcd().put_pod("b", "n1").await;
     let http = cluster.caches[0].http();
-    assert_eq!(http.names(PODS).await, ["a"]);
-    let resumed = http.try_send("GET", &watch_path(first, "")).await;
-    assert_eq!(resumed.unwrap().status(), 429);
+    let status = async |path: &str| http.try_send("GET", path).await.unwrap().status();
+    let paths = [watch_path(first, ""), watch_path(later, ""), PODS.into()];
+    let statuses = futures::future::join_all(paths.iter().map(|path| status(path))).await;
+    assert_eq!(statuses, [429; 3]);
+    is_kept.store(false, SeqCst);
+    assert_eq!(http.names(PODS).await, ["a", "b"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_whose_definition_has_been_dropped_hands_out_no_later_revision() {
+    let mut cluster = start_with_tasks().await;
+    cluster.caches[0].kill();
+    let file = declare(&cluster, "own", "");
+    let is_kept = start_cache_kept_from_record(&mut cluster, &[&file], false).await;
+    let (on_n1, http) = (format!("{TASKS}?{ON_N1}"), cluster.caches[1].http());
+    let before = revision_of(&http.json(&on_n1).await);
+    let resume = format!("{on_n1}&watch=true&resourceVersion={before}");
+    let mut watch = http.watch(&resume).await;
+
+    is_kept.store(true, SeqCst);
+    declare(&cluster, "own", "paths = { host = 'wish' }");
+    let (old, new) = (&cluster.caches[1], &cluster.caches[0]);
+    new.start();
+    new.ready().await;
+    let key = "/registry/example.com/tasks/a/late";
+    cluster.stores[0].etcd().put(key, r#"{"host":"n1"}"#).await;
+    let (listed, event) = tokio::join!(http.get(&on_n1), watch.try_next());
+    assert_eq!((listed.status, event.unwrap()), (429, None));
+
+    // It serves again only once the other cache knows of it.
+    is_kept.store(false, SeqCst);
+    let listed = eventually("a list", async || {
+        Some(old.http().get(&on_n1).await).filter(|it| it.status == 200)
+    })
+    .await;
+    assert!(has_expired(&cluster, new, ON_N1, revision_of(&listed.json())).await);
+}
+
+#[tokio::test]
+async fn no_list_begins_at_a_revision_of_another_definition() {
+    let cluster = start_with_tasks().await;
+    let (cache, http) = (&cluster.caches[0], cluster.caches[0].http());
+    let before = revision_of(&http.json(TASKS).await);
+    declare(&cluster, "own", "paths = { host = 'wish' }");
+    cache.restart().await;
+    let exact = format!("{TASKS}?resourceVersion={before}&resourceVersionMatch=Exact");
+    assert_eq!(http.get(&exact).await.status, 200);
+    assert_eq!(http.get(&format!("{exact}&{ON_N1}")).await.status, 410);
 }

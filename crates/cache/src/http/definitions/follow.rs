@@ -1,0 +1,222 @@
+//! Reads and amends the record in the store, and renews the cache's lease with each look.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tidemark_history::Revision;
+use tidemark_mirror::{Era, Mirror, Need};
+use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget, TargetUnion};
+use tidemark_proto::etcdserverpb::kv_client::KvClient;
+use tidemark_proto::etcdserverpb::request_op::Request::RequestPut;
+use tidemark_proto::etcdserverpb::{
+    Compare, PutRequest, RangeRequest, RangeResponse, RequestOp, TxnRequest,
+};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tonic::transport::Channel;
+use tonic::{Code, Status};
+
+use super::record::{Record, Sightings, Validity};
+use super::{Definitions, Knowledge, has_dispute};
+use crate::http::HttpApi;
+use crate::timing::{
+    DEFINITIONS_INTERVAL, DEFINITIONS_LEASE, DEFINITIONS_RENEWAL, DEFINITIONS_RETRY_PAUSE,
+    DEFINITIONS_SILENCE, DEFINITIONS_TIMEOUT,
+};
+
+/// What one look at the record came to.
+enum Outcome {
+    /// The record as the look left it, and the revision at which it was read.
+    Recorded(Record, Revision),
+    /// Another cache wrote first.
+    Overtaken,
+    /// The store is full or denies the key, or its value is no record. This much could be read.
+    Refused(Record, String),
+}
+
+/// Since when the other caches are bound to reckon with this one's meanings.
+#[derive(Default)]
+struct Standing {
+    /// When the last look began.
+    looked: Option<Instant>,
+    /// The start of the lease that it earned.
+    lease_start: Option<Instant>,
+    /// For each position in `own` that has lost a meaning, the revision since which it has lost none.
+    drops: Vec<(usize, Revision)>,
+    /// When the cache entered a dispute that the others may not know of yet.
+    announced: Option<Instant>,
+}
+
+impl Standing {
+    /// Takes in a look that began at `looked`, and returns the start of the lease that it earns.
+    fn advance(&mut self, looked: Instant, limits: &[(usize, Validity)]) -> Instant {
+        let now = Instant::now();
+        let drops = limits.iter().map(|(position, it)| (*position, it.since));
+        let drops = Vec::from_iter(drops.filter(|(_, since)| *since > Revision(0)));
+        let may_be_new = (self.lease_start)
+            .is_none_or(|start| start + DEFINITIONS_LEASE <= now && drops != self.drops);
+        let (previous, is_disputed) = (self.looked.replace(looked), has_dispute(limits));
+        self.drops = drops;
+        self.announced = (may_be_new.then_some(now).or(self.announced))
+            .filter(|it| is_disputed && looked < *it + DEFINITIONS_SILENCE);
+        // Of a disputed meaning, a look shows only that some cache has spoken for it since the last.
+        *(self.lease_start).insert(previous.filter(|_| is_disputed).unwrap_or(looked))
+    }
+}
+
+fn store_of(mirror: &Mirror) -> Result<KvClient<Channel>, Status> {
+    let channel = mirror.probed_channel().map(KvClient::new);
+    channel.ok_or_else(|| Status::unavailable("no member answers"))
+}
+
+impl Definitions {
+    /// Asks again while there is no answer, since the mirror may have left a frozen member meanwhile.
+    async fn read(&self, mirror: &Mirror) -> Result<RangeResponse, Status> {
+        let ask = async || {
+            let request = RangeRequest {
+                key: self.key.clone(),
+                ..RangeRequest::default()
+            };
+            store_of(mirror)?.range(request).await
+        };
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            attempts.push(ask());
+            if let Ok(Some(answer)) = timeout(DEFINITIONS_INTERVAL / 2, attempts.next()).await {
+                return answer.map(tonic::Response::into_inner);
+            }
+        }
+    }
+
+    /// Reads the record. With `seen`, it also amends it if need be.
+    async fn look(&self, mirror: &Mirror, seen: Option<&mut Sightings>) -> anyhow::Result<Outcome> {
+        let is_refusal =
+            |it: &Status| matches!(it.code(), Code::PermissionDenied | Code::ResourceExhausted);
+        let began = Instant::now();
+        let mut answer = match self.read(mirror).await {
+            Err(why) if why.code() == Code::PermissionDenied => {
+                return Ok(Outcome::Refused(Record::default(), why.message().into()));
+            }
+            answer => answer?,
+        };
+        let revision = Revision(answer.header.unwrap_or_default().revision);
+        let stored = answer.kvs.pop();
+        let found = match stored.as_ref().map(|it| serde_json::from_slice(&it.value)) {
+            Some(Err(why)) => return Ok(Outcome::Refused(Record::default(), why.to_string())),
+            Some(Ok(found)) => found,
+            None => Record::default(),
+        };
+        let (mut amended, during) = (found.clone(), began..Instant::now());
+        if let Some(seen) = seen {
+            (self.own.iter()).for_each(|own| amended.amend(own, seen, revision, &during));
+        }
+        if amended == found {
+            return Ok(Outcome::Recorded(found, revision));
+        }
+        let unchanged = Compare {
+            key: self.key.clone(),
+            target: CompareTarget::Mod.into(),
+            result: CompareResult::Equal.into(),
+            target_union: Some(TargetUnion::ModRevision(
+                stored.map_or(0, |it| it.mod_revision),
+            )),
+            ..Compare::default()
+        };
+        let put = RequestPut(PutRequest {
+            key: self.key.clone(),
+            value: serde_json::to_vec(&amended)?.into(),
+            ..PutRequest::default()
+        });
+        let write = TxnRequest {
+            compare: vec![unchanged],
+            success: vec![RequestOp { request: Some(put) }],
+            failure: Vec::new(),
+        };
+        Ok(match store_of(mirror)?.txn(write).await {
+            Err(why) if is_refusal(&why) => Outcome::Refused(found, why.message().into()),
+            Ok(answer) if !answer.get_ref().succeeded => Outcome::Overtaken,
+            answer => answer.map(|_| Outcome::Recorded(amended, revision))?,
+        })
+    }
+
+    fn limits_in(&self, record: &Record, started: Revision) -> Vec<(usize, Validity)> {
+        let all = self.own.iter().map(|own| record.validity(own, started));
+        all.enumerate()
+            .filter(|(_, it)| *it != Validity::default())
+            .collect()
+    }
+
+    /// Waits until the next look is `due`, or a client waits for it.
+    async fn rest_until(&self, due: Instant) {
+        sleep(DEFINITIONS_RETRY_PAUSE).await;
+        _ = timeout_at(due, self.wanted.notified()).await;
+    }
+}
+
+impl HttpApi {
+    /// Keeps the record and this cache's knowledge of it up to date.
+    pub(crate) async fn follow_definitions(self: Arc<Self>) {
+        let (definitions, mirror) = (&self.definitions, &self.mirror);
+        if definitions.own.is_empty() {
+            return;
+        }
+        let first = (mirror.history()).wait_until(|view| view.indexes.era != Era::NONE);
+        let started = first.await.revision().max(mirror.probed_revision());
+        let (mut seen, mut standing) = (Sightings::default(), Standing::default());
+        let mut has_warned = false;
+        loop {
+            let (looked, era, takes_part) =
+                (Instant::now(), mirror.era(), definitions.takes_part());
+            let look = definitions.look(mirror, takes_part.then_some(&mut seen));
+            let (record, read_at) = match timeout(DEFINITIONS_TIMEOUT, look).await {
+                Ok(Ok(Outcome::Recorded(record, read_at))) => (record, read_at),
+                Ok(Ok(Outcome::Refused(record, why))) => {
+                    if !definitions.are_built_in() && !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!(key = ?definitions.key, why, "cannot record the definitions of the collections, so watches of those that are not recorded cannot resume from before this cache's start");
+                    }
+                    (record, Revision(0))
+                }
+                Ok(Ok(Outcome::Overtaken)) => {
+                    sleep(self.jitter(DEFINITIONS_RETRY_PAUSE..2 * DEFINITIONS_RETRY_PAUSE)).await;
+                    continue;
+                }
+                Ok(Err(_)) | Err(_) => {
+                    // The other caches may not have reached the store either.
+                    seen = Sightings::default();
+                    match definitions.hold_up_reads() {
+                        true => sleep(DEFINITIONS_RETRY_PAUSE).await,
+                        false => (definitions.rest_until(looked + DEFINITIONS_INTERVAL / 2)).await,
+                    }
+                    continue;
+                }
+            };
+            let limits = definitions.limits_in(&record, started);
+            let next = Instant::now() + DEFINITIONS_INTERVAL;
+            if has_dispute(&limits) && !takes_part {
+                standing = Standing::default();
+                definitions.knowledge.send_replace(Knowledge::None);
+                definitions.rest_until(next).await;
+                continue;
+            }
+            let lease_start = standing.advance(looked, &limits);
+            if standing.announced.is_some() {
+                definitions.knowledge.send_replace(Knowledge::Announcing);
+                sleep_until(next).await;
+                continue;
+            }
+            // A mirror hears of the record's revision only when it asks, and a list from before
+            // that could not be followed by a watch.
+            let since = limits.iter().map(|(_, validity)| validity.since).max();
+            let has_announced = has_dispute(&limits) && !definitions.are_known();
+            if has_announced || since > Some(mirror.history().view().revision()) {
+                _ = timeout(DEFINITIONS_INTERVAL, mirror.fresh_view(Need::Changes)).await;
+            }
+            definitions.publish(limits);
+            definitions.lease.cover(era, read_at);
+            definitions.lease.extend_to(lease_start + DEFINITIONS_LEASE);
+            // The limits had to be in place before the lease. This wakes those who wait for both.
+            definitions.knowledge.send_modify(|_| {});
+            (definitions.rest_until(next.min(lease_start + DEFINITIONS_RENEWAL))).await;
+        }
+    }
+}

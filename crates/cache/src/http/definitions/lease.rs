@@ -1,0 +1,56 @@
+//! For which revisions a cache's last look at the record still holds.
+//!
+//! Other caches neither serve under a new meaning nor drop ours until the lease has ended. So the
+//! look holds for every revision that the store had reached by then, and for no later one.
+
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use parking_lot::Mutex;
+use tidemark_history::Revision;
+use tidemark_mirror::{Era, Mirror};
+use tokio::time::Instant;
+
+pub struct Lease {
+    origin: Instant,
+    /// In milliseconds after `origin`. Every write of a watcher reads it, so it takes no lock.
+    end: AtomicU64,
+    /// What remains covered after the end. Stale reads go on with that while the store is away.
+    covered: Mutex<(Era, Revision)>,
+}
+
+impl Lease {
+    pub fn new() -> Self {
+        Self {
+            origin: Instant::now(),
+            end: AtomicU64::new(0),
+            covered: Mutex::default(),
+        }
+    }
+
+    pub fn extend_to(&self, end: Instant) {
+        (self.end).fetch_max((end - self.origin).as_millis() as u64, SeqCst);
+    }
+
+    fn is_running(&self) -> bool {
+        (self.origin.elapsed().as_millis() as u64) < self.end.load(SeqCst)
+    }
+
+    pub fn cover(&self, era: Era, revision: Revision) {
+        let mut covered = self.covered.lock();
+        *covered = (era, revision).max(*covered);
+    }
+
+    /// Covers what the mirror has heard of, unless the lease has ended.
+    pub fn keep_up_with(&self, mirror: &Mirror) {
+        let view = mirror.history().view();
+        let revision = view.revision().max(mirror.probed_revision());
+        if self.is_running() {
+            self.cover(view.indexes.era, revision);
+        }
+    }
+
+    /// The store must have reached `revision` before this call.
+    pub fn covers(&self, mirror: &Mirror, revision: Revision) -> bool {
+        self.is_running() || (mirror.era(), revision) <= *self.covered.lock()
+    }
+}
