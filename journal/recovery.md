@@ -197,9 +197,8 @@ The operator accepts one loss: writes from before the command, on members that d
 1. **It asks first:** every member, every recently removed one, and every name in `--members`. Only one that gives no answer is
    gone. One that loads, has a leader, holds a longer log or holds another overrule's data refuses it. A member marks itself as
    asking before it asks, and shows that mark, so of two that reach each other at least one is refused.
-2. **It is finished once its founder has logged an entry in the new history,** and the command succeeds only after that. A founder
-   that starts on an unfinished one never leads it, and nobody joins it. It rejoins the old history from a member that has a leader
-   or, once all voters run, a log as long as its own was. Otherwise it keeps its data until it is overruled again: peers that look whole may be old disks. It sends no reports to members of 0.4.0, which would obey them. What is left is an answer that is lost on its way, and then rule 4 holds.
+2. **It is one record of the founder's log,** and until that record is written the disk is an ordinary disk of the old history.
+   [Below](#an-overrule-is-one-record) is the argument.
 3. **Only a member ends a history.** The new membership records who was overruled, at which log position, under which membership,
    and when. A member whose later membership lacks that founder ignores it. Once it has a leader, the founder exits, and those that joined it stop.
 4. **A member that has logged a write since the overrule never joins.** It stops while the new history is served, and keeps its data.
@@ -211,6 +210,31 @@ The operator accepts one loss: writes from before the command, on members that d
 5. **Data is set aside only once its replacement is whole on the same disk.** A peer with no data ends nothing, and an overrule
    also ends the histories of such peers.
 6. **Of two overrules that could not see each other,** the side with fewer voters stops when they meet. The history's number breaks a tie.
+
+### An overrule is one record
+
+The founder leaves Raft, and then takes these steps (`refound` in `runner.rs`).
+
+1. It writes a snapshot of what it has applied, under the **old** membership, and rewrites its `member` file unchanged.
+2. It reads its log through, and then looks whether the operator still waits. If not, it starts again as after a restart.
+3. It appends one record: the entries that it had not applied, the new membership and the operator's command, all marked as committed.
+4. It names the new history in its `member` file, applies that record, and leads.
+
+*Before the record,* nothing was done that a member may not do at any time. The snapshot holds committed entries only, and the log keeps its
+end, its term and its vote. No peer has heard of the new history, since no engine runs. So after an interruption, a crash or a failed
+write, rules 1 to 3 of recovery apply as they stand. There is nothing to undo, and no confirmed write moves to `aside-*`.
+
+*The record* has one checksum, so a crash leaves all of it or a torn tail. A start that finds it takes the new membership from the log, as it
+takes any committed one, even if step 4 was not reached. Nobody hears of the new history before the record is synced: a start syncs the
+log that it reads.
+
+*What is left* is a founder that dies between the record and its answer. The command then fails with an unknown outcome, and the overrule
+stands. No order of steps removes that, since an answer can always be lost. The slow steps, and a first write to each kind of file, come before it, so
+it lasts a few syncs. Rule 4 keeps every write that the others confirm later.
+
+The new history used to begin with a snapshot of its own, which replaced the founder's log before the overrule was sure to finish. Members
+then needed rules for an *unfinished* overrule, and the founder could come back only by fetching a peer's state. Nine bugs came from that, and those rules are
+gone. A disk that a build before this rule left in that state counts as overruled, as it did in 0.4.0.
 
 ## Forks
 
