@@ -76,6 +76,11 @@ impl Config {
         self.election_timeout * 3
     }
 
+    /// The size at which the log goes on in a new file.
+    pub(crate) fn segment_bytes(&self) -> u64 {
+        self.snapshot_log_bytes / 4
+    }
+
     pub(crate) fn check(&self) -> Result<(), Fatal> {
         if !self.members.contains_key(&self.name) {
             return Err(Fatal::Config(format!(

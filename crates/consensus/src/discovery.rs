@@ -53,12 +53,7 @@ fn decide(
             .as_ref()
             .filter(|it| it.history != 0)?;
         let has_leader = description.report.as_ref().is_some_and(|it| it.has_leader);
-        let is_unfinished = description.report.as_ref().is_some_and(|it| {
-            let ending = membership.endings.last();
-            ending.is_some_and(|ending| ending.is_unfinished_at(it.id, it.last.unwrap_or_default()))
-        });
         Some(Account {
-            is_unfinished,
             name,
             membership,
             has_leader,
@@ -103,8 +98,6 @@ struct Account<'a> {
     name: &'a str,
     membership: &'a Membership,
     has_leader: bool,
-    /// Its history is that of an overrule which has not taken effect, and may never.
-    is_unfinished: bool,
 }
 
 /// The membership to join, if anybody knows one.
@@ -119,13 +112,8 @@ fn choose<'a>(
             .filter(|it| it.membership.is_related(account.membership));
         related.count() >= accounts.len().min(config.members.len() / 2 + 1)
     };
-    let agreed = || {
-        accounts
-            .iter()
-            .filter(is_agreed)
-            .filter(|it| !it.is_unfinished)
-    };
-    // A history that is being served outranks an overrule that was abandoned.
+    let agreed = || accounts.iter().filter(is_agreed);
+    // A history that is being served outranks an overrule that nobody has joined.
     match agreed().max_by_key(|it| (it.has_leader, it.membership.recency())) {
         Some(best) => Ok(agreed()
             .map(|it| it.membership)
@@ -134,10 +122,6 @@ fn choose<'a>(
             })
             .max_by_key(|it| it.index)),
         None if accounts.is_empty() => Ok(None),
-        None if accounts.iter().all(|it| it.is_unfinished) => Err(format!(
-            "the data directory is empty, and an overrule of {} has not finished",
-            accounts[0].name
-        )),
         None => {
             let describe = |it: &Account| format!("{} keeps {:x}", it.name, it.membership.history);
             Err(format!(

@@ -11,14 +11,14 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use crate::applier::Applier;
-use crate::apply::replay_entries;
 use crate::dispatch::Dispatcher;
 use crate::engine::{Engine, Exit, Overrule, Restart};
 use crate::machine::Machine;
 use crate::membership::{founder_id, random_id};
 use crate::node::{Request, Shared};
+use crate::storage::log::Scan;
 use crate::storage::snapshot::Staged;
-use crate::storage::{self, Loaded, fatal, snapshot};
+use crate::storage::{self, Held, Loaded, fatal, snapshot};
 use crate::wire::{Identity, Membership, Position, SnapshotHeader};
 use crate::workers::Workers;
 use crate::{Config, Disk, Error, Fatal, Phase, discovery};
@@ -106,11 +106,11 @@ impl<R: Send + 'static> Runner<R> {
         shared.config.check()?;
         let mut random = StdRng::seed_from_u64(shared.config.seed);
         let workers = Workers::new(disk.clone());
-        let (mut held_index, mut has_founded) = (0, false);
+        let (mut held, mut overruled) = (Held::default(), None);
 
         // Each turn is one incarnation. Only a change of history or identity starts another.
         loop {
-            let opening = open(shared.clone(), disk.clone(), machine, held_index, &workers);
+            let opening = open(shared.clone(), disk.clone(), machine, held, &workers);
             let (identity, loaded, loaded_machine) = tokio::select! {
                 biased;
                 () = shutdown.cancelled() => return Ok(()),
@@ -123,8 +123,10 @@ impl<R: Send + 'static> Runner<R> {
             let seed = random.random();
             let mut engine =
                 Engine::new(shared.clone(), disk.clone(), &identity, loaded, jobs, seed);
-            if has_founded {
-                engine.trust_disk();
+            match overruled.take() {
+                Some(Overruled::Founded) => engine.trust_disk(),
+                Some(Overruled::Abandoned) => engine.is_overrule_abandoned = true,
+                None => {}
             }
             let exit = tokio::select! {
                 biased;
@@ -154,7 +156,7 @@ impl<R: Send + 'static> Runner<R> {
             shared.set_phase(Phase::Loading);
             shared.is_overruling.store(false, Ordering::SeqCst);
             machine = applier.await.map_err(fatal)?;
-            (held_index, has_founded) = (0, false);
+            held = Held::default();
             let disk = disk.clone();
             match restart {
                 Restart::Replaced(fetched) => {
@@ -164,7 +166,6 @@ impl<R: Send + 'static> Runner<R> {
                         membership: Some(fetched.membership),
                         // It may have promised more than the snapshot holds.
                         blank: true,
-                        former_last: fetched.former_last,
                         ..identity
                     };
                     let replacing = replace_data(disk, identity, fetched.snapshot);
@@ -173,7 +174,7 @@ impl<R: Send + 'static> Runner<R> {
                 Restart::AddedAgain {
                     id,
                     membership,
-                    held,
+                    held: header,
                 } => {
                     tracing::warn!("this member was removed and added again; taking its new id");
                     let identity = Identity {
@@ -181,9 +182,9 @@ impl<R: Send + 'static> Runner<R> {
                         membership: Some(*membership),
                         ..identity
                     };
-                    held_index = held.position.unwrap_or_default().index;
+                    held.index = header.position.unwrap_or_default().index;
                     machine = workers
-                        .run("rejoin", checkpoint(disk, machine, *held, identity))
+                        .run("rejoin", checkpoint(disk, machine, *header, identity))
                         .await?;
                 }
                 Restart::Misidentified => {
@@ -195,10 +196,12 @@ impl<R: Send + 'static> Runner<R> {
                         .await?;
                 }
                 Restart::Overruled(overrule) => {
-                    held_index = overrule.position.index;
-                    (machine, has_founded) = workers
-                        .run("overrule", refound(disk, machine, identity, *overrule))
-                        .await?;
+                    held.index = overrule.held.position.unwrap_or_default().index;
+                    let (bytes, random) = (shared.config.segment_bytes(), random.fork());
+                    let refounding = refound(disk, machine, identity, *overrule, bytes, random);
+                    let (log, outcome);
+                    (machine, log, outcome) = workers.run("overrule", refounding).await?;
+                    (held.log, overruled) = (Some(log), Some(outcome));
                 }
             }
         }
@@ -235,7 +238,7 @@ async fn open<R: Send + 'static>(
     shared: Arc<Shared>,
     disk: Arc<dyn Disk>,
     mut machine: Machine<R>,
-    held_index: u64,
+    held: Held,
     workers: &Workers,
 ) -> Result<(Identity, Loaded, Machine<R>), Fatal> {
     let reader = disk.clone();
@@ -266,16 +269,16 @@ async fn open<R: Send + 'static>(
         }
         let membership = identity.membership.clone().unwrap_or_default();
         // Starting over replays the log from its beginning, which needs an empty machine.
-        let can_start_over =
-            held_index == 0 && membership.voters().any(|voter| voter != identity.id);
-        let loaded = match storage::load(&*disk, membership.clone(), &mut machine, held_index).await
-        {
+        let can_start_over = held.index == 0
+            && held.log.is_none()
+            && membership.voters().any(|voter| voter != identity.id);
+        let loaded = match storage::load(&*disk, membership.clone(), &mut machine, held).await {
             Err(error) if error.kind() == io::ErrorKind::InvalidData && can_start_over => {
                 tracing::error!(
                     "{error}; setting the data aside to fetch it from the other members"
                 );
                 storage::set_aside(&*disk).await?;
-                storage::load(&*disk, membership, &mut machine, 0).await?
+                storage::load(&*disk, membership, &mut machine, Held::default()).await?
             }
             loaded => loaded?,
         };
@@ -284,39 +287,50 @@ async fn open<R: Send + 'static>(
     workers.run("load", loading).await.map_err(fatal)
 }
 
-/// Writes the start of an overrule's history, and returns whether the operator still waits for it.
-/// The overrule takes effect only if this process then goes on to lead that history.
+enum Overruled {
+    Founded,
+    /// The operator had gone before the record was written.
+    Abandoned,
+}
+
+/// Carries out an overrule. Until its one record is in the log, the disk is an ordinary one of the
+/// old history. All that is slow comes before that, and so does a write to each kind of file.
 async fn refound<R: Send + 'static>(
     disk: Arc<dyn Disk>,
-    mut machine: Machine<R>,
+    machine: Machine<R>,
     identity: Identity,
     Overrule {
-        uncommitted,
-        position,
+        held,
+        record,
         membership,
         replier,
     }: Overrule,
-) -> io::Result<(Machine<R>, bool)> {
+    segment_bytes: u64,
+    random: StdRng,
+) -> io::Result<(Machine<R>, Scan, Overruled)> {
     let history = membership.history;
     tracing::warn!(
         history = format!("{history:x}"),
         "overruled: starting a new history from this member's log"
     );
-    replay_entries(&mut machine, history, &uncommitted);
-    let header = SnapshotHeader {
-        position: Some(position),
-        membership: Some(membership),
-        // The operator has declared this state the right one.
-        copied_from: 0,
-    };
+    // The engine has saved its identity since `identity` was read.
+    let identity = storage::read_identity(&*disk)?.unwrap_or(identity);
+    let machine = checkpoint(disk.clone(), machine, held, identity.clone()).await?;
+    let mut log = Scan::of(&*disk).await?;
+    if replier.send(Ok(history)).is_err() {
+        tracing::warn!("the overrule was interrupted, and has changed nothing");
+        return Ok((machine, log, Overruled::Abandoned));
+    }
+    log.append(disk.clone(), record, segment_bytes, random)
+        .await?;
     let identity = Identity {
-        membership: header.membership.clone(),
+        membership: Some(membership),
         blank: false,
         copied_from: 0,
         ..identity
     };
-    let machine = checkpoint(disk, machine, header, identity).await?;
-    Ok((machine, replier.send(Ok(history)).is_ok()))
+    storage::write_identity(&*disk, &identity).await?;
+    Ok((machine, log, Overruled::Founded))
 }
 
 /// Makes the disk agree with `machine`, so that the next incarnation applies nothing twice.

@@ -67,7 +67,6 @@ impl<R: Send + 'static> Engine<R> {
         let is_empty = self.raft.raft_log.last_index() == 0
             && self.membership.history != 0
             && self.trust.promises().is_none();
-        self.former_last.take_if(|_| is_empty);
         is_empty && !std::mem::replace(&mut self.is_refilling, true)
     }
 

@@ -204,7 +204,6 @@ impl<R: Send + 'static> Engine<R> {
             name: self.shared.config.name.clone(),
             membership: Some(self.membership.clone()),
             blank: self.is_refilling,
-            former_last: self.former_last.filter(|_| self.is_refilling),
             generations: self.generations.highest.clone(),
             copied_from: self.comparison.copied_from,
         }));

@@ -58,7 +58,9 @@ use crate::recovery::Trust;
 use crate::storage::segments::Segments;
 use crate::storage::snapshot::Snapshot;
 use crate::storage::{Loaded, fatal};
-use crate::wire::{Entry, Identity, Membership, Position, SnapshotHeader, StateDigest, frame};
+use crate::wire::{
+    Batch, Entry, Identity, Membership, Position, SnapshotHeader, StateDigest, frame,
+};
 use crate::workers::Workers;
 use crate::{Disk, Fatal, Member, MemberId, Phase};
 
@@ -95,9 +97,10 @@ pub enum Restart {
 }
 
 pub struct Overrule {
-    /// The entries that are still to be applied. The last one holds the operator's command.
-    pub uncommitted: Vec<Entry>,
-    pub position: Position,
+    /// Where the state machine is, in the old history.
+    pub held: SnapshotHeader,
+    /// The rest of the log, then `membership` and the operator's command. Writing it is the overrule.
+    pub record: Batch,
     pub membership: Membership,
     pub replier: ChangeReplier<u64>,
 }
@@ -156,8 +159,8 @@ pub struct Engine<R: Send + 'static> {
     trust: Trust,
     /// Set from when the disk is found empty until it holds all that this member may have promised.
     is_refilling: bool,
-    /// As in [`Identity`].
-    former_last: Option<Position>,
+    /// Set from an overrule that its operator gave up until this member is in Raft again.
+    pub is_overrule_abandoned: bool,
     readiness: Readiness,
     /// Whether clients may have seen this member's state since it was loaded.
     has_served: bool,
@@ -238,7 +241,7 @@ impl<R: Send + 'static> Engine<R> {
                 "asking the other members whether this disk is current".to_owned(),
             ),
             is_refilling: identity.blank,
-            former_last: identity.former_last,
+            is_overrule_abandoned: false,
             readiness: Readiness::Behind { rounds: 0 },
             has_served: false,
             peers: BTreeMap::new(),
@@ -432,7 +435,11 @@ impl<R: Send + 'static> Engine<R> {
                 tracing::info!(term, leader = self.membership.names(leader), "new leader");
             }
         }
+        self.is_overrule_abandoned &= self.trust.promises().is_none();
         shared.set_phase(match (&self.trust, self.readiness) {
+            (Trust::Waiting(reason), _) if self.is_overrule_abandoned => Phase::Waiting(format!(
+                "an overrule did not finish, and has changed nothing; {reason}"
+            )),
             (Trust::Waiting(reason), _) => Phase::Waiting(reason.clone()),
             (_, Readiness::Serving) => Phase::Serving,
             (Trust::Trusted(_), _) if self.membership.awaits_copies => Phase::Waiting(format!(

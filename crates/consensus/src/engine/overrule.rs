@@ -13,7 +13,7 @@ use super::{Engine, Event, Exit, Overrule, Restart};
 use crate::discovery::describe;
 use crate::membership::random_id;
 use crate::node::{ChangeReplier, FirstCommand};
-use crate::wire::{Description, Ending, Entry, MemberRecord, Position, Report};
+use crate::wire::{Batch, Description, Ending, Entry, MemberRecord, Report};
 use crate::{ChangeError, Phase};
 
 /// Each member's name, or else its URL, and its answer.
@@ -69,12 +69,12 @@ impl<R: Send + 'static> Engine<R> {
         self.store_new_entries();
         // Any of these may have been acknowledged by a leader that is now gone.
         let applied = self.raft.raft_log.applied;
-        let mut uncommitted = Vec::from_iter(self.raft.store().recent_from(applied + 1).cloned());
+        let mut entries = Vec::from_iter(self.raft.store().recent_from(applied + 1).cloned());
         let decided = self.check_others(answers).and_then(|reports| {
             if inquiry.replier.is_closed() {
                 return Err("the operator has gone".to_owned());
             }
-            let commands: Vec<Bytes> = uncommitted.iter().flat_map(Entry::commands).collect();
+            let commands: Vec<Bytes> = entries.iter().flat_map(Entry::commands).collect();
             Ok(((inquiry.command)(commands)?, reports))
         });
         let (command, reports) = match decided {
@@ -85,14 +85,6 @@ impl<R: Send + 'static> Engine<R> {
             }
         };
         let last = self.last_position();
-        let position = Position {
-            term: self.raft.term + 1,
-            index: last.index + 1,
-        };
-        uncommitted.push(Entry {
-            term: position.term,
-            ..Entry::with_commands(0, 0, vec![command])
-        });
 
         // A change of members in the log may have been confirmed, like any write there.
         let logged = self.proposed_memberships().pop();
@@ -127,10 +119,31 @@ impl<R: Send + 'static> Engine<R> {
                 });
             }
         }
-        let membership = membership.refounded(self.id, position.index, random_id(&mut self.random));
+        let membership = membership.refounded(self.id, last.index + 1, random_id(&mut self.random));
+
+        let term = self.raft.term + 1;
+        let first_entries = [
+            Entry::with_membership(&membership),
+            Entry::with_commands(0, 0, vec![command]),
+        ];
+        let numbered = (last.index + 1..).zip(first_entries);
+        entries.extend(numbered.map(|(index, entry)| Entry {
+            term,
+            index,
+            ..entry
+        }));
+        let held = self.snapshot_header();
+        let record = Batch {
+            term,
+            vote: self.id,
+            commit: last.index + 2,
+            restart_after: held.position,
+            entries,
+            logged_at: self.writes.logged_at,
+        };
         self.exit = Some(Exit::Restart(Restart::Overruled(Box::new(Overrule {
-            uncommitted,
-            position,
+            held,
+            record,
             membership,
             replier: inquiry.replier,
         }))));
@@ -217,10 +230,7 @@ impl<R: Send + 'static> Engine<R> {
         else {
             return Ok(());
         };
-        let own_last = match self.unfinished_overrule() {
-            Some(ending) if ending.history == theirs.history => ending.last,
-            _ => (theirs.history == self.membership.history).then(|| self.last_position()),
-        };
+        let is_longer = theirs.history == self.membership.history && last > self.last_position();
         if report.has_leader {
             Err(format!(
                 "{name} has a leader, so there is nothing to overrule"
@@ -230,34 +240,10 @@ impl<R: Send + 'static> Engine<R> {
                 "{name} holds the data of another overrule; overrule there, or first stop it and \
                  empty its data directory"
             ))
-        } else if own_last.is_some_and(|own_last| last > own_last) {
+        } else if is_longer {
             Err(format!("{name} holds a longer log; overrule there instead"))
         } else {
             Ok(())
         }
-    }
-
-    /// The overrule that this process found on its disk, if no write has followed it. Its caller was
-    /// never told of success, so it must end nothing. Of several in a row, this is the first.
-    pub(super) fn unfinished_overrule(&self) -> Option<&Ending> {
-        if self.trust.promises().is_some() {
-            return None;
-        }
-        let (mut first, mut last) = (None, self.last_position());
-        for ending in self.membership.endings.iter().rev() {
-            if ending.is_unfinished_at(self.id, last) {
-                (first, last) = (Some(ending), ending.last.unwrap_or_default());
-            } else if first.is_none() || ending.last != Some(last) {
-                break;
-            }
-        }
-        first
-    }
-}
-
-impl Ending {
-    /// Whether `member` is the founder, and its log still ends with the overrule.
-    pub fn is_unfinished_at(&self, member: u64, last: Position) -> bool {
-        member == self.founder && last.index == self.last.unwrap_or_default().index + 1
     }
 }

@@ -165,12 +165,11 @@ impl<R: Send + 'static> Engine<R> {
             id,
             incarnation,
             url,
-            takes_parts,
+            ..
         }: Subscription,
         outbox: mpsc::Sender<Frame>,
     ) {
-        // A release that takes no parts would also give up its data for an unfinished overrule.
-        if id == self.id || !takes_parts && self.unfinished_overrule().is_some() {
+        if id == self.id {
             return;
         }
         match self.peers.get(&id) {
@@ -332,10 +331,7 @@ impl<R: Send + 'static> Engine<R> {
 
     /// Whether this member may have held confirmed writes that no disk holds now.
     fn counts_as_lost(&self) -> bool {
-        let peers = self.peers.values().filter(|peer| peer.is_compatible);
-        let mut logs = peers.filter_map(|peer| peer.report.as_ref()?.last);
-        let is_covered = (self.former_last).is_some_and(|former| logs.any(|last| last >= former));
-        self.is_blank() || (self.is_refilling || self.changes.is_saved_as_blank) && !is_covered
+        self.is_blank() || self.is_refilling || self.changes.is_saved_as_blank
     }
 
     fn is_blank(&self) -> bool {

@@ -75,7 +75,7 @@ impl Writes {
         let mut log = LogWriter::new(
             disk.clone(),
             &loaded.log,
-            shared.config.snapshot_log_bytes / 4,
+            shared.config.segment_bytes(),
             random,
         );
         let metrics = shared.metrics.clone();

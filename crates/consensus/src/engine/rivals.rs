@@ -14,7 +14,7 @@ use super::{Engine, Event, Exit, Restart};
 use crate::config::ELECTION_TICKS;
 use crate::runner::RESTORED_POSITION;
 use crate::storage::snapshot::Staged;
-use crate::wire::{Ending, Membership, Position, Report};
+use crate::wire::{Ending, Membership, Report};
 use crate::{Fatal, MemberId};
 
 #[derive(Default)]
@@ -31,8 +31,6 @@ pub struct Fetched {
     pub id: MemberId,
     pub membership: Membership,
     pub snapshot: Staged,
-    /// As in [`Identity`](crate::wire::Identity).
-    pub former_last: Option<Position>,
 }
 
 impl<R: Send + 'static> Engine<R> {
@@ -45,14 +43,7 @@ impl<R: Send + 'static> Engine<R> {
 
     /// Why this member must stay out of Raft, whatever a poll says.
     pub(super) fn objection(&self) -> Option<String> {
-        let of_peers = self.peers.values().find_map(|peer| peer.objection.clone());
-        of_peers.or_else(|| {
-            self.unfinished_overrule().map(|_| {
-                "an overrule of this member did not finish, and has ended nothing; bring the other \
-                 members back, and if it still waits, run `tidemark overrule` again"
-                    .to_owned()
-            })
-        })
+        self.peers.values().find_map(|peer| peer.objection.clone())
     }
 
     /// Stops this member, until the peer keeps the same log or has lost its own.
@@ -105,11 +96,7 @@ impl<R: Send + 'static> Engine<R> {
 
     /// An overrule claims to have ended this member's history.
     fn judge_successor(&mut self, report: &Report, theirs: &Membership) {
-        let (last, name) = (report.last.unwrap_or_default(), &report.name);
-        let latest = theirs.endings.last();
-        if latest.is_some_and(|it| it.is_unfinished_at(report.id, last)) {
-            return;
-        }
+        let name = &report.name;
         let doubt = |whom| {
             format!(
                 "{name} serves the history of an overrule, and only {whom} can tell whether this \
@@ -167,15 +154,7 @@ impl<R: Send + 'static> Engine<R> {
         };
         let is_founder = ending.founder == self.id;
         let waits_alone = self.trust.promises().is_none() && self.membership.voters().eq([self.id]);
-        if self.unfinished_overrule() == Some(ending) {
-            // Any other peer may be an old disk or a removed machine, and lack confirmed writes.
-            let is_served = report.has_leader && theirs.index >= ending.membership_index;
-            // A snapshot lacks the end of the peer's log, which only a leader can send.
-            let can_be_served = report.last >= ending.last && self.are_all_running(theirs);
-            if is_served || can_be_served {
-                self.replace_data(report, theirs, "an overrule of this member did not finish");
-            }
-        } else if !report.has_leader {
+        if !report.has_leader {
             // It will join, or stop.
         } else if theirs.disowns(ending) && is_founder {
             self.exit = Some(Exit::Failed(Fatal::Removed));
@@ -187,16 +166,6 @@ impl<R: Send + 'static> Engine<R> {
             );
             self.stand_down(report.id, reason);
         }
-    }
-
-    /// Whether every other voter of `theirs` is there, in that history.
-    fn are_all_running(&self, theirs: &Membership) -> bool {
-        theirs.voters().filter(|id| *id != self.id).all(|voter| {
-            self.recent_reports().any(|it| {
-                let history = it.membership.as_ref().map(|its| its.history);
-                it.id == voter && history == Some(theirs.history)
-            })
-        })
     }
 
     /// A fork begins with one voter on an old disk, so the side with more voters is the cluster.
@@ -238,10 +207,6 @@ impl<R: Send + 'static> Engine<R> {
         let (shared, disk) = (self.shared.clone(), self.disk.clone());
         let (url, membership) = (self.peers[&source].url.clone(), theirs.clone());
         let salt = self.random.random();
-        let undone = self
-            .unfinished_overrule()
-            .filter(|it| it.history == theirs.history);
-        let former_last = undone.and_then(|ending| ending.last);
         self.in_background("fetch-snapshot", async move {
             let fetched = async {
                 let writer = fetch(shared, &*disk, source, &url, &membership, salt).await?;
@@ -250,7 +215,6 @@ impl<R: Send + 'static> Engine<R> {
                     id,
                     snapshot: writer.stage().await?,
                     membership,
-                    former_last,
                 }))
             };
             Event::ReplacementFetched(fetched.await)

@@ -87,6 +87,22 @@ impl Scan {
         Ok(scan)
     }
 
+    /// Makes `batch` durable, and leaves this as a new scan would be.
+    pub async fn append(
+        &mut self,
+        disk: Arc<dyn Disk>,
+        batch: Batch,
+        segment_bytes: u64,
+        random: StdRng,
+    ) -> io::Result<()> {
+        self.replay(&batch).map_err(io::Error::other)?;
+        let mut writer = LogWriter::new(disk, self, segment_bytes, random);
+        writer.commit(&[batch]).await?;
+        self.next_segment = writer.next_segment;
+        self.newest = writer.open.map(|(file, _)| (file, writer.synced_size));
+        Ok(())
+    }
+
     /// Returns where the intact records end.
     fn read_segment(&mut self, file: &Arc<RecordFile>, size: u64) -> io::Result<u64> {
         self.segments.push(&file.name);

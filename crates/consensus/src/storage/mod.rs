@@ -147,28 +147,41 @@ pub struct Loaded {
     pub replay_cost: u64,
 }
 
-/// Reads the directory into `machine`, which is left alone if there is damage. `held_index` is
-/// the index of a snapshot that the machine holds already, or zero.
+/// What a member that starts again within one process need not read.
+#[derive(Default)]
+pub struct Held {
+    /// The index of a snapshot that the machine holds already, or zero.
+    pub index: u64,
+    pub log: Option<Scan>,
+}
+
+/// Reads the directory into `machine`, which is left alone if there is damage.
 pub async fn load<R: Send + 'static>(
     disk: &dyn Disk,
     mut membership: Membership,
     machine: &mut Machine<R>,
-    held_index: u64,
+    held: Held,
 ) -> io::Result<Loaded> {
-    remove_all(disk, TEMPORARY_PREFIX)?;
-    // A killed process may have renamed a file without making that durable.
-    disk.sync_names().await?;
-    let mut log = Scan::of(disk).await?;
+    let mut log = match held.log {
+        Some(log) => log,
+        None => {
+            remove_all(disk, TEMPORARY_PREFIX)?;
+            // A killed process may have renamed a file without making that durable.
+            disk.sync_names().await?;
+            Scan::of(disk).await?
+        }
+    };
     let snapshot = Snapshot::open_newest(disk)?;
     let (position, snapshot_bytes, copied_from) = snapshot
         .as_ref()
         .map(|file| (file.position, file.size, file.copied_from))
         .unwrap_or_default();
+    let snapshot_history = snapshot.as_ref().map(|file| file.membership.history);
     let restart_after = join(&mut log, position)?;
     if let Some(snapshot) = snapshot {
         membership =
             std::cmp::max_by_key(membership, snapshot.membership.clone(), Membership::recency);
-        if position.index != held_index {
+        if position.index != held.index {
             snapshot.restore(&mut **machine)?;
         }
         snapshot::remove_older(disk, position.index)?;
@@ -188,7 +201,7 @@ pub async fn load<R: Send + 'static>(
         for run in entries.chunk_by(|_, next| next.membership().is_none()) {
             if let Some(newer) = run[0]
                 .membership()
-                .filter(|logged| logged.index > membership.index)
+                .filter(|logged| logged.recency() > membership.recency())
             {
                 membership = newer;
             }
@@ -199,6 +212,8 @@ pub async fn load<R: Send + 'static>(
         .memberships
         .retain(|logged| logged.index > membership.index.max(log.commit));
     machine.publish();
+    // With an overrule, the operator has declared this state the right one.
+    let is_overruled = snapshot_history != Some(membership.history);
     Ok(Loaded {
         membership,
         log,
@@ -206,7 +221,7 @@ pub async fn load<R: Send + 'static>(
         restart_after,
         snapshot_index: position.index,
         snapshot_bytes,
-        copied_from,
+        copied_from: if is_overruled { 0 } else { copied_from },
         replay_cost,
     })
 }

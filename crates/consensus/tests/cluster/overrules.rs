@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_consensus::{Fatal, Phase, found};
+use tidemark_consensus::{ChangeError, Error, Fatal, Phase, found};
 use tokio::time::sleep;
 
 use crate::harness::ledger::{chunks, command};
@@ -12,6 +12,15 @@ use crate::harness::{Cluster, name, seconds};
 async fn refusal(cluster: &Cluster, member: usize) -> String {
     let overruled = cluster.node(member).overrule(command(9, 8)).await;
     overruled.unwrap_err().to_string()
+}
+
+/// The operator stops the command while the member writes its snapshot.
+async fn abandon_overrule(cluster: &Cluster, member: usize) {
+    let (node, mut status) = (cluster.node(member), cluster.node(member).status());
+    tokio::select! {
+        outcome = node.overrule(command(9, 8)) => panic!("{outcome:?}"),
+        _ = status.wait_for(|it| it.phase == Phase::Loading) => {}
+    }
 }
 
 /// Members 1 and 2 have confirmed a write that member 0, which is stopped, lacks.
@@ -342,11 +351,7 @@ async fn a_member_rejoins_after_overrules_that_were_abandoned() {
         cluster.boot(0);
         sleep(seconds(2)).await;
         for _ in 0..attempts {
-            let (node, mut status) = (cluster.node(0), cluster.node(0).status());
-            tokio::select! {
-                outcome = node.overrule(command(9, 8)) => panic!("{outcome:?}"),
-                _ = status.wait_for(|it| it.phase == Phase::Loading) => {}
-            }
+            abandon_overrule(&cluster, 0).await;
             let reason = cluster.assert_waits(0).await;
             assert!(reason.contains("did not finish"), "{reason}");
         }
@@ -379,11 +384,7 @@ async fn an_abandoned_overrule_counts_as_a_lost_disk_only_if_nobody_holds_its_lo
             }
             sleep(seconds(2)).await;
         }
-        let (node, mut status) = (cluster.node(0), cluster.node(0).status());
-        tokio::select! {
-            outcome = node.overrule(command(9, 8)) => panic!("{outcome:?}"),
-            _ = status.wait_for(|it| it.phase == Phase::Loading) => {}
-        }
+        abandon_overrule(&cluster, 0).await;
         sleep(seconds(5)).await;
         if emptied == 1 {
             cluster.kill(1).await;
@@ -393,7 +394,7 @@ async fn an_abandoned_overrule_counts_as_a_lost_disk_only_if_nobody_holds_its_lo
         if emptied == 1 {
             cluster.assert_waits(2).await;
             cluster.node(0).overrule(command(8, 8)).await.unwrap();
-            cluster.assert_holds(&[0, 1, 9, 8]).await;
+            cluster.assert_holds(&[0, 1, 8]).await;
         } else {
             cluster.assert_holds_all_writes().await;
         }
@@ -410,17 +411,11 @@ async fn after_an_abandoned_overrule_a_member_keeps_the_only_copy_of_a_write() {
     cluster.kill(1).await;
     cluster.members[1].disk = old_copy;
     sleep(seconds(5)).await;
-    let (node, mut status) = (cluster.node(0), cluster.node(0).status());
-    tokio::select! {
-        outcome = node.overrule(command(9, 8)) => panic!("{outcome:?}"),
-        _ = status.wait_for(|it| it.phase == Phase::Loading) => {}
-    }
+    abandon_overrule(&cluster, 0).await;
     sleep(seconds(1)).await;
     cluster.start_all();
-    cluster.assert_waits(0).await;
+    cluster.assert_holds_all_writes().await;
     assert!(cluster.files(0, "aside-").is_empty());
-    node.overrule(command(8, 8)).await.unwrap();
-    cluster.assert_holds(&[0, 9, 8]).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -428,11 +423,7 @@ async fn after_an_abandoned_overrule_nothing_moves_until_every_voter_is_back() {
     for is_empty_one_first in [false, true] {
         let mut cluster = lose_one_in_a_power_cut().await;
         cluster.kill(1).await;
-        let (node, mut status) = (cluster.node(0), cluster.node(0).status());
-        tokio::select! {
-            outcome = node.overrule(command(9, 8)) => panic!("{outcome:?}"),
-            _ = status.wait_for(|it| it.phase == Phase::Loading) => {}
-        }
+        abandon_overrule(&cluster, 0).await;
         sleep(seconds(1)).await;
         cluster.wipe(2);
         cluster.boot(if is_empty_one_first { 2 } else { 1 });
@@ -442,4 +433,70 @@ async fn after_an_abandoned_overrule_nothing_moves_until_every_voter_is_back() {
         cluster.start_all();
         cluster.assert_holds_all_writes().await;
     }
+}
+
+/// Only member 0 runs, after a power cut. Its log is the longest, and ends in a confirmed write.
+async fn leave_only_the_longest_log() -> Cluster {
+    let mut cluster = Cluster::start(3, 1).await;
+    cluster.lead(0, &[0, 1, 2]).await;
+    sleep(seconds(1)).await;
+    cluster.kill(1).await;
+    cluster.write(0, 1).await;
+    cluster.kill(2).await;
+    sleep(Duration::from_millis(20)).await;
+    cluster.kill(0).await;
+    cluster.boot(0);
+    sleep(seconds(2)).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_abandoned_overrule_on_the_longest_log_needs_no_second_one() {
+    let mut cluster = leave_only_the_longest_log().await;
+    abandon_overrule(&cluster, 0).await;
+    sleep(seconds(1)).await;
+    cluster.wipe(2);
+    cluster.start_all();
+    cluster.assert_holds_all_writes().await;
+    assert!(cluster.files(0, "aside-").is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_member_of_an_abandoned_overrule_joins_the_next() {
+    let mut cluster = leave_only_the_longest_log().await;
+    abandon_overrule(&cluster, 0).await;
+    sleep(seconds(1)).await;
+    cluster.kill(0).await;
+    cluster.boot(2);
+    sleep(seconds(2)).await;
+    cluster.node(2).overrule(command(8, 8)).await.unwrap();
+    cluster.boot(0);
+    cluster.assert_holds(&[0, 8]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_at_any_moment_leaves_all_of_an_overrule_or_nothing() {
+    let mut outcomes = Vec::new();
+    for delay_ms in 0..24 {
+        let mut cluster = leave_only_the_longest_log().await;
+        let (node, mut status) = (cluster.node(0), cluster.node(0).status());
+        let former = cluster.status(0).history;
+        let overruling = tokio::spawn(async move { node.overrule(command(9, 8)).await });
+        drop(status.wait_for(|it| it.phase == Phase::Loading).await);
+        sleep(Duration::from_millis(delay_ms)).await;
+        cluster.cut_power(0).await;
+        let answer = overruling.await.unwrap();
+        cluster.start_all();
+        let stands = cluster.status(cluster.settle().await).history != former;
+        cluster
+            .assert_holds(if stands { &[0, 9] } else { &[0] })
+            .await;
+        match answer {
+            Ok(_) => assert!(stands, "after {delay_ms} ms"),
+            Err(ChangeError::Request(Error::Unknown)) => {}
+            Err(_) => assert!(!stands, "after {delay_ms} ms"),
+        }
+        outcomes.push(stands);
+    }
+    assert!(outcomes.contains(&true) && outcomes.contains(&false));
 }
