@@ -197,7 +197,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A burst of requests delayed a ping past our dialer's patience](burst_of_requests_delays_ping.md)
 - [A large write failed with PROTOCOL_ERROR](large_write_gets_protocol_error.md)
 - [A member could not move to its removed namesake's URL](member_cannot_move_back.md)
-- [After an interrupted overrule on the longest log, the store stays down](interrupted_overrule_never_rejoins.md) (**open**)
+- [After an interrupted overrule on the longest log, the store stays down](interrupted_overrule_never_rejoins.md)
 - [An overrule asked its own member, and was refused](overrule_asks_itself.md)
 - [Members that kept later writes never served again](kept_writes_never_served.md)
 - [An interrupted overrule counted as a lost disk](interrupted_overrule_counts_as_lost_disk.md)
@@ -207,7 +207,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Another, frozen kube-apiserver silenced a custom kind for 14 s](frozen_apiserver_holds_custom_kind.md)
 - [A quick rolling restart makes a cache compare its whole state](rolling_restart_stops_reads.md)
 - [An empty member joined an interrupted overrule](empty_member_joins_abandoned_overrule.md)
-- [After an interrupted overrule, an empty member does not bring the store back](abandoned_overrule_waits_for_empty_member.md) (**open**)
+- [After an interrupted overrule, an empty member does not bring the store back](abandoned_overrule_waits_for_empty_member.md)
 - [A retired machine kept its namesake's place](retired_machine_keeps_the_place.md)
 - [A damaged pod in protobuf without a type failed every node](untyped_protobuf_loses_good_version.md)
 - [The daily renewal signed with an authority that no client trusted yet](timer_signs_with_untrusted_authority.md)
@@ -235,7 +235,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A client that accepted zstd could not resume a quiet key](zstd_client_cannot_resume.md)
 - [An upgrade expires the watches of an unchanged definition](upgrade_expires_unchanged_definition.md) (**open**)
 - [In front of etcd, a quiet watch from exactly the window's floor was cancelled](quiet_watch_at_floor_is_cancelled.md)
-- [The member of an interrupted overrule does not join a later one](abandoned_overrule_misses_the_next.md) (**open**)
+- [The member of an interrupted overrule does not join a later one](abandoned_overrule_misses_the_next.md)
 - [One damaged pod made all idle nodes list again](damaged_pod_expires_idle_nodes.md)
 - [Tiny writes to one key pushed out all history](tiny_writes_empty_history.md)
 - [In front of kube-apiserver, a state that was read slowly could never be followed](slow_state_never_follows_gateway.md)

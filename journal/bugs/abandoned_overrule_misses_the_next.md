@@ -1,8 +1,6 @@
 # The member of an interrupted overrule does not join a later one
 
-Status: open.
-
-If an overrule is interrupted and you then overrule another member, the first must be emptied before it rejoins.
+Status: fixed.
 
 **Found by** a model tester of this round's fixes.
 
@@ -10,10 +8,10 @@ If an overrule is interrupted and you then overrule another member, the first mu
 
 **Cause.** Its unfinished history is treated as that of a second overrule.
 
-**Fix.** None yet. An overrule that has not finished should be undone with the founder's log kept, which needs the former snapshot to stay on the disk until then.
+**Fix.** [An overrule is one record](../recovery.md#an-overrule-is-one-record) of the log, written last. Until then the disk is an ordinary one of the old history, with its log.
 
-**Test.** `bugs/scripts/abandoned_overrule_misses_the_next.py` is expected to fail.
+**Test.** `overrules::the_member_of_an_abandoned_overrule_joins_the_next` in `crates/consensus/tests/cluster` failed without the fix. The script is `bugs/scripts/abandoned_overrule_misses_the_next.py`.
 
-**Cost.** None.
+**Cost.** None: an overrule writes one snapshot, as before.
 
-**Tried and failed.** Nothing yet.
+**Tried and failed.** Nothing.

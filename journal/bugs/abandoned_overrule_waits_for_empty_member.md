@@ -1,8 +1,6 @@
 # After an interrupted overrule, an empty member does not bring the store back
 
-Status: open.
-
-If you interrupt an overrule on the member with the longest log and start the lost member empty instead, the store stays down until you overrule again.
+Status: fixed.
 
 **Found by** a model tester of this round's fixes.
 
@@ -10,10 +8,10 @@ If you interrupt an overrule on the member with the longest log and start the lo
 
 **Cause.** No peer has a leader or as long a log, and the founder can rejoin only by giving its own up.
 
-**Fix.** None yet. An overrule that has not finished should be undone with the founder's log kept, which needs the former snapshot to stay on the disk until then.
+**Fix.** [An overrule is one record](../recovery.md#an-overrule-is-one-record) of the log, written last. Until then the disk is an ordinary one of the old history, with its log.
 
-**Test.** `bugs/scripts/abandoned_overrule_waits_for_empty_member.py` is expected to fail.
+**Test.** `overrules::an_abandoned_overrule_on_the_longest_log_needs_no_second_one` in `crates/consensus/tests/cluster` failed without the fix. The script is `bugs/scripts/abandoned_overrule_waits_for_empty_member.py`.
 
-**Cost.** None.
+**Cost.** None: an overrule writes one snapshot, as before.
 
-**Tried and failed.** Nothing yet.
+**Tried and failed.** Nothing.

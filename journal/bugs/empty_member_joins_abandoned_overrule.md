@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** An empty member never takes the history of an unfinished overrule.
 
+**Since then.** A simpler rule has replaced that fix, and its cost. [An overrule is one record](../recovery.md#an-overrule-is-one-record) of the log, so no member is left with an unfinished one.
+
 **Test.** `overrules::after_an_abandoned_overrule_nothing_moves_until_every_voter_is_back` in `crates/consensus/tests/cluster` failed without the fix. The script is `bugs/scripts/empty_member_joins_abandoned_overrule.py`.
 
 **Cost.** None.

@@ -10,7 +10,9 @@ Status: fixed.
 
 **Fix.** It remembers where its former log ended, and counts as blank only while no peer's log reaches that far.
 
-**Test.** `overrules::an_abandoned_overrule_counts_as_a_lost_disk_only_if_nobody_holds_its_log` in `crates/consensus/tests/cluster` failed without the fix. The script is `bugs/scripts/interrupted_overrule_counts_as_lost_disk.py`.
+**Since then.** A simpler rule has replaced that fix, and its cost. [An overrule is one record](../recovery.md#an-overrule-is-one-record) of the log, so no member is left with an unfinished one.
+
+**Test.** `overrules::an_abandoned_overrule_does_not_count_as_a_lost_disk` in `crates/consensus/tests/cluster` failed without the fix. The script is `bugs/scripts/interrupted_overrule_counts_as_lost_disk.py`.
 
 **Cost.** None.
 

@@ -369,7 +369,7 @@ async fn a_member_that_reaches_itself_at_a_former_url_can_be_overruled() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_abandoned_overrule_counts_as_a_lost_disk_only_if_nobody_holds_its_log() {
+async fn an_abandoned_overrule_does_not_count_as_a_lost_disk() {
     for emptied in [2, 1] {
         let mut cluster = lose_one_in_a_power_cut().await;
         if emptied == 1 {
@@ -391,13 +391,7 @@ async fn an_abandoned_overrule_counts_as_a_lost_disk_only_if_nobody_holds_its_lo
         }
         cluster.wipe(emptied);
         cluster.start_all();
-        if emptied == 1 {
-            cluster.assert_waits(2).await;
-            cluster.node(0).overrule(command(8, 8)).await.unwrap();
-            cluster.assert_holds(&[0, 1, 8]).await;
-        } else {
-            cluster.assert_holds_all_writes().await;
-        }
+        cluster.assert_holds_all_writes().await;
     }
 }
 
@@ -422,6 +416,7 @@ async fn after_an_abandoned_overrule_a_member_keeps_the_only_copy_of_a_write() {
 async fn after_an_abandoned_overrule_nothing_moves_until_every_voter_is_back() {
     for is_empty_one_first in [false, true] {
         let mut cluster = lose_one_in_a_power_cut().await;
+        let history = cluster.status(0).history;
         cluster.kill(1).await;
         abandon_overrule(&cluster, 0).await;
         sleep(seconds(1)).await;
@@ -429,7 +424,10 @@ async fn after_an_abandoned_overrule_nothing_moves_until_every_voter_is_back() {
         cluster.boot(if is_empty_one_first { 2 } else { 1 });
         sleep(seconds(3)).await;
         assert!(cluster.files(0, "aside-").is_empty());
-        assert_eq!(cluster.files(2, "member").len(), 0);
+        for member in cluster.running() {
+            cluster.assert_waits(member).await;
+            assert_eq!(cluster.status(member).history, history);
+        }
         cluster.start_all();
         cluster.assert_holds_all_writes().await;
     }
