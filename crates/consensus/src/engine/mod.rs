@@ -11,6 +11,8 @@ mod lagging;
 mod lifecycle;
 mod link;
 mod members;
+#[cfg(test)]
+mod mixed_releases;
 mod overrule;
 mod pacing;
 mod peers;

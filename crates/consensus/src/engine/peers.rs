@@ -399,7 +399,7 @@ impl<R: Send + 'static> Engine<R> {
         }
     }
 
-    fn handle_report(&mut self, report: Report) {
+    pub(super) fn handle_report(&mut self, report: Report) {
         let (from, needs_term, lowest_version) =
             (report.id, report.needs_term, report.lowest_version);
         let membership = report.membership.clone().unwrap_or_default();

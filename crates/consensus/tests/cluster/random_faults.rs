@@ -241,5 +241,7 @@ fn no_fault_loses_repeats_or_hides_a_write() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    assert_eq!(simulate(1, run), simulate(1, run));
+    for seed in seeds("CONSENSUS_SEEDS", "46..49") {
+        assert!(simulate(seed, run) == simulate(seed, run), "seed {seed}");
+    }
 }

@@ -1,5 +1,6 @@
-//! Seeded faults beside an operator who replaces a member that only hangs, or who empties disks and
-//! overrules at any moment. `OPERATOR_SEEDS=17..18` replays one seed; a wider range runs more.
+//! Seeded faults beside an operator who replaces a member that only hangs, moves members, empties
+//! disks or rolls them back, and overrules at any moment.
+//! `OPERATOR_SEEDS=17..18` replays one seed; a wider range runs more.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::RngExt;
-use tidemark_consensus::Phase;
+use tidemark_consensus::{MemoryDisk, Phase};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -73,6 +74,8 @@ struct Run {
     cluster: Cluster,
     seen: Arc<Mutex<Seen>>,
     clients: BTreeMap<usize, AbortOnDropHandle<()>>,
+    /// A machine that runs no member.
+    spare: Option<usize>,
 }
 
 impl Run {
@@ -81,6 +84,7 @@ impl Run {
             cluster,
             seen: Arc::default(),
             clients: BTreeMap::new(),
+            spare: None,
         };
         (0..run.cluster.members.len()).for_each(|machine| run.boot(machine));
         run
@@ -91,6 +95,9 @@ impl Run {
     }
 
     fn boot(&mut self, machine: usize) {
+        if self.spare == Some(machine) {
+            return;
+        }
         if !self.cluster.is_running(machine) {
             self.cluster.boot(machine);
         }
@@ -178,6 +185,21 @@ impl Run {
         }
         self.cluster.kill(machine).await;
         self.heal();
+    }
+
+    /// The operator stops the command, or the power fails, while the member writes its snapshot.
+    async fn abandon_an_overrule(&mut self, machine: usize) {
+        self.cluster.isolate(machine);
+        sleep(seconds(4)).await;
+        let overrule = self.overrule(machine);
+        if self.reach(machine, Phase::Loading).await {
+            // That is less than the fewest syncs take that it may need.
+            sleep(Duration::from_millis(self.below(5) as u64)).await;
+        }
+        match self.below(3) {
+            0 => self.cluster.cut_power(machine).await,
+            _ => drop(overrule),
+        }
     }
 
     async fn assert_nothing_is_lost(mut self) {
@@ -270,6 +292,67 @@ async fn run_overrules(seed: u64) {
     run.assert_nothing_is_lost().await;
 }
 
+/// Nothing here may cost a write, begin a history or need an overrule.
+async fn run_harmless_operator(seed: u64) {
+    let size = [3, 3, 5][seed as usize % 3];
+    let mut run = Run::new(Cluster::start(size, seed).await);
+    let history = run.cluster.status(0).history;
+    let mut spare = run.cluster.prepare_member(0);
+    run.spare = Some(spare);
+    let mut copies = Vec::from_iter(run.cluster.members.iter().map(|it| it.disk.copy()));
+    // The one machine whose disk is old or empty, until it serves again.
+    let mut forgetful: Option<usize> = None;
+    for _ in 0..STEPS {
+        run.pause().await;
+        let cluster = &run.cluster;
+        forgetful
+            .take_if(|it| cluster.is_running(*it) && cluster.status(*it).phase == Phase::Serving);
+        let machine = run.below(size + 1);
+        if !run.cluster.is_running(machine) {
+            run.boot(machine);
+            continue;
+        }
+        match run.below(12) {
+            0 | 1 => run.abandon_an_overrule(machine).await,
+            2 => copies[machine] = run.cluster.members[machine].disk.copy(),
+            fault @ (3 | 4) if forgetful.is_none() => {
+                run.cluster.kill(machine).await;
+                let disk = match fault {
+                    3 => copies[machine].copy(),
+                    _ => MemoryDisk::default(),
+                };
+                disk.set_sync_delay(Duration::from_millis(2));
+                (run.cluster.members[machine].disk, forgetful) = (disk, Some(machine));
+            }
+            5 => {
+                run.cluster.kill(machine).await;
+                run.cluster.move_member(machine, spare);
+                copies.swap(machine, spare);
+                forgetful = forgetful.map(|it| if it == machine { spare } else { it });
+                let moved = std::mem::replace(&mut spare, machine);
+                run.spare = Some(spare);
+                run.boot(moved);
+                // The others restart one at a time, and some only much later.
+                for other in run.cluster.running() {
+                    if other != moved && run.below(4) > 0 {
+                        run.pause().await;
+                        run.cluster.kill(other).await;
+                        run.boot(other);
+                    }
+                }
+            }
+            _ => run.strike(machine).await,
+        }
+    }
+    for machine in run.cluster.running() {
+        run.cluster.kill(machine).await;
+    }
+    run.heal();
+    let leader = run.cluster.settle().await;
+    assert_eq!(run.cluster.status(leader).history, history);
+    run.assert_nothing_is_lost().await;
+}
+
 fn check_seeds(run: impl AsyncFn(u64) + Copy + std::panic::RefUnwindSafe) {
     let fails = |seed: &u64| std::panic::catch_unwind(|| simulate(*seed, run)).is_err();
     let failed: Vec<_> = seeds("OPERATOR_SEEDS", "0..40").filter(fails).collect();
@@ -284,4 +367,9 @@ fn two_processes_of_one_member_never_both_count() {
 #[test]
 fn no_overrule_or_lost_disk_changes_a_history_unannounced() {
     check_seeds(run_overrules);
+}
+
+#[test]
+fn moves_old_disks_and_abandoned_overrules_lose_nothing() {
+    check_seeds(run_harmless_operator);
 }

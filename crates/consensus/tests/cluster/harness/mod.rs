@@ -149,6 +149,17 @@ impl Cluster {
         }
     }
 
+    /// Moves a stopped member and its disk to the idle machine `to`. Each other member learns the new
+    /// URL from its command line, at its next start.
+    pub fn move_member(&mut self, from: usize, to: usize) {
+        assert!(!self.is_running(from) && !self.is_running(to));
+        self.members.swap(from, to);
+        let name = self.members[to].name.clone();
+        for member in &mut self.members {
+            member.listed.insert(name.clone(), url(to));
+        }
+    }
+
     /// Adds an empty machine that takes over the name, the command line and the URL of `member`.
     pub fn prepare_double(&mut self, member: usize) -> usize {
         let double = self.prepare_member(0);

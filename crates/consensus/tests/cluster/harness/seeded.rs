@@ -14,6 +14,9 @@ pub fn seeds(variable: &str, default: &str) -> Range<u64> {
 pub fn simulate<T>(seed: u64, run: impl AsyncFnOnce(u64) -> T) -> T {
     println!("seed {seed}");
     let mut builder = tokio::runtime::Builder::new_current_thread();
+    // Tokio draws the order in which a `watch` wakes its receivers.
+    #[cfg(tokio_unstable)]
+    builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
     let runtime = builder.enable_time().start_paused(true).build().unwrap();
     runtime.block_on(run(seed))
 }
