@@ -97,7 +97,7 @@ impl Scan {
     ) -> io::Result<()> {
         self.replay(&batch).map_err(io::Error::other)?;
         let mut writer = LogWriter::new(disk, self, segment_bytes, random);
-        writer.commit(&[batch]).await?;
+        writer.commit(&[batch], true).await?;
         self.next_segment = writer.next_segment;
         self.newest = writer.open.map(|(file, _)| (file, writer.synced_size));
         Ok(())
