@@ -218,7 +218,7 @@ The founder leaves Raft, and then takes these steps (`refound` in `runner.rs`).
 1. It writes a snapshot of what it has applied, under the **old** membership, and rewrites its `member` file unchanged.
 2. It reads its log through, and then looks whether the operator still waits. If not, it starts again as after a restart.
 3. It appends one record: the entries that it had not applied, the new membership and the operator's command, all marked as committed.
-4. It names the new history in its `member` file, applies that record, and leads.
+4. It answers the operator. Then it names the new history in its `member` file, applies that record, and leads.
 
 *Before the record,* nothing was done that a member may not do at any time. The snapshot holds committed entries only, and the log keeps its
 end, its term and its vote. No peer has heard of the new history, since no engine runs. So after an interruption, a crash or a failed
@@ -230,7 +230,7 @@ log that it reads.
 
 *What is left* is a founder that dies between the record and its answer. The command then fails with an unknown outcome, and the overrule
 stands. No order of steps removes that, since an answer can always be lost. The slow steps, and a first write to each kind of file, come before it, so
-it lasts a few syncs. Rule 4 keeps every write that the others confirm later.
+it lasts only for the record's own syncs. At first the answer came once the member served, and a seed of the simulation killed it before that. Rule 4 keeps every write that the others confirm later.
 
 The new history used to begin with a snapshot of its own, which replaced the founder's log before the overrule was sure to finish. Members
 then needed rules for an *unfinished* overrule, and the founder could come back only by fetching a peer's state. Nine bugs came from that, and those rules are

@@ -99,6 +99,9 @@ pub(crate) type ChangeReplier<T> = oneshot::Sender<Result<T, ChangeError>>;
 /// Makes the first command of a new history, from the commands that are applied before it.
 pub(crate) type FirstCommand = Box<dyn FnOnce(Vec<Bytes>) -> Result<Bytes, String> + Send>;
 
+/// Answered just before an overrule is written. The history follows once that is durable.
+pub(crate) type OverruleReplier = ChangeReplier<oneshot::Receiver<u64>>;
+
 /// How long a proposal that has been sent to a leader waits for its outcome.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Patience {
@@ -113,7 +116,7 @@ pub(crate) enum Request<R> {
     Propose(Bytes, Patience, Replier<R>, OwnedSemaphorePermit),
     Barrier(Replier<()>, OwnedSemaphorePermit),
     Change(change::Body, ChangeReplier<MemberRecord>),
-    Overrule(FirstCommand, ChangeReplier<u64>),
+    Overrule(FirstCommand, OverruleReplier),
     HandOver(MemberId, ChangeReplier<()>),
     /// Stop waiting for this learner.
     Excuse(MemberId),
@@ -305,11 +308,20 @@ impl<R: Send + 'static> Node<R> {
     /// Every other member is asked first. It is refused if one that answers has a leader or a
     /// longer log, or cannot tell yet.
     pub async fn overrule(&self, command: Bytes) -> Result<u64, ChangeError> {
-        self.overrule_with(|_| Ok(command)).await
+        let history = self.overrule_with(|_| Ok(command)).await?;
+        let mut status = self.status();
+        let settled = status.wait_for(|it| !matches!(it.phase, Phase::Loading | Phase::CatchingUp));
+        match settled.await.is_ok_and(|it| it.phase == Phase::Serving) {
+            true => Ok(history),
+            false => Err(Error::Unknown.into()),
+        }
     }
 
     /// The same, with a command that is made, or refused, in view of the commands that this member
     /// has logged and not applied. All earlier ones are published by then.
+    ///
+    /// It returns as soon as the overrule is durable, a few syncs before the member serves, so that
+    /// a crash has the least time to hide the outcome.
     pub async fn overrule_with(
         &self,
         command: impl FnOnce(Vec<Bytes>) -> Result<Bytes, String> + Send + 'static,
@@ -321,13 +333,8 @@ impl<R: Send + 'static> Node<R> {
                 "the overrule did not finish, and has ended nothing; see this member's log";
             ChangeError::Refused(reason.to_owned())
         };
-        let history = reply.await.map_err(|_| unfinished())??;
-        let mut status = self.status();
-        let settled = status.wait_for(|it| !matches!(it.phase, Phase::Loading | Phase::CatchingUp));
-        match settled.await.is_ok_and(|it| it.phase == Phase::Serving) {
-            true => Ok(history),
-            false => Err(Error::Unknown.into()),
-        }
+        let written = reply.await.map_err(|_| unfinished())??;
+        written.await.map_err(|_| Error::Unknown.into())
     }
 
     async fn change(&self, body: change::Body) -> Result<MemberRecord, ChangeError> {

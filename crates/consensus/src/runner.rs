@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use crate::applier::Applier;
@@ -317,12 +317,14 @@ async fn refound<R: Send + 'static>(
     let identity = storage::read_identity(&*disk)?.unwrap_or(identity);
     let machine = checkpoint(disk.clone(), machine, held, identity.clone()).await?;
     let mut log = Scan::of(&*disk).await?;
-    if replier.send(Ok(history)).is_err() {
+    let (written, outcome) = oneshot::channel();
+    if replier.send(Ok(outcome)).is_err() {
         tracing::warn!("the overrule was interrupted, and has changed nothing");
         return Ok((machine, log, Overruled::Abandoned));
     }
     log.append(disk.clone(), record, segment_bytes, random)
         .await?;
+    _ = written.send(history);
     let identity = Identity {
         membership: Some(membership),
         blank: false,

@@ -2,6 +2,7 @@
 
 use std::io::{Write, stdout};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use tidemark_net::parse_url;
@@ -11,11 +12,14 @@ use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
 use tidemark_proto::tidemark::v1::OverruleRequest;
 use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
 use tidemark_store::{NewHistory, backup, restore};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tonic::transport::Channel;
 
 use crate::endpoints::{ANSWER_TIMEOUT, Endpoints, explain};
+
+/// A member answers an overrule once that is durable, and then needs a few more syncs.
+const TIME_TO_SERVE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Backup {
@@ -165,12 +169,20 @@ pub async fn overrule(options: Overrule) -> anyhow::Result<()> {
         .map_err(explain)?
         .into_inner();
     let header = response.header.unwrap_or_default();
-    Ok(writeln!(
+    writeln!(
         stdout(),
         "{url} goes on as history {:x}, at revision {}",
         header.cluster_id,
         header.revision
-    )?)
+    )?;
+    let serves = async {
+        while cluster.connect().await.is_err() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(TIME_TO_SERVE, serves).await.with_context(|| {
+        format!("the overrule has taken effect, but {url} does not serve; see that member's log")
+    })
 }
 
 pub async fn member(command: Member) -> anyhow::Result<()> {

@@ -37,7 +37,7 @@ impl StateMachine for Stateless {
     }
 
     fn restore(&mut self, chunks: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {
-        chunks.map(|chunk| chunk.map(drop)).collect()
+        chunks.collect::<io::Result<Vec<_>>>().map(drop)
     }
 }
 

@@ -55,7 +55,7 @@ use crate::applier::Job;
 use crate::config::ELECTION_TICKS;
 use crate::dispatch::Dispatcher;
 use crate::membership::random_id;
-use crate::node::{ChangeReplier, Request, Shared};
+use crate::node::{OverruleReplier, Request, Shared};
 use crate::recovery::Trust;
 use crate::storage::segments::Segments;
 use crate::storage::snapshot::Snapshot;
@@ -104,7 +104,7 @@ pub struct Overrule {
     /// The rest of the log, then `membership` and the operator's command. Writing it is the overrule.
     pub record: Batch,
     pub membership: Membership,
-    pub replier: ChangeReplier<u64>,
+    pub replier: OverruleReplier,
 }
 
 /// What the engine's own links and workers tell it.

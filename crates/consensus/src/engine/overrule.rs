@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{Engine, Event, Exit, Overrule, Restart};
 use crate::discovery::describe;
 use crate::membership::random_id;
-use crate::node::{ChangeReplier, FirstCommand};
+use crate::node::{FirstCommand, OverruleReplier};
 use crate::wire::{Batch, Description, Ending, Entry, MemberRecord, Report};
 use crate::{ChangeError, Phase};
 
@@ -22,13 +22,13 @@ pub type Answers = Vec<(String, Result<Description, String>)>;
 /// An overrule that waits for the other members' answers.
 pub struct Inquiry {
     command: FirstCommand,
-    replier: ChangeReplier<u64>,
+    replier: OverruleReplier,
     began_at: u64,
     _questions: AbortOnDropHandle<()>,
 }
 
 impl<R: Send + 'static> Engine<R> {
-    pub(super) fn begin_overrule(&mut self, command: FirstCommand, replier: ChangeReplier<u64>) {
+    pub(super) fn begin_overrule(&mut self, command: FirstCommand, replier: OverruleReplier) {
         let checked = match self.inquiry {
             Some(_) => Err("an overrule is under way on this member".to_owned()),
             None => self.check_own_state(),

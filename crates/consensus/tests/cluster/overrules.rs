@@ -498,3 +498,17 @@ async fn a_power_cut_at_any_moment_leaves_all_of_an_overrule_or_nothing() {
     }
     assert!(outcomes.contains(&true) && outcomes.contains(&false));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_founder_whose_disk_goes_back_to_before_its_overrule_joins_it() {
+    let mut cluster = leave_only_the_longest_log().await;
+    let old_copy = cluster.members[0].disk.copy();
+    cluster.node(0).overrule(command(9, 8)).await.unwrap();
+    cluster.start_all();
+    cluster.settle().await;
+    cluster.write(0, 1).await;
+    cluster.kill(0).await;
+    cluster.members[0].disk = old_copy;
+    cluster.boot(0);
+    cluster.assert_holds(&[0, 9, 1]).await;
+}

@@ -151,7 +151,8 @@ impl Run {
         let (node, seen) = (self.cluster.node(machine), self.seen.clone());
         AbortOnDropHandle::new(tokio::spawn(async move {
             let value = seen.lock().new_value();
-            if let Ok(history) = node.overrule(command(value, 8)).await {
+            // As the store does.
+            if let Ok(history) = node.overrule_with(move |_| Ok(command(value, 8))).await {
                 seen.lock().founded.insert(history, Instant::now());
             }
         }))
