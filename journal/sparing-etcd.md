@@ -34,7 +34,7 @@ A filter on keys saves nothing, and a watch has no end revision. So the cost can
 | --- | --- | --- |
 | Backfill, for a resume | 20,000 revisions | 410, as from kube-apiserver |
 | Replay of the latest events on a new connection | 20,000 | The keys are compared, which takes no such lock |
-| The feed, after a pause | 50,000 | Refill |
+| The feed, after a pause | 20,000 to 50,000, [by their size](bugs/paused_cache_never_catches_etcd.md) | Refill |
 
 At 3,000 writes a second, 20,000 revisions cover a bookmark interval of 4 s and an outage of 2 s. One resume, with values of 4 KB:
 

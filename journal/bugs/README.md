@@ -146,7 +146,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a cache restarts on a full network link, its clients' dials can keep its own feed from the store, so that none becomes fresh](reconnects_starve_the_feed.md) (**open**)
 - [One large value on a slow link cut a member off for good](large_entry_on_slow_link.md)
 - [A new member on a thin link never finished its copy](member_never_joins_on_thin_link.md)
-- [On a link of a few Mbit/s, one large write takes an edge out for a minute](edge_stuck_on_thin_link.md) (**open**)
+- [On a link of a few Mbit/s, one large write takes an edge out for a minute](edge_stuck_on_thin_link.md)
 - [An edge that was slower than its feed grew without limit](slow_edge_hoards_events.md)
 - [A cache that had lost etcd kept every event of kube-apiserver](cut_off_cache_hoards_events.md)
 - [A cache whose kube-apiserver was down kept every change of etcd](cache_without_apiserver_hoards_events.md)
@@ -163,7 +163,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A Lock call waited at a cut-off member, and blocked the lock](lock_waits_at_cut_off_member.md)
 - [When a member crashed, the keys of the Lock calls that waited there blocked the lock](lock_key_outlives_its_call.md)
 - [Writes at a cut-off cache failed after 10, 21, 31, 42 and 52 s](writes_queue_behind_dials.md)
-- [In front of a busy etcd, a cache that was paused for about 15 s refuses reads for up to a minute more](paused_cache_never_catches_etcd.md) (**open**)
+- [In front of a busy etcd, a cache that was paused for about 15 s refuses reads for up to a minute more](paused_cache_never_catches_etcd.md)
 - [A starved cache kept its watchers without any proof](starved_cache_keeps_watchers.md)
 - [An edge held all damaged values once for each node](damaged_values_multiply_on_edge.md)
 - [One client's stalled lists froze an edge's passed-on reads](stalled_lists_freeze_edge.md)
@@ -222,7 +222,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A fresh resume got 410 when the cache that it waited on started over](waiting_resume_told_too_old.md)
 - [A reset during the copy is taken for a restore](reset_while_filling_taken_for_restore.md) (**open**)
 - [In front of etcd, a restarted cache answers every resume with 410 after 20,000 revisions, which is 7 s at 3,000 writes a second](etcd_outage_expires_all_resumes.md) (**open**)
-- [A backlog's chunks ended where no watch could resume](chunk_ends_inside_revision.md) (**open**)
+- [A backlog's chunks ended where no watch could resume](chunk_ends_inside_revision.md)
 - [By default the window grew with the data and the store's history did not](history_shorter_than_window.md)
 - [A state that took over a minute to read could never be followed](long_initial_state_never_follows.md)
 - [An edge refused the resume of an idle slice](edge_refuses_resume_of_idle_slice.md)

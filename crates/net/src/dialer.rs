@@ -19,7 +19,7 @@ use crate::preface::Greeted;
 use crate::read_ahead::ReadAhead;
 use crate::socket::{Io, Socket};
 use crate::tls::HTTP2;
-use crate::{BoxError, Security};
+use crate::{Arrivals, BoxError, Security};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// etcd hangs up on a client that pings more often than every five seconds.
@@ -59,8 +59,8 @@ type Check = dyn Fn() -> BoxFuture<'static, anyhow::Result<()>> + Send + Sync;
 pub enum ConnectRule {
     /// A new one whenever the last has broken.
     Any,
-    /// Only one. The flag says whether it has been tried.
-    Once(Arc<AtomicBool>),
+    /// Only one. The flag says whether it has been tried. What it receives is noted.
+    Once(Arc<AtomicBool>, Arrivals),
     /// Any that passes this check, which runs after it is made and before it carries a call.
     Checked(Arc<Check>),
 }
@@ -71,7 +71,7 @@ impl ConnectRule {
         &self,
         connect: impl Future<Output = Result<T, E>>,
     ) -> Result<T, BoxError> {
-        if matches!(self, Self::Once(was_tried) if was_tried.swap(true, Relaxed)) {
+        if matches!(self, Self::Once(was_tried, _) if was_tried.swap(true, Relaxed)) {
             return Err("the connection was closed".into());
         }
         let connection = connect.await.map_err(Into::into)?;
@@ -79,6 +79,14 @@ impl ConnectRule {
             check().await?;
         }
         Ok(connection)
+    }
+
+    /// Wraps a connection that was made under this rule, before anything is read from it.
+    pub fn observe(&self, io: Box<dyn Io>) -> Box<dyn Io> {
+        match self {
+            Self::Once(_, arrivals) => arrivals.observe(io),
+            Self::Any | Self::Checked(_) => io,
+        }
     }
 }
 
@@ -120,8 +128,9 @@ impl Dialer {
 
     /// Like [`Dialer::channel`], but it fails for good once its connection breaks. So all its answers come
     /// from one run of one server.
-    pub fn single_connection(&self, url: &str) -> anyhow::Result<Channel> {
-        (self.0)(url, ConnectRule::Once(Arc::default()), Windows::OWN)
+    pub fn single_connection(&self, url: &str, arrivals: &Arrivals) -> anyhow::Result<Channel> {
+        let rule = ConnectRule::Once(Arc::default(), arrivals.clone());
+        (self.0)(url, rule, Windows::OWN)
     }
 
     /// Like [`Dialer::relay_channel`], but each connection must first pass `check`. A call that waits for
@@ -168,13 +177,15 @@ fn channel(
     Ok(
         endpoint.connect_with_connector_lazy(tower::service_fn(move |_| {
             let (security, target, rule) = (security.clone(), target.clone(), rule.clone());
-            let connect = async move {
-                let greeting =
-                    Greeted::wait(security.connect_to(&target, &[HTTP2], &Limits::OWN).await?);
-                let io = tokio::time::timeout(PING_INTERVAL + PING_TIMEOUT, greeting).await??;
-                Ok::<_, BoxError>(TokioIo::new(io))
-            };
-            async move { rule.apply(connect).await }
+            async move {
+                let connect = async {
+                    let io = security.connect_to(&target, &[HTTP2], &Limits::OWN).await?;
+                    let greeting = Greeted::wait(rule.observe(io));
+                    let io = tokio::time::timeout(PING_INTERVAL + PING_TIMEOUT, greeting).await??;
+                    Ok::<_, BoxError>(TokioIo::new(io))
+                };
+                rule.apply(connect).await
+            }
         })),
     )
 }

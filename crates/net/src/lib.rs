@@ -7,6 +7,7 @@
 
 mod accept;
 mod address;
+mod arrivals;
 mod caller;
 mod capacity;
 mod chunked;
@@ -44,6 +45,7 @@ mod wire;
 
 pub use accept::Listener;
 pub use address::{parse_endpoint, parse_url};
+pub use arrivals::Arrivals;
 pub use caller::{Caller, Role};
 pub use capacity::{Descriptor, raise_open_file_limit};
 pub use coarse::CoarseClock;

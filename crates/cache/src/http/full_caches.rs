@@ -33,7 +33,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::encoding::{self, Piece};
 use super::rights::{Rights, authorize};
 use super::transfers::{Client, OpenTransfer, Transfer};
-use super::{Call, HttpApi};
+use super::{Call, HttpApi, delimited};
 use crate::timing::{MIN_SILENT_LIFETIME, RETRY_AFTER};
 
 /// Names the edge's client, in base64. It can only narrow the rights that the edge's certificate gives. A
@@ -47,6 +47,8 @@ const EDGE: HeaderName = HeaderName::from_static("tidemark-edge");
 /// A hash of the keys that the edge takes the read for, and has judged its client's rights by. A cache
 /// that takes it for other keys answers 409.
 const KEYS: HeaderName = HeaderName::from_static("tidemark-keys");
+/// In a request, that the edge wants a watch's chunks [`delimited`]. In an answer, that they are.
+const DELIMITED: HeaderName = HeaderName::from_static("tidemark-delimited");
 /// A large answer may take long to begin. So an edge that waits for one asks this often whether the
 /// cache is ready, and turns to another if that takes longer than the timeout.
 const READINESS_INTERVAL: Duration = Duration::from_millis(250);
@@ -316,6 +318,9 @@ impl<'a> WideRead<'a> {
         headers.insert(ON_BEHALF_OF, name);
         headers.insert(EDGE, edge.clone());
         headers.insert(KEYS, self.keys.clone());
+        if self.is_watch {
+            headers.insert(DELIMITED, HeaderValue::from_static("true"));
+        }
         headers.extend(limit.map(|limit| (LOAD, limit.into())));
         request
     }
@@ -333,6 +338,7 @@ pub struct PassedOn {
     is_own: bool,
     /// Edges before 0.5.0 do not send it.
     keys: Option<HeaderValue>,
+    wants_delimited: bool,
 }
 
 /// How many [`PassedOn`]s there are.
@@ -351,6 +357,7 @@ impl PassedOn {
             others: api.passed_on.fetch_add(1, Relaxed),
             limit: load_in(&request.headers),
             keys: request.headers.get(KEYS).cloned(),
+            wants_delimited: request.headers.contains_key(DELIMITED),
             is_own: request.headers.get(EDGE) == Some(&api.full_caches.name),
         })
     }
@@ -392,6 +399,11 @@ impl PassedOn {
         let is_served = response.status() != StatusCode::MISDIRECTED_REQUEST;
         let load = self.others + usize::from(is_served);
         response.headers_mut().insert(LOAD, load.into());
+        if self.wants_delimited {
+            (response.headers_mut()).insert(DELIMITED, HeaderValue::from_static("true"));
+            response.headers_mut().remove(CONTENT_LENGTH);
+            response = response.map(delimited::delimit);
+        }
         response.map(|body| Body::from_stream(body.into_data_stream().inspect(move |_| _ = &self)))
     }
 }
@@ -472,13 +484,17 @@ impl HttpApi {
         under_way: DropGuard,
     ) -> Response<Body> {
         let (mut head, body) = response.into_parts();
+        let body = match head.headers.remove(DELIMITED) {
+            Some(_) => delimited::chunks(Body::new(body)),
+            None => Body::new(body),
+        };
         for own in [LOAD, DATE, CONTENT_LENGTH] {
             head.headers.remove(own);
         }
         let connection = transfer.connection.clone();
         let chunks = async_stream::stream! {
             let _in_use = (channel, under_way);
-            for await chunk in Body::new(body).into_data_stream() {
+            for await chunk in body.into_data_stream() {
                 let Ok(chunk) = chunk else {
                     sleep_until(arrived + MIN_SILENT_LIFETIME).await;
                     connection.abort();

@@ -4,6 +4,7 @@ mod advance;
 mod blocks;
 mod call;
 mod definitions;
+mod delimited;
 mod encoding;
 mod full_caches;
 mod list;

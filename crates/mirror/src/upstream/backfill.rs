@@ -31,8 +31,8 @@ use crate::timing::{BACKFILL_RETRY_PAUSE, BULK_SILENCE, ETCD_PAST_SILENCE};
 use crate::upstream::Upstream;
 
 /// etcd sends a watch that is catching up this many revisions at a time, ten times a second.
-const SEGMENT_REVISIONS: i64 = 1000;
-const SEGMENTS_AT_ONCE: usize = 12;
+pub const SEGMENT_REVISIONS: i64 = 1000;
+pub const SEGMENTS_AT_ONCE: usize = 12;
 /// For any watch from the past, etcd reads all later revisions under the lock that writes need. So
 /// a resume from further back than this is too old. journal/sparing-etcd.md has the figures.
 const MAX_ETCD_PAST_REVISIONS: i64 = 20_000;
@@ -196,7 +196,7 @@ async fn check(
     if is_etcd && wanted < oldest {
         return Err(oldest);
     }
-    let (identity, mut patience) = (start.identity, Patience(BULK_SILENCE));
+    let (identity, mut patience) = (start.identity, Patience::new(BULK_SILENCE));
     let key = KeyRange::key(&absent_key(upstream.keys()));
     let asking = async {
         // The answer is tiny, and a new connection would keep every controller waiting.
@@ -391,7 +391,8 @@ impl Segment {
                         break;
                     }
                 }
-                let mut patience = Patience(ETCD_PAST_SILENCE);
+                let mut patience = source.patience.clone();
+                patience.silence = ETCD_PAST_SILENCE;
                 match patience.wait(watch.next_or_progress()).await? {
                     Update::Compacted(oldest) => {
                         after = (oldest - 1).clamp(after + 1, self.through);

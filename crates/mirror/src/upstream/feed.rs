@@ -2,17 +2,19 @@
 
 use std::sync::Arc;
 
-use anyhow::bail;
-use futures::Stream;
+use anyhow::{bail, ensure};
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt};
 use tidemark_history::Revision;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 use tonic::transport::Channel;
 
+use super::catch_up::{catch_up, is_far_behind, is_too_far_behind};
 use super::lag::{Lag, Step};
 use super::members::Member;
 use super::replaced::ReplacedVersions;
-use super::retry::{Failures, Patience};
+use super::retry::{Failures, Patience, doubled};
 use super::watch::{Update, Watch, WatchOptions};
 use crate::barrier::Probed;
 use crate::change::{Change, Changes};
@@ -29,9 +31,6 @@ use crate::upstream::Upstream;
 const MAX_REPLACED_BYTES: usize = 64 << 20;
 /// Since reads wait for it, neither is one that replaces more than this and is slow to arrive.
 const MAX_SLOWLY_REPLACED_BYTES: usize = 4 << 20;
-/// For each thousand revisions of a catch-up, etcd reads all later ones again, under the lock that
-/// writes need. From further back than this, a refill spares it more.
-const MAX_ETCD_CATCH_UP_REVISIONS: i64 = 50_000;
 
 /// All changes since the batch before, up to a revision. They name the versions that they replaced
 /// for as long as the mirror has no state to look those up in.
@@ -62,6 +61,7 @@ pub fn feed<'a>(
             lag: Lag::new(start.revision, silence),
             member: upstream.members.preferred(),
             channel: None,
+            opening: Patience::new(silence),
             fences: 0,
             link: None,
             failures: Failures::default(),
@@ -74,6 +74,7 @@ pub fn feed<'a>(
                     yield Ok(batch);
                 }
                 Ok(Err(compacted)) => yield Err(compacted),
+                Err(end) if end.is::<CaughtUp>() => {}
                 Err(failure) => feed.move_on(&failure).await,
             }
         }
@@ -88,6 +89,8 @@ struct Feed<'a> {
     lag: Lag,
     member: &'a Member,
     channel: Option<Channel>,
+    /// For opening a link, which on an edge includes all that its slices have missed.
+    opening: Patience,
     /// The witness's count when `channel` was opened.
     fences: u64,
     link: Option<Link>,
@@ -95,9 +98,16 @@ struct Feed<'a> {
     failures: Failures,
 }
 
+/// A catch-up has ended, which is no fault of its member.
+#[derive(Debug, thiserror::Error)]
+#[error("one watch can go on from here")]
+struct CaughtUp;
+
 /// The feed's stream from one member.
 enum Link {
     Watch(Box<Watch>),
+    /// It comes before a watch of etcd that would begin far back.
+    CatchUp(BoxStream<'static, anyhow::Result<Update>>),
     Slices(Box<SliceStream>),
 }
 
@@ -106,6 +116,7 @@ impl Link {
     fn activity(&self) -> usize {
         match self {
             Self::Watch(watch) => watch.held_events(),
+            Self::CatchUp(_) => 0,
             Self::Slices(stream) => stream.messages(),
         }
     }
@@ -113,6 +124,7 @@ impl Link {
     fn request_progress(&mut self, revision: Revision) {
         match self {
             Self::Watch(watch) => watch.request_progress(),
+            Self::CatchUp(_) => {}
             Self::Slices(stream) => stream.request_progress(revision),
         }
     }
@@ -122,17 +134,18 @@ impl Link {
         &mut self,
         upstream: &Upstream,
     ) -> anyhow::Result<Option<Result<Batch, Compacted>>> {
-        let watch = match self {
-            Self::Watch(watch) => watch,
+        let (update, with_previous) = match self {
+            Self::Watch(watch) => (watch.next().await?, watch.options.with_previous),
+            Self::CatchUp(updates) => (updates.next().await.ok_or(CaughtUp)??, false),
             Self::Slices(stream) => return Ok(stream.next().await?.map(Ok)),
         };
-        let (events, through) = match watch.next().await? {
+        let (events, through) = match update {
             Update::Events { events, through } => (events, through),
             Update::Fragment => return Ok(None),
             Update::Compacted(_) => return Ok(Some(Err(Compacted))),
         };
         let mut changes = Changes::new(upstream.catalog.clone());
-        if watch.options.with_previous {
+        if with_previous {
             events.iter().for_each(|event| changes.push_event(event));
         } else {
             changes.extend_alone(&events);
@@ -171,17 +184,19 @@ impl Feed<'_> {
 
     async fn open(&mut self, with_previous: bool) -> anyhow::Result<Result<Link, Compacted>> {
         // Another member may be reachable at once, so an outage must not leave this patience long.
-        let usual = self.lag.patience.0.min(FEED_SILENCE * TRICKLE_FACTOR);
-        let mut patience =
-            Patience(usual + self.upstream.members.round_trip() * OPENING_ROUND_TRIPS);
-        let allowed = patience.0;
+        let usual = self.lag.patience.min(FEED_SILENCE * TRICKLE_FACTOR);
+        let allowed = usual + self.upstream.members.round_trip() * OPENING_ROUND_TRIPS;
+        let patience = &mut self.opening;
+        patience.silence = allowed;
         let (upstream, start, after) = (self.upstream, self.start, self.lag.position);
+        // A channel that is still there has just carried a catch-up, or a watch that was level.
+        let may_catch_up = self.channel.is_none() && !with_previous;
         let opened = async {
             let channel = match self.channel.take() {
                 Some(channel) => channel,
                 None => loop {
                     self.fences = upstream.members.witness.lock().fences;
-                    let connecting = upstream.connect(self.member, start.era, &mut patience);
+                    let connecting = upstream.connect(self.member, start.era, patience);
                     let channel = connecting.await?;
                     if upstream.members.witness.lock().fences == self.fences {
                         break channel;
@@ -196,9 +211,18 @@ impl Feed<'_> {
                     with_previous,
                     is_etcd: upstream.is_etcd(self.member),
                 };
-                let probed = upstream.proof.latest().revision;
-                if options.is_etcd && probed - MAX_ETCD_CATCH_UP_REVISIONS > after {
+                if options.is_etcd && is_too_far_behind(upstream, after) {
                     return Ok(Err(Compacted));
+                }
+                if options.is_etcd && may_catch_up && is_far_behind(upstream, after) {
+                    // etcd reads all that is missing before it sends the first event.
+                    self.lag.patience = self.lag.patience.max(BULK_SILENCE);
+                    return Ok(Ok(Link::CatchUp(catch_up(
+                        upstream.clone(),
+                        channel,
+                        options,
+                        after,
+                    ))));
                 }
                 let watch = patience.wait(Watch::open(channel, options, after)).await?;
                 return Ok(Ok(Link::Watch(watch.into())));
@@ -207,12 +231,15 @@ impl Feed<'_> {
             let opening =
                 SliceStream::open(upstream, self.slices, start, source, after, Route::Feed);
             let mut stream = patience.wait(opening).await?;
-            let rejoined = stream.rejoin(&mut patience).await?;
+            let rejoined = stream.rejoin(patience).await?;
             Ok(rejoined.map(|()| Link::Slices(stream.into())))
         };
         let opened = opened.await;
-        if patience.0 > allowed {
-            self.lag.patience.0 = self.lag.patience.0.max(Patience(usual).doubled().0);
+        if self.opening.silence > allowed {
+            self.lag.patience = self.lag.patience.max(doubled(usual));
+        }
+        if opened.is_ok() {
+            self.opening.reset(allowed);
         }
         self.lag.reopen();
         opened
@@ -222,7 +249,7 @@ impl Feed<'_> {
     async fn wait(&mut self, link: &mut Link) -> anyhow::Result<Result<Batch, Compacted>> {
         let members = &self.upstream.members;
         self.lag.round_trip = members.round_trip();
-        self.lag.listen(Instant::now());
+        let began = Instant::now();
         let mut activity = link.activity();
         // Every wait ends with the revision that was unfinished at its start.
         let mut unfinished_since = None;
@@ -246,6 +273,8 @@ impl Feed<'_> {
             if std::mem::replace(&mut activity, link.activity()) != activity {
                 self.lag.listen(Instant::now());
             }
+            let heard = self.opening.arrivals.latest(began);
+            self.lag.listen(heard);
             let probed = *self.probed.borrow_and_update();
             let probed = Some(probed.revision).filter(|_| probed.era == self.start.era);
             let is_suspect = matches!(link, Link::Watch(_))
@@ -261,7 +290,7 @@ impl Feed<'_> {
                 }
                 // Every member would be as slow, and would spend a core on it.
                 Step::Leave(_)
-                    if self.lag.patience.0 > 2 * ETCD_PAST_SILENCE
+                    if self.lag.patience > 2 * ETCD_PAST_SILENCE
                         && matches!(link, Link::Watch(it) if it.is_etcd_fragmenting()) =>
                 {
                     return Ok(Err(Compacted));
@@ -293,7 +322,7 @@ impl Feed<'_> {
                 () = pause => {}
                 // An edge's readers wait for this member even while it owes no revision.
                 () = members.has_frozen(self.member), if self.upstream.settings.edge => {
-                    bail!("it has fallen silent");
+                    ensure!(self.opening.arrivals.latest(heard) > heard, "it has fallen silent");
                 }
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidemark_history::Revision;
 use tokio::time::Instant;
 
-use super::retry::Patience;
+use super::retry::doubled;
 use crate::timing::{PROGRESS_RETRY, SUSPECT_DIVISOR, TRICKLE_FACTOR};
 
 #[derive(Clone, Copy, Debug)]
@@ -37,8 +37,8 @@ pub struct Lag {
     /// Every change up to here has arrived.
     pub position: Revision,
     /// Grows with each member that is left, and is reset once the feed is level again.
-    pub patience: Patience,
-    first_patience: Patience,
+    pub patience: Duration,
+    first_patience: Duration,
     /// What the link adds to each wait.
     pub round_trip: Duration,
 }
@@ -49,8 +49,8 @@ impl Lag {
         Self {
             state: State::Level,
             position,
-            patience: Patience(silence),
-            first_patience: Patience(silence),
+            patience: silence,
+            first_patience: silence,
             round_trip: Duration::ZERO,
         }
     }
@@ -76,10 +76,9 @@ impl Lag {
                 ask_at,
             } => {
                 let divisor = if is_suspect { SUSPECT_DIVISOR } else { 1 };
-                let is_silent = now - *last_heard > self.patience.0 / divisor + self.round_trip;
-                if is_silent || now - *since > (self.patience.0 + self.round_trip) * TRICKLE_FACTOR
-                {
-                    self.patience = self.patience.doubled();
+                let is_silent = now - *last_heard > self.patience / divisor + self.round_trip;
+                if is_silent || now - *since > (self.patience + self.round_trip) * TRICKLE_FACTOR {
+                    self.patience = doubled(self.patience);
                     return Step::Leave(*owed);
                 }
                 *ask_at = now + PROGRESS_RETRY;
@@ -88,10 +87,10 @@ impl Lag {
         }
     }
 
-    /// The feed is listening again. The time since its last update was its own, not the member's.
-    pub fn listen(&mut self, now: Instant) {
+    /// The member's silence counts from no earlier than this: it sent something, or the feed was busy.
+    pub fn listen(&mut self, since: Instant) {
         if let State::Behind { last_heard, .. } = &mut self.state {
-            *last_heard = now;
+            *last_heard = since.max(*last_heard);
         }
     }
 
@@ -105,7 +104,7 @@ impl Lag {
 
     /// Whether it has given up on a member since it was last level.
     pub fn has_left_a_member(&self) -> bool {
-        self.patience.0 > self.first_patience.0
+        self.patience > self.first_patience
     }
 
     /// A new watch owes nothing yet.
@@ -159,7 +158,7 @@ mod tests {
         let kept = [(); 3].map(|()| time_until_left(&mut lag, false, false).as_millis());
         assert_eq!(kept, [320, 620, 1220]);
         lag.deliver(Revision(1000));
-        assert_eq!(lag.patience, Patience(FEED_SILENCE));
+        assert_eq!(lag.patience, FEED_SILENCE);
         let step = lag.step(Instant::now(), Revision(1000), true);
         assert_eq!(step, Step::WaitForProbe);
     }

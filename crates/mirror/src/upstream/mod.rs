@@ -4,6 +4,7 @@
 //! that answers one with `Unimplemented` is asked in the plain way.
 
 mod backfill;
+mod catch_up;
 mod feed;
 mod intake;
 mod lag;

@@ -1,42 +1,81 @@
 //! What every loop that tries one member after another needs: a timeout, and a log.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::bail;
+use tidemark_net::Arrivals;
+use tokio::time::{Instant, timeout_at};
 
-use crate::timing::MAX_SILENCE;
+use crate::timing::{MAX_SILENCE, TRICKLE_FACTOR};
 
 /// A few failures in a row are normal while a member restarts or a leader is elected.
 const QUIET_FAILURES: u32 = 4;
 
 /// How long to wait for a member before trying the next. It doubles with each member given up on,
 /// so that something slow everywhere, such as a huge revision on a thin link, still gets through.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Patience(pub Duration);
+#[derive(Clone, Debug)]
+pub struct Patience {
+    /// How long the member may send nothing.
+    pub silence: Duration,
+    /// One answer whose bytes keep arriving may take this many times as long.
+    trickle_factor: u32,
+    /// Those of the connection that was made with it.
+    pub arrivals: Arrivals,
+}
+
+pub fn doubled(silence: Duration) -> Duration {
+    (silence * 2).min(MAX_SILENCE)
+}
 
 impl Patience {
-    pub fn doubled(self) -> Self {
-        Self((self.0 * 2).min(MAX_SILENCE))
+    pub fn new(silence: Duration) -> Self {
+        Self {
+            silence,
+            trickle_factor: TRICKLE_FACTOR,
+            arrivals: Arrivals::default(),
+        }
     }
 
-    /// Fails if a member that has been silent for this long is to be given up on.
-    pub fn check(&mut self, silence: Duration) -> anyhow::Result<()> {
-        if silence > self.0 {
-            *self = self.doubled();
-            anyhow::bail!("no answer");
+    /// Begins anew, for the same connection.
+    pub fn reset(&mut self, silence: Duration) {
+        (self.silence, self.trickle_factor) = (silence, TRICKLE_FACTOR);
+    }
+
+    /// Keeps what a clone has learned.
+    pub fn grow_to(&mut self, other: &Self) {
+        self.silence = self.silence.max(other.silence);
+        self.trickle_factor = self.trickle_factor.max(other.trickle_factor);
+    }
+
+    /// Fails if a member that has owed an answer `since` then is to be given up on. Otherwise it
+    /// says when to check again.
+    pub fn check(&mut self, since: Instant) -> anyhow::Result<Instant> {
+        let silent_at = self.arrivals.latest(since) + self.silence;
+        let late_at = since + self.silence * self.trickle_factor;
+        let now = Instant::now();
+        if now >= silent_at {
+            self.silence = doubled(self.silence);
+            bail!("no answer");
+        } else if now >= late_at {
+            self.trickle_factor = self.trickle_factor.saturating_mul(2);
+            bail!("its answer arrives too slowly");
         }
-        Ok(())
+        Ok(silent_at.min(late_at))
     }
 
     pub async fn wait<T, E: Into<anyhow::Error>>(
         &mut self,
         answer: impl Future<Output = Result<T, E>>,
     ) -> anyhow::Result<T> {
-        let answer = tokio::time::timeout(self.0, answer).await;
-        answer
-            .inspect_err(|_| *self = self.doubled())
-            .context("no answer")?
-            .map_err(Into::into)
+        let (mut answer, since) = (pin!(answer), Instant::now());
+        let mut until = since + self.silence;
+        loop {
+            match timeout_at(until, &mut answer).await {
+                Ok(answer) => return answer.map_err(Into::into),
+                Err(_) => until = self.check(since)?,
+            }
+        }
     }
 }
 
@@ -62,5 +101,40 @@ impl Failures {
 
     pub fn reset(&mut self) {
         self.0 = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    /// For how many seconds an answer is awaited, of which so many bytes arrive ten times a second.
+    async fn waited(patience: &mut Patience, piece_bytes: usize) -> u64 {
+        let (mut sender, receiver) = tokio::io::duplex(4096);
+        let mut receiver = patience.arrivals.observe(Box::new(receiver));
+        tokio::spawn(async move {
+            while sender.write_all(&vec![0; piece_bytes]).await.is_ok() {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        });
+        let (began, mut answer) = (Instant::now(), vec![0; 1 << 20]);
+        assert!(
+            patience
+                .wait(receiver.read_exact(&mut answer))
+                .await
+                .is_err()
+        );
+        began.elapsed().as_secs()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_answer_that_trickles_gets_longer_each_time_and_pings_count_as_silence() {
+        let mut patience = Patience::new(Duration::from_secs(1));
+        assert_eq!(waited(&mut patience, 1400).await, 5);
+        assert_eq!(waited(&mut patience, 1400).await, 10);
+        assert_eq!(waited(&mut patience, 17).await, 1);
+        assert_eq!(waited(&mut patience, 17).await, 2);
     }
 }

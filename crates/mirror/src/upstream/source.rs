@@ -33,7 +33,7 @@ impl Source {
         Self {
             upstream: upstream.clone(),
             start,
-            patience: Patience(BULK_SILENCE),
+            patience: Patience::new(BULK_SILENCE),
             is_plain: false,
             member: member.clone(),
             channel: None,

@@ -45,6 +45,8 @@ pub struct Watch {
     requests: mpsc::Sender<WatchRequest>,
     responses: BoxStream<'static, tonic::Result<WatchResponse>>,
     allows_fragments: bool,
+    /// Whether a response that is too large is an error, and not asked for again in fragments.
+    is_bounded: bool,
     /// Whether the server has confirmed the present stream's watch. Until then etcd holds its events
     /// back, but not its progress.
     is_created: bool,
@@ -78,12 +80,20 @@ pub enum Update {
 }
 
 impl WatchOptions {
-    /// The sender of a new stream's requests, and the call that opens it.
+    fn max_whole_bytes(&self) -> usize {
+        match self.with_previous {
+            true => MAX_WHOLE_BYTES_WITH_PREVIOUS,
+            false => MAX_WHOLE_BYTES,
+        }
+    }
+
+    /// The sender of a new stream's requests, and the call that opens it. Responses come whole up to
+    /// `max_bytes`, or with no such limit in fragments.
     fn call(
         &self,
         channel: Channel,
         after: Revision,
-        allows_fragments: bool,
+        max_bytes: Option<usize>,
     ) -> (
         mpsc::Sender<WatchRequest>,
         impl Future<Output = tonic::Result<Streaming<WatchResponse>>> + use<>,
@@ -94,7 +104,7 @@ impl WatchOptions {
             range_end,
             start_revision: (after + 1).0,
             prev_kv: self.with_previous,
-            fragment: allows_fragments,
+            fragment: max_bytes.is_none(),
             ..WatchCreateRequest::default()
         };
         let (mut requests, outgoing) = mpsc::channel(2);
@@ -103,13 +113,8 @@ impl WatchOptions {
         let mut request = own_request(outgoing);
         let is_set = MetadataValue::from_static("true");
         request.metadata_mut().insert("hasleader", is_set);
-        let max_bytes = match (allows_fragments, self.with_previous) {
-            (true, _) => usize::MAX,
-            (false, true) => MAX_WHOLE_BYTES_WITH_PREVIOUS,
-            (false, false) => MAX_WHOLE_BYTES,
-        };
         let mut client = WatchClient::new(channel)
-            .max_decoding_message_size(max_bytes)
+            .max_decoding_message_size(max_bytes.unwrap_or(usize::MAX))
             .accept_compressed(CompressionEncoding::Zstd);
         let opening = async move { Ok(client.watch(request).await?.into_inner()) };
         (requests, opening)
@@ -123,14 +128,36 @@ impl Watch {
         options: WatchOptions,
         after: Revision,
     ) -> anyhow::Result<Self> {
-        let allows_fragments = !options.is_etcd;
-        let (requests, opening) = options.call(channel.clone(), after, allows_fragments);
+        let max_bytes = options.is_etcd.then(|| options.max_whole_bytes());
+        Self::open_with(channel, options, after, max_bytes).await
+    }
+
+    /// The same, but a response of over `max_bytes` is an error that [`is_too_large`].
+    pub async fn open_bounded(
+        channel: Channel,
+        options: WatchOptions,
+        after: Revision,
+        max_bytes: usize,
+    ) -> anyhow::Result<Self> {
+        let mut watch = Self::open_with(channel, options, after, Some(max_bytes)).await?;
+        watch.is_bounded = true;
+        Ok(watch)
+    }
+
+    async fn open_with(
+        channel: Channel,
+        options: WatchOptions,
+        after: Revision,
+        max_bytes: Option<usize>,
+    ) -> anyhow::Result<Self> {
+        let (requests, opening) = options.call(channel.clone(), after, max_bytes);
         Ok(Self {
             responses: opening.await?.boxed(),
             options,
             channel,
             requests,
-            allows_fragments,
+            allows_fragments: max_bytes.is_none(),
+            is_bounded: false,
             is_created: false,
             is_between_fragments: false,
             through: after,
@@ -141,8 +168,9 @@ impl Watch {
 
     /// Goes on in a new stream. No revision may be unfinished.
     fn reopen(&mut self, allows_fragments: bool) {
+        let max_bytes = (!allows_fragments).then(|| self.options.max_whole_bytes());
         let (requests, opening) =
-            (self.options).call(self.channel.clone(), self.through, allows_fragments);
+            (self.options).call(self.channel.clone(), self.through, max_bytes);
         (self.requests, self.responses) = (requests, opening.try_flatten_stream().boxed());
         (self.allows_fragments, self.is_created) = (allows_fragments, false);
     }
@@ -189,7 +217,9 @@ impl Watch {
         loop {
             let response = match self.responses.next().await.context("the watch ended")? {
                 // etcd puts up to a thousand revisions in one response. Above 2 GiB it fails itself.
-                Err(failure) if !self.allows_fragments && is_too_large(&failure) => {
+                Err(failure)
+                    if !self.allows_fragments && !self.is_bounded && is_too_large(&failure) =>
+                {
                     self.reopen(true);
                     continue;
                 }
@@ -276,7 +306,7 @@ impl Watch {
 }
 
 /// Whether a message was over the limit of this side, or of the server.
-fn is_too_large(failure: &tonic::Status) -> bool {
+pub fn is_too_large(failure: &tonic::Status) -> bool {
     let message = failure.message();
     match failure.code() {
         Code::OutOfRange => message.contains("too large"),

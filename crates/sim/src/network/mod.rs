@@ -145,7 +145,8 @@ impl Network {
             let rule = rule.clone();
             async move {
                 let connect = network.connect(from, &url, 1 << 20, window);
-                rule.apply(connect).await.map(TokioIo::new)
+                let stream = rule.apply(connect).await;
+                stream.map(|it| TokioIo::new(rule.observe(Box::new(it))))
             }
         }))
     }

@@ -62,11 +62,7 @@ pub async fn start_edge_behind<E: Edit>(
         Break(answer.boxed())
     })
     .await;
-    let store = cluster.stores[0].proxied_url.clone();
-    let edge = cluster.add_edge(0, arguments);
-    for argument in edge.arguments.lock().iter_mut().filter(|it| **it == store) {
-        argument.clone_from(&url);
-    }
+    let edge = cluster.add_edge_of(&url, arguments);
     edge.start();
     edge.ready().await;
 }

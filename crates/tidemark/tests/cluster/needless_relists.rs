@@ -169,11 +169,25 @@ async fn a_resume_that_waits_while_the_cache_starts_over_is_not_too_old() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_chunk_of_a_backlog_ends_where_a_watch_can_resume() {
-    let cluster = Cluster::start(1, 1).await;
-    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    check_chunks_of_a_backlog(&Cluster::start(1, 1).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edge_passes_the_chunks_of_a_backlog_on_whole() {
+    let mut cluster = Cluster::start(1, 1).await;
+    cluster.add_edge(1, &["--slice-bytes=1MiB"]).start();
+    cluster.ready().await;
+    check_chunks_of_a_backlog(&cluster).await;
+    let passed_on = cluster.caches[1].metric("tidemark_cache_passed_on_reads_total");
+    assert_eq!(passed_on.await, 2.0);
+}
+
+/// Resumes on the last of the caches.
+async fn check_chunks_of_a_backlog(cluster: &Cluster) {
+    let (store, cache) = (cluster.stores[0].etcd(), cluster.caches.last().unwrap());
     let (start, mut split, mut last) = (store.put_pod("first", "n1").await, Vec::new(), 0);
-    for _ in 0..40 {
-        let pods = ["a", "b", "c"].map(|name| padded(name, "n1", 5000));
+    for nth in 0..40 {
+        let pods = ["a", "b", "c"].map(|name| padded(&format!("{name}{nth}"), "n1", 5000));
         split.push(store.put_all(pods).await);
         last = store.put_pod("single", "n1").await;
     }
@@ -196,6 +210,7 @@ async fn every_chunk_of_a_backlog_ends_where_a_watch_can_resume() {
         socket.read_exact(&mut chunk).await.unwrap();
         line(&mut socket).await;
         body.extend(chunk);
+        assert_eq!(body.last(), Some(&b'\n'), "a chunk ends inside an event");
         let event = body.rsplit(|&byte| byte == b'\n').nth(1).unwrap();
         let event: Value = serde_json::from_slice(event).unwrap();
         ends.push(revision_of(&event["object"]));

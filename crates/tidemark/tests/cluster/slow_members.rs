@@ -6,6 +6,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::FutureExt;
+use rand::distr::{Alphanumeric, SampleString};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep};
 use tonic::Status;
 use tower::ServiceExt;
@@ -37,6 +40,61 @@ async fn a_cache_follows_a_store_whose_every_call_takes_long() {
     cluster.ready().await;
     store.put_pod("a", "n1").await;
     assert_eq!(names_once_served(&cluster.caches[0]).await, ["a"]);
+}
+
+/// Opens a port that leads to `store`, whose answers move at 200 KB a second. It counts their bytes.
+async fn thin_link_to(store: &Node) -> (String, Arc<AtomicUsize>) {
+    let listener = TcpListener::bind((store.ip, 0)).await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let target = store.url.trim_start_matches("http://").to_owned();
+    let moved = Arc::new(AtomicUsize::new(0));
+    let counted = moved.clone();
+    tokio::spawn(async move {
+        loop {
+            let (near, _) = listener.accept().await.unwrap();
+            near.set_nodelay(true).unwrap();
+            let (mut requests, mut to_cache) = near.into_split();
+            let far = TcpStream::connect(&target).await.unwrap();
+            let (mut answers, mut to_store) = far.into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut requests, &mut to_store).await });
+            let moved = counted.clone();
+            tokio::spawn(async move {
+                let mut piece = [0; 4000];
+                while let Ok(count @ 1..) = answers.read(&mut piece).await
+                    && to_cache.write_all(&piece[..count]).await.is_ok()
+                {
+                    moved.fetch_add(count, SeqCst);
+                    sleep(Duration::from_micros(5 * count as u64)).await;
+                }
+            });
+        }
+    });
+    (url, moved)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edge_waits_for_a_large_object_whose_bytes_keep_arriving() {
+    const POD_BYTES: usize = 700_000;
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    store.put_pod("a", "n1").await;
+    let (url, moved) = thin_link_to(&cluster.stores[0]).await;
+    let edge = cluster.add_edge_of(&url, &[]);
+    edge.start();
+    edge.ready().await;
+    let mut watch = edge.http().stream(&pods_on(1)).await;
+    watch.initial_state().await;
+    let mut large = pod("large", "n1");
+    large["pad"] = Alphanumeric
+        .sample_string(&mut rand::rng(), POD_BYTES)
+        .into();
+    store.put(&pod_key("large"), large.to_string()).await;
+    tokio::select! {
+        event = watch.next_change() => assert_eq!(name_of(&event["object"]), "large"),
+        () = until("the fourth transfer", async || moved.load(SeqCst) > 3 * POD_BYTES) => {
+            panic!("the edge keeps starting the transfer again");
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,13 +1,18 @@
 //! The order in which etcd may answer on a cache's watch.
 
 use std::ops::ControlFlow::{Break, Continue};
+use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
+use http_body_util::{BodyStream, StreamBody};
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion::CreateRequest;
 use tidemark_proto::etcdserverpb::{WatchRequest, WatchResponse};
+use tokio::sync::watch;
+use tonic::body::Body;
 use tonic::{Status, Streaming};
 use tonic_prost::ProstCodec;
+use tower::ServiceExt;
 
 use crate::harness::*;
 
@@ -60,4 +65,64 @@ async fn progress_that_comes_before_created_skips_no_event() {
     store.put_pod("b", "n1").await;
     let cache = cluster.caches[0].http();
     assert_eq!(cache.names("/api/v1/pods").await, ["a", "b"]);
+}
+
+/// A busy etcd gives one lagging watch no more revisions than are written meanwhile.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_that_is_far_behind_etcd_catches_up_with_several_watches_and_skips_nothing() {
+    const WRITES: usize = 5500;
+    #[derive(Clone, Copy, PartialEq)]
+    enum Watches {
+        Served,
+        Broken,
+        ServedThreeAtOnce,
+    }
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    let first = store.put_pod("a", "n1").await;
+    let (channel, waiting) = (store.channel.clone(), Arc::new(watch::Sender::new(())));
+    let watches = watch::Sender::new(Watches::Served);
+    let state = watches.clone();
+    start_cache_behind(&mut cluster, &[], move |request| {
+        let path = request.uri().path();
+        if path.starts_with("/tidemark.") {
+            return refuse(Status::unimplemented(""));
+        } else if !path.ends_with("/Watch")
+            || !request.headers().contains_key("tidemark-from-cache")
+        {
+            return Continue(request);
+        }
+        let now = *state.borrow();
+        let held = waiting.subscribe();
+        match now {
+            Watches::Broken => return refuse(Status::unavailable("")),
+            Watches::ServedThreeAtOnce if waiting.receiver_count() >= 3 => {
+                state.send_replace(Watches::Served);
+            }
+            _ => {}
+        }
+        let (channel, mut state) = (channel.clone(), state.subscribe());
+        let answer = async move {
+            _ = state.wait_for(|it| *it == Watches::Served).await;
+            drop(held);
+            let broken = async move { _ = state.wait_for(|it| *it == Watches::Broken).await };
+            let response = channel.oneshot(request).await.unwrap();
+            response
+                .map(|body| Body::new(StreamBody::new(BodyStream::new(body).take_until(broken))))
+        };
+        Break(answer.boxed())
+    })
+    .await;
+    cluster.ready().await;
+    let cache = &cluster.caches[0];
+    let mut watcher = cache.etcd().watch("/registry/", first + 1).await;
+
+    watches.send_replace(Watches::Broken);
+    let writes = stream::iter(0..WRITES).map(|_| store.put_pod("a", "n1"));
+    writes.buffer_unordered(256).count().await;
+    let last = store.revision().await;
+    watches.send_replace(Watches::ServedThreeAtOnce);
+    let events = watcher.events(WRITES).await;
+    let revisions = events.into_iter().map(|it| it.kv.unwrap().mod_revision);
+    assert!(revisions.eq(first + 1..=last));
 }

@@ -43,7 +43,7 @@ async fn keep_lane(
     route: Route,
     mut turn: usize,
 ) -> Infallible {
-    let (mut failures, mut patience) = (Failures::default(), Patience(BULK_SILENCE));
+    let (mut failures, mut patience) = (Failures::default(), Patience::new(BULK_SILENCE));
     loop {
         while !slices.with(|table| table.has_asks(route)) {
             slices.news(route).await;
@@ -111,10 +111,9 @@ async fn serve(
         }
         // A small answer does not show that the wait is long enough for the large ones behind it.
         if stream.total_asks() > 0 && stream.asks() == 0 {
-            *patience =
-                Patience(BULK_SILENCE + upstream.members.round_trip() * OPENING_ROUND_TRIPS);
+            patience.reset(BULK_SILENCE + upstream.members.round_trip() * OPENING_ROUND_TRIPS);
         }
-        patience.check(now - heard)?;
+        patience.check(heard)?;
         if stream.asks() > 0 || stream.total_asks() != needed.0 {
             needed = (stream.total_asks(), now);
         }

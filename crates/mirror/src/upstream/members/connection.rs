@@ -21,7 +21,7 @@ use super::roster::Roster;
 use super::sentinel::Sentinel;
 use super::version::check_version;
 use crate::Era;
-use crate::timing::{PROBE_TIMEOUT, REPLAY_TIMEOUT};
+use crate::timing::PROBE_TIMEOUT;
 use crate::upstream::absent_key;
 use crate::upstream::retry::Patience;
 use crate::upstream::unsuitable::check_members;
@@ -76,6 +76,7 @@ impl Connection {
     pub async fn open(
         channel: Channel,
         url: String,
+        patience: Patience,
         keys: &KeyRange,
         connections: &AtomicU64,
     ) -> anyhow::Result<Self> {
@@ -99,7 +100,7 @@ impl Connection {
             greeted,
             trusted_at: Mutex::default(),
             differed_at: Mutex::default(),
-            patience: Mutex::new(Patience(REPLAY_TIMEOUT)),
+            patience: Mutex::new(patience),
             roster: Mutex::default(),
             predecessors: Mutex::default(),
             lacks_probe: sentinel.is_some().into(),

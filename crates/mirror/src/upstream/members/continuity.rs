@@ -66,10 +66,9 @@ impl Connection {
         &self,
         step: impl Future<Output = anyhow::Result<T>>,
     ) -> anyhow::Result<T> {
-        let mut patience = *self.patience.lock();
+        let mut patience = self.patience.lock().clone();
         let outcome = patience.wait(step).await;
-        let mut kept = self.patience.lock();
-        kept.0 = kept.0.max(patience.0);
+        self.patience.lock().grow_to(&patience);
         outcome
     }
 }

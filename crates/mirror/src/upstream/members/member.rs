@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use tidemark_history::{HistoryId, KeyRange, Revision};
-use tidemark_net::Dialer;
+use tidemark_net::{Arrivals, Dialer};
 use tidemark_proto::tidemark::v1::ProbeResponse;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout};
@@ -17,7 +17,8 @@ use super::connection::{Connection, Run, explain, is_broken};
 use super::learning::Place;
 use super::version::check_version;
 use crate::Era;
-use crate::timing::PROBE_TIMEOUT;
+use crate::timing::{PROBE_TIMEOUT, REPLAY_TIMEOUT};
+use crate::upstream::retry::Patience;
 use crate::upstream::unsuitable::{Unsuitable, check_identity};
 
 /// What a member said to a probe.
@@ -171,17 +172,17 @@ impl Member {
     }
 
     /// A new connection to a server whose version is safe, and its serial number.
-    pub(super) async fn connect(&self) -> anyhow::Result<(Channel, u64)> {
-        let (channel, url) = self.open()?;
+    pub(super) async fn connect(&self, arrivals: Arrivals) -> anyhow::Result<(Channel, u64)> {
+        let (channel, url) = self.open(&arrivals)?;
         // A channel connects at its first call, so it gets its number only after that.
         check_version(&url, &channel).await?;
         Ok((channel, self.connections.fetch_add(1, SeqCst) + 1))
     }
 
-    fn open(&self) -> anyhow::Result<(Channel, String)> {
+    fn open(&self, arrivals: &Arrivals) -> anyhow::Result<(Channel, String)> {
         self.check_qualified()?;
         let url = self.address();
-        Ok((self.dialer.single_connection(&url)?, url))
+        Ok((self.dialer.single_connection(&url, arrivals)?, url))
     }
 
     /// The connection for probes, made anew if it was lost.
@@ -189,8 +190,9 @@ impl Member {
         if let Some(control) = self.control.lock().clone() {
             return Ok(control);
         }
-        let (channel, url) = self.open()?;
-        let connection = Connection::open(channel, url, keys, &self.connections).await?;
+        let patience = Patience::new(REPLAY_TIMEOUT);
+        let (channel, url) = self.open(&patience.arrivals)?;
+        let connection = Connection::open(channel, url, patience, keys, &self.connections).await?;
         ensure!(
             connection.url == self.address(),
             "it is sought elsewhere by now"

@@ -372,7 +372,10 @@ impl Upstream {
         era: Era,
         patience: &mut Patience,
     ) -> anyhow::Result<Channel> {
-        let (channel, serial) = patience.wait(member.connect()).await?;
+        // The connection before may still be receiving.
+        patience.arrivals = Default::default();
+        let connecting = member.connect(patience.arrivals.clone());
+        let (channel, serial) = patience.wait(connecting).await?;
         if !self.proof.names_history() {
             let url = member.address();
             let roster = patience.wait(read_roster(&url, &channel)).await?;

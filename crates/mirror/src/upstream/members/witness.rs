@@ -42,6 +42,11 @@ impl Witness {
         };
     }
 
+    /// The mean size of the latest events, or zero.
+    pub fn mean_event_bytes(&self) -> usize {
+        self.bytes / self.events.len().max(1)
+    }
+
     /// Fails if a stream that was opened after that many `fences` has been shut out since.
     pub fn check_fences(&self, fences: u64) -> anyhow::Result<()> {
         ensure!(fences == self.fences, "the history has been in doubt");

@@ -202,6 +202,16 @@ impl Cluster {
         self.caches.push_mut(node)
     }
 
+    /// Adds an edge that reaches the first store at `url`, and has no full caches.
+    pub fn add_edge_of(&mut self, url: &str, arguments: &[&str]) -> &Node {
+        let store = self.stores[0].proxied_url.clone();
+        let edge = self.add_edge(0, arguments);
+        for argument in edge.arguments.lock().iter_mut().filter(|it| **it == store) {
+            url.clone_into(argument);
+        }
+        edge
+    }
+
     fn node(&self, name: String, etcd_port: u16, subject: fn(&str, &[String]) -> Subject) -> Node {
         let IpAddr::V4(subnet) = self.subnet.local_addr().unwrap().ip() else {
             unreachable!()
