@@ -4,6 +4,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Lost data
 
+- [Leases that were renewed through a cache ended while it compared its state](comparison_ends_leases.md)
 - [A hung member that was replaced under its name kept its vote](replaced_member_keeps_its_vote.md)
 - [A removed member ended the history of a healthy store](removed_member_ends_the_history.md)
 - [An overrule took a loading member for gone](overrule_while_survivor_loads.md)

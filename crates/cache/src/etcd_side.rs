@@ -167,6 +167,10 @@ impl Upstream for EtcdSide {
         self.cache.mirror.shared_channel()
     }
 
+    fn channel_for_renewals(&self) -> Option<Channel> {
+        self.cache.mirror.channel_for_renewals()
+    }
+
     fn dedicated_channel(&self) -> Channel {
         self.cache.mirror.dedicated_channel()
     }

@@ -153,6 +153,11 @@ pub trait Upstream: Send + Sync + 'static {
     /// the shared connection's flow-control window.
     fn dedicated_channel(&self) -> Channel;
 
+    /// While [`Upstream::channel`] leads nowhere, a connection to a server that is most likely the store.
+    fn channel_for_renewals(&self) -> Option<Channel> {
+        None
+    }
+
     /// Called when a server did not take a request. Returns, after a short pause, when it is worth
     /// asking for a channel again.
     async fn find_another(&self);

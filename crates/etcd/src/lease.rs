@@ -193,6 +193,13 @@ async fn renew<B: Backend>(
         }
         // A call for each renewal follows the cache from one upstream server to the next.
         Authority::Upstream(upstream) => {
+            // A renewal does no harm at a wrong server. But only the store may say that a lease has ended.
+            if let Some(channel) = upstream.channel_for_renewals()
+                && let Ok(answer @ LeaseKeepAliveResponse { ttl: 1.., .. }) =
+                    call.ask_once(channel, request).await
+            {
+                return Ok(answer);
+            }
             call.ask_upstream(&**upstream, call.method.path, request)
                 .await
         }

@@ -36,6 +36,12 @@ const FIRST_DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// What a waiting call holds besides its request: its task, stream and buffers.
 const BYTES_PER_WAITING_CALL: usize = 8 << 10;
 
+fn decode<A: Message + Default>(framed: Vec<u8>) -> Result<A, Status> {
+    A::decode(Bytes::from(framed).slice(grpc::PREFIX_BYTES..)).map_err(|error| {
+        Status::internal(format!("tidemark: upstream's answer is malformed: {error}"))
+    })
+}
+
 impl<B: Backend> Call<B> {
     /// Makes a unary call on the shared connection.
     pub async fn ask_upstream<Q, A>(
@@ -48,13 +54,23 @@ impl<B: Backend> Call<B> {
         Q: Message + 'static,
         A: Message + Default + 'static,
     {
-        let framed = Bytes::from(self.exchange(upstream, path, request).await?);
-        A::decode(framed.slice(grpc::PREFIX_BYTES..)).map_err(|error| {
-            Status::internal(format!("tidemark: upstream's answer is malformed: {error}"))
-        })
+        decode(self.exchange(upstream, path, request).await?)
     }
 
-    /// The same for this call's own method, with the answer left as upstream framed it.
+    /// Makes one attempt at this call's own method, as a unary call on `channel`.
+    pub async fn ask_once<A: Message + Default>(
+        &self,
+        channel: Channel,
+        request: impl Message,
+    ) -> Result<A, Status> {
+        let mut framed = Vec::new();
+        grpc::put_message(&mut framed, &request)?;
+        let body = RevocableBody::new(framed.into());
+        let answer = self.send_once(channel, self.method.path, body).await?;
+        decode(self.only_message(answer).await?)
+    }
+
+    /// Like [`Call::ask_upstream`] for this call's own method, with the answer left as upstream framed it.
     pub async fn ask_upstream_framed(
         &self,
         upstream: &dyn Upstream,
@@ -63,7 +79,6 @@ impl<B: Backend> Call<B> {
         self.exchange(upstream, self.method.path, request).await
     }
 
-    /// Returns exactly one framed message. It is a copy, as a slice would pin the receive buffer.
     async fn exchange(
         &self,
         upstream: &dyn Upstream,
@@ -73,6 +88,14 @@ impl<B: Backend> Call<B> {
         let (answer, _channel) = self
             .deliver(upstream, || upstream.channel(), path, request)
             .await?;
+        self.only_message(answer).await
+    }
+
+    /// Returns exactly one framed message. It is a copy, as a slice would pin the receive buffer.
+    async fn only_message(
+        &self,
+        answer: http::Response<tonic::body::Body>,
+    ) -> Result<Vec<u8>, Status> {
         let body = answer.into_body().collect().await.map_err(unreachable)?;
         body.trailers()
             .and_then(outcome_in)

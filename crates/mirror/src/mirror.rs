@@ -214,7 +214,12 @@ impl Mirror {
         self.upstream.members.preferred().probed_channel()
     }
 
-    /// A new connection to the same member.
+    /// Where to renew leases while that connection leads nowhere. Its server may yet prove to be wrong.
+    pub fn channel_for_renewals(&self) -> Option<Channel> {
+        self.upstream.members.channel_for_renewals()
+    }
+
+    /// A new connection to the member of [`Mirror::shared_channel`].
     pub fn dedicated_channel(&self) -> Channel {
         self.upstream.members.preferred().dial()
     }

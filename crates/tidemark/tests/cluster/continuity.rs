@@ -1,10 +1,12 @@
 //! A cache that has lost touch finds its store on another history, under the same identity.
 
-use std::ops::ControlFlow::Continue;
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
+use futures::future::pending;
 use tempfile::TempDir;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
@@ -209,7 +211,12 @@ async fn as_if_etcd(
         path if refuses(path) => refuse(Status::unavailable("")),
         _ => Continue(request),
     });
-    let server = server.await.replace("http://", "");
+    resettable(cluster, &server.await).await
+}
+
+/// The URL of a proxy for `server`, and a way to close its connections.
+async fn resettable(cluster: &Cluster, server: &str) -> (String, Arc<Notify>) {
+    let server = server.replace("http://", "");
     let listener = TcpListener::bind((cluster.stores[0].ip, 0)).await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let reset = Arc::new(Notify::new());
@@ -281,4 +288,39 @@ async fn a_cache_that_loses_etcd_while_it_copies_assumes_no_restore() {
     let resume = format!("{PODS}?watch=true&resourceVersion={held}");
     let event = cache.http().watch(&resume).await.next_change().await;
     assert_eq!(event["object"]["metadata"]["name"], "b", "{event}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leases_are_renewed_through_a_cache_that_is_comparing_its_state() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let holds_pages = Arc::new(AtomicBool::new(false));
+    let holds = holds_pages.clone();
+    let server = go_between(&cluster, move |request| {
+        match request.uri().path().ends_with("KV/Range") && holds.load(SeqCst) {
+            true => Break(pending().boxed()),
+            false => Continue(request),
+        }
+    })
+    .await;
+    let (url, reset) = resettable(&cluster, &server).await;
+    let upstream = cluster.add_cache(&url, &[]).proxied_etcd_url.clone();
+    cluster.add_cache(&upstream, &[]);
+    cluster.caches.iter().for_each(Node::start);
+    cluster.ready().await;
+    let (store, first) = (&cluster.stores[0], &cluster.caches[0]);
+    store.etcd().put_pod("a", "n1").await;
+    let lease = store.etcd().grant(600).await;
+    for cache in &cluster.caches {
+        names_once_served(cache).await;
+    }
+    holds_pages.store(true, SeqCst);
+    store.kill();
+    reset.notify_waiters();
+    store.restart().await;
+    until("the comparison", async || first.log().contains("comparing")).await;
+    for cache in &cluster.caches {
+        assert_eq!(cache.http().get(PODS).await.status, 429);
+        assert_eq!(cache.etcd().renew(lease).await, Some(600));
+    }
+    assert_eq!(first.etcd().renew(lease + 1).await, None);
 }

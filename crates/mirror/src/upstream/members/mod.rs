@@ -14,7 +14,8 @@ mod vote;
 mod witness;
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -24,6 +25,7 @@ use tidemark_history::{HistoryId, KeyRange, Reader};
 use tidemark_net::Dialer;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
+use tonic::transport::Channel;
 
 use self::connection::Connection;
 pub use self::connection::greet;
@@ -59,6 +61,8 @@ pub struct Members {
     is_edge: bool,
     /// Held during such a comparison.
     comparing: tokio::sync::Mutex<()>,
+    /// Leads to the server that is being compared, if nothing speaks against it so far.
+    being_compared: Mutex<Weak<Channel>>,
     /// See [`Members::doubts`].
     doubts: AtomicU64,
     /// How long the last few probes took that were believed.
@@ -94,6 +98,7 @@ impl Members {
             slices,
             is_edge: settings.edge,
             comparing: tokio::sync::Mutex::default(),
+            being_compared: Mutex::default(),
             doubts: 0.into(),
             round_trips: Mutex::default(),
             witness: Mutex::default(),

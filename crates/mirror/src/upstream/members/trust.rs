@@ -166,6 +166,8 @@ impl Members {
         if trusted == Trusted::Vouch && !is_suspect {
             return Ok(true);
         }
+        let channel = (!is_suspect).then(|| Arc::new(connection.channel.clone()));
+        *self.being_compared.lock() = channel.as_ref().map(Arc::downgrade).unwrap_or_default();
         let (verdict, was_whole) = self.compare(connection, probe, answer, trusted).await?;
         match verdict {
             Verdict::Same => Ok(true),
@@ -189,6 +191,21 @@ impl Members {
             }
             Verdict::Unknown => self.doubt(was_whole).map(|()| true),
         }
+    }
+
+    /// Where to renew leases while no other call can be passed on, which can take longer than they
+    /// last. That is the server under comparison, or else a trusted one that is slow to answer probes.
+    pub fn channel_for_renewals(&self) -> Option<Channel> {
+        let preferred = self.preferred();
+        if preferred.probed_channel().is_some() {
+            return None;
+        }
+        if let Some(channel) = self.being_compared.lock().upgrade() {
+            return Some(Channel::clone(&channel));
+        }
+        let slow = preferred.last_trusted.lock().clone()?;
+        let is_trusted = slow.trusted_at.lock().is_some();
+        is_trusted.then(|| slow.channel.clone())
     }
 
     /// The outcome for a server that lacks a part of the mirror's history.

@@ -121,6 +121,18 @@ impl Etcd {
         granted.unwrap().into_inner().id
     }
 
+    /// The TTL that one renewal is answered with.
+    pub async fn renew(&self, id: i64) -> Option<i64> {
+        let request = futures::stream::iter([LeaseKeepAliveRequest { id }]);
+        let mut responses = self
+            .lease()
+            .lease_keep_alive(request)
+            .await
+            .ok()?
+            .into_inner();
+        Some(responses.message().await.ok()??.ttl)
+    }
+
     /// Deletes a key, and returns the revision.
     pub async fn delete(&self, key: &str) -> i64 {
         let request = DeleteRangeRequest {

@@ -2,23 +2,10 @@
 
 use std::time::Duration;
 
-use futures::stream;
 use tidemark_proto::mvccpb::event::EventType;
 use tokio::time::sleep;
 
 use super::*;
-
-/// The TTL that one renewal is answered with.
-async fn renew(etcd: &Etcd, id: i64) -> Option<i64> {
-    let request = stream::iter([pb::LeaseKeepAliveRequest { id }]);
-    let mut responses = etcd
-        .lease()
-        .lease_keep_alive(request)
-        .await
-        .ok()?
-        .into_inner();
-    Some(responses.message().await.ok()??.ttl)
-}
 
 #[tokio::test]
 async fn a_lease_is_the_same_on_every_member_and_is_revoked_in_one_revision() {
@@ -28,7 +15,7 @@ async fn a_lease_is_the_same_on_every_member_and_is_revoked_in_one_revision() {
     put_on_lease(&b, "/y", id).await;
     let revision = put_on_lease(&c, "/x", id).await;
     for etcd in [&a, &b, &c] {
-        assert_eq!(renew(etcd, id).await, Some(1000));
+        assert_eq!(etcd.renew(id).await, Some(1000));
         let lease = time_to_live(etcd, id).await;
         assert_eq!(
             (lease.granted_ttl, lease.keys),
@@ -48,7 +35,7 @@ async fn a_lease_is_the_same_on_every_member_and_is_revoked_in_one_revision() {
         .unwrap();
     assert_eq!(c.list("/").await, (vec![], revision + 1));
     assert_eq!(
-        (renew(&a, id).await, time_to_live(&a, id).await.ttl),
+        (a.renew(id).await, time_to_live(&a, id).await.ttl),
         (Some(0), -1)
     );
 }
@@ -81,7 +68,7 @@ async fn a_thawed_leader_does_not_revoke_a_lease_that_was_renewed_meanwhile() {
 
     let renewing = async {
         loop {
-            assert_ne!(renew(&follower, id).await, Some(0), "the lease was revoked");
+            assert_ne!(follower.renew(id).await, Some(0), "the lease was revoked");
             sleep(Duration::from_millis(500)).await;
         }
     };
@@ -132,6 +119,6 @@ async fn a_leader_without_a_majority_ends_no_lease() {
     followers.iter().for_each(|follower| follower.pause());
     sleep(Duration::from_secs(6)).await;
     followers.iter().for_each(|follower| follower.resume());
-    let ttl = eventually("a renewal", async || renew(&etcd, id).await).await;
+    let ttl = eventually("a renewal", async || etcd.renew(id).await).await;
     assert_eq!(ttl, 5);
 }
