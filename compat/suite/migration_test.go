@@ -91,6 +91,22 @@ func exportTo(t *testing.T, etcd, store *harness.Server) {
 	assert.Contains(t, refusal, "must be empty")
 }
 
+// requireReadOnly checks that the source of a move refuses writes until its alarm is disarmed.
+func requireReadOnly(t *testing.T, source *harness.Server, lease clientv3.LeaseID, refusal string) {
+	source.Stop(syscall.SIGKILL)
+	client, ctx := harness.PlainEtcdClient(t, source.Launch().Endpoint), harness.Context(t)
+	allKeys(t, client)
+	_, err := client.Put(ctx, "late", "")
+	require.ErrorContains(t, err, refusal)
+	_, err = client.Delete(ctx, "twice")
+	require.ErrorContains(t, err, refusal)
+	_, err = client.Revoke(ctx, lease)
+	require.ErrorContains(t, err, refusal)
+	harness.MustRun(t, "", harness.Tool("etcdctl"), "--endpoints", source.Endpoint, "alarm", "disarm")
+	_, err = client.Put(ctx, "late", "")
+	require.NoError(t, err)
+}
+
 func TestImportAndExportKeepEveryKeyAndLease(t *testing.T) {
 	t.Parallel()
 	for _, program := range []string{"etcd", "etcd-3.4"} {
@@ -125,6 +141,7 @@ func TestImportAndExportKeepEveryKeyAndLease(t *testing.T) {
 			report := harness.MustRun(t, "", importFrom(etcd, seat)...)
 			assert.Contains(t, report, "copying: 2506 of 2506 keys")
 			assert.Contains(t, report, "verified 2506 keys and 2 leases")
+			requireReadOnly(t, etcd, held.ID, "corrupt cluster")
 			ours := serveAt(t, store)
 			imported := allKeys(t, ours)
 			require.Len(t, imported.Kvs, len(original.Kvs))
@@ -136,6 +153,7 @@ func TestImportAndExportKeepEveryKeyAndLease(t *testing.T) {
 
 			next := harness.NewEtcd(t, "etcd", 1)[0]
 			exportTo(t, next, store)
+			requireReadOnly(t, store, held.ID, "read-only")
 			theirs := harness.PlainEtcdClient(t, next.Endpoint)
 			exported := allKeys(t, theirs)
 			require.Len(t, exported.Kvs, len(original.Kvs))
@@ -219,6 +237,9 @@ func TestImportFailsWhileEtcdTakesWritesButNotWhileLeasesEnd(t *testing.T) {
 	report, err = during(func(int) error {
 		// A running cache answers the end of a lease with this write.
 		_, err := client.Put(t.Context(), "tidemark_advance_key", "")
+		if errors.Is(err, rpctypes.ErrCorrupt) {
+			return nil // The import has reached its last steps.
+		}
 		return err
 	})
 	require.NoError(t, err, report)

@@ -40,6 +40,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An overrule ignored a removed member's longer log](overrule_ignores_removed_members_log.md)
 - [A backup could come from a stray at one of its addresses](backup_takes_the_stray.md)
 - [An export dropped the keys of a lease that was still alive](export_drops_keys_of_live_lease.md)
+- [An export missed a lease that ran out in the copy during the comparison](export_misses_lease_that_runs_out.md)
+- [The source of a move went on confirming writes](move_misses_later_write.md)
+- [An import copied a stray etcd against a healthy majority](import_takes_stray_etcd.md)
 - [An overrule could undo a confirmed removal](overrule_undoes_removal.md)
 
 ## Wrong answer

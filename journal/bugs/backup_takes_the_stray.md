@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** One more call to each address. With one of two addresses frozen, a command waits 5 s, where a tester measured 0.05 s for `get` in 0.4.0.
 
-**Tried and failed.** For `put`, `get` and `member`, a stray beside silent addresses looks the same as the one cache or member that is left, and is still used.
+**Tried and failed.** For `put`, `get` and `member`, a stray beside silent addresses looks the same as the one cache or member that is left, and was still used. [A later fix](import_takes_stray_etcd.md) tells them apart for `put`, `get`, `delete` and `watch`.

@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** One more look at the source.
 
-**Tried and failed.** A lease that ends while the import writes its snapshot, later than the time it had left when it was read, still starts afresh in the store. Ending it would mean writing the snapshot again, which never finishes while leases keep expiring.
+**Tried and failed.** A lease that ends while the import writes its snapshot, later than the time it had left when it was read, still starts afresh in the store. Ending it would mean writing the snapshot again, which never finishes while leases keep expiring. [A later fix](move_misses_later_write.md) stops leases from ending at the source by then.

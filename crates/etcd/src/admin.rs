@@ -93,17 +93,11 @@ pub async fn status<B: Backend>(mut call: Call<B>) -> Reply {
     .await
 }
 
-/// The store raises no alarms: when it is full it refuses writes only until there is room.
 pub async fn alarm<B: Backend>(mut call: Call<B>) -> Reply {
     let request: pb::AlarmRequest = call.request().await?;
     access::require(request.action == AlarmAction::Get as i32 || call.peer.caller.is_admin())?;
-    call.delegate(request, async |_, request| {
-        match AlarmAction::try_from(request.action) {
-            Ok(AlarmAction::Get | AlarmAction::Deactivate) => Ok(pb::AlarmResponse::default()),
-            _ => Err(Status::unimplemented("tidemark: alarms cannot be raised")),
-        }
-    })
-    .await
+    call.delegate(request, async |store, request| store.alarm(request).await)
+        .await
 }
 
 /// A member's keys are in memory, so it has nothing to defragment. The etcd behind a cache does.

@@ -222,6 +222,8 @@ pub trait Store: Send + Sync + 'static {
         request: pb::LeaseLeasesRequest,
     ) -> Result<pb::LeaseLeasesResponse, Status>;
 
+    async fn alarm(&self, request: pb::AlarmRequest) -> Result<pb::AlarmResponse, Status>;
+
     async fn member_list(
         &self,
         request: pb::MemberListRequest,

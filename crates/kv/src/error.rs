@@ -62,6 +62,11 @@ pub enum Error {
     Stopped,
     #[error("etcdserver: unhealthy cluster")]
     Unhealthy,
+    /// The only one that etcd lacks. In its place it says that the cluster is corrupt.
+    #[error(
+        "tidemark: the store is read-only, as an export leaves it; `etcdctl alarm disarm` ends that"
+    )]
+    ReadOnly,
 }
 
 impl Error {
@@ -85,7 +90,8 @@ impl Error {
             | Self::MemberNotLearner
             | Self::LearnerNotReady
             | Self::BadLeaderTransferee
-            | Self::NotLeader => Code::FailedPrecondition,
+            | Self::NotLeader
+            | Self::ReadOnly => Code::FailedPrecondition,
             Self::PermissionDenied => Code::PermissionDenied,
             Self::NoLeader
             | Self::LeaderChanged

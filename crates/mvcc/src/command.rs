@@ -27,6 +27,7 @@ const REVOKE: u8 = 6;
 const EXPIRE: u8 = 7;
 const RAISE: u8 = 8;
 const GUARDED_REVOKE: u8 = 9;
+const READ_ONLY: u8 = 10;
 
 /// One step of the state machine.
 #[derive(Clone, Debug, PartialEq)]
@@ -49,6 +50,9 @@ pub enum Command {
     Expire(Expiry),
     /// Jumps to this revision, or to the next if that is higher, and compacts all before it.
     Raise(Revision),
+    /// Begins or ends refusing every change to the keys, and to which leases exist. Members before
+    /// version 2 cannot read it.
+    ReadOnly(bool),
 }
 
 /// A revocation on behalf of a caller who may not delete every key.
@@ -98,6 +102,23 @@ impl Command {
             Self::GuardedRevoke(revoke) => frame(GUARDED_REVOKE, revoke),
             Self::Expire(expiry) => frame(EXPIRE, expiry),
             Self::Raise(revision) => frame(RAISE, &revision.0),
+            Self::ReadOnly(is_read_only) => frame(READ_ONLY, is_read_only),
+        }
+    }
+
+    /// Whether it may change the keys, or which leases exist.
+    pub(crate) fn is_write(&self) -> bool {
+        match self {
+            Self::Txn(_)
+            | Self::Grant(_)
+            | Self::Revoke(_)
+            | Self::GuardedRevoke(_)
+            | Self::Expire(_) => true,
+            Self::Compact(_)
+            | Self::Trim(_)
+            | Self::Renew(_)
+            | Self::Raise(_)
+            | Self::ReadOnly(_) => false,
         }
     }
 
@@ -151,6 +172,7 @@ impl Command {
             GUARDED_REVOKE => Self::GuardedRevoke(Message::decode(message)?),
             EXPIRE => Self::Expire(Message::decode(message)?),
             RAISE => Self::Raise(Revision(Message::decode(message)?)),
+            READ_ONLY => Self::ReadOnly(Message::decode(message)?),
             _ => return Err(unknown()),
         })
     }

@@ -33,6 +33,8 @@ impl State {
         let counts = [records.len() as i64, leases.len() as i64];
         add(&mut hasher, [self.view.revision().0, self.compacted.0]);
         add(&mut hasher, counts);
+        // Nothing is added to any state that an earlier version can hold.
+        add(&mut hasher, self.is_read_only.then_some(1));
         for lease in leases.slice(part(leases.len(), round)) {
             add(
                 &mut hasher,

@@ -19,6 +19,7 @@ impl State {
         let records = head.records().iter().map(|record| &**record);
         Some(Self {
             leases: Leases::restore(leases.collect(), ttls.len() as u64, records)?,
+            is_read_only: false,
             compacted: head.revision,
             view: History::new(HistoryId(0), head, ()).draft().clone(),
         })

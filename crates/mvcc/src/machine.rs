@@ -42,6 +42,8 @@ pub struct State {
     pub view: View,
     /// The leases.
     pub leases: Leases,
+    /// See [`Command::ReadOnly`].
+    pub is_read_only: bool,
     pub(crate) compacted: Revision,
 }
 
@@ -73,6 +75,7 @@ pub struct Machine {
     /// The compacted revision. Once anything is compacted it is above the window's floor, because a
     /// watch may still start at it.
     pub(crate) compacted: Revision,
+    is_read_only: bool,
     published: Published,
 }
 
@@ -86,6 +89,7 @@ impl Default for Machine {
         let state = State {
             view: history.draft().clone(),
             leases: Leases::default(),
+            is_read_only: false,
             compacted: NEVER_COMPACTED,
         };
         let published = Published {
@@ -97,6 +101,7 @@ impl Default for Machine {
             outgoing: None,
             leases: Leases::default(),
             compacted: NEVER_COMPACTED,
+            is_read_only: false,
             published,
         };
         machine.publish();
@@ -115,12 +120,16 @@ impl Machine {
         State {
             view: self.history.draft().clone(),
             leases: self.leases.clone(),
+            is_read_only: self.is_read_only,
             compacted: self.compacted,
         }
     }
 
     /// Applies a command that entered the log in `term`. One that fails changes nothing.
     pub fn apply(&mut self, command: Command, term: u64) -> Result<Outcome, Error> {
+        if self.is_read_only && command.is_write() {
+            return Err(Error::ReadOnly);
+        }
         let revision = self.revision();
         match command {
             Command::Txn(request) => return self.txn(request).map(Outcome::Txn),
@@ -143,6 +152,7 @@ impl Machine {
             Command::Compact(at) => self.compact(at)?,
             Command::Trim(through) => self.history.trim(through.min(self.compacted - 1)),
             Command::Raise(to) => self.raise(to.max(revision + 1))?,
+            Command::ReadOnly(is_read_only) => self.is_read_only = is_read_only,
         }
         Ok(Outcome::Done(self.revision()))
     }
@@ -190,6 +200,7 @@ impl Machine {
         let restored = snapshot::read(self.history.draft().identity, chunks)?;
         self.leases = restored.leases;
         self.compacted = restored.compacted;
+        self.is_read_only = restored.is_read_only;
         self.switch_to(restored.history);
         Ok(())
     }

@@ -15,9 +15,10 @@ use tokio_util::sync::CancellationToken;
 use tonic::service::interceptor::InterceptedService;
 use tonic::service::{Interceptor, Routes};
 
+use crate::alarm::READ_ONLY_VERSION;
 use crate::member::Member;
 use crate::replica::Replica;
-use crate::service::{GUARDED_REVOKE_VERSION, Service};
+use crate::service::Service;
 use crate::substitutes::Substitutes;
 use crate::{expiry, metrics, retention};
 
@@ -45,7 +46,7 @@ pub fn assemble(
     dialer: Dialer,
     shutdown: CancellationToken,
 ) -> (Router, impl Future<Output = Result<(), Fatal>> + Send) {
-    config.version = GUARDED_REVOKE_VERSION;
+    config.version = READ_ONLY_VERSION;
     let replica = Replica::default();
     let published = replica.machine.published();
     let packing = tidemark_kv::keep_packed_by(tidemark_mvcc::packer(), published.history().clone());

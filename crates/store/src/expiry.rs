@@ -98,7 +98,8 @@ pub(crate) async fn run(member: &Member, countdowns: &Mutex<Countdowns>) -> Infa
     let mut longest_counted = LONGEST_COUNTED_GAP;
     loop {
         sleep(TICK).await;
-        let Some(term) = member.leading_term() else {
+        let is_writable = |_: &u64| !member.published.state().is_read_only;
+        let Some(term) = member.leading_term().filter(is_writable) else {
             *countdowns.lock() = Countdowns::default();
             continue;
         };

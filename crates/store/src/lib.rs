@@ -4,6 +4,7 @@
 //! simulator to drive. [`backup`] and [`restore`] are the operator's way back from a lost cluster.
 
 mod admission;
+mod alarm;
 mod assembly;
 pub mod backup;
 mod channels;

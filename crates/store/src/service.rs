@@ -30,18 +30,18 @@ use tokio_util::task::TaskTracker;
 use tonic::{Request, Response, Status};
 
 use crate::admission::{Admission, Admitted, BYTES_PER_ITEM, live_bytes};
-use crate::backup;
 use crate::expiry::Countdowns;
 use crate::member::Member;
 use crate::replica::Reply;
 use crate::substitutes::Substitutes;
+use crate::{alarm, backup};
 
 /// Caches read the members once a second. The removal of a voter waits this long, since those that
 /// remain may be so new that no cache knows of them yet.
 const TIME_FOR_CACHES_TO_LEARN: Duration = Duration::from_secs(2);
 
 /// The first version of a member that can read [`Command::GuardedRevoke`].
-pub(crate) const GUARDED_REVOKE_VERSION: u32 = 1;
+const GUARDED_REVOKE_VERSION: u32 = 1;
 /// A write takes milliseconds. One that takes longer than this is waiting for a majority that is gone.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const DRAIN_POLL: Duration = Duration::from_millis(10);
@@ -288,6 +288,10 @@ impl Store for Requests {
         })
     }
 
+    async fn alarm(&self, request: pb::AlarmRequest) -> Result<pb::AlarmResponse, Status> {
+        alarm::answer(&self.member, request).await
+    }
+
     async fn member_list(
         &self,
         request: pb::MemberListRequest,
@@ -380,6 +384,9 @@ impl Store for Requests {
             errors.push(status.phase.to_string());
         } else if !has_quorum {
             errors.push(Error::NoLeader.to_string());
+        }
+        if state.is_read_only {
+            errors.push(Error::ReadOnly.to_string());
         }
         let memory_bytes = (live_bytes(&state) + state.view.window_bytes) as i64;
         Ok(pb::StatusResponse {

@@ -1,6 +1,7 @@
 //! How the client commands find a cluster and reach it.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::error::Error;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -16,7 +17,7 @@ use tidemark_net::{Security, SecurityArgs, parse_endpoint};
 use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
-use tidemark_proto::etcdserverpb::{MemberListRequest, RangeRequest, StatusRequest};
+use tidemark_proto::etcdserverpb::{Member, MemberListRequest, RangeRequest, StatusRequest};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::Code;
 use tonic::transport::Channel;
@@ -82,11 +83,31 @@ impl Endpoints {
     }
 }
 
-/// What a probe learned of one endpoint.
-struct Probed {
+/// What one endpoint says of its cluster.
+#[derive(Default)]
+struct Claim {
     /// Zero if it did not say.
     cluster_id: u64,
-    channel: anyhow::Result<Channel>,
+    /// The member that answered, and all members. `None` if it did not say.
+    roster: Option<(u64, BTreeSet<u64>)>,
+}
+
+impl Claim {
+    /// A machine that has lost its disk can found a cluster with the id of the one that it left,
+    /// since etcd derives that from its flags. But it then lists only itself.
+    fn contradicts(&self, other: &Self) -> bool {
+        let are_strangers = match (&self.roster, &other.roster) {
+            (Some((one, ones)), Some((other, others))) => {
+                !ones.contains(other) || !others.contains(one)
+            }
+            _ => false,
+        };
+        self.cluster_id != other.cluster_id || are_strangers
+    }
+
+    fn supports(&self, other: &Self) -> bool {
+        self.roster.is_some() == other.roster.is_some() && !self.contradicts(other)
+    }
 }
 
 impl Cluster {
@@ -95,23 +116,37 @@ impl Cluster {
     ///
     /// A machine that has lost its disk can come back as an empty cluster of its own. So the choice
     /// is from the cluster that most endpoints name, or else from the only one that any names.
+    /// If most are silent, the cluster that answers must be large enough to be theirs too, unless the
+    /// endpoints may be caches, of which any number can stand before one member.
     pub async fn connect(&self) -> anyhow::Result<Channel> {
+        // Our members have one URL for clients and peers. A cache gives its own for the clients'.
+        let is_from_cache = |member: &Member| member.client_ur_ls != member.peer_ur_ls;
+        self.connect_excusing(is_from_cache).await
+    }
+
+    /// As [`Self::connect`] but with no exception for caches, for a command whose result replaces data.
+    pub async fn connect_to_copy(&self) -> anyhow::Result<Channel> {
+        self.connect_excusing(|_| false).await
+    }
+
+    /// As [`Self::connect`] but for a cluster of any size, since the silent endpoints may be the
+    /// members that are about to be added.
+    pub async fn connect_for_members(&self) -> anyhow::Result<Channel> {
         Ok(self.choose().await?.0)
     }
 
-    /// As [`Self::connect`], for a command whose result replaces data. If most endpoints are silent,
-    /// the cluster that answers must be large enough to be theirs too.
-    pub async fn connect_to_copy(&self) -> anyhow::Result<Channel> {
+    async fn connect_excusing(&self, is_excuse: fn(&Member) -> bool) -> anyhow::Result<Channel> {
         let (channel, agreeing) = self.choose().await?;
         if !self.is_majority(agreeing) {
             let mut client = ClusterClient::new(channel.clone());
             let listed = client.member_list(MemberListRequest::default()).await;
-            let members = listed.map_err(explain)?.into_inner().members.len();
+            let members = listed.map_err(explain)?.into_inner().members;
             ensure!(
-                self.is_majority(members),
-                "only {agreeing} of {} addresses answered, for a cluster of {members}, which may be \
+                self.is_majority(members.len()) || members.iter().any(is_excuse),
+                "only {agreeing} of {} addresses answered, for a cluster of {}, which may be \
                  another than theirs: name only the addresses of the cluster that you mean",
-                self.endpoints.len()
+                self.endpoints.len(),
+                members.len()
             );
         }
         Ok(channel)
@@ -126,47 +161,62 @@ impl Cluster {
         let probes = self.endpoints.iter();
         let mut probes =
             FuturesUnordered::from_iter(probes.map(async |url| (url, self.probe(url).await)));
-        let mut clusters = BTreeMap::<u64, Vec<&str>>::new();
-        let (mut usable, mut failure) = (BTreeMap::new(), None);
-        while let Some((url, probed)) = probes.next().await {
-            let id = probed.cluster_id;
-            if id != 0 || probed.channel.is_ok() {
-                clusters.entry(id).or_default().push(url);
-            }
-            match probed.channel {
-                Ok(channel) => _ = usable.entry(id).or_insert(channel),
+        let (mut claims, mut usable, mut failure) = (Vec::new(), Vec::new(), None);
+        let mut best = None;
+        while let Some((url, (claim, channel))) = probes.next().await {
+            let has_claim = claim.cluster_id != 0 || channel.is_ok();
+            match channel {
+                Ok(channel) => usable.push((channel, claims.len())),
                 Err(error) => failure = Some(error.context(format!("cannot use {url}"))),
             }
-            let agreeing = clusters.get(&id).map_or(0, Vec::len);
-            if let Some(channel) = usable.get(&id).filter(|_| self.is_majority(agreeing)) {
-                return Ok((channel.clone(), agreeing));
+            claims.extend(has_claim.then_some((url, claim)));
+            let with_support = |(channel, at): &(Channel, usize)| {
+                let supporters = claims.iter().filter(|(_, it)| it.supports(&claims[*at].1));
+                (channel.clone(), supporters.count())
+            };
+            best = (usable.iter().map(with_support)).min_by_key(|(_, count)| Reverse(*count));
+            if let Some(chosen) = best.take_if(|(_, count)| self.is_majority(*count)) {
+                return Ok(chosen);
             }
         }
-        let describe = |(id, urls): (&u64, &Vec<&str>)| format!("{id:x} at {}", urls.join(", "));
+        let is_disputed = |claim| claims.iter().any(|(_, other)| other.contradicts(claim));
+        let describe = |(url, claim): &(&String, Claim)| match &claim.roster {
+            Some((_, all)) => format!("{:x} (members: {}) at {url}", claim.cluster_id, all.len()),
+            None => format!("{:x} at {url}", claim.cluster_id),
+        };
         ensure!(
-            clusters.len() <= 1,
+            !claims.iter().any(|(_, claim)| is_disputed(claim)),
             "the addresses lead to different clusters, and no majority serves one: {}",
-            Vec::from_iter(clusters.iter().map(describe)).join("; ")
+            Vec::from_iter(claims.iter().map(describe)).join("; ")
         );
-        match usable.pop_first() {
-            Some((id, channel)) => Ok((channel, clusters[&id].len())),
-            None => Err(failure.expect("there is an endpoint")),
-        }
+        best.ok_or_else(|| failure.expect("there is an endpoint"))
     }
 
-    async fn probe(&self, url: &str) -> Probed {
-        let mut cluster_id = 0;
+    async fn probe(&self, url: &str) -> (Claim, anyhow::Result<Channel>) {
+        let mut claim = Claim::default();
         let attempt = async {
             let channel = self.security.dialer().channel(url)?;
-            await_leader(&channel, &mut cluster_id).await?;
-            Ok(channel)
+            let leader = await_leader(&channel, &mut claim.cluster_id);
+            let (leader, roster) = tokio::join!(leader, roster(&channel));
+            claim.roster = roster;
+            leader.map(|()| channel)
         };
         let channel = attempt.await;
-        Probed {
-            cluster_id,
-            channel,
-        }
+        (claim, channel)
     }
+}
+
+/// `None` too from a member that is loading or has been removed, which does not list itself.
+async fn roster(channel: &Channel) -> Option<(u64, BTreeSet<u64>)> {
+    let mut client = ClusterClient::new(channel.clone());
+    let listed = timeout(
+        STATUS_TIMEOUT,
+        client.member_list(MemberListRequest::default()),
+    );
+    let listed = listed.await.ok()?.ok()?.into_inner();
+    let own = listed.header?.member_id;
+    let all = BTreeSet::from_iter(listed.members.iter().map(|member| member.id));
+    all.contains(&own).then_some((own, all))
 }
 
 /// Keeps trying during an election or a failover, but fails at once if nothing listens. Sets

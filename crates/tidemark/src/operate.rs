@@ -247,13 +247,13 @@ impl Members {
     }
 
     async fn of(cluster: Endpoints) -> anyhow::Result<Self> {
-        Self::listed_by(cluster.locate()?.connect().await?, true).await
+        Self::listed_by(cluster.locate()?.connect_for_members().await?, true).await
     }
 
     /// A sole voter that waits for a learner answers no read, but takes that learner's removal.
     async fn of_even_if_waiting(cluster: Endpoints) -> anyhow::Result<Self> {
         let cluster = cluster.locate()?;
-        let error = match cluster.connect().await {
+        let error = match cluster.connect_for_members().await {
             Ok(channel) => return Self::listed_by(channel, true).await,
             Err(error) => error,
         };

@@ -281,10 +281,13 @@ fn store_row(url: String, answer: anyhow::Result<Answer>, members: &[Member]) ->
         revision.to_string(),
         data.to_string(),
     ];
+    let mut warnings = status.errors;
+    // Its other errors are in its state already.
+    warnings.retain(|error| *error == tidemark_kv::Error::ReadOnly.to_string());
     Row {
         cells,
         health,
-        warnings: Vec::new(),
+        warnings,
     }
 }
 

@@ -35,6 +35,8 @@ struct Header {
     records: u64,
     #[prost(uint64, tag = "7")]
     events: u64,
+    #[prost(bool, tag = "8")]
+    is_read_only: bool,
 }
 
 fn damaged(how: impl Display) -> io::Error {

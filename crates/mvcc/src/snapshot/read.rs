@@ -23,6 +23,7 @@ pub(crate) struct Restored {
     pub history: History,
     pub leases: Leases,
     pub compacted: Revision,
+    pub is_read_only: bool,
 }
 
 pub(crate) fn read(
@@ -66,6 +67,7 @@ pub(crate) fn read(
         leases: Leases::restore(leases, header.last_lease_stamp, live)
             .ok_or_else(|| damaged("has a key on a lease that it lacks"))?,
         compacted: Revision(header.compacted),
+        is_read_only: header.is_read_only,
         history,
     })
 }

@@ -20,8 +20,9 @@ impl State {
         self.chunks_from(floor)
     }
 
-    /// The live keys and the leases, without history.
-    pub fn chunks_of_head(self) -> impl Iterator<Item = Bytes> + Send {
+    /// The live keys and the leases, without history. A store that starts from them takes writes.
+    pub fn chunks_of_head(mut self) -> impl Iterator<Item = Bytes> + Send {
+        self.is_read_only = false;
         let head = self.view.revision();
         self.chunks_from(head)
     }
@@ -36,6 +37,7 @@ impl State {
             let Self {
                 view,
                 leases,
+                is_read_only,
                 compacted,
             } = self;
             let base = view.snapshot_at(floor).expect("the floor is in the window");
@@ -48,6 +50,7 @@ impl State {
                 leases: leases.all().len() as u64,
                 records: base.records().len() as u64,
                 events: events.len() as u64,
+                is_read_only,
             };
             let header = [vec![FORMAT_VERSION], header.encode_to_vec()].concat();
             let mut blocks = Blocks {

@@ -287,3 +287,25 @@ fn a_read_of_the_past_between_two_writes_is_exact_and_misleads_no_other_reader()
     assert_eq!([&range.kvs[0].value, &for_others], ["old", "old"]);
     assert_eq!(range.header.unwrap().revision, before.0 + 1);
 }
+
+#[test]
+fn a_read_only_state_refuses_every_write_also_after_a_snapshot() {
+    let (mut first, expiry) = expiring();
+    let logged = Command::decode(Command::ReadOnly(true).encode()).unwrap();
+    let writable_digest = first.state().digest(0);
+    apply(&mut first, [logged]);
+    assert_ne!(first.state().digest(0), writable_digest);
+    let mut machine = Machine::default();
+    machine.restore(first.state().chunks().map(Ok)).unwrap();
+    for write in [
+        put("c", "", 0),
+        grant(6),
+        Command::Revoke(LEASE),
+        expiry.clone(),
+    ] {
+        assert_eq!(machine.apply(write, TERM).err(), Some(Error::ReadOnly));
+    }
+    let logged = Command::decode(Command::ReadOnly(false).encode()).unwrap();
+    apply(&mut machine, [logged, expiry]);
+    assert_eq!(keys(&machine), 0);
+}

@@ -93,7 +93,9 @@ impl Model {
                 self.states.insert(self.compacted, before.head().clone());
             }
             Command::Trim(_) => {}
-            Command::Expire(_) | Command::GuardedRevoke(_) => unreachable!("tested apart"),
+            Command::Expire(_) | Command::GuardedRevoke(_) | Command::ReadOnly(_) => {
+                unreachable!("tested apart")
+            }
         }
         Ok(Answer::Revision(self.revision()))
     }

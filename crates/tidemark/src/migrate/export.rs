@@ -15,6 +15,7 @@ use tidemark_proto::etcdserverpb::{
 use tidemark_proto::mvccpb::KeyValue;
 use tonic::Code;
 
+use super::fence::FenceArgs;
 use super::remote::{CALLS_AT_ONCE, EtcdArgs, Extent, Leases, Remote};
 use super::verify::Verifier;
 use crate::endpoints::{Endpoints, explain};
@@ -32,6 +33,8 @@ pub struct Export {
     etcd: EtcdArgs,
     #[command(flatten)]
     cluster: Endpoints,
+    #[command(flatten)]
+    fence: FenceArgs,
 }
 
 pub async fn export(options: Export) -> anyhow::Result<()> {
@@ -50,7 +53,7 @@ pub async fn export(options: Export) -> anyhow::Result<()> {
     copy(&store, source, &etcd).await?;
 
     let copied = etcd.extent().await?;
-    let live = etcd.leases().await?;
+    let live = etcd.lease_ids().await?;
     let is_same =
         |one: &KeyValue, other: &KeyValue| one.value == other.value && one.lease == other.lease;
     let mut verifier = Verifier::new(&store, &leases);
@@ -64,13 +67,22 @@ pub async fn export(options: Export) -> anyhow::Result<()> {
     if copied.revision > target.revision {
         etcd.kv().compact(compaction).await.map_err(explain)?;
     }
-    ensure_above(target, verifier.check_since(compared).await?)?;
-    for id in Vec::from_iter(verifier.expired()) {
-        match etcd.lease().lease_revoke(LeaseRevokeRequest { id }).await {
-            Err(refusal) if refusal.code() != Code::NotFound => return Err(explain(refusal)),
-            _ => {}
+    // These come before the fence, which a store that is in use should never meet. It also stops
+    // the store's leases from expiring, which is what excuses their end in the copy.
+    let compared = verifier.check_since(compared).await?;
+    verifier.check_copy_since(&etcd, copied.revision).await?;
+    let last_steps = async {
+        ensure_above(target, verifier.check_since(compared).await?)?;
+        verifier.check_leases().await?;
+        for id in Vec::from_iter(verifier.expired()) {
+            match etcd.lease().lease_revoke(LeaseRevokeRequest { id }).await {
+                Err(refusal) if refusal.code() != Code::NotFound => return Err(explain(refusal)),
+                _ => {}
+            }
         }
-    }
+        Ok(())
+    };
+    options.fence.finish(&store, last_steps).await?;
     Ok(writeln!(
         stdout(),
         "exported and verified {} keys and {} leases from revision {}; the etcd is at revision {}",

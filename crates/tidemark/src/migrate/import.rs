@@ -13,6 +13,7 @@ use tidemark_mvcc::{Command, Machine, State};
 use tidemark_proto::mvccpb::KeyValue;
 use tidemark_store::restore::{Founder, Restored};
 
+use super::fence::FenceArgs;
 use super::remote::{EtcdArgs, Leases, Remote};
 use super::verify::Verifier;
 
@@ -26,6 +27,8 @@ pub struct Import {
     founder: Founder,
     #[command(flatten)]
     etcd: EtcdArgs,
+    #[command(flatten)]
+    fence: FenceArgs,
 }
 
 /// No member starts from the data directory unless the copy is verified.
@@ -43,34 +46,41 @@ pub async fn import(options: Import) -> anyhow::Result<()> {
     let pairs = stream::iter(records.map(|record| Ok(to_pair(record))));
     let mut verifier = Verifier::new(&etcd, &leases);
     let compared = verifier.compare(pairs.boxed(), KeyValue::eq).await?;
+    // This comes before the fence, which an etcd that is in use should never meet.
     let compared = verifier.check_since(compared).await?;
-    for id in verifier.expired() {
-        // It fails only for a lease that the copy never had.
-        _ = machine.apply(Command::Revoke(id), 0);
-    }
     let copied = state.view.revision();
-    let state = machine.state();
-    let reached = Revision(compared).max(state.view.revision());
-    let last_check = async |start: Revision| {
-        let reached = verifier.check_since(compared).await?;
-        ensure!(
-            reached < start.0,
-            "the etcd has reached revision {reached} meanwhile: give a higher --revision"
-        );
-        Ok(())
+    let last_steps = async {
+        let compared = verifier.check_since(compared).await?;
+        verifier.check_leases().await?;
+        for id in verifier.expired() {
+            // It fails only for a lease that the copy never had.
+            _ = machine.apply(Command::Revoke(id), 0);
+        }
+        let state = machine.state();
+        let reached = Revision(compared).max(state.view.revision());
+        // There may be no fence, or somebody may have lifted it.
+        let last_check = async |start: Revision| {
+            let reached = verifier.check_since(compared).await?;
+            ensure!(
+                reached < start.0,
+                "the etcd has reached revision {reached} meanwhile: give a higher --revision"
+            );
+            Ok(())
+        };
+        let restored = founding.finish(machine, reached, last_check).await?;
+        Ok((restored, state.leases.all().len()))
     };
-
+    let (restored, leases) = options.fence.finish(&etcd, last_steps).await?;
     let Restored {
         keys,
         history,
         revision,
         ..
-    } = founding.finish(machine, reached, last_check).await?;
+    } = restored;
     Ok(writeln!(
         stdout(),
-        "imported and verified {keys} keys and {} leases from revision {copied} as history {history:x}, at revision {revision}\n\
-         Now start this member, and every other with an empty data directory.",
-        state.leases.all().len()
+        "imported and verified {keys} keys and {leases} leases from revision {copied} as history {history:x}, at revision {revision}\n\
+         Now start this member, and every other with an empty data directory."
     )?)
 }
 

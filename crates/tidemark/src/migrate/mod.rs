@@ -1,10 +1,11 @@
 //! `tidemark import` and `tidemark export`: moving a cluster's data in from etcd, and back out.
 //!
 //! Both copy the source at one revision, and then compare the copy with what the source holds by
-//! then. Their last step looks at what the source has done since. A write that was not stopped
-//! therefore fails the command.
+//! then. Last, they make the source refuse writes, and look at what it has done since. A write that
+//! was not stopped therefore either fails the command or is refused.
 
 mod export;
+mod fence;
 mod import;
 mod remote;
 mod verify;

@@ -1,6 +1,6 @@
 //! Reads all keys and leases of a server that speaks etcd v3: an etcd, or our own store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -11,11 +11,12 @@ use tidemark_kv::validate::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use tidemark_net::{SecurityArgs, parse_endpoint};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
+use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{
-    LeaseLeasesRequest, LeaseStatus, LeaseTimeToLiveRequest, RangeRequest, RangeResponse,
-    WatchCreateRequest, WatchRequest,
+    LeaseLeasesRequest, LeaseTimeToLiveRequest, RangeRequest, RangeResponse, WatchCreateRequest,
+    WatchRequest,
 };
 use tidemark_proto::mvccpb::{Event, KeyValue};
 use tokio::time::timeout;
@@ -110,6 +111,10 @@ impl Remote {
         LeaseClient::new(self.channel.clone()).max_decoding_message_size(usize::MAX)
     }
 
+    pub fn maintenance(&self) -> MaintenanceClient<Channel> {
+        MaintenanceClient::new(self.channel.clone())
+    }
+
     async fn range(&self, request: RangeRequest) -> anyhow::Result<RangeResponse> {
         let request = RangeRequest {
             range_end: EVERYTHING,
@@ -199,11 +204,16 @@ impl Remote {
         Ok(events)
     }
 
+    pub async fn lease_ids(&self) -> anyhow::Result<BTreeSet<i64>> {
+        let listed = self.lease().lease_leases(LeaseLeasesRequest {}).await;
+        let leases = listed.map_err(explain)?.into_inner().leases;
+        Ok(leases.iter().map(|lease| lease.id).collect())
+    }
+
     /// The live leases, by id.
     pub async fn leases(&self) -> anyhow::Result<Leases> {
-        let listed = self.lease().lease_leases(LeaseLeasesRequest {}).await;
-        stream::iter(listed.map_err(explain)?.into_inner().leases)
-            .map(async |LeaseStatus { id }| Ok(self.live_lease(id).await?.map(|lease| (id, lease))))
+        stream::iter(self.lease_ids().await?)
+            .map(async |id| Ok(self.live_lease(id).await?.map(|lease| (id, lease))))
             .buffer_unordered(CALLS_AT_ONCE)
             .try_filter_map(async |live| Ok(live))
             .try_collect()

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use std::future::ready;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::TryStreamExt;
 use tidemark_cache::HttpApi;
 use tidemark_proto::mvccpb::KeyValue;
@@ -17,6 +17,7 @@ use super::remote::{Leases, Pairs, Remote};
 /// A lease that nobody renews can end in the copy this much sooner than at the source.
 const EXPIRY_SLACK: Duration = Duration::from_secs(3);
 const EXPIRY_POLL: Duration = Duration::from_millis(100);
+const ADVICE: &str = "stop every writer, and start again";
 
 /// Finds writes to a source whose writers should be stopped.
 ///
@@ -80,9 +81,30 @@ impl<'a> Verifier<'a> {
     ///
     /// A comparison takes as long as the copy and sees one revision. The events take a moment.
     pub async fn check_since(&mut self, compared: i64) -> anyhow::Result<i64> {
-        let reached = self.source.extent().await?.revision;
-        let events = self.source.events(compared, reached).await;
-        for event in events.context("cannot tell whether the source was written during the copy")? {
+        self.check_events(self.source, compared, "source").await
+    }
+
+    /// Checks a copy that is running, in which leases have been expiring since the revision `compared`.
+    pub async fn check_copy_since(&mut self, copy: &Remote, compared: i64) -> anyhow::Result<()> {
+        self.check_events(copy, compared, "copy").await.map(drop)
+    }
+
+    /// Checks the leases that have no keys, and so no events. Call it after [`Self::check_since`].
+    pub async fn check_leases(&mut self) -> anyhow::Result<()> {
+        let live = self.source.lease_ids().await?;
+        if let Some(id) = live.iter().find(|id| !self.leases.contains_key(id)) {
+            bail!("the lease {id:x} was granted during the copy: {ADVICE}");
+        }
+        let ended = self.leases.keys().filter(|id| !live.contains(id));
+        self.expired.extend(ended);
+        Ok(())
+    }
+
+    async fn check_events(&mut self, of: &Remote, after: i64, name: &str) -> anyhow::Result<i64> {
+        let reached = of.extent().await?.revision;
+        let events = of.events(after, reached).await;
+        let unknown = || format!("cannot tell whether the {name} was written meanwhile");
+        for event in events.with_context(unknown)? {
             let is_deletion = event.r#type() == EventType::Delete;
             let pair = event.kv.unwrap_or_default();
             let lease = event.prev_kv.map_or(0, |previous| previous.lease);
@@ -130,7 +152,7 @@ fn changed(pair: &KeyValue) -> String {
         ", or its lease was renewed or revoked"
     };
     format!(
-        "{} changed during the copy{what}: stop every writer, and start again",
+        "{} changed during the copy{what}: {ADVICE}",
         pair.key.escape_ascii()
     )
 }

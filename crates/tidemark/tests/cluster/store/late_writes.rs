@@ -1,4 +1,4 @@
-//! An import or an export fails if its source is written while it compares.
+//! An import or an export fails if its source is written while it compares. Later writes are refused.
 
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
@@ -107,4 +107,67 @@ async fn an_export_fails_if_a_lease_ends_only_in_the_copy() {
     let etcd = &target.stores[0].url;
     let output = tidemark(["export", "--endpoints", &url, "--etcd-servers", etcd]).await;
     assert!(output.failure().contains("/late changed"));
+}
+
+#[tokio::test]
+async fn an_export_fails_if_a_lease_ends_in_the_copy_during_the_comparison() {
+    let source = stores(1, &["--first-revision=1"]).await;
+    let target = stores(1, &[]).await;
+    let url = written_at(COMPARISON, &source, 1000, REVOKE, &target).await;
+    let etcd = &target.stores[0].url;
+    let output = tidemark(["export", "--endpoints", &url, "--etcd-servers", etcd]).await;
+    assert!(output.failure().contains("/late changed"));
+}
+
+#[tokio::test]
+async fn a_write_just_before_the_fence_fails_the_move_and_leaves_the_source_writable() {
+    const GRANT: Write = |etcd, _| async move { _ = etcd.grant(1000).await }.boxed();
+    for (write, complaint) in [(PUT, "/late changed"), (GRANT, "was granted")] {
+        let source = stores(1, &["--first-revision=1"]).await;
+        let (target, etcd) = (stores(1, &[]).await, source.stores[0].etcd());
+        let alarms = Arc::new(AtomicUsize::new(0));
+        let url = go_between(&source, move |request| {
+            if !request.uri().path().ends_with("/Alarm") || alarms.fetch_add(1, SeqCst) > 0 {
+                return Continue(request);
+            }
+            let etcd = etcd.clone();
+            let answer = async move {
+                write(etcd.clone(), 0).await;
+                etcd.channel.oneshot(request).await.unwrap()
+            };
+            Break(answer.boxed())
+        })
+        .await;
+        let etcd = &target.stores[0].url;
+        let output = tidemark(["export", "--endpoints", &url, "--etcd-servers", etcd]).await;
+        assert!(output.failure().contains(complaint));
+        source.stores[0].etcd().put("/after", "").await;
+    }
+}
+
+#[tokio::test]
+async fn an_exported_store_refuses_writes_at_every_member_and_its_backup_does_not() {
+    let source = stores(3, &["--first-revision=1"]).await;
+    let (target, first) = (stores(1, &[]).await, &source.stores[0]);
+    first.etcd().put("/early", "").await;
+    let etcd = &target.stores[0].url;
+    let export = ["export", "--endpoints", &first.url, "--etcd-servers", etcd];
+    tidemark(export).await.success();
+    // This member gets the state from a snapshot or the log of another, and the first from its own.
+    source.stores[2].wipe();
+    source.stores[2].start();
+    source.ready().await;
+    first.kill();
+    first.start();
+    source.ready().await;
+    for member in &source.stores {
+        let late = tidemark(["put", "--endpoints", &member.url, "/late", "x"]).await;
+        assert!(late.failure().contains("read-only"));
+    }
+    let status = tidemark(["status", "--endpoints", &first.url]).await;
+    assert!(status.success().contains("read-only"));
+
+    let file = super::new_history::back_up(&source).await;
+    super::new_history::restore(&target, &file).await;
+    target.stores[0].etcd().put("/late", "").await;
 }

@@ -3,7 +3,7 @@
 use super::*;
 
 /// Adds a store to the layout, with the `--members` that `tidemark member add` would print.
-fn lay_out_newcomer(cluster: &mut Cluster) {
+pub fn lay_out_newcomer(cluster: &mut Cluster) {
     cluster.add_store(&SMALL_LOG);
     let members: Vec<_> = cluster
         .stores

@@ -163,6 +163,7 @@ async fn a_keys_own_revision_proves_nothing_about_the_time_before_an_import() {
     new.wipe();
     tidemark([
         "import".into(),
+        "--keep-source-writable".into(),
         format!("--etcd-servers={}", old.url),
         format!("--name={}", new.name),
         format!("--data-dir={}", new.data_dir.display()),

@@ -29,6 +29,17 @@ async fn commands_take_the_cluster_of_most_addresses_or_fail() {
         .await
         .failure();
     assert!(error.contains("only 1 of 3"), "{error}");
+    let error = run(&["put", "/lost", "x"], &all).await.failure();
+    assert!(error.contains("only 1 of 3"), "{error}");
+}
+
+#[tokio::test]
+async fn the_one_cache_that_answers_is_used_although_its_store_has_one_member() {
+    let cluster = Cluster::start(1, 3).await;
+    cluster.caches[1..].iter().for_each(Node::kill);
+    let urls = Vec::from_iter(cluster.caches.iter().map(|cache| &cache.etcd_url[..]));
+    let put = ["put", "/a", "x", "--endpoints", &urls.join(",")];
+    tidemark(put).await.success();
 }
 
 #[tokio::test]
@@ -37,4 +48,30 @@ async fn status_fails_while_members_keep_different_histories() {
     let urls = format!("{},{}", one.stores[0].url, other.stores[0].url);
     let error = tidemark(["status", "--endpoints", &urls]).await.failure();
     assert!(error.contains("2 of 2 nodes are not ready"), "{error}");
+}
+
+/// A copy of a member's disk from its time alone has the cluster's id, as a stray etcd does.
+#[tokio::test]
+async fn a_stray_with_the_clusters_id_is_not_taken_for_a_member() {
+    let mut cluster = stores(1, &[]).await;
+    let stray = Cluster::builder().stores(1).caches(0).build();
+    let stray = &stray.stores[0];
+    cluster.stores[0].stop().await;
+    std::fs::create_dir(&stray.data_dir).unwrap();
+    stray.restore_disk(&cluster.stores[0].copy_disk());
+    cluster.stores[0].start();
+    cluster.ready().await;
+    super::membership::lay_out_newcomer(&mut cluster);
+    let newcomer = &cluster.stores[1];
+    let add = ["member", "add", &newcomer.name, &newcomer.proxied_url];
+    cluster.cli(&add).await.success();
+    newcomer.start();
+    stray.start();
+    tokio::join!(newcomer.ready(), stray.ready());
+
+    let urls = format!("{},{}", stray.url, newcomer.url);
+    let error = tidemark(["get", "/a", "--endpoints", &urls])
+        .await
+        .failure();
+    assert!(error.contains("different clusters"), "{error}");
 }
