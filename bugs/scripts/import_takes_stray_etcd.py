@@ -8,7 +8,6 @@ CONTROL=1: that machine stays off.
 import os
 import re
 import shutil
-import time
 
 from alone import TIDEMARK
 from etcdrig import *

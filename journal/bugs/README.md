@@ -251,6 +251,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A killed restore could not be run again](killed_restore_cannot_be_repeated.md)
 - [700 values of 3 MiB could not be exported](export_of_large_values.md)
 - [Removing a healthy member failed the writes that were under way on it](removal_fails_writes.md)
+- [A removal that was refused stopped all writes for 10 s](refused_removal_stops_writes.md)
 - [A lagging follower refused a put for space after a confirmed delete](quota_refuses_after_delete.md)
 - [A snapshot that had failed was not tried again](failed_snapshot_not_retried.md)
 - [A large delete that is the last write stays in history](last_delete_stays_in_history.md) (**open**)

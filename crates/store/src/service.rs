@@ -45,7 +45,7 @@ const GUARDED_REVOKE_VERSION: u32 = 1;
 /// A write takes milliseconds. One that takes longer than this is waiting for a majority that is gone.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const DRAIN_POLL: Duration = Duration::from_millis(10);
-/// How long a member passes writes on before its removal. It takes them again if that was refused.
+/// How long a member passes writes on before its removal, unless it hears that this has failed.
 /// The removal may take as long to commit as any request.
 const TIME_ASIDE: Duration = Duration::from_secs(10);
 
@@ -333,11 +333,7 @@ impl Store for Requests {
         if voters.len() > 1 && voters.iter().any(|it| it.id == request.id) {
             tokio::time::sleep(TIME_FOR_CACHES_TO_LEARN).await;
         }
-        // A member that is down or older cannot do it, and is removed all the same.
-        _ = timeout(DRAIN_TIMEOUT, self.ask_to_step_aside(request.id)).await;
-        let ((), members) = self
-            .changed(self.member.node.remove_member(request.id).await)
-            .await?;
+        let ((), members) = self.changed(self.remove_gently(request.id).await).await?;
         Ok(pb::MemberRemoveResponse {
             header: None,
             members,
@@ -431,16 +427,43 @@ impl Departure for Requests {
         _ = timeout(DRAIN_TIMEOUT, drained).await;
         Ok(Response::new(StepAsideResponse {}))
     }
+
+    async fn step_back(
+        &self,
+        _: Request<StepAsideRequest>,
+    ) -> Result<Response<StepAsideResponse>, Status> {
+        *self.aside_until.lock() = Instant::now();
+        Ok(Response::new(StepAsideResponse {}))
+    }
 }
 
 impl Requests {
     /// A removed member hears nothing more of the log, so it could not tell its clients whether the
-    /// writes that it had sent to the leader were applied.
-    async fn ask_to_step_aside(&self, id: u64) -> Option<()> {
-        let members = self.member.status.borrow().members.clone();
-        let leaving = members.iter().find(|it| it.id == id && members.len() > 1)?;
-        let mut client = DepartureClient::new(self.substitutes.channels.to(&leaving.url)?);
-        client.step_aside(StepAsideRequest {}).await.ok().map(drop)
+    /// writes that it had sent to the leader were applied. So it first steps aside.
+    async fn remove_gently(&self, id: u64) -> Result<(), consensus::ChangeError> {
+        let (node, members) = (
+            self.member.node.clone(),
+            self.member.status.borrow().members.clone(),
+        );
+        let leaves_a_voter = members.iter().any(|it| it.id != id && !it.is_learner);
+        let leaving = members.iter().find(|it| it.id == id && leaves_a_voter);
+        let Some(channel) = leaving.and_then(|it| self.substitutes.channels.to(&it.url)) else {
+            return node.remove_member(id).await;
+        };
+        let mut client = DepartureClient::new(channel);
+        // It is a task of its own, so that a caller who hangs up leaves no member aside.
+        let removal = tokio::spawn(async move {
+            // A member that is down or older cannot do it, and is removed all the same.
+            _ = timeout(DRAIN_TIMEOUT, client.step_aside(StepAsideRequest {})).await;
+            let outcome = node.remove_member(id).await;
+            if outcome.is_err() {
+                _ = timeout(DRAIN_TIMEOUT, client.step_back(StepAsideRequest {})).await;
+            }
+            outcome
+        });
+        removal
+            .await
+            .unwrap_or(Err(consensus::Error::Stopped.into()))
     }
 
     fn is_serving(&self) -> bool {

@@ -28,3 +28,21 @@ async fn the_writes_that_a_member_takes_outlast_its_removal() {
         removed.success();
     }
 }
+
+#[tokio::test]
+async fn a_member_whose_removal_was_refused_takes_writes_at_once() {
+    let cluster = stores(3, &[]).await;
+    let leader = cluster.leader().await;
+    let followers = cluster.stores_except(leader);
+    followers[1].kill();
+    let removal = |member: &Node| {
+        tidemark(["member", "remove", &member.name, "--endpoints", &leader.url].map(str::to_owned))
+    };
+    let (one, other) = tokio::join!(removal(leader), removal(followers[0]));
+    for refusal in [one.failure(), other.failure()] {
+        assert!(refusal.contains("too few healthy"), "{refusal}");
+    }
+    let etcd = leader.etcd();
+    let written = tokio::time::timeout(Duration::from_secs(5), etcd.put("/a", "")).await;
+    written.expect("both members still stand aside");
+}
