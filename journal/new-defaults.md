@@ -22,6 +22,7 @@ The first record notes no change. Otherwise the first start of a cache would ref
 
 While kube-apiservers of two releases run side by side, the key changes whenever a kind is located at the other release, and each change can cost
 informers a list. A client can also carry old objects from one cache to another that has already moved on. It can do the same between two kube-apiservers.
+Since 0.5.0, [all list again when that time ends](bugs/rolling_upgrade_keeps_old_defaults.md).
 
 **Webhooks.** An upgraded conversion webhook leaves no sign in the store. kube-apiserver's lists and watches keep old conversions in its watch cache as ours do,
 but it asks the webhook at each get. So only gets are passed on, in every version, since an object may be stored in any.

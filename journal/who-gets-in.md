@@ -19,7 +19,7 @@ The test has 1,000 seeded chains judged by kube-apiserver 1.34 and 1.37, and by 
 
 A wrong guess was that kube-apiserver has one verdict. 1.34 takes a URI with no domain under name constraints of another sort, and 1.37
 does not: 3 chains in 1,000. We follow the stricter. We also still refuse RSA under 2048 bits and P-224, which aws-lc's
-usual algorithms leave out. Malformed URIs and quoted email addresses are judged by simpler rules than Go's.
+usual algorithms leave out. Escapes in the host of a URI and quoted email addresses are judged by simpler rules than Go's.
 
 kube-apiserver verifies at every request. A connection here keeps its verdict with a digest of the authorities and the span in which
 no certificate begins or ends, so a request costs a comparison. The port and the gateway share it, which leaves one verification for each

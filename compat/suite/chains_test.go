@@ -3,10 +3,13 @@ package suite
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
 	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -187,4 +190,42 @@ func TestAChainIsJudgedAgainAtEachRequest(t *testing.T) {
 	j.list(chains[1:]...)
 	time.Sleep(time.Until(turn))
 	expectTrusted("begins")
+}
+
+// Go's own encoder writes none of these names, so they are put together by hand.
+func TestEveryPortJudgesMalformedNamesAsKubeAPIServerDoes(t *testing.T) {
+	t.Parallel()
+	const uri, address = 6, 7
+	name := func(tag int, text string) asn1.RawValue {
+		return asn1.RawValue{Class: asn1.ClassContextSpecific, Tag: tag, Bytes: []byte(text)}
+	}
+	names := []asn1.RawValue{name(address, string(net.ParseIP("10.0.0.1").To16())), name(address, string(net.ParseIP("fd00::1")))}
+	for _, text := range []string{
+		"https://good.example/", `https://bad.example\@good.example/`, "https://a b@good.example/", "https://a@b:c@good.example:1/", "https://%zz@good.example",
+		"1a://good.example/", "a_b://good.example/", "a+1://good.example", "://good.example", "//good.example", "///good.example", "a/b://good.example", "*",
+		"https://good.example/?a#%zz", "https://good.example/?%zz#%20", "https://good.example/%zz", "https://good.example#\x01", "https://good.example?\x01", "urn:%zz",
+		"https://a[.good.example/", "https://a].good.example/", "https://a].good.example:1/", "https://a<.good.example", "https://a|.good.example",
+		"https://good.example:x", "https://good.example:", "https://good.example:1:2", "a://good.example:1:2", "a://good.example:1,bad.example:2", "a://good.example:x]",
+		"https://[fd00::1]:1", "https://[10.0.0.1]", "https://[good.example]", "https://[fd00::1]x", "https://[fd00::1", "https://good.example.", "https://",
+	} {
+		names = append(names, name(uri, text))
+	}
+	j := startJudges(t, harness.Newest)
+	var chains []chain
+	for _, name := range names {
+		for _, isConstrained := range []bool{false, true} {
+			links := plainLinks(fmt.Sprint(len(chains)), 0)
+			links[0].ExtraExtensions = []pkix.Extension{{Id: asn1.ObjectIdentifier{2, 5, 29, 17}, Value: sure(asn1.Marshal([]asn1.RawValue{name}))}}
+			if _, ipv6, _ := net.ParseCIDR("::/0"); isConstrained {
+				links[1].PermittedURIDomains, links[1].PermittedIPRanges = []string{"good.example"}, []*net.IPNet{ipv6}
+			}
+			c := sure(signLinks(links))
+			c.description = []string{string(name.Bytes), fmt.Sprint("constrained: ", isConstrained)}
+			chains = append(chains, c)
+		}
+	}
+	j.list(chains...)
+	for _, c := range chains {
+		j.compare(t, j.client(c, tls.VersionTLS13, false), c)
+	}
 }

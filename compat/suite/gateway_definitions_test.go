@@ -29,11 +29,12 @@ func (z *zoo) redefineWidgets(server string) int64 {
 	return revisionOf(decodeAll(answer)[0])
 }
 
-func (z *zoo) startCacheBefore(apiServer string) {
+func (z *zoo) startCacheBefore(apiServer string) *harness.Server {
 	cache := z.StartCaches(1)[0]
 	cache.Crash()
 	cache.Argv[slices.Index(cache.Argv, "--apiservers")+1] = apiServer
 	z.cache = cache.Launch().Await().HTTP
+	return cache
 }
 
 // awaitFromMemory outlasts the moment in which a new custom kind is still passed on.

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -145,4 +146,27 @@ func TestGatewayGetsWhatAnUpgradedConversionWebhookMakes(t *testing.T) {
 	cache.Launch().Await()
 	z.awaitOK(z.cache + converted)
 	assert.Equal(t, "410", z.outcomeOf(stored, z.open(resume)), "after a restart of both")
+}
+
+// Its revision is later than the other cache's change, so nothing tells that cache what it has seen.
+func TestGatewayHasAnInformerListAgainThatMovesFromTheLastCacheWithOldDefaults(t *testing.T) {
+	t.Parallel()
+	z := newZoo(t, harness.Oldest.StartControlPlane(t, harness.OnEtcd.Start(t, 1), 2, "--feature-gates=MaxUnavailableStatefulSet=false"))
+	sets, upgraded := z.createStatefulSet(), z.APIServers[1]
+	behind := z.startCacheBefore(z.URL())
+	z.listedAt(sets)
+	upgraded.Crash()
+	upgraded.Argv = append(upgraded.Argv, "--feature-gates=MaxUnavailableStatefulSet=true")
+	ahead := z.startCacheBefore(upgraded.Launch().Await().HTTP)
+	z.awaitOK(z.cache + sets)
+	z.awaitFromMemory(sets)
+
+	// Informers are left alone for as long as both run.
+	z.cache = behind.HTTP
+	open := z.open(z.listedAt(sets))
+	time.Sleep(8 * time.Second)
+	assert.Equal(t, "MODIFIED", z.outcomeOf(sets, open))
+	resume := strings.Replace(z.listedAt(sets), behind.HTTP, ahead.HTTP, 1)
+	behind.Crash()
+	assert.EqualValues(t, http.StatusGone, z.nextEvent(json.NewDecoder(z.open(resume).Body)).Object["code"])
 }

@@ -111,6 +111,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [etcd's progress overtakes an event, and the cache loses it](progress_overtakes_events.md)
 - [A passed-on watch in CBOR ended cleanly inside its initial state](cbor_watch_ends_inside_state.md)
 - [An informer kept old conversions after a restart of kube-apiserver and the cache](upgraded_webhook_is_missed.md)
+- [An informer kept old defaults after a rolling upgrade of kube-apiserver](rolling_upgrade_keeps_old_defaults.md)
 
 ## Security
 
@@ -135,6 +136,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An error told a node the name of another node's pod](node_is_told_of_others_object.md)
 - [One HTTP/1.1 GET with colliding header names aborted a cache in front of kube-apiserver](colliding_header_names_abort_cache.md)
 - [Suspected wrong answers and leaks in front of kube-apiserver](suspicions_about_the_gateway.md)
+- [An authority that a namesake had replaced still got in through the cache](replaced_authority_stays_trusted.md)
 
 ## Outage or memory
 
@@ -261,9 +263,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Some held clients never reached the one cache that was back](balancer_misses_only_cache.md)
 - [A node could tell whether another node's object exists](node_probes_others_objects.md)
 - [Some requests were neither audited nor counted as lost](own_paths_are_not_audited.md)
-- [Under an authority with name constraints, some malformed URIs and IPv4-mapped addresses in a client's certificate pass, which Go refuses](odd_names_pass_constraints.md) (**open**)
+- [Malformed URIs and IPv4-mapped addresses passed name constraints](odd_names_pass_constraints.md)
 - [Each stopped backup left a hidden file with the store's data](stopped_backup_leaves_secrets.md)
-- [A server's certificate with a critical policy is refused, where Go takes it](server_with_critical_policy_is_refused.md) (**open**)
+- [A server's certificate with a critical policy was refused](server_with_critical_policy_is_refused.md)
 - [A client that puts a port or brackets in its TLS server name fails the handshake, where kube-apiserver serves it](odd_server_name.md) (**open**)
 - [A cache on its own cannot serve `customresourcedefinitions` or `podcertificaterequests` that are declared by group and plural](declared_kind_is_unreadable.md) (**open**)
 - [An edge refused a kind of another group that is called `secrets`](edge_refuses_kind_named_secrets.md)

@@ -1,13 +1,17 @@
-# Under an authority with name constraints, some malformed URIs and IPv4-mapped addresses in a client's certificate pass, which Go refuses
+# Malformed URIs and IPv4-mapped addresses passed name constraints
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the known limits.
 
 **How it showed.** Under an authority with name constraints, 7 of 9 odd names read secrets at the cache, and not at kube-apiserver 1.37. A trusted authority has to sign them.
 
-**Cause.** `crates/net/src/verifier/names.rs` takes URIs that Go cannot parse, and lets an IPv6 range permit an IPv4-mapped address.
+**Cause.** The verifier took URIs that Go cannot parse, and let an IPv6 range permit an IPv4-mapped address.
 
-**Fix.** None has been tried yet.
+**Fix.** `crates/net/src/verifier/uri.rs` checks the scheme, the user, the host, the port and the escapes as Go does. A mapped address lies only in a range of mapped ones. An escape in a host, and an email address that needs quotes, are still refused where Go may take them.
 
-**Test.** `bugs/scripts/odd_names_pass_constraints.py`, which is expected to fail.
+**Test.** `TestEveryPortJudgesMalformedNamesAsKubeAPIServerDoes` in `compat/suite` has kube-apiserver and four of our ports judge 39 names, with and without constraints. It failed without the fix. The script is `bugs/scripts/odd_names_pass_constraints.py`.
+
+**Cost.** None.
+
+**Tried and failed.** A first version refused `https://a].good.example/`, which Go takes. That test showed it.

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** the model that fixed [the same for a cache on its own](long_initial_state_never_follows.md).
+**Found by** the model that fixed [the same for a cache on its own](long_initial_state_never_follows.md), and a model tester of clients and connectors.
 
 **How it showed.** A controller read its state for longer than `--window-age`, and got 410 right after the closing bookmark.
 

@@ -134,6 +134,10 @@ pub trait Memory: Send + Sync + 'static {
         have_changed: bool,
     ) -> anyhow::Result<Option<i64>>;
 
+    /// Call each second with the defaults that the cache is being shown. It tells the other caches if
+    /// those differ from theirs. Returns the revision at which the last such time ended, or zero.
+    async fn review_defaults(&self, shown: &[String]) -> anyhow::Result<i64>;
+
     /// What a continue token says, if a cache issued it.
     fn own_token(&self, token: &str) -> Option<OwnToken>;
 }

@@ -6,6 +6,10 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::routing::get;
 use prometheus_client::registry::Registry;
+use rcgen::{
+    BasicConstraints, CertificateParams, CustomExtension, ExtendedKeyUsagePurpose, IsCa, Issuer,
+    KeyPair,
+};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -313,10 +317,6 @@ fn an_unusable_key_is_refused_by_file_and_cause() {
 /// Whoever holds a listed certificate that is no authority's must not be able to pose as a server.
 #[tokio::test]
 async fn a_server_is_trusted_only_if_its_signer_may_sign_for_servers() {
-    use rcgen::{
-        BasicConstraints, CertificateParams, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    };
-
     let authority = IsCa::Ca(BasicConstraints::Unconstrained);
     for (is_ca, usage, expires, is_trusted) in [
         (authority, ExtendedKeyUsagePurpose::ServerAuth, 4000, true),
@@ -330,37 +330,97 @@ async fn a_server_is_trusted_only_if_its_signer_may_sign_for_servers() {
         ),
     ] {
         let case = format!("{is_ca:?} {usage:?} {expires}");
-        let directory = tempfile::tempdir().unwrap();
-        let save = |name: &str, pem: String| {
-            std::fs::write(directory.path().join(name), pem).unwrap();
-            Some(directory.path().join(name))
-        };
         let mut root = CertificateParams::default();
         (root.is_ca, root.extended_key_usages) = (is_ca, vec![usage]);
         root.not_after = rcgen::date_time_ymd(expires, 1, 1);
-        let [root_key, key] = [(); 2].map(|()| KeyPair::generate().unwrap());
-        let ca = save("ca.crt", root.self_signed(&root_key).unwrap().pem());
         let leaf = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
-        let leaf = leaf.signed_by(&key, &Issuer::new(root, root_key)).unwrap();
-        let server = SecurityArgs {
-            ca: ca.clone(),
-            cert: save("server.crt", leaf.pem()),
-            key: save("server.key", key.serialize_pem()),
-            ..Default::default()
-        };
-        let listener = server.load().unwrap().bind("127.0.0.1:0").unwrap();
-        let address = listener.local_addr().to_string();
-        tokio::spawn(serve(
-            listener,
-            axum::Router::new(),
-            CancellationToken::new(),
-        ));
-
-        let client = SecurityArgs {
-            ca,
-            ..Default::default()
-        };
-        let connected = client.load_for_dialing().unwrap().connect(&address).await;
+        let connected = dial(root, leaf, "127.0.0.1").await;
         assert_eq!(connected.is_ok(), is_trusted, "{case}");
+    }
+}
+
+/// Dials a server that shows `leaf`, and takes it for `host`.
+async fn dial(root: CertificateParams, leaf: CertificateParams, host: &str) -> anyhow::Result<()> {
+    let directory = tempfile::tempdir().unwrap();
+    let save = |name: &str, pem: String| {
+        std::fs::write(directory.path().join(name), pem).unwrap();
+        Some(directory.path().join(name))
+    };
+    let [root_key, key] = [(); 2].map(|()| KeyPair::generate().unwrap());
+    let ca = save("ca.crt", root.self_signed(&root_key).unwrap().pem());
+    let leaf = leaf.signed_by(&key, &Issuer::new(root, root_key)).unwrap();
+    let authorities = Arc::new(PemFile::read(ca.as_ref().unwrap())?.authorities()?);
+    let server = SecurityArgs {
+        ca,
+        cert: save("server.crt", leaf.pem()),
+        key: save("server.key", key.serialize_pem()),
+        ..Default::default()
+    };
+    let listener = server.load().unwrap().bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr();
+    tokio::spawn(serve(
+        listener,
+        axum::Router::new(),
+        CancellationToken::new(),
+    ));
+    for version in [&TLS12, &TLS13] {
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let config =
+            ClientConfig::builder_with_provider(provider).with_protocol_versions(&[version])?;
+        let config = authorities.trusted_by(config).with_no_client_auth();
+        let socket = tokio::net::TcpStream::connect(address).await.unwrap();
+        let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
+        connector
+            .connect(host.to_owned().try_into().unwrap(), socket)
+            .await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_server_with_a_critical_policy_is_trusted_under_its_own_names_and_no_others() {
+    let mut root = CertificateParams::default();
+    root.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let names = [
+        "10.0.0.1",
+        "::ffff:10.0.0.2",
+        "fd00::1",
+        "One.example",
+        "*.many.example",
+        "a*.example",
+        "*",
+    ];
+    let mut leaf = CertificateParams::new(names.map(String::from)).unwrap();
+    let mut policies =
+        CustomExtension::from_oid_content(&[2, 5, 29, 32], vec![0x30, 7, 0x30, 5, 6, 3, 42, 3, 4]);
+    policies.set_criticality(true);
+    leaf.custom_extensions.push(policies);
+    for host in [
+        "10.0.0.1",
+        "10.0.0.2",
+        "fd00::1",
+        "one.EXAMPLE",
+        "one.example.",
+        "a.many.example",
+    ] {
+        dial(root.clone(), leaf.clone(), host).await.expect(host);
+    }
+    for host in [
+        "10.0.0.3",
+        "::10.0.0.1",
+        "a.one.example",
+        "many.example",
+        "a.b.many.example",
+        "ab.example",
+        "example",
+    ] {
+        let error = dial(root.clone(), leaf.clone(), host)
+            .await
+            .expect_err(host)
+            .to_string();
+        assert!(
+            error.contains("not valid for name") && error.contains("One.example"),
+            "{error}"
+        );
     }
 }

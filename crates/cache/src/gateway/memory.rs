@@ -17,7 +17,7 @@ use tidemark_mirror::{Era, Need, Settings, View};
 use tidemark_net::Peer;
 use tidemark_net::threads::run_apart;
 
-use super::defaults_record;
+use super::defaults_record::DefaultsRecord;
 use super::shown::{Shown, follow};
 use crate::Cache;
 use crate::http::ShownKind;
@@ -90,6 +90,7 @@ pub struct GatewayMemory {
     cache: Arc<Cache>,
     /// What all of Kubernetes' keys start with. Ends in `/`.
     root: Arc<str>,
+    defaults: DefaultsRecord,
     window: Settings,
     built_in: Vec<Kind>,
 }
@@ -113,6 +114,7 @@ impl GatewayMemory {
         });
         Self {
             built_in: built_in.collect(),
+            defaults: DefaultsRecord::new(&root),
             root: root.into(),
             window,
             cache,
@@ -221,7 +223,14 @@ impl Memory for GatewayMemory {
         defaults: &str,
         have_changed: bool,
     ) -> anyhow::Result<Option<i64>> {
-        defaults_record::record(&self.cache.mirror, &self.root, defaults, have_changed).await
+        (self
+            .defaults
+            .record(&self.cache.mirror, defaults, have_changed))
+        .await
+    }
+
+    async fn review_defaults(&self, shown: &[String]) -> anyhow::Result<i64> {
+        self.defaults.review(&self.cache.mirror, shown).await
     }
 
     fn own_token(&self, token: &str) -> Option<OwnToken> {

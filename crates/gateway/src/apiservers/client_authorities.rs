@@ -11,7 +11,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
 use arc_swap::{ArcSwap, ArcSwapOption};
@@ -39,8 +39,9 @@ const READ_PAUSE: Duration = Duration::from_millis(200);
 /// How long a caller is held while kube-apiserver's authorities have never been read.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-const AMBIGUOUS: &str = "--ca has more authorities of one name than kube-apiserver still trusts; \
-                         make it equal to kube-apiserver's --client-ca-file";
+const AMBIGUOUS: &str = "--ca has more authorities of one name than kube-apiserver still trusts, or \
+                         is older than one that has taken another's place; write it again, with \
+                         the contents of kube-apiserver's --client-ca-file";
 
 pub struct ClientAuthorities {
     servers: Arc<ApiServers>,
@@ -57,7 +58,10 @@ pub struct ClientAuthorities {
 
 /// Whom kube-apiserver says that it believes.
 struct Published {
+    /// In the order in which it first had them.
     clients: Vec<CertificateDer<'static>>,
+    /// For each of those, a time before which it had not been published here.
+    not_before: Vec<SystemTime>,
     /// The authority of the cache's proxy certificate, unless it is one of `clients`. Handshakes name it too.
     only_for_proxies: Option<CertificateDer<'static>>,
     /// Whether the list of clients' authorities has that one, so that only asking shows its removal.
@@ -87,22 +91,30 @@ impl Standing {
                 .get(subject)
                 .map_or(0, |count| count - usize::from(is_proxies))
         };
-        let parsed = published.clients.iter().filter_map(|der| {
+        let dated = published.clients.iter().zip(&published.not_before);
+        let parsed = dated.filter_map(|(der, not_before)| {
             let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
             let is_candidate = count_for_clients(certificate.subject().as_raw()) > 0;
-            is_candidate.then_some((der, certificate))
+            is_candidate.then_some((der, certificate, *not_before))
         });
         let parsed = Vec::from_iter(parsed);
         let (mut trusted, mut ambiguous) = (Vec::new(), Vec::new());
-        for (der, certificate) in &parsed {
+        for (position, (der, certificate, _)) in parsed.iter().enumerate() {
             let subject = certificate.subject().as_raw();
-            let namesakes = parsed.iter().filter(|(der, other)| {
-                other.subject().as_raw() == subject && in_file.certificates.contains(der)
-            });
-            let keys = BTreeSet::from_iter(namesakes.map(|(_, other)| other.public_key().raw));
-            match keys.len() <= count_for_clients(subject) {
-                true => trusted.push((*der).clone()),
-                false => ambiguous.push((*der).clone()),
+            // Whoever wrote the file cannot have decided against a key that came after that.
+            let rivals = parsed
+                .iter()
+                .enumerate()
+                .filter(|(at, (der, other, not_before))| {
+                    let is_news = *at > position && *not_before > in_file.changed_at();
+                    other.subject().as_raw() == subject
+                        && (*at == position || is_news || in_file.certificates.contains(der))
+                });
+            let keys = rivals.map(|(_, (_, other, _))| other.public_key().raw);
+            if BTreeSet::from_iter(keys).len() <= count_for_clients(subject) {
+                trusted.push((*der).clone());
+            } else if in_file.certificates.contains(der) {
+                ambiguous.push((*der).clone());
             }
         }
         Self {
@@ -130,6 +142,11 @@ impl Reading {
             authorities: file.authorities()?.into(),
             certificates: file.certificates()?,
         })
+    }
+
+    fn changed_at(&self) -> SystemTime {
+        let (.., seconds, nanoseconds) = self.stamp.unwrap_or_default();
+        UNIX_EPOCH + Duration::new(seconds.max(0) as u64, nanoseconds as u32)
     }
 }
 
@@ -343,6 +360,18 @@ impl ClientAuthorities {
         verdict.context("none says whether the front proxy's authority is also one of clients")
     }
 
+    /// When this cache saw a published authority arrive. If it has not seen that, when it was made.
+    fn not_before(&self, authority: &CertificateDer) -> SystemTime {
+        let now = SystemTime::now();
+        if let Ok(earlier) = &*self.published.borrow() {
+            let position = earlier.clients.iter().position(|it| it == authority);
+            return position.map_or(now, |position| earlier.not_before[position]);
+        }
+        x509_parser::parse_x509_certificate(authority).map_or(now, |(_, it)| {
+            now.min(it.validity().not_before.to_datetime().into())
+        })
+    }
+
     async fn read_published(&self) -> anyhow::Result<Published> {
         let settings: Value = self.servers.ask(Query::get(SETTINGS, JSON)).await?.json()?;
         let [mut clients, of_proxies] =
@@ -370,6 +399,7 @@ impl ClientAuthorities {
         let server = self.servers.in_turn().next().expect("there is a server");
         proxies.drop_unread_headers(server).await;
         Ok(Published {
+            not_before: clients.iter().map(|it| self.not_before(it)).collect(),
             clients,
             only_for_proxies: (of_proxies.into_iter().find(signs_own)).filter(|_| !is_for_clients),
             shares_authority,

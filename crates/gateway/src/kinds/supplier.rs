@@ -254,7 +254,7 @@ impl Run<'_> {
         outcome
     }
 
-    /// Tells a new history how far back it may reach, and ends one that has shown other defaults.
+    /// Tells a new history how far back it may reach, and ends one whose watchers may have seen other defaults.
     /// It runs beside the list, because a busy kube-apiserver may take a second to name its gates.
     async fn check_defaults(&self, source: &Pinned) -> anyhow::Result<()> {
         let Supplier {
@@ -280,12 +280,17 @@ impl Run<'_> {
                 }
             }
         };
-        *defaults.lock() = Some((current, since));
+        *defaults.lock() = Some((current.clone(), since));
         if let Some(announcer) = self.defined_at.lock().take() {
             let defined_at = since.max(self.supplier.defined_at);
             (shared.routes).note_defined_at(&self.supplier.kind, defined_at);
             _ = announcer.send(defined_at);
         }
+        let settled_at = (shared.shown_defaults)
+            .show_until_settled(&current, since)
+            .await;
+        *defaults.lock() = Some((current, settled_at));
+        self.show(Showing::NewDefaults).await;
         Ok(())
     }
 

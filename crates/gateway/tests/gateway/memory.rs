@@ -128,6 +128,10 @@ impl Memory for FakeMemory {
         Ok(Some(0))
     }
 
+    async fn review_defaults(&self, _: &[String]) -> anyhow::Result<i64> {
+        Ok(0)
+    }
+
     fn own_token(&self, token: &str) -> Option<OwnToken> {
         (token == "ours").then_some(OwnToken {
             revision: REVISION,

@@ -124,6 +124,28 @@ async fn an_authority_that_the_handshake_no_longer_names_vouches_for_nobody() {
     }
 }
 
+/// The handshake is the same before and after. So it is if the new one was given up again, which only
+/// a later `--ca` can say.
+#[tokio::test]
+async fn an_authority_whose_namesake_has_taken_its_place_vouches_for_nobody() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    let (successor, _) = World::other_authority(&world.authority_name());
+    world.script.lock().authorities += &successor;
+    until_it_goes_to(&gateway, &ann, PODS, "429").await;
+    assert!(gateway.check_ready().unwrap_err().contains("--ca"));
+
+    let file = world.directory.path().join("ca.crt");
+    let contents = std::fs::read(&file).unwrap();
+    eventually("the file is newer", || {
+        std::fs::write(&file, &contents).unwrap();
+        gateway.check_ready().is_ok()
+    })
+    .await;
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+}
+
 #[tokio::test]
 async fn a_front_proxys_certificate_opens_the_metrics_only_to_a_user_whom_it_names() {
     let world = World::new(1);

@@ -5,12 +5,12 @@ use std::sync::{Arc, LazyLock};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{self, WebPkiSupportedAlgorithms};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::server::ParsedCertificate;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 use x509_parser::prelude::X509Certificate;
 
-use super::{Authorities, Parsed, Purpose};
+use super::names::Name;
+use super::{Authorities, Parsed, Purpose, require};
 
 pub static ALGORITHMS: LazyLock<WebPkiSupportedAlgorithms> =
     LazyLock::new(|| crypto::aws_lc_rs::default_provider().signature_verification_algorithms);
@@ -37,6 +37,42 @@ impl ClientVerifier {
 fn parse<'a>(der: &'a CertificateDer) -> Result<X509Certificate<'a>, CertificateError> {
     let parsed = x509_parser::parse_x509_certificate(der);
     Ok(parsed.or(Err(CertificateError::BadEncoding))?.1)
+}
+
+/// rustls's own checks would parse the certificate again, and refuse some that Go takes.
+fn verify_tls13_signature(
+    message: &[u8],
+    leaf: &CertificateDer,
+    signed: &DigitallySignedStruct,
+) -> Result<HandshakeSignatureValid, Error> {
+    // A client whose certificate Go would not parse may still finish, and is told why later.
+    let parsed = Parsed::leaf(leaf);
+    let key = match &parsed {
+        Ok(parsed) => parsed.key_info.as_slice().into(),
+        Err(_) => parse(leaf)?.tbs_certificate.subject_pki.raw.into(),
+    };
+    crypto::verify_tls13_signature_with_raw_key(message, &key, signed, &ALGORITHMS)
+}
+
+fn verify_tls12_signature(
+    message: &[u8],
+    leaf: &CertificateDer,
+    signed: &DigitallySignedStruct,
+) -> Result<HandshakeSignatureValid, Error> {
+    // rustls takes a bare key only in TLS 1.3. In 1.2 a scheme names no curve, so each is tried.
+    let parsed = parse(leaf)?;
+    let key = &parsed.public_key().subject_public_key.data;
+    let schemes = ALGORITHMS.mapping.iter();
+    schemes
+        .filter(|(scheme, _)| *scheme == signed.scheme)
+        .flat_map(|(_, algorithms)| *algorithms)
+        .any(|algorithm| {
+            algorithm
+                .verify_signature(key, message, signed.signature())
+                .is_ok()
+        })
+        .then(HandshakeSignatureValid::assertion)
+        .ok_or(CertificateError::BadSignature.into())
 }
 
 impl ClientCertVerifier for ClientVerifier {
@@ -70,13 +106,7 @@ impl ClientCertVerifier for ClientVerifier {
         leaf: &CertificateDer,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        // A client whose certificate Go would not parse may still finish, and is told why later.
-        let parsed = Parsed::leaf(leaf);
-        let key = match &parsed {
-            Ok(parsed) => parsed.key_info.as_slice().into(),
-            Err(_) => parse(leaf)?.tbs_certificate.subject_pki.raw.into(),
-        };
-        crypto::verify_tls13_signature_with_raw_key(message, &key, signed, &ALGORITHMS)
+        verify_tls13_signature(message, leaf, signed)
     }
 
     fn verify_tls12_signature(
@@ -85,20 +115,7 @@ impl ClientCertVerifier for ClientVerifier {
         leaf: &CertificateDer,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        // rustls takes a bare key only in TLS 1.3. In 1.2 a scheme names no curve, so each is tried.
-        let parsed = parse(leaf)?;
-        let key = &parsed.public_key().subject_public_key.data;
-        let schemes = ALGORITHMS.mapping.iter();
-        schemes
-            .filter(|(scheme, _)| *scheme == signed.scheme)
-            .flat_map(|(_, algorithms)| *algorithms)
-            .any(|algorithm| {
-                algorithm
-                    .verify_signature(key, message, signed.signature())
-                    .is_ok()
-            })
-            .then(HandshakeSignatureValid::assertion)
-            .ok_or(CertificateError::BadSignature.into())
+        verify_tls12_signature(message, leaf, signed)
     }
 }
 
@@ -119,7 +136,13 @@ impl ServerCertVerifier for ServerVerifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         self.0.verify(leaf, intermediates, Purpose::Server, now)?;
-        rustls::client::verify_server_name(&ParsedCertificate::try_from(leaf)?, name)?;
+        let names = &Parsed::leaf(leaf)?.alternative_names;
+        require(names.iter().any(|it| it.stands_for(name)), || {
+            CertificateError::NotValidForNameContext {
+                expected: name.to_owned(),
+                presented: names.iter().filter_map(Name::as_host).collect(),
+            }
+        })?;
         Ok(ServerCertVerified::assertion())
     }
 
@@ -129,7 +152,7 @@ impl ServerCertVerifier for ServerVerifier {
         leaf: &CertificateDer,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        crypto::verify_tls13_signature(message, leaf, signed, &ALGORITHMS)
+        verify_tls13_signature(message, leaf, signed)
     }
 
     fn verify_tls12_signature(
@@ -138,7 +161,7 @@ impl ServerCertVerifier for ServerVerifier {
         leaf: &CertificateDer,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        crypto::verify_tls12_signature(message, leaf, signed, &ALGORITHMS)
+        verify_tls12_signature(message, leaf, signed)
     }
 }
 

@@ -11,6 +11,7 @@ mod names;
 mod path;
 mod policies;
 mod subject;
+mod uri;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -4,7 +4,10 @@
 
 use std::net::IpAddr;
 
+use rustls::pki_types::ServerName;
 use x509_parser::extensions::{GeneralName, GeneralSubtree, NameConstraints};
+
+use super::uri::host_and_port;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Sort {
@@ -59,6 +62,34 @@ impl Name {
         Some(known)
     }
 
+    /// Whether a server with this name is the one that was dialled.
+    pub fn stands_for(&self, server: &ServerName) -> bool {
+        match (&self.0, server) {
+            (Form::Address(bytes), ServerName::IpAddress(dialled)) => {
+                address(bytes) == Some(IpAddr::from(*dialled).to_canonical())
+            }
+            (Form::Text(Sort::Dns, pattern), ServerName::DnsName(dialled)) => {
+                let host = dialled.as_ref().trim_end_matches('.');
+                match pattern.strip_prefix("*.").zip(host.split_once('.')) {
+                    Some((above, (_, parent))) => above.eq_ignore_ascii_case(parent),
+                    None => [host, dialled.as_ref()]
+                        .iter()
+                        .any(|it| pattern.eq_ignore_ascii_case(it)),
+                }
+            }
+            _ => false,
+        }
+    }
+
+    /// How an error shows it, if a server can be dialled by it.
+    pub fn as_host(&self) -> Option<String> {
+        match &self.0 {
+            Form::Text(Sort::Dns, domain) => Some(domain.clone()),
+            Form::Text(..) => None,
+            Form::Address(bytes) => Some(address(bytes)?.to_string()),
+        }
+    }
+
     fn sort(&self) -> Option<Sort> {
         match self.0 {
             Form::Text(sort, _) => Some(sort),
@@ -72,9 +103,12 @@ impl Name {
             Form::Text(Sort::Dns, domain) => domain,
             Form::Text(Sort::Email, text) => mailbox(text)?.1,
             Form::Text(Sort::Uri, uri) => {
-                let host = host_and_port(uri)?.split(':').next()?;
-                let is_address = host.starts_with('[') || host.parse::<IpAddr>().is_ok();
-                (!host.is_empty() && !is_address).then_some(host)?
+                let host = host_and_port(uri)?;
+                let host = match host.rsplit_once(':') {
+                    Some((host, _port)) => (!host.contains(['[', ']', ':'])).then_some(host)?,
+                    None => host,
+                };
+                (!host.is_empty() && host.parse::<IpAddr>().is_err()).then_some(host)?
             }
             Form::Address(_) => return None,
         };
@@ -102,7 +136,10 @@ impl Name {
             (Form::Address(range), Form::Address(address)) => {
                 let (network, mask) = range.split_at(range.len() / 2);
                 let agrees = |at: usize| (network[at] ^ address[at]) & mask[at] == 0;
-                network.len() == address.len() && (0..address.len()).all(agrees)
+                // Go counts an IPv4-mapped address in no range of other IPv6 addresses.
+                network.len() == address.len()
+                    && is_ipv4(network) == is_ipv4(address)
+                    && (0..address.len()).all(agrees)
             }
             (Form::Text(Sort::Email, exact), Form::Text(_, text)) if exact.contains('@') => {
                 let both = mailbox(exact).zip(mailbox(text));
@@ -161,6 +198,17 @@ impl Constraints {
     }
 }
 
+/// An IPv4-mapped address is given as IPv4.
+fn address(bytes: &[u8]) -> Option<IpAddr> {
+    let short = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
+    let long = <[u8; 16]>::try_from(bytes).map(IpAddr::from);
+    Some(short.or(long).ok()?.to_canonical())
+}
+
+fn is_ipv4(bytes: &[u8]) -> bool {
+    address(bytes).is_some_and(|it| it.is_ipv4())
+}
+
 /// The empty name counts as one.
 fn is_domain(text: &str) -> bool {
     let is_label = |label: &str| !label.is_empty() && label.bytes().all(|b| b.is_ascii_graphic());
@@ -174,32 +222,4 @@ fn mailbox(text: &str) -> Option<(&str, &str)> {
         |byte: u8| byte.is_ascii_alphanumeric() || b"!#$%&'*+-/=?^_`{|}~.".contains(&byte);
     let is_sound = !local.is_empty() && is_domain(local) && local.bytes().all(is_plain);
     (is_sound && is_domain(domain)).then_some((local, domain))
-}
-
-/// Empty if the URI has no host, and `None` if it is malformed.
-fn host_and_port(uri: &str) -> Option<&str> {
-    let is_escape = |rest: &str| rest.bytes().take(2).filter(u8::is_ascii_hexdigit).count() == 2;
-    let before_query = uri.split('?').next()?;
-    if uri.starts_with(':')
-        || uri.bytes().any(|byte| byte.is_ascii_control())
-        || !before_query.split('%').skip(1).all(is_escape)
-    {
-        return None;
-    }
-    let has_host = |(scheme, _): &(&str, &str)| {
-        scheme.is_empty() || (scheme.find(':') == Some(scheme.len() - 1) && !scheme.contains('/'))
-    };
-    let Some((_, rest)) = before_query
-        .split('#')
-        .next()?
-        .split_once("//")
-        .filter(has_host)
-    else {
-        return Some("");
-    };
-    let host = rest.split('/').next()?.rsplit('@').next()?;
-    let (_, port) = host.rsplit(']').next()?.split_once(':').unwrap_or_default();
-    let is_sound = port.bytes().all(|byte| byte.is_ascii_digit())
-        && !host.contains([' ', '%', '\\', '^', '`', '{', '|', '}']);
-    is_sound.then_some(host)
 }
