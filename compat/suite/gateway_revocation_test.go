@@ -1,9 +1,11 @@
 package suite
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
@@ -141,4 +143,40 @@ func startSlowRelay(t *testing.T, server string, delay time.Duration) string {
 		}
 	}()
 	return listener.Addr().String()
+}
+
+// The new history uses the lost revisions again, so only the cache's own notes tell the two apart.
+func TestGatewayKeepsNoRightResumeOrPageAcrossARestoreOfEtcd(t *testing.T) {
+	t.Parallel()
+	etcd := harness.StartEtcd(t, 1)[0]
+	z := newZoo(t, harness.Newest.StartControlPlane(t, cluster.Description{Stores: []cluster.Node{etcd.Node}}, 1))
+	cache := z.StartCaches(1)[0]
+	z.cache = cache.HTTP
+	const maps = inDefault + "configmaps"
+	create := func(count int) {
+		for range count {
+			z.write("POST", maps, `{"metadata":{"generateName":"c"}}`)
+		}
+	}
+	backup := filepath.Join(t.TempDir(), "backup")
+	harness.MustRun(t, "", harness.Tool("etcdctl"), "--endpoints", etcd.Endpoint, "snapshot", "save", backup)
+	kubectlFor(t, harness.Kubeconfig(t, z.URL(), z.Admin))("", "create rolebinding ann --clusterrole cluster-admin --user ann")
+	create(100)
+	ann := sure(rest.HTTPClientFor(z.Config(z.URL(), z.Authority.Client("ann"))))
+	awaitFromMemory(t, ann, cache, []string{"v1/namespaces/default/configmaps"})
+	resume := z.listedAt(maps)
+	_, first := fetch(t, z.client, "GET", z.cache+maps+"?limit=1", "")
+
+	z.APIServers[0].Crash()
+	restoreEtcd(t, etcd, backup)
+	z.APIServers[0].Launch().Await()
+	z.awaitOK(z.cache + maps)
+	z.awaitFromMemory(maps)
+	create(120)
+	z.write("POST", maps, `{"metadata":{"name":"s"}}`)
+
+	assert.Equal(t, http.StatusForbidden, statusOf(ann, z.cache+maps))
+	assert.Equal(t, "410", z.outcomeOf(maps, z.open(resume)))
+	code, next := fetch(t, z.client, "GET", fmt.Sprint(z.cache, maps, "?limit=1&continue=", at(decodeAll(first)[0], "metadata")["continue"]), "")
+	assert.Equal(t, http.StatusGone, code, next)
 }

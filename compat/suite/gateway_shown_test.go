@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -338,6 +339,8 @@ func goOnWithOldLists(t *testing.T, release harness.Release) {
 		require.True(t, isFromMemory)
 		z.write("PATCH", inDefault+"secrets/b", fmt.Sprintf(`{"stringData":{"list":%q}}`, list))
 		harness.Eventually(t, func() error {
+			// Each page keeps its revision in the window for another --window-age.
+			time.Sleep(4 * time.Second)
 			late, isFromMemory := z.answerOf(next)
 			if require.Equal(t, prompt, late); isFromMemory {
 				return fmt.Errorf("%s is still in the window", next)

@@ -112,6 +112,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A passed-on watch in CBOR ended cleanly inside its initial state](cbor_watch_ends_inside_state.md)
 - [An informer kept old conversions after a restart of kube-apiserver and the cache](upgraded_webhook_is_missed.md)
 - [An informer kept old defaults after a rolling upgrade of kube-apiserver](rolling_upgrade_keeps_old_defaults.md)
+- [In front of kube-apiserver, a watch resumed across a restore that the cache had noticed](gateway_resumes_across_noticed_restore.md)
 
 ## Security
 

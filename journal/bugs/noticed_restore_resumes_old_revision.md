@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A cache refused only the revisions below the new history's first, and those above the store's present one. It forgot how far the old history had come.
 
-**Fix.** It remembers that. Up to there, an HTTP watch or a later page is served only on the connection that was sent a list at that revision. An etcd watch is served only if its connection read those keys at the watch's start. In front of kube-apiserver, other watches are passed on.
+**Fix.** It remembers that. Up to there, an HTTP watch or a later page is served only on the connection that was sent a list at that revision. An etcd watch is served only if its connection read those keys at the watch's start. In front of kube-apiserver, other watches were passed on, [which was wrong](gateway_resumes_across_noticed_restore.md).
 
 **Test.** `crates/tidemark/tests/cluster/reissued_revisions.rs`.
 

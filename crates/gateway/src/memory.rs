@@ -125,6 +125,9 @@ pub trait Memory: Send + Sync + 'static {
     /// The store's revision at some moment during this call. It does not wait for a fill.
     async fn store_revision(&self) -> anyhow::Result<i64>;
 
+    /// Whether the store was restored, and has used this revision in both histories.
+    fn is_reissued(&self, revision: i64) -> bool;
+
     /// Notes in the store which defaults kube-apiserver applies, and returns the revision at which
     /// they last changed, or zero. If `have_changed`, that is now, whatever the store says. There is
     /// no revision if the store will not keep the note.

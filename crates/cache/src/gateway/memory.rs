@@ -218,6 +218,10 @@ impl Memory for GatewayMemory {
             .0)
     }
 
+    fn is_reissued(&self, revision: i64) -> bool {
+        self.cache.mirror.is_reissued(Revision(revision))
+    }
+
     async fn record_defaults(
         &self,
         defaults: &str,

@@ -130,6 +130,13 @@ impl Gateway {
         body: Body,
     ) -> Result<Response<Body>, Refusal> {
         let (peer, request, verb) = (visit.peer, visit.request, visit.verb());
+        // kube-apiserver does not know of a restore, so only memory can judge such a resume.
+        let is_resume = (visit.read).is_some_and(|it| verb == Verb::Watch && !it.lists_objects);
+        let revision = || option(request, "resourceVersion")?.parse().ok();
+        if turn.is_some() && is_resume && revision().is_some_and(|it| self.memory.is_reissued(it)) {
+            let why = "the store was restored, and the cache cannot judge this resume yet";
+            return Err(Refusal::RetryLater(why.into()));
+        }
         // A check lets a token share connections. That is worth it for a fleet's watches, and
         // whenever the request would otherwise wait behind strangers.
         let watch = PassedWatch::of(request);
@@ -376,7 +383,8 @@ impl Gateway {
         let (Some(read), Some(token)) = (visit.read, self.own_token(visit.request)) else {
             return Ok(None);
         };
-        let prefix = self.routes.prefix_for_page(read, token.revision);
+        let prefix = (self.routes.prefix_for_page(read, token.revision))
+            .filter(|_| !self.memory.is_reissued(token.revision));
         let request =
             prefix.and_then(|prefix| with_their_token(visit.request, read, &prefix, &token));
         request.map(Some).ok_or(Refusal::ContinueExpired)

@@ -298,3 +298,21 @@ async fn a_streamed_list_is_refused_while_neither_side_has_etcd() {
         assert_eq!(source(&get(&gateway, &ann, &uri, &[]).await), "429");
     }
 }
+
+#[tokio::test]
+async fn no_resume_or_page_is_left_to_kube_apiserver_at_a_revision_that_was_used_twice() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    world.script.lock().reviews_fail = true;
+    for (options, refusal) in [
+        ("watch=1&resourceVersion=7", "429"),
+        ("continue=ours-at-pods/a/p1", "410"),
+    ] {
+        for (was_restored, expected) in [(false, &*world.servers[0].url), (true, refusal)] {
+            world.memory.0.lock().was_restored = was_restored;
+            let answer = get(&gateway, &ann, &format!("{PODS}?{options}"), &[]).await;
+            assert_eq!(source(&answer), expected, "{options}");
+        }
+    }
+}

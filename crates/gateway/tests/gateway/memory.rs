@@ -22,6 +22,7 @@ pub struct Contents {
     pub is_filling: bool,
     /// Whether the store does not even tell its revision.
     pub is_cut_off: bool,
+    pub was_restored: bool,
     pub pods: Vec<Value>,
     /// A read with the option `slow=1` sets this, and waits until it is cleared.
     pub has_slow_read: bool,
@@ -124,6 +125,10 @@ impl Memory for FakeMemory {
         Ok(REVISION)
     }
 
+    fn is_reissued(&self, _: i64) -> bool {
+        self.0.lock().was_restored
+    }
+
     async fn record_defaults(&self, _: &str, _: bool) -> anyhow::Result<Option<i64>> {
         Ok(Some(0))
     }
@@ -133,9 +138,9 @@ impl Memory for FakeMemory {
     }
 
     fn own_token(&self, token: &str) -> Option<OwnToken> {
-        (token == "ours").then_some(OwnToken {
+        token.starts_with("ours").then_some(OwnToken {
             revision: REVISION,
-            next_key: None,
+            next_key: token.strip_prefix("ours-at-").map(String::from),
         })
     }
 }

@@ -217,8 +217,6 @@ impl Call {
     pub fn require_same_history(&self, revision: Revision) -> Result<(), Status> {
         match self.api.mirror.is_reissued(revision) && !self.has_listed(revision) {
             false => Ok(()),
-            // kube-apiserver may have sent the list.
-            true if self.shown.is_some() => Err(Status::not_shown()),
             true => Err(Status::expired(format!(
                 "too old resource version: the store was restored, and has used {revision} twice; list and watch on one connection"
             ))),
