@@ -203,7 +203,8 @@ The operator accepts one loss: writes from before the command, on members that d
    and when. A member whose later membership lacks that founder ignores it. Once it has a leader, the founder exits, and those that joined it stop.
 4. **A member that has logged a write since the overrule never joins.** It stops while the new history is served, and keeps its data.
    Log positions cannot show "since", because the operator has accepted the loss of longer logs. So each record of the log carries the
-   time of day of the last write. Reports carry the sender's clock, and the comparison errs towards stopping. A member with a longer log than the
+   time of day of the last write. What a process logged as leader and has not committed does not count: it confirmed none of that, and a later
+   leader commits it only with a majority that has logged an entry of that leader. Reports carry the sender's clock, and the comparison errs towards stopping. A member with a longer log than the
    founder's joins only on the founder's own report, since the overrule's time is by that clock. A report of 0.4.0, which drops the record, counts only if no
    voter of the new history has one. If a clock is stepped
    far enough to hide a later write, that write goes to `aside-*`, as an earlier one would.
@@ -227,6 +228,13 @@ write, rules 1 to 3 of recovery apply as they stand. There is nothing to undo, a
 *The record* has one checksum, so a crash leaves all of it or a torn tail. A start that finds it takes the new membership from the log, as it
 takes any committed one, even if step 4 was not reached. Nobody hears of the new history before the record is synced: a start syncs the
 log that it reads.
+
+*Other members* never see the founder's snapshot file. A member that joins is sent the founder's present state, under the new membership. Until it has set its
+own log aside it keeps the old history, so it gets no Raft message and counts for nothing, whatever terms and indexes its entries have.
+
+*A founder that dies between steps 3 and 4* answers no peer while it loads, and reports only what it has loaded. It may pass a write on under the old
+history's name meanwhile, and rule 4 keeps that. If the record goes bad later, the note of the log's synced end shows the damage. If the disk goes back to before
+the record, the founder is one more member of the old history, and joins the new one.
 
 *What is left* is a founder that dies between the record and its answer. The command then fails with an unknown outcome, and the overrule
 stands. No order of steps removes that, since an answer can always be lost. The slow steps, and a first write to each kind of file, come before it, so

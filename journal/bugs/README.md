@@ -143,6 +143,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [Nothing counted unread answers of up to 32 KiB](unread_small_answers_are_not_counted.md)
 - [Large gzipped requests waited for each other's memory](gzipped_requests_wait_for_each_other.md)
+- [A restored member took neither a removal nor an overrule](restore_stuck_after_member_remove.md)
+- [A leader that woke after an overrule never rejoined](woken_leader_claims_writes.md)
 - [In front of an etcd with TLS, a restarted cache served no resume](tls_etcd_blocks_resumes.md)
 - [A burst of large puts deadlocked their connection](large_puts_freeze_connection.md)
 - [One large damaged value made every backup fail](backup_of_large_damaged_value.md)
@@ -251,6 +253,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [Seventeen statements of the manual contradicted others](pages_that_contradicted_each_other.md)
 - [The manual's restore failed as the service's user](restore_cannot_make_directory.md)
+- [After an authority was replaced, one lease call on each follower failed](rotation_fails_lease_call.md)
 - [A killed restore could not be run again](killed_restore_cannot_be_repeated.md)
 - [700 values of 3 MiB could not be exported](export_of_large_values.md)
 - [Removing a healthy member failed the writes that were under way on it](removal_fails_writes.md)

@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** They keep their own copy of the record.
 
-**Test.** `bugs/scripts/released_leader_drops_overrule_record.py`, which needs a build of 0.4.0, failed for the tester and passes with the fix. No test in the crates runs two releases.
+**Test.** `bugs/scripts/released_leader_drops_overrule_record.py`, which needs a build of 0.4.0, failed for the tester and passes with the fix. `the_record_of_an_overrule_outlasts_a_leader_that_drops_it` in `crates/consensus/src/engine/mixed_releases.rs` hands one engine what 0.4.0 would send, and fails without the fix.
 
 **Cost.** None.
 

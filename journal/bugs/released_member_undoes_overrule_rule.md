@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** An overrule counts as one of 0.4.0 only if every voter of the new history has reported it without a record. See rule 4 of [the overrule](../recovery.md#the-overrule).
 
-**Test.** `bugs/scripts/released_member_undoes_overrule_rule.py`, which needs a build of 0.4.0, failed for the tester and passes with the fix. No test in the crates runs two releases.
+**Test.** `bugs/scripts/released_member_undoes_overrule_rule.py`, which needs a build of 0.4.0, failed for the tester and passes with the fix. `later_writes_are_not_given_up_on_a_report_that_dropped_the_record` in `crates/consensus/src/engine/mixed_releases.rs` hands one engine what 0.4.0 would send, and fails without the fix.
 
 **Cost.** After an overrule by 0.4.0, an upgraded member rejoins only while all the new voters run. A member of 0.4.0 still gives up its own later writes.
 

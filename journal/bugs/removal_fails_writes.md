@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** The member that takes the request first asks the other to step aside. For 10 s that one passes new writes on, as it does after SIGTERM, and it answers once its own are finished. Then the removal is proposed.
 
-**Test.** `crates/tidemark/tests/cluster/store/removals.rs`. It does not force the moment: without the fix it failed in 2 of 6 runs, and with it in none of 6.
+**Test.** `crates/tidemark/tests/cluster/store/removals.rs`. `a_write_succeeds_on_a_member_that_has_yet_to_hear_of_its_removal` forces the moment, and failed without the fix. The test under load failed in 2 of 6 runs without it.
 
 **Cost.** One call between members, and up to 1 s more to remove a member that is frozen. A member of 0.4.0 lacks the call and is removed as before.
 

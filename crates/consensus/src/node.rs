@@ -266,7 +266,8 @@ impl<R: Send + 'static> Node<R> {
 
     /// Removes a member, which then stops. Refused if the rest would have no live majority.
     ///
-    /// A sole voter takes this also while it waits for that member at its start.
+    /// A sole voter takes this also while it waits for that member at its start, and so does a
+    /// restored cluster that waits for copies.
     pub async fn remove_member(&self, id: MemberId) -> Result<(), ChangeError> {
         let mut status = self.status();
         let waits_for_learner = |status: &Status| {
@@ -279,10 +280,20 @@ impl<R: Send + 'static> Node<R> {
         };
         if waits_for_learner(&status.borrow()) {
             self.send(Request::Excuse(id))?;
-            let serves = status.wait_for(|status| status.phase == Phase::Serving);
-            drop(tokio::time::timeout(self.shared.config.request_timeout, serves).await);
+            let is_led =
+                |status: &Status| status.leader.is_some() && status.phase != Phase::CatchingUp;
+            let patience = self.shared.config.request_timeout;
+            drop(tokio::time::timeout(patience, status.wait_for(is_led)).await);
         }
-        self.change(change::Body::Remove(id)).await.map(drop)
+        let (status, removal) = (status.borrow().clone(), change::Body::Remove(id));
+        match &status.phase {
+            Phase::Waiting(_) if status.leader.is_some() => self.ask_leader(removal).await,
+            Phase::Waiting(reason) if waits_for_learner(&status) => Err(ChangeError::Refused(
+                format!("try again once this member waits for no other; it says: {reason}"),
+            )),
+            _ => self.change(removal).await,
+        }
+        .map(drop)
     }
 
     /// Gives a vote to a learner that has caught up.
@@ -339,6 +350,10 @@ impl<R: Send + 'static> Node<R> {
 
     async fn change(&self, body: change::Body) -> Result<MemberRecord, ChangeError> {
         self.read_barrier().await?;
+        self.ask_leader(body).await
+    }
+
+    async fn ask_leader(&self, body: change::Body) -> Result<MemberRecord, ChangeError> {
         let Status {
             id,
             leader,

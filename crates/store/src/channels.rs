@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
+use tidemark_etcd::never_arrived;
 use tidemark_net::Dialer;
+use tonic::Status;
 use tonic::transport::Channel;
 
 pub(crate) struct Channels {
@@ -27,5 +29,23 @@ impl Channels {
             shared.insert(url.to_owned(), self.dialer.channel(url).ok()?);
         }
         shared.get(url).cloned()
+    }
+
+    /// Makes `call`, and once more on a new connection if it never arrived. A connection that has
+    /// outlasted this member's certificate refuses its next call.
+    pub async fn ask<A, F: Future<Output = Result<A, Status>>>(
+        &self,
+        url: &str,
+        call: impl Fn(Channel) -> F,
+    ) -> Result<A, Status> {
+        let unfit = || Status::unavailable(format!("this member may not dial {url}"));
+        let channel = || self.to(url).ok_or_else(unfit);
+        match call(channel()?).await {
+            Err(failure) if never_arrived(&failure) => {
+                self.shared.lock().remove(url);
+                call(channel()?).await
+            }
+            outcome => outcome,
+        }
     }
 }

@@ -447,17 +447,27 @@ impl Requests {
         );
         let leaves_a_voter = members.iter().any(|it| it.id != id && !it.is_learner);
         let leaving = members.iter().find(|it| it.id == id && leaves_a_voter);
-        let Some(channel) = leaving.and_then(|it| self.substitutes.channels.to(&it.url)) else {
+        let Some(url) = leaving.map(|it| it.url.clone()) else {
             return node.remove_member(id).await;
         };
-        let mut client = DepartureClient::new(channel);
+        let substitutes = self.substitutes.clone();
         // It is a task of its own, so that a caller who hangs up leaves no member aside.
         let removal = tokio::spawn(async move {
             // A member that is down or older cannot do it, and is removed all the same.
-            _ = timeout(DRAIN_TIMEOUT, client.step_aside(StepAsideRequest {})).await;
+            let step_aside = substitutes.channels.ask(&url, |channel| async {
+                DepartureClient::new(channel)
+                    .step_aside(StepAsideRequest {})
+                    .await
+            });
+            _ = timeout(DRAIN_TIMEOUT, step_aside).await;
             let outcome = node.remove_member(id).await;
             if outcome.is_err() {
-                _ = timeout(DRAIN_TIMEOUT, client.step_back(StepAsideRequest {})).await;
+                let step_back = substitutes.channels.ask(&url, |channel| async {
+                    DepartureClient::new(channel)
+                        .step_back(StepAsideRequest {})
+                        .await
+                });
+                _ = timeout(DRAIN_TIMEOUT, step_back).await;
             }
             outcome
         });
@@ -521,9 +531,11 @@ impl Requests {
                 return Ok(None);
             }
             let leader = (status.members.iter()).find(|it| Some(it.id) == status.leader);
-            let channel = leader.and_then(|leader| self.substitutes.channels.to(&leader.url));
-            let mut client = LeaseClient::new(channel.ok_or(Error::NoLeader)?);
-            let asking = client.lease_time_to_live(pb::LeaseTimeToLiveRequest { id, keys: false });
+            let url = &leader.ok_or(Error::NoLeader)?.url;
+            let asking = self.substitutes.channels.ask(url, |channel| async move {
+                let request = pb::LeaseTimeToLiveRequest { id, keys: false };
+                LeaseClient::new(channel).lease_time_to_live(request).await
+            });
             let answer = tokio::select! {
                 biased;
                 answer = asking => answer,

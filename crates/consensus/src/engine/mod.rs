@@ -445,7 +445,7 @@ impl<R: Send + 'static> Engine<R> {
             (Trust::Waiting(reason), _) => Phase::Waiting(reason.clone()),
             (_, Readiness::Serving) => Phase::Serving,
             (Trust::Trusted(_), _) if self.membership.awaits_copies => Phase::Waiting(format!(
-                "waiting for {} to copy the restored data",
+                "waiting for {} to copy the restored data; `tidemark member remove` takes out one that is gone",
                 self.membership.names(self.membership.joining())
             )),
             _ => Phase::CatchingUp,

@@ -43,6 +43,11 @@ pub struct Writes {
     pub restart_after: Option<Position>,
     /// The time of day at which this member last took a write or a snapshot into its log.
     pub logged_at: u64,
+    /// The last term in which this process has led.
+    led_term: u64,
+    /// The batches at the end of the log that it made as leader and has not committed. Each has its
+    /// first index, and `logged_at` as it was before.
+    uncommitted: VecDeque<(u64, u64)>,
     /// The commit index that the followers were last told.
     announced_commit: u64,
     /// Appends that wait for their entries to be committed.
@@ -109,6 +114,8 @@ impl Writes {
             entries: Vec::new(),
             restart_after: loaded.restart_after,
             logged_at: loaded.log.logged_at,
+            led_term: 0,
+            uncommitted: VecDeque::new(),
             announced_commit: 0,
             for_learners: Vec::new(),
             reading: BTreeSet::new(),
@@ -281,7 +288,20 @@ impl<R: Send + 'static> Engine<R> {
         messages
     }
 
+    /// When this member last logged a write that may have been confirmed with its help. A leader
+    /// gives that help only by committing. If a later leader commits the entry, it is with a majority
+    /// that has logged an entry of that leader.
+    pub(super) fn last_helped_at(&self) -> u64 {
+        let committed = self.raft.raft_log.committed;
+        let mut batches = self.writes.uncommitted.iter();
+        let first = batches.find(|(first, _)| *first > committed);
+        first.map_or(self.writes.logged_at, |(_, before)| *before)
+    }
+
     fn write_batch(&mut self) {
+        if self.is_leader() {
+            self.writes.led_term = self.raft.term;
+        }
         let writes = &mut self.writes;
         let vote = (self.raft.term, self.raft.vote);
         // The commit index alone is not worth a write: it can be learned again.
@@ -292,6 +312,19 @@ impl<R: Send + 'static> Engine<R> {
             return;
         }
         let entries = std::mem::take(&mut writes.entries);
+        if writes.restart_after.is_some() || entries.iter().any(|it| it.term != writes.led_term) {
+            writes.uncommitted.clear();
+        } else if let Some(first) = entries.first() {
+            let committed = self.raft.raft_log.committed;
+            while (writes
+                .uncommitted
+                .pop_front_if(|(first, _)| *first <= committed))
+            .is_some()
+            {}
+            writes
+                .uncommitted
+                .push_back((first.index, writes.logged_at));
+        }
         if writes.restart_after.is_some() || entries.iter().any(|entry| !entry.data.is_empty()) {
             writes.logged_at = self.shared.clock();
         }

@@ -144,7 +144,7 @@ impl<R: Send + 'static> Engine<R> {
     fn has_written_since(&self, ending: &Ending, report: &Report) -> bool {
         // If the peer's clock is ahead, the overrule was that much earlier by this member's.
         let lead = report.clock.saturating_sub(self.shared.clock());
-        self.writes.logged_at > ending.at.saturating_sub(lead)
+        self.last_helped_at() > ending.at.saturating_sub(lead)
     }
 
     /// A peer still keeps a history that an overrule on this side was to end.

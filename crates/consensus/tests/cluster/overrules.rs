@@ -512,3 +512,23 @@ async fn a_founder_whose_disk_goes_back_to_before_its_overrule_joins_it() {
     cluster.boot(0);
     cluster.assert_holds(&[0, 9, 1]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_a_leader_logs_alone_does_not_keep_it_from_joining_an_overrule() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (leader, dead, survivor) = cluster.roles().await;
+    cluster.write(leader, 1).await;
+    sleep(seconds(1)).await;
+    cluster.set_frozen(leader, true);
+    cluster.isolate(leader);
+    cluster.kill(dead).await;
+    sleep(seconds(5)).await;
+    let node = cluster.node(survivor);
+    node.overrule(command(9, 8)).await.unwrap();
+    cluster.set_frozen(leader, false);
+    let unconfirmed = cluster.node(leader).propose(command(7, 8)).await;
+    assert_eq!(unconfirmed, Err(Error::Unknown));
+    cluster.network.heal();
+    cluster.boot(dead);
+    cluster.assert_holds(&[0, 9]).await;
+}

@@ -113,3 +113,30 @@ async fn a_member_refilled_from_a_log_is_no_second_witness() {
         cluster.kill(copy).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_cluster_serves_once_the_members_that_never_started_are_removed() {
+    for (size, started) in [(3, 1), (5, 3)] {
+        let mut cluster = Cluster::stopped(size, 1);
+        let (config, disk) = (cluster.config(0), cluster.members[0].disk.clone());
+        found(&config, &disk, chunks(vec![7])).await.unwrap();
+        (0..started).for_each(|member| cluster.boot(member));
+        cluster.assert_waits(0).await;
+        let id_of = |member| {
+            let members = cluster.status(0).members;
+            members
+                .iter()
+                .find(|it| it.name == name(member))
+                .unwrap()
+                .id
+        };
+        let (first, second) = (id_of(size - 1), id_of(size - 2));
+        let node = cluster.node(0);
+        let refusal = node.remove_member(first).await.unwrap_err().to_string();
+        assert!(refusal.contains(&name(size - 2)), "{refusal}");
+        node.remove_member(second).await.unwrap();
+        sleep(seconds(3)).await;
+        node.remove_member(first).await.unwrap();
+        cluster.assert_holds(&[7]).await;
+    }
+}

@@ -5,6 +5,7 @@ use std::fs;
 use serde_json::json;
 use tidemark_net::pki::{Authority, Subject};
 use tidemark_net::{Role, Security, SecurityArgs};
+use tidemark_proto::etcdserverpb::LeaseTimeToLiveRequest;
 
 use crate::harness::*;
 
@@ -96,6 +97,18 @@ async fn the_authority_is_replaced_with_no_restart_and_no_broken_watch() {
         .unwrap();
     let mut watch = cache.http().stream("/api/v1/pods").await;
     watch.initial_state().await;
+    // A follower asks the leader about a lease, on a connection that it keeps.
+    let id = cluster.stores[0].etcd().grant(3600).await;
+    let ask_about_lease = async || {
+        let administrator = cluster.administrator.load().unwrap();
+        for store in &cluster.stores {
+            let request = LeaseTimeToLiveRequest { id, keys: false };
+            let mut client = Etcd::new(&administrator, &store.url).lease();
+            let answer = client.lease_time_to_live(request).await;
+            assert!(answer.unwrap().into_inner().ttl > 0);
+        }
+    };
+    ask_about_lease().await;
 
     let mut arguments = vec![
         "certs".to_owned(),
@@ -124,6 +137,14 @@ async fn the_authority_is_replaced_with_no_restart_and_no_broken_watch() {
     for file in fs::read_dir(&new_directory).unwrap() {
         install(file.unwrap().file_name().to_str().unwrap());
     }
+    let new_client = cluster.administrator.load().unwrap();
+    for node in cluster.nodes() {
+        until("it has the new certificates", async || {
+            let http = Http::new(&new_client, &node.url);
+            http.try_get("/livez").await.is_ok()
+        })
+        .await;
+    }
     cluster.ready().await;
     let old_client = old_client.load().unwrap();
     for node in cluster.nodes() {
@@ -134,6 +155,7 @@ async fn the_authority_is_replaced_with_no_restart_and_no_broken_watch() {
                 .is_err()
         );
     }
+    ask_about_lease().await;
     // Members dial with the new certificates too.
     cluster.stores[2].restart().await;
     cluster.stores[2]

@@ -46,3 +46,31 @@ async fn a_member_whose_removal_was_refused_takes_writes_at_once() {
     let written = tokio::time::timeout(Duration::from_secs(5), etcd.put("/a", "")).await;
     written.expect("both members still stand aside");
 }
+
+#[tokio::test]
+async fn a_write_succeeds_on_a_member_that_has_yet_to_hear_of_its_removal() {
+    let cluster = stores(3, &["--election-timeout=10s"]).await;
+    let leader = cluster.leader().await;
+    let followers = cluster.stores_except(leader);
+    let (leaving, etcd) = (followers[0], followers[0].patient_etcd());
+    etcd.put("/before", "").await;
+    // A member hears the others on the connections that it makes.
+    for other in cluster.stores_except(leaving) {
+        cluster.link(leaving, other, Link::Frozen);
+    }
+    let remove = tidemark([
+        "member",
+        "remove",
+        &leaving.name,
+        "--endpoints",
+        &leader.url,
+    ]);
+    remove.await.success();
+    let heal = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.heal();
+    };
+    tokio::join!(etcd.put("/after", ""), heal);
+    let keys = agreed_keys(cluster.stores_except(leaving)).await;
+    assert_eq!(keys, ["/after", "/before"]);
+}

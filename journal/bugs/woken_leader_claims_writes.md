@@ -1,0 +1,17 @@
+# A leader that woke after an overrule never rejoined
+
+Status: fixed.
+
+**Found by** two model testers, independently.
+
+**How it showed.** The leader hung, and another member was overruled. The leader woke, said that it had taken writes since, and advised emptying one side. No client had called it.
+
+**Cause.** On waking it still led, and logged its own probe for the leases. Every logged command counted as a write since the overrule.
+
+**Fix.** What a process logged as leader and has not committed does not count. See rule 4 of [the overrule](../recovery.md#the-overrule).
+
+**Test.** `overrules::what_a_leader_logs_alone_does_not_keep_it_from_joining_an_overrule` in `crates/consensus/tests/cluster` failed without the fix. The script is `bugs/scripts/woken_leader_claims_writes.py`.
+
+**Cost.** None. The disk cannot show whether an entry was committed, so a leader that is restarted before it hears of the overrule still stops and keeps its data.
+
+**Tried and failed.** Nothing.
