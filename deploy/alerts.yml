@@ -30,6 +30,10 @@ groups:
         expr: increase(tidemark_raft_snapshot_failures_total[15m]) > 0
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} cannot write snapshots, so its log grows"}
+      - alert: TidemarkStatesDiffer
+        expr: increase(tidemark_raft_state_mismatches_total[15m]) > 0 or increase(tidemark_store_wrong_states_total[15m]) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has found that the members' states differ"}
       - alert: TidemarkNearQuota
         expr: tidemark_store_live_bytes / tidemark_store_quota_bytes > 0.8
         for: 5m

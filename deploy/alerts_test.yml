@@ -32,6 +32,21 @@ tests:
             exp_annotations: {summary: out-of-memory keeps copying the whole store}
       - {alertname: TidemarkRefillLoop, eval_time: 30m, exp_alerts: []}
 
+  - name: StatesDiffer fires whether or not a member was outvoted
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_raft_state_mismatches_total{instance="tied"}', values: "0 0 1+12x3"}
+      - {series: 'tidemark_store_wrong_states_total{instance="told"}', values: "0 0 1x3"}
+      - {series: 'tidemark_raft_state_mismatches_total{instance="healthy"}', values: "0x5"}
+    alert_rule_test:
+      - alertname: TidemarkStatesDiffer
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: tied}
+            exp_annotations: {summary: tied has found that the members' states differ}
+          - exp_labels: {severity: page, instance: told}
+            exp_annotations: {summary: told has found that the members' states differ}
+
   - name: StrayMember ignores the moment in which a restore is voted on
     interval: 30s
     input_series:

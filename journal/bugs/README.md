@@ -50,6 +50,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A watch that was passed on to etcd could lack `prev_kv`](passed_on_watch_lacks_previous_value.md)
 - [In front of etcd, a candidate whose lease had ended was told that it leads](campaign_at_etcd_outlives_its_lease.md)
 - [In front of etcd, a Txn with only compares read stale data](compare_only_txn_is_stale.md)
+- [Caches kept the state of a member that had been outvoted](cache_keeps_outvoted_state.md)
 - [A declared annotation hid pods from a newer Kubernetes](annotation_field_hides_newer_pods.md)
 - [A watch resumed across a change of its collection's definition](resume_across_new_definition.md)
 - [A cache leaves its store for an empty cluster at former addresses](caches_follow_former_addresses.md)

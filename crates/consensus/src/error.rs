@@ -70,7 +70,7 @@ pub enum Fatal {
     /// This member's state is not the cluster's. Its data has been set aside.
     #[error(
         "this member has diverged from the cluster: {0}; its data is now in aside-*; start it \
-         again to refill it from the other members, and restart the caches"
+         again to refill it from the other members"
     )]
     Diverged(String),
     /// The cluster no longer has this member.

@@ -20,7 +20,7 @@ use crate::member::Member;
 use crate::replica::Replica;
 use crate::service::Service;
 use crate::substitutes::Substitutes;
-use crate::{expiry, metrics, retention};
+use crate::{expiry, metrics, retention, wrong_state};
 
 /// How much a store keeps. Give every member the same: the leader's history limits are the ones
 /// in force, and each member applies its own quota to the writes that it takes.
@@ -52,10 +52,16 @@ pub fn assemble(
     let packing = tidemark_kv::keep_packed_by(tidemark_mvcc::packer(), published.history().clone());
     let packing = tidemark_net::threads::run_pooled(packing);
     let (seed, election_timeout) = (config.seed, config.election_timeout);
+    let name = config.name.clone();
     let substitutes = Substitutes::new(&config, dialer.clone());
     let (node, runner) = Node::new(config, replica, disk, dialer);
     let member = Arc::new(Member::new(node, published));
-    let service = Service::new(member.clone(), limits.quota_bytes, seed, substitutes);
+    let service = Service::new(
+        member.clone(),
+        limits.quota_bytes,
+        seed,
+        substitutes.clone(),
+    );
 
     let mut registry = Registry::default();
     member.node.register_metrics(&mut registry);
@@ -82,7 +88,7 @@ pub fn assemble(
     }));
 
     let run = async move {
-        let _end_streams = stopped.drop_guard();
+        let end_streams = stopped.drop_guard();
         let drained = CancellationToken::new();
         let drain = async {
             shutdown.cancelled().await;
@@ -90,7 +96,7 @@ pub fn assemble(
             drained.cancel();
             std::future::pending::<Infallible>().await
         };
-        tokio::select! {
+        let outcome = tokio::select! {
             biased;
             outcome = runner.run(drained.clone()) => outcome,
             never = drain => match never {},
@@ -98,7 +104,12 @@ pub fn assemble(
             never = expiry::run(&member, service.countdowns()) => match never {},
             never = packing => match never {},
             never = retention::run(member.clone(), limits) => match never {},
+        };
+        drop(end_streams);
+        if matches!(outcome, Err(Fatal::Diverged(_))) {
+            wrong_state::report(&member, name, &substitutes.channels).await;
         }
+        outcome
     };
     (routes, run)
 }

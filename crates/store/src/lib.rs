@@ -20,6 +20,7 @@ pub mod restore;
 mod retention;
 mod service;
 mod substitutes;
+mod wrong_state;
 
 pub use assembly::{Limits, assemble};
 pub use first_revision::FirstRevision;

@@ -29,6 +29,11 @@ pub(crate) fn register(registry: &mut Registry, Service(requests): &Service) {
         "Writes refused because too many were waiting",
         admission.refused_for_load.clone(),
     );
+    registry.register(
+        "wrong_states",
+        "Members that told this one that they had stopped with a wrong state",
+        requests.wrong_states.clone(),
+    );
     registry.register_collector(Box::new(Contents(requests.clone())));
 }
 

@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -22,7 +23,9 @@ use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
 use tidemark_proto::tidemark::v1::departure_client::DepartureClient;
 use tidemark_proto::tidemark::v1::departure_server::Departure;
-use tidemark_proto::tidemark::v1::{StepAsideRequest, StepAsideResponse};
+use tidemark_proto::tidemark::v1::{
+    StepAsideRequest, StepAsideResponse, WrongStateRequest, WrongStateResponse,
+};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -34,7 +37,7 @@ use crate::expiry::Countdowns;
 use crate::member::Member;
 use crate::replica::Reply;
 use crate::substitutes::Substitutes;
-use crate::{alarm, backup};
+use crate::{alarm, backup, wrong_state};
 
 /// Caches read the members once a second. The removal of a voter waits this long, since those that
 /// remain may be so new that no cache knows of them yet.
@@ -56,6 +59,7 @@ pub(crate) struct Requests {
     pub member: Arc<Member>,
     pub admission: Admission,
     pub write_seconds: Histogram,
+    pub wrong_states: Counter,
     countdowns: Mutex<Countdowns>,
     lease_ids: Mutex<SmallRng>,
     run_id: u64,
@@ -78,6 +82,7 @@ impl Service {
             admission: Admission::new(member.published.clone(), quota_bytes),
             member,
             write_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 15)),
+            wrong_states: Counter::default(),
             countdowns: Mutex::default(),
             lease_ids: Mutex::new(SmallRng::seed_from_u64(seed)),
             run_id: SmallRng::seed_from_u64(!seed).random(),
@@ -426,6 +431,15 @@ impl Departure for Requests {
         };
         _ = timeout(DRAIN_TIMEOUT, drained).await;
         Ok(Response::new(StepAsideResponse {}))
+    }
+
+    async fn report_wrong_state(
+        &self,
+        request: Request<WrongStateRequest>,
+    ) -> Result<Response<WrongStateResponse>, Status> {
+        wrong_state::expire_copies(&self.member, request.into_inner()).await?;
+        self.wrong_states.inc();
+        Ok(Response::new(WrongStateResponse {}))
     }
 
     async fn step_back(

@@ -118,7 +118,7 @@ impl<R: Send + 'static> Engine<R> {
     pub(super) fn abandon_fork(&mut self, report: &Report, membership: &Membership) {
         if self.has_served {
             // Clients may be following the fork, and only the end of the process reaches them all.
-            let finding = "it served from the old disk of an only voter, and the writes that it took are not in the cluster's log";
+            let finding = "it served from the old disk of an only voter, and the writes that it took are not in the cluster's log; restart the caches";
             self.exit = Some(Exit::Diverged(finding.to_owned()));
         } else if report.last.unwrap_or_default().index >= membership.index {
             self.is_left_behind = true;

@@ -17,6 +17,7 @@ mod removals;
 mod stray_endpoints;
 mod unfinished_restores;
 mod unnamed_members;
+mod wrong_states;
 
 use std::cell::Cell;
 
