@@ -102,6 +102,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A pause of the store let a watch resume across a removed declaration](brief_outage_hides_old_definition.md)
 - [The search for misplaced objects skipped those below a directory of many keys](search_skips_objects_beside_flat_keys.md)
 - [A cache that woke from a freeze served under a definition that had been dropped](woken_cache_crosses_definition.md)
+- [Suspicions about declared kinds](suspicions_about_declared_kinds.md)
 - [`overrule --revision` took a revision that the survivor had confirmed](overrule_takes_confirmed_revision.md)
 - [A learner went on serving a fork](learner_keeps_serving_fork.md)
 - [A cache on a node that was cut off streamed a stale list](cut_off_node_streams_stale_state.md)
@@ -272,7 +273,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Each stopped backup left a hidden file with the store's data](stopped_backup_leaves_secrets.md)
 - [A server's certificate with a critical policy was refused](server_with_critical_policy_is_refused.md)
 - [A client that puts a port or brackets in its TLS server name fails the handshake, where kube-apiserver serves it](odd_server_name.md) (**open**)
-- [A cache on its own cannot serve `customresourcedefinitions` or `podcertificaterequests` that are declared by group and plural](declared_kind_is_unreadable.md) (**open**)
+- [Two of Kubernetes' resources could not be declared by group and plural](declared_kind_is_unreadable.md)
 - [An edge refused a kind of another group that is called `secrets`](edge_refuses_kind_named_secrets.md)
 - [A failed pod was shown as `Completed`](failed_pod_shown_completed.md)
 - [`kubectl describe configmap` fails on a cache on its own, unless events are declared](describe_configmap_fails.md) (**open**)

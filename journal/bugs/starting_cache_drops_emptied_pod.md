@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix** A server says in `Refill.Replaced` that it makes these notes. Until one has said so, a cache searches the history as it does in front of etcd.
 
-**Test** Only the script, which passes now. The case needs a member of 0.4.0, which the Rust tests do not have.
+**Test** `behind_a_member_that_notes_no_emptied_pod_a_starting_cache_searches_the_history` in `crates/tidemark/tests/cluster/http_api/overwritten.rs`. The script uses a real member of 0.4.0.
 
 **Cost** One more call for each part of a refill that meets an updated pod without a `spec`. An edge that fetches a slice does not make this search.
 So for a write that a member of 0.4.0 applied, it still serves the pod as one without a node, as 0.4.0 does.

@@ -11,4 +11,5 @@ If your `--collections` file moves one of Kubernetes' own kinds or fields, that 
 **Cause** A store with no [record of definitions](resume_across_new_definition.md) implies the built-in ones.
 
 **Tried and failed** I built nothing. Caches of 0.4.0 with the file and caches of this release without it both leave no record, and after the second a resume would be wrong.
-Telling them apart takes a write by every cache, also in clusters that declare nothing.
+Telling them apart takes a write by every cache, also in clusters that declare nothing. Even that would not do: caches of 0.4.0 leave the same store with the file and without it.
+To let the first resume would let the second resume too, which is a wrong answer in place of one list. So no safe fix exists.

@@ -5,6 +5,7 @@ use super::layout::Layout;
 use super::paths::{PathTree, Required, Role};
 use super::repair::{mend_unicode, repair};
 use super::scanner::{Scan, Scanner};
+use super::stored_crd;
 use crate::collection::Collection;
 use crate::decoded::{self, Defect, Findings, NO_TEXT, Object, Span, Text, decode_instead};
 
@@ -24,6 +25,11 @@ pub(crate) fn decode(
         Err(Defect::Unicode(_)) => return decode_instead(collection, key, mend_unicode(value)),
         pass => pass?,
     };
+    if stored_crd::is_converted(collection, &found.api_version)
+        && let Some(converted) = stored_crd::as_v1(layout.body.of(value))
+    {
+        return decode_instead(collection, key, converted);
+    }
     let has_equivalent_version = found.has_equivalent_version(collection);
     if needs_repair || has_equivalent_version {
         // Rendering puts the collection's own version into an object that has none.

@@ -3,12 +3,15 @@
 
 mod extract;
 mod layout;
+mod members;
 mod paths;
 mod repair;
 mod scanner;
+mod stored_crd;
 
 pub(crate) use extract::{decode, read_fields};
 pub(crate) use layout::{Layout, write_revision, write_type};
+pub(crate) use members::{elements, members};
 pub(crate) use paths::{MAX_NODES, PathTree};
 pub use scanner::MAX_NESTING;
 pub(crate) use scanner::Scanner;

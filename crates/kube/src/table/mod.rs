@@ -9,9 +9,12 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::collection::Collection;
+use crate::json::{elements, members};
 use crate::member_path;
 
 const NONE: &str = "<none>";
+/// Each level reads all below it again. The computed cells look no deeper than this.
+const MAX_SPLIT_DEPTH: usize = 8;
 
 /// A column after the name. It has either a `path` or is `computed`.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
@@ -94,8 +97,7 @@ pub(crate) fn definitions(collection: &Collection) -> Vec<Value> {
 
 /// One row's cells.
 pub(crate) fn cells(collection: &Collection, key: &[u8], object: &[u8], now: i64) -> Vec<Value> {
-    // An object beyond serde_json's limits on nesting and numbers still gets a row, with its name.
-    let object: Value = serde_json::from_slice(object).unwrap_or_default();
+    let object = parse(object, 0);
     let name = String::from_utf8_lossy(collection.name_of(key).name).into();
     let declared = collection
         .columns
@@ -105,6 +107,19 @@ pub(crate) fn cells(collection: &Collection, key: &[u8], object: &[u8], now: i64
             cell => cell,
         });
     [name].into_iter().chain(declared).collect()
+}
+
+/// Valid JSON may be beyond serde_json's limits on nesting and numbers. It is then read in parts, so
+/// that only those beyond the limits are missing.
+fn parse(json: &[u8], depth: usize) -> Value {
+    let part = |json: &[u8]| parse(json, depth + 1);
+    serde_json::from_slice(json).unwrap_or_else(|_| match depth < MAX_SPLIT_DEPTH {
+        true if let Some(members) = members(json) => (members.iter())
+            .map(|(name, value)| (String::from_utf8_lossy(name), part(value)))
+            .collect(),
+        true if let Some(elements) = elements(json) => elements.into_iter().map(part).collect(),
+        _ => Value::Null,
+    })
 }
 
 impl Column {

@@ -250,6 +250,8 @@ fn a_bad_declaration_is_refused_with_its_cause() {
         (things("prefix = 'pods/shop'"), "overlaps"),
         (things("prefix = 'services'"), "overlaps"),
         (things("prefix = '/registry/things'"), "relative"),
+        (things("prefix = 'registry/things'"), "relative"),
+        (things("prefix = 'things '"), "stray space"),
         (things("indexed = ['.spec.a']"), ".spec.a"),
         (
             things("indexed = ['metadata.resourceVersion']"),

@@ -16,6 +16,7 @@ mod selector_model;
 mod selectors;
 mod shards;
 mod spellings;
+mod stored_versions;
 mod tables;
 
 use std::sync::{Arc, LazyLock};

@@ -53,7 +53,7 @@ fn a_path_that_would_find_nothing_is_refused_by_name() {
 }
 
 /// A field of fewer than 128 bytes.
-fn field(number: u16, bytes: &[u8]) -> Vec<u8> {
+pub fn field(number: u16, bytes: &[u8]) -> Vec<u8> {
     let key = match number << 3 | 2 {
         key @ ..128 => vec![key as u8],
         key => vec![key as u8 | 128, (key >> 7) as u8],

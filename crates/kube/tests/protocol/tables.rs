@@ -209,3 +209,20 @@ fn a_row_takes_time_in_proportion_to_its_pod() {
         2
     );
 }
+
+#[test]
+fn no_other_member_of_an_object_changes_its_cells() {
+    let table = "application/json;as=Table;v=v1;g=meta.k8s.io";
+    let path = "/api/v1/namespaces/a/pods/b?includeObject=None";
+    let cells = |more: &str| {
+        let pod = format!(r#"{{{more}"spec":{{"nodeName":"n1","containers":[{{}}]}}}}"#);
+        let answer = get(&read_from(&CATALOG, path, table), pod.as_bytes(), 0);
+        answer.unwrap()["rows"][0]["cells"].clone()
+    };
+    let deep = format!(r#""deep":{}{},"#, "[".repeat(500), "]".repeat(500));
+    let private = r#""a":{"$serde_json::private::RawValue":"}"},"#;
+    for more in [&deep, r#""huge":1e999,"#, private] {
+        assert_eq!(cells(more), cells(""), "{more:.20}");
+    }
+    assert!(cells("").as_array().unwrap().contains(&"n1".into()));
+}

@@ -1,7 +1,9 @@
 //! Every cache and edge agrees on whom it concerns when an object is overwritten with something else.
 
+use std::ops::ControlFlow::Continue;
+
 use super::*;
-use crate::harness::{Cluster, start_as_if_on_etcd};
+use crate::harness::{Cluster, refuse, start_as_if_on_etcd, start_cache_behind};
 
 const NOT_THAT_POD: [&str; 6] = [
     "{}",
@@ -75,6 +77,26 @@ async fn in_front_of_etcd_the_history_tells_whom_an_overwritten_pod_concerns() {
     overwrite_pods(&cluster.stores[0].etcd(), "pods").await;
     assert_only_their_nodes_fail(&cluster).await;
     cluster.caches[0].restart().await;
+    assert_only_their_nodes_fail(&cluster).await;
+}
+
+/// The store notes nothing among secrets, so there it stands in for a member of 0.4.0.
+#[tokio::test]
+async fn behind_a_member_that_notes_no_emptied_pod_a_starting_cache_searches_the_history() {
+    let mut cluster = Cluster::start(1, 0).await;
+    overwrite_pods(&cluster.stores[0].etcd(), "secrets/pods").await;
+    let pods = "[[collection]]\nplural = 'pods'\nprefix = 'secrets/pods'";
+    let file = declare(&cluster, pods);
+    start_cache_behind(
+        &mut cluster,
+        &["--collections", &file],
+        |request| match request.uri().path().ends_with("/Replaced") {
+            true => refuse(tonic::Status::unimplemented("")),
+            false => Continue(request),
+        },
+    )
+    .await;
+    cluster.ready().await;
     assert_only_their_nodes_fail(&cluster).await;
 }
 
