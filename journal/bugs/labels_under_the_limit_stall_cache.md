@@ -1,19 +1,17 @@
-# A burst of pods with 31 labels stops all consistent reads
+# A burst of pods with 31 labels stopped all consistent reads
 
-Status: open.
-
-After a burst of 100,000 new pods with about 30 labels each, a cache can refuse consistent reads for 5 s, and for longer if it has few cores.
+Status: fixed.
 
 **Found by** a model tester of scale and overload.
 
 **How it showed.** After 100,000 such pods, reads were refused for 10 to 12 s. With 33 labels, which share one posting, it was 0.6 s.
 
-**Cause.** One task inserted each of the 3.1 million postings.
+**Cause.** No event was published before its postings were made, and there were 3.1 million.
 
-**Fix.** In part. The postings of a batch of events are now made when it is published, and a large batch's on all cores, each shard by itself.
+**Fix.** Once a publication has 512 changes to the postings, further objects get only the posting of those with many labels, which makes them candidates for any label's selector. Their own postings are made, in key order, whenever the cache has caught up with the store. That holds for changes and deletions too. With a debug build at a load of 110 on 32 cores, the cache was fresh after 2.3 to 2.9 s and refused no read, in five runs. Before, it took 7 and 11 s.
 
-**Test.** `a_burst_leaves_its_postings_to_the_publication_which_makes_them_all` in `crates/mirror/src/index.rs` checks the result. Only the script measures the stall.
+**Test.** `a_burst_puts_its_labels_off_and_its_objects_stay_candidates_until_they_are_posted` in `crates/mirror/src/index/mod.rs`.
 
-**Cost.** The work is the same, so a cache with few cores gains little.
+**Cost.** Until then a list by label has to test those objects, which here took 0.2 s instead of 0.04 s, for about 3 s. Each takes some 400 bytes meanwhile. The burst still takes longer than with 33 labels. In front of kube-apiserver, the histories of what it has shown still make their postings at once.
 
-**Tried and failed.** That change cut the stall from 12.5 s (one run) to 4.1 to 5.3 s (three), with release builds on 32 overloaded cores. Reads are refused after 3 s, so the script still fails. It was not run on an idle machine.
+**Tried and failed.** Making each batch's postings on all cores cut the stall only to 4.1 to 5.3 s with release builds, since the work was the same.

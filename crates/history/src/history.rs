@@ -99,6 +99,11 @@ impl<I: Indexes> History<I> {
         &self.draft
     }
 
+    /// The writer's indexes, for work that changes no answer.
+    pub fn indexes_mut(&mut self) -> &mut I {
+        &mut self.draft.indexes
+    }
+
     /// Says roughly where in the head the next keys are, which saves searching for them. A wrong
     /// position costs a little time and changes no result.
     pub fn point_at(&mut self, position: Option<usize>) {

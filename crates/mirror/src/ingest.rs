@@ -176,6 +176,10 @@ impl<'a> Ingest<'a> {
                     backfill.reach_for(wanted);
                 }
             }
+            // While it is behind the store, readers are waiting for the feed.
+            let may_post = self.phase.is_serving()
+                && self.history.draft().indexes.has_backlog()
+                && self.through >= self.upstream.proof.latest().revision;
             tokio::select! {
                 biased;
                 _ = self.trims.tick(), if self.phase.is_serving() => self.trim(),
@@ -192,6 +196,10 @@ impl<'a> Ingest<'a> {
                 batch = self.feed.next() => if self.apply(batch).await.is_err() {
                     return Input::Overtaken;
                 },
+                () = tokio::task::yield_now(), if may_post => {
+                    self.history.indexes_mut().work_off_backlog();
+                    self.history.publish();
+                }
             }
         }
     }
@@ -261,7 +269,7 @@ impl<'a> Ingest<'a> {
 
     fn take_copy(&mut self, course: &Course) -> Copy {
         let mut copy = self.copy.take().expect("it has just been finished");
-        copy.index.era = self.start.era;
+        (copy.index.era, copy.index.may_put_off) = (self.start.era, true);
         (self.phase, self.refill) = (course.phase, None);
         self.upstream.metrics.refills.inc();
         let (objects, bytes) = (copy.state.records().len(), copy.state.bytes());

@@ -1,5 +1,7 @@
 //! The cache's indexes: from labels, fields and unreadable values to the keys that have them.
 
+mod backlog;
+
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -9,6 +11,7 @@ use tidemark_kube::{Catalog, Collection, Decoded, Term, TermKind, decode_stored,
 use tidemark_kv::block::Entry;
 use tidemark_slices::source::Cataloged;
 
+use self::backlog::{Backlog, Pending};
 use crate::Era;
 use crate::slices::Lease;
 
@@ -65,7 +68,7 @@ pub fn foreign_topic(collection: &Collection) -> Topic {
     kind_topic(collection, 4).and(b"foreign")
 }
 
-/// The topic of a collection's objects that have more than [`MAX_POSTED_LABELS`].
+/// The topic of a collection's objects that have more than [`MAX_POSTED_LABELS`], or are in the [`Backlog`].
 pub fn many_labels_topic(collection: &Collection) -> Topic {
     kind_topic(collection, 5).and(b"many labels")
 }
@@ -95,6 +98,13 @@ enum Edit {
 /// Each posting costs the ingest a few microseconds, and all readers wait for that. So an object with
 /// more labels than this has one posting for all of them, and is a candidate for any label's selector.
 const MAX_POSTED_LABELS: usize = 32;
+
+/// Once one publication has this many changes to the postings, further objects go into the [`Backlog`].
+const MAX_PROMPT_CHANGES: usize = 512;
+/// Unless they bring no more changes than this, which cost about as much as putting them off.
+const FEW_CHANGES: usize = 8;
+/// So many changes are taken from the backlog at a time, which keeps a new event waiting for milliseconds.
+const BACKLOG_STEP: usize = 4096;
 
 /// Topics are spread over this many trees, which a refill builds side by side.
 const SHARDS: usize = 64;
@@ -139,6 +149,9 @@ pub struct Index {
     shards: Arc<[Tree<Posting>]>,
     /// Postings that are yet to be added or removed, in order. There are none in a published view.
     unsettled: Vec<(Posting, Edit)>,
+    backlog: Backlog,
+    /// Whether its owner calls [`Index::work_off_backlog`]. If not, nothing is put off.
+    pub(crate) may_put_off: bool,
     /// No event of the window after this revision replaced an unreadable value.
     pub last_healed: Revision,
     /// Whether labels and fields have postings. A slice is small, so only its unreadable values do.
@@ -173,6 +186,8 @@ impl Index {
             era: Era::NONE,
             shards: shards.into(),
             unsettled: Vec::new(),
+            backlog: Backlog::default(),
+            may_put_off: false,
             last_healed: Revision(0),
             has_terms: true,
             lease: None,
@@ -216,15 +231,46 @@ impl Index {
             Some(Decoded::Object(_)) if !self.has_terms => Vec::new(),
             _ => postings_of(&self.catalog, version),
         };
-        let (before, after) = (previous.map(posted).unwrap_or_default(), posted(record));
-        for (topics, others, edit) in [
-            (&before, &after, Edit::Remove),
-            (&after, &before, Edit::Add),
-        ] {
-            for &topic in topics.iter().filter(|it| others.binary_search(it).is_err()) {
-                let key = record.key.clone();
-                self.unsettled.push((Posting { topic, key }, edit));
-            }
+        let (key, after) = (&record.key, posted(record));
+        let before = match self.backlog.take_in(&(&**key..=&**key)) {
+            Some(pending) => pending.posted.to_vec(),
+            None => previous.map(posted).unwrap_or_default(),
+        };
+        let is_burst = self.may_put_off && self.unsettled.len() >= MAX_PROMPT_CHANGES;
+        if !is_burst || edits(&before, &after).nth(FEW_CHANGES).is_none() {
+            return self.edit_later(key, &before, &after);
+        }
+        let but_labels = |version| topics_of(&self.catalog, version, Labels::AsOne);
+        let outdated = previous.map(but_labels).unwrap_or_default();
+        let mut interim = but_labels(record);
+        interim.extend(before.iter().filter(|it| !outdated.contains(it)));
+        interim.sort_unstable();
+        interim.dedup();
+        self.edit_later(key, &before, &interim);
+        self.backlog.add(Pending {
+            key: key.clone(),
+            posted: interim.into(),
+            wanted: after.into(),
+        });
+    }
+
+    fn edit_later(&mut self, key: &Key, before: &[Topic], after: &[Topic]) {
+        for (topic, edit) in edits(before, after) {
+            let key = key.clone();
+            self.unsettled.push((Posting { topic, key }, edit));
+        }
+    }
+
+    pub(crate) fn has_backlog(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
+    /// Makes some of the postings that were put off, with the next [`Indexes::settle`].
+    pub(crate) fn work_off_backlog(&mut self) {
+        while self.unsettled.len() < BACKLOG_STEP
+            && let Some(pending) = self.backlog.take_first()
+        {
+            self.edit_later(&pending.key, &pending.posted, &pending.wanted);
         }
     }
 
@@ -285,6 +331,15 @@ impl Postings {
     }
 }
 
+/// What takes a key from one sorted list of topics to another.
+fn edits<'a>(before: &'a [Topic], after: &'a [Topic]) -> impl Iterator<Item = (Topic, Edit)> {
+    let only_in = |topics: &'a [Topic], others: &'a [Topic], edit| {
+        let missing = topics.iter().filter(|it| others.binary_search(it).is_err());
+        missing.map(move |&topic| (topic, edit))
+    };
+    only_in(before, after, Edit::Remove).chain(only_in(after, before, Edit::Add))
+}
+
 fn apply(shard: &mut Tree<Posting>, (posting, edit): (Posting, Edit)) {
     let position = position(shard, posting.topic, &posting.key);
     match edit {
@@ -299,11 +354,20 @@ fn position(shard: &Tree<Posting>, topic: Topic, key: &[u8]) -> usize {
 
 /// The topics under which the index holds a record's key.
 fn postings_of(catalog: &Catalog, record: &Record) -> Vec<Topic> {
-    topics_of(catalog, record, false)
+    topics_of(catalog, record, Labels::SinglyIfFew)
 }
 
-/// Sorted, with no repeats. Those of too many labels come only `with_all_labels`.
-fn topics_of(catalog: &Catalog, record: &Record, with_all_labels: bool) -> Vec<Topic> {
+/// Which topics stand for a record's labels.
+#[derive(Clone, Copy, PartialEq)]
+enum Labels {
+    /// Each label's, and [`many_labels_topic`] if they are many.
+    All,
+    SinglyIfFew,
+    AsOne,
+}
+
+/// Sorted, with no repeats.
+fn topics_of(catalog: &Catalog, record: &Record, form: Labels) -> Vec<Topic> {
     let Some(decoded) = &record.note else {
         return Vec::new();
     };
@@ -319,9 +383,9 @@ fn topics_of(catalog: &Catalog, record: &Record, with_all_labels: bool) -> Vec<T
         labels += usize::from(term.kind == TermKind::Label);
         topics.extend(term_topic(collection, term));
     }
-    if labels > MAX_POSTED_LABELS {
+    if labels > MAX_POSTED_LABELS || form == Labels::AsOne {
         // The labels are the last of the terms.
-        topics.truncate(topics.len() - if with_all_labels { 0 } else { labels });
+        topics.truncate(topics.len() - if form == Labels::All { 0 } else { labels });
         topics.push(many_labels_topic(collection));
     }
     topics.sort_unstable();
@@ -374,6 +438,12 @@ impl Indexes for Index {
 
     fn remove_range(&mut self, keys: RangeInclusive<&[u8]>, topics: &[Topic]) {
         self.settle();
+        let mut topics = topics.to_vec();
+        while let Some(pending) = self.backlog.take_in(&keys) {
+            topics.extend_from_slice(&pending.posted);
+        }
+        topics.sort_unstable();
+        topics.dedup();
         let mut by_shard = vec![Vec::new(); SHARDS];
         topics
             .iter()
@@ -410,7 +480,7 @@ impl Indexes for Index {
         if record.note.as_ref().is_some_and(Decoded::could_be_anybodys) {
             found(Topic::EVERY);
         }
-        topics_of(&self.catalog, record, true)
+        topics_of(&self.catalog, record, Labels::All)
             .into_iter()
             .for_each(found);
     }
@@ -418,6 +488,8 @@ impl Indexes for Index {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::HashSet;
+
     use tidemark_history::{History, HistoryId, ValueRef};
 
     use super::*;
@@ -466,6 +538,61 @@ mod tests {
         history.publish();
         assert!(postings(&one_by_one).len() >= 3100);
         assert!(postings(&reader.view().indexes) == postings(&one_by_one));
+    }
+
+    #[test]
+    fn a_burst_puts_its_labels_off_and_its_objects_stay_candidates_until_they_are_posted() {
+        let catalog = Arc::new(Catalog::new("/registry/", "").unwrap());
+        let key = |number: i64| format!("/registry/pods/default/{number:04}");
+        let mut index = Index::assemble(catalog.clone(), Vec::new());
+        index.may_put_off = true;
+        let empty = Snapshot::from_sorted(Revision(1), []);
+        let mut history = History::new(HistoryId(1), empty, index);
+        let many_labels = many_labels_topic(catalog.collection_of(key(0).as_bytes()).unwrap());
+        let exact = |history: &History<Index>| {
+            let mut part = IndexPart::default();
+            (history.draft().head.records().iter()).for_each(|it| part.push(&catalog, it));
+            postings(&Index::assemble(catalog.clone(), vec![part]))
+        };
+        let mut revisions = (2..).map(Revision);
+        for round in 0..6 {
+            for number in 0..1000 {
+                let (revision, sort) = (revisions.next().unwrap(), (number + round * round) % 7);
+                let labels = (0..[31, 31, 12, 3, 40, 31, 0][sort as usize])
+                    .map(|nth| format!(r#""l{nth}":"{}""#, round / 2));
+                let labels = Vec::from_iter(labels).join(",");
+                let value = format!(
+                    r#"{{"metadata":{{"labels":{{{labels}}}}},"spec":{{"nodeName":"n{sort}"}}}}"#
+                );
+                let pair = tidemark_proto::mvccpb::KeyValue {
+                    key: key(number).into(),
+                    value: value.into(),
+                    mod_revision: revision.0,
+                    version: i64::from(sort != 6 || round == 0),
+                    ..Default::default()
+                };
+                history.change(admit(&catalog, (&pair).into()));
+            }
+            assert!(history.draft().indexes.unsettled.len() < 6000);
+            if round == 3 {
+                let (head, revision) = (history.draft().head.clone(), revisions.next().unwrap());
+                let tombstones = (head.records().slice(100..700))
+                    .map(|old| Arc::new(Record::tombstone(old.key.clone(), revision)));
+                history.delete_all(&Vec::from_iter(tombstones));
+            }
+            history.publish();
+            let held = HashSet::<_>::from_iter(postings(&history.draft().indexes));
+            for (topic, key) in exact(&history) {
+                assert!(held.contains(&(topic, key.clone())) || held.contains(&(many_labels, key)));
+            }
+            history.indexes_mut().work_off_backlog();
+            history.publish();
+        }
+        while history.draft().indexes.has_backlog() {
+            history.indexes_mut().work_off_backlog();
+            history.publish();
+        }
+        assert!(postings(&history.draft().indexes) == exact(&history));
     }
 
     fn postings(index: &Index) -> Vec<(Topic, Key)> {
