@@ -2,12 +2,15 @@
 //!
 //! A snapshot rests while it has time, which spares the log's syncs. But until it is done, its
 //! frozen state keeps old values in memory and the log cannot be trimmed. So it stops resting when
-//! writes gain on it, and if they still do, the member stops taking them.
+//! writes gain on it, and if they still do, the member stops taking them. A slow receiver
+//! of a snapshot loses its transfer instead.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::time::{Instant, timeout};
 
 use crate::Chunks;
 use crate::node::Shared;
@@ -68,6 +71,56 @@ impl Races {
     pub fn is_any_overrun(&self) -> bool {
         let mut races = self.0.iter().filter_map(Weak::upgrade);
         races.any(|race| race.is_overrun())
+    }
+}
+
+/// How long writes may still wait for the receiver of a snapshot. One that is quick earns as much as
+/// it spends, so it gets its state however fast the writes come.
+pub struct Leeway {
+    race: Weak<Race>,
+    left: Duration,
+}
+
+impl Leeway {
+    const AT_FIRST: Duration = Duration::from_millis(500);
+    const AT_MOST: Duration = Duration::from_secs(5);
+    const BYTES_THAT_EARN_A_SECOND: f64 = (32 << 20) as f64;
+    const STEP: Duration = Duration::from_millis(50);
+    /// For a receiver that holds up no write. It makes room only once megabytes have crossed the link.
+    const PATIENCE: Duration = Duration::from_secs(120);
+
+    pub fn new(race: &Arc<Race>) -> Self {
+        Self {
+            race: Arc::downgrade(race),
+            left: Self::AT_FIRST,
+        }
+    }
+
+    pub fn note_sent(&mut self, bytes: usize) {
+        let earned = Duration::from_secs_f64(bytes as f64 / Self::BYTES_THAT_EARN_A_SECOND);
+        self.left = (self.left + earned).min(Self::AT_MOST);
+    }
+
+    /// `None` if the transfer must be given up.
+    pub async fn wait_for<T>(&mut self, room: impl Future<Output = T>) -> Option<T> {
+        let (mut room, deadline) = (std::pin::pin!(room), Instant::now() + Self::PATIENCE);
+        while Instant::now() < deadline {
+            let began = Instant::now();
+            let outcome = timeout(Self::STEP, &mut room).await;
+            if self.race.upgrade().is_some_and(|race| race.is_overrun()) {
+                // A stall of this process is not the receiver's doing.
+                self.left = self.left.saturating_sub(began.elapsed().min(Self::STEP));
+            }
+            if self.left.is_zero() {
+                tracing::warn!(
+                    "a member takes its snapshot too slowly for these writes, and must begin again"
+                );
+                return None;
+            } else if outcome.is_ok() {
+                return outcome.ok();
+            }
+        }
+        None
     }
 }
 

@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::cached_log::describe_snapshot;
-use super::pacing::{Pace, Races, growth, removal_pace};
+use super::pacing::{Leeway, Pace, Races, growth, removal_pace};
 use super::{Engine, Event};
 use crate::applier::Job;
 use crate::config::ELECTION_TICKS;
@@ -28,11 +28,8 @@ use crate::wire::{Membership, SnapshotHeader, SnapshotPiece, SnapshotRequest};
 use crate::{Chunks, Disk, MayRest, MemberId};
 
 const RETRY_TICKS: u64 = 5 * ELECTION_TICKS;
-/// How long either end of a transfer waits for the other to move one part.
+/// How long the receiver of a transfer waits for one part.
 const TRANSFER_PATIENCE: Duration = Duration::from_secs(5);
-/// The sender sees room only once megabytes have crossed the link, so it waits this many times as
-/// long, unless writes wait for it.
-const SENDER_ROUNDS: usize = 24;
 /// Shorter rests than this are saved up, since a timer cannot keep them.
 const MIN_REST: Duration = Duration::from_millis(2);
 
@@ -230,21 +227,18 @@ impl<R: Send + 'static> Engine<R> {
         let race = self.snapshots.races.start(&self.shared);
         self.workers.spawn("send-snapshot", async move {
             let Ok(chunks) = chunks.await else { return };
-            let pace = Arc::downgrade(&race);
+            let mut leeway = Leeway::new(&race);
             for body in [Body::Header(header)]
                 .into_iter()
                 .chain(race.track(chunks).map(Body::Chunk))
                 .chain([Body::End(true)])
             {
-                let mut rounds = 1..SENDER_ROUNDS;
-                let room = loop {
-                    let holds_up_writes = || pace.upgrade().is_some_and(|race| race.is_overrun());
-                    match timeout(TRANSFER_PATIENCE, sender.reserve()).await {
-                        Ok(Ok(room)) => break room,
-                        Err(_) if rounds.next().is_some() && !holds_up_writes() => {}
-                        _ => return,
-                    }
+                let Some(Ok(room)) = leeway.wait_for(sender.reserve()).await else {
+                    return;
                 };
+                if let Body::Chunk(chunk) = &body {
+                    leeway.note_sent(chunk.len());
+                }
                 room.send(SnapshotPiece { body: Some(body) });
             }
         });

@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use rand::RngExt;
 use tidemark_consensus::{Phase, found};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use crate::harness::ledger::{chunks, command};
 use crate::harness::{Cluster, seconds};
 
 const BYTES_PER_SECOND: usize = 500_000;
@@ -55,4 +56,25 @@ async fn a_snapshot_with_large_chunks_only_takes_longer() {
     cluster.start_all();
     sleep(seconds(30)).await;
     assert_eq!(cluster.status(1).phase, Phase::Serving);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_follower_that_fetches_a_snapshot_does_not_set_the_pace_of_writes() {
+    // Much more than the buffers on the way hold.
+    const STATE_BYTES: usize = 48 << 20;
+    let mut cluster = Cluster::stopped(3, 1);
+    let (config, disk) = (cluster.config(0), cluster.members[0].disk.clone());
+    let state = chunks(vec![0; STATE_BYTES / 8]);
+    found(&config, &disk, state).await.unwrap();
+    cluster.network.limit_towards(2, 2 << 20);
+    cluster.start_all();
+    cluster.until_serving(0).await;
+    let began = Instant::now();
+    for value in 0..80 {
+        let written = cluster.node(0).propose(command(value, 1 << 20)).await;
+        written.unwrap();
+    }
+    assert!(began.elapsed() < seconds(4), "{:?}", began.elapsed());
+    sleep(seconds(60)).await;
+    assert_eq!(cluster.status(2).phase, Phase::Serving);
 }

@@ -28,8 +28,8 @@ struct Inner {
     cuts: Mutex<BTreeSet<(usize, usize)>>,
     /// Where a URL leads for one caller, if not to its own machine.
     redirects: Mutex<BTreeMap<(usize, usize), usize>>,
-    /// What each connection carries in a second, in each direction.
-    rate: Mutex<Option<usize>>,
+    /// What each connection carries in a second to a machine, or to any.
+    rates: Mutex<BTreeMap<Option<usize>, usize>>,
     random: Mutex<StdRng>,
 }
 
@@ -43,7 +43,7 @@ impl Network {
         Self(Arc::new(Inner {
             listeners: Mutex::default(),
             cuts: Mutex::default(),
-            rate: Mutex::default(),
+            rates: Mutex::default(),
             redirects: Mutex::default(),
             random,
         }))
@@ -60,7 +60,11 @@ impl Network {
     }
 
     pub fn limit(&self, bytes_per_second: usize) {
-        *self.0.rate.lock() = Some(bytes_per_second);
+        self.0.rates.lock().insert(None, bytes_per_second);
+    }
+
+    pub fn limit_towards(&self, machine: usize, bytes_per_second: usize) {
+        self.0.rates.lock().insert(Some(machine), bytes_per_second);
     }
 
     pub fn heal(&self) {
@@ -148,7 +152,8 @@ impl Network {
         let mut buffer = vec![0; BUFFER_BYTES];
         while let Ok(length @ 1..) = reader.read(&mut buffer).await {
             self.travel(from, to).await;
-            let rate = *self.0.rate.lock();
+            let rate_of = |machine| self.0.rates.lock().get(&machine).copied();
+            let rate = rate_of(Some(to)).or(rate_of(None));
             if let Some(rate) = rate {
                 tokio::time::sleep(Duration::from_secs_f64(length as f64 / rate as f64)).await;
             }
