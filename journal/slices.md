@@ -93,7 +93,7 @@ After a delete of 2 GB it answers in 1.2 s, and peaks at 0.3 GB.
 ## Not built
 
 - An edge asks for every event with the version that it replaced, even where it holds the state. That doubles the bytes of its feed.
-- A slice is judged when it is joined. One that grows afterwards stays, for as long as it has readers.
+- A slice that grows after its join stays on the feed for as long as it has watchers. Its state [is judged again](bugs/growing_slice_fills_edge.md).
 - An edge cannot compare a member's latest events with its own, since it sees only some. It relies on the store's identity and revision.
 
 ## Resumes on other shapes of fleet

@@ -155,10 +155,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A replacement with its predecessor's name was dialled at the old URL](replaced_under_same_name.md)
 - [Caches do not follow a member that moves and keeps its id](caches_lose_members_that_move.md)
 - [A cache's feed never opens over a long link](feed_never_opens_on_slow_link.md)
-- [After a cache restarts on a full network link, its clients' dials can keep its own feed from the store, so that none becomes fresh](reconnects_starve_the_feed.md) (**open**)
+- [After a cache restarts on a full network link, its clients' dials can keep its own feed from the store, so that none becomes fresh](reconnects_starve_the_feed.md)
 - [One large value on a slow link cut a member off for good](large_entry_on_slow_link.md)
 - [A new member on a thin link never finished its copy](member_never_joins_on_thin_link.md)
 - [On a link of a few Mbit/s, one large write takes an edge out for a minute](edge_stuck_on_thin_link.md)
+- [A slice that grew after it was fetched filled an edge](growing_slice_fills_edge.md)
 - [An edge that was slower than its feed grew without limit](slow_edge_hoards_events.md)
 - [A cache that had lost etcd kept every event of kube-apiserver](cut_off_cache_hoards_events.md)
 - [A cache whose kube-apiserver was down kept every change of etcd](cache_without_apiserver_hoards_events.md)
@@ -231,8 +232,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One controller's old resume made all agents list again](one_old_resume_fails_the_agents.md)
 - [A restarted cache reached back only half as far](restart_halves_the_window.md)
 - [Behind a new cache, one old resume made all later ones too old](old_resume_closes_chained_past.md)
+- [A chained cache took a failed fetch upstream for a compaction](chained_cache_takes_failure_for_compaction.md)
 - [A fresh resume got 410 when the cache that it waited on started over](waiting_resume_told_too_old.md)
-- [A reset during the copy is taken for a restore](reset_while_filling_taken_for_restore.md) (**open**)
+- [A reset during the copy is taken for a restore](reset_while_filling_taken_for_restore.md)
 - [In front of etcd, a restarted cache answers every resume with 410 after 20,000 revisions, which is 7 s at 3,000 writes a second](etcd_outage_expires_all_resumes.md) (**open**)
 - [A backlog's chunks ended where no watch could resume](chunk_ends_inside_revision.md)
 - [By default the window grew with the data and the store's history did not](history_shorter_than_window.md)

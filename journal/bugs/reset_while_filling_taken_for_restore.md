@@ -1,8 +1,6 @@
 # A reset during the copy is taken for a restore
 
-Status: open.
-
-On a busy machine, a cache whose connection to etcd is reset while it starts can now and then answer 410 to a recent resume.
+Status: fixed.
 
 **Found by** a model tester who checked a record of requests.
 
@@ -16,4 +14,4 @@ On a busy machine, a cache whose connection to etcd is reset while it starts can
 
 **Cost.** A cache that loses every member of our store during its copy now copies again too.
 
-**Tried and failed.** The script failed once on a release build and a busy machine: the resume got 410, although the cache had not taken the reset for a restore and served the later page. Two more runs of that build passed. The cause is not known. The script's window is 10 s, which a slow fill may outlast.
+**A second cause.** The script still failed once on a busy machine, with no restore assumed. Its copy takes 7 s and its older events 7 s more, so they arrive after the window's 10 s. The next trim, at most 50 ms later, dropped them for their age, and could come before the waiting reader's turn. On a busy store the first trim also ended a backfill that readers were waiting for. Now nothing ages out while older events are being fetched, nor for 5 s after. The limit in bytes still holds. This was found by reading: twelve more runs of the script on the old build all passed. `needless_relists::a_resume_gets_its_older_events_although_they_take_longer_than_the_window_lasts` forces the case with the busy store, and got 410 without the fix.

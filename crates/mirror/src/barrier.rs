@@ -116,6 +116,8 @@ pub struct Barrier<W> {
     holding: Holding,
     /// The newest probe whose answer is applied.
     proven: Option<Probe>,
+    /// Set with the first window. Until then it counts as starting, and not as stale.
+    starts_until: Option<Ticks>,
     now: Ticks,
 }
 
@@ -129,6 +131,7 @@ impl<W> Barrier<W> {
             latest: Probed::default(),
             holding: Holding::Nothing,
             proven: None,
+            starts_until: None,
             now: 0,
         }
     }
@@ -206,7 +209,15 @@ impl<W> Barrier<W> {
     pub fn hold(&mut self, era: Era, holding: Holding) {
         if era == self.latest.era {
             self.holding = holding;
+            if let Holding::Window(_) = holding {
+                self.starts_until.get_or_insert(self.now + REFILL_TIMEOUT);
+            }
         }
+    }
+
+    /// Notes that the mirror has all the connections that it needs. It has the usual time for its proof.
+    pub fn end_start(&mut self) {
+        self.starts_until = (self.starts_until).map(|until| until.min(self.now + PROOF_TIMEOUT));
     }
 
     /// Takes out the reads that may go ahead, oldest first among those that want the same.
@@ -253,8 +264,13 @@ impl<W> Barrier<W> {
     }
 
     /// Whether the mirror serves, but has gone so long without proof that no read should wait for one.
+    ///
+    /// A refusal makes its client dial again. So a starting mirror holds its reads longer, or a fleet's
+    /// dials could fill the link that its own first connections need.
     pub fn is_stale(&self) -> bool {
-        self.holding != Holding::Nothing && self.staleness() > PROOF_TIMEOUT
+        self.holding != Holding::Nothing
+            && self.staleness() > PROOF_TIMEOUT
+            && self.starts_until < Some(self.now)
     }
 
     /// How long ago the mirror was last known to be level with the store.
@@ -357,6 +373,26 @@ mod tests {
         probe(&mut barrier, STORE, 10);
         barrier.release();
         assert_eq!(barrier.arrive(Wants::State, "healed"), Ok(()));
+    }
+
+    #[test]
+    fn a_cache_is_not_stale_while_it_opens_its_first_feed_unless_that_takes_too_long() {
+        let stale_at = |opened_at| {
+            let mut barrier = Barrier::<&str>::new(MAX_WAITING);
+            probe(&mut barrier, STORE, 10);
+            barrier.hold(Era(1), Holding::Window(Revision(10)));
+            barrier.release();
+            while !barrier.is_stale() {
+                if barrier.now >= opened_at {
+                    barrier.end_start();
+                }
+                barrier.tick();
+            }
+            barrier.now - 1
+        };
+        assert_eq!(stale_at(0), PROOF_TIMEOUT);
+        assert_eq!(stale_at(2 * PROOF_TIMEOUT), 3 * PROOF_TIMEOUT);
+        assert_eq!(stale_at(Ticks::MAX), REFILL_TIMEOUT);
     }
 
     #[test]

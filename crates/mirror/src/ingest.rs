@@ -108,6 +108,8 @@ struct Ingest<'a> {
     ages: VecDeque<(Instant, Revision)>,
     /// The latest revision that has been taken out of `ages`, for being as old as the window.
     aged: Revision,
+    /// Nothing ages out until then, so that readers get the older events that were fetched for them.
+    keeps_past_until: Instant,
 }
 
 impl<'a> Ingest<'a> {
@@ -140,6 +142,7 @@ impl<'a> Ingest<'a> {
             trims,
             ages: VecDeque::new(),
             aged: Revision(0),
+            keeps_past_until: Instant::now(),
         };
         if course.phase.is_serving() {
             let mut index = Index::assemble(upstream.catalog.clone(), Vec::new());
@@ -377,7 +380,14 @@ impl<'a> Ingest<'a> {
         {
             self.aged = aged;
         }
-        let held = self.mirror.holds.lowest(view.floor, settings.window_age);
+        let wanted = self
+            .backfill
+            .as_ref()
+            .and(self.mirror.reach.extent().wanted);
+        let held = match now < self.keeps_past_until || wanted.is_some_and(|it| it < view.floor) {
+            true => Some(view.floor),
+            false => self.mirror.holds.lowest(view.floor, settings.window_age),
+        };
         let aged = held.map_or(self.aged, |held| held.min(self.aged));
         // Clients watch from the revision of a read, which this may have been until just now.
         let mut floor = self.floor_by_size(now).max(aged - 1);
@@ -422,6 +432,8 @@ impl<'a> Ingest<'a> {
         self.history.prepend_events(past.floor, past.events);
         self.history.publish();
         self.mirror.reach.note_extended();
+        let grace = IDLE_WATCHER_GRACE.min(self.upstream.settings.window_age);
+        self.keeps_past_until = Instant::now() + grace;
         if past.is_oldest {
             self.stop_backfill();
         }

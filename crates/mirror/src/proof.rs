@@ -41,6 +41,8 @@ pub struct Proof {
     names_history: AtomicBool,
     /// The opposite of [`Proof::is_cut_off`] as of the last tick, for streams that wait on it.
     in_touch: watch::Sender<bool>,
+    /// Whether any feed has reached a member yet.
+    pub has_had_feed: AtomicBool,
     pub prefix: watch::Sender<Prefix>,
     /// See [`crate::Mirror::misses_objects`].
     pub misses_objects: AtomicBool,
@@ -58,6 +60,7 @@ impl Proof {
             probed: watch::Sender::default(),
             names_history: false.into(),
             in_touch: watch::Sender::new(true),
+            has_had_feed: false.into(),
             prefix: watch::Sender::new(Prefix::Unchecked),
             misses_objects: false.into(),
             awaits_object: false.into(),
@@ -106,6 +109,9 @@ impl Proof {
     }
 
     pub fn tick(&self) {
+        if self.has_had_feed.load(Relaxed) && *self.prefix.borrow() != Prefix::Unchecked {
+            self.barrier.lock().end_start();
+        }
         let expired = self.change(Barrier::tick);
         for (read, why) in expired {
             _ = read.send(Err(why));

@@ -27,13 +27,19 @@ impl Arrivals {
     /// Notes what is read from `io`.
     pub fn observe(&self, io: Box<dyn Io>) -> Box<dyn Io> {
         let arrivals = self.clone();
-        Box::new(Observed { io, arrivals })
+        Box::new(Observed {
+            io,
+            arrivals,
+            piece_bytes: 0,
+        })
     }
 }
 
 struct Observed {
     io: Box<dyn Io>,
     arrivals: Arrivals,
+    /// What has been read since the reader last had to wait, in however many calls.
+    piece_bytes: usize,
 }
 
 impl AsyncRead for Observed {
@@ -43,8 +49,10 @@ impl AsyncRead for Observed {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
+        let earlier = std::mem::take(&mut self.piece_bytes);
         ready!(Pin::new(&mut self.io).poll_read(cx, buffer))?;
-        if buffer.filled().len() - before >= MIN_PIECE_BYTES {
+        self.piece_bytes = earlier.saturating_add(buffer.filled().len() - before);
+        if self.piece_bytes >= MIN_PIECE_BYTES {
             *self.arrivals.0.lock() = Some(Instant::now());
         }
         Poll::Ready(Ok(()))

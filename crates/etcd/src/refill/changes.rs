@@ -17,6 +17,7 @@ use super::{authorized_keys, send_block, view_from};
 use crate::backend::Backend;
 use crate::bulk;
 use crate::call::Call;
+use crate::front::Front;
 use crate::grpc::Reply;
 
 const MAX_REVISIONS: i64 = 4096;
@@ -34,10 +35,8 @@ pub async fn changes<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -
     }
     let slot = call.front.scans.take(&call.peer, 1).await?;
     view_from(&call.front, through).await?;
-    let backend = &call.front.backend;
-    backend.reach_back(after).await;
-    if (after + 1..through).contains(&backend.reach()) {
-        backend.reach_back(backend.reach()).await;
+    if call.front.is_cache() {
+        fetch_past(&call.front, after, through).await?;
     }
     let view = view_from(&call.front, through).await?;
     // A compaction keeps the events of its own revision, as it does for a watch.
@@ -76,6 +75,27 @@ pub async fn changes<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -
         frames.linger().await;
     });
     Ok(response)
+}
+
+/// Has a cache fetch as much of that past as can be had. The caller takes what is missing for
+/// compacted, so a mere failure to fetch it is an error.
+async fn fetch_past<B: Backend>(
+    front: &Front<B>,
+    mut after: Revision,
+    through: Revision,
+) -> Result<(), Status> {
+    loop {
+        front.backend.reach_back(after).await;
+        let reach = front.backend.reach();
+        if front.view().floor <= after.max(reach) || reach >= through {
+            return Ok(());
+        } else if reach <= after {
+            return Err(Status::aborted(
+                "tidemark: the older events could not be fetched",
+            ));
+        }
+        after = reach;
+    }
 }
 
 /// Each event's version, followed by the one that it replaced unless it created its key.

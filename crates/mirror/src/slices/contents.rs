@@ -42,6 +42,8 @@ pub struct SliceHistory {
     pub resume_point: Option<Revision>,
     /// How much less its state took as it arrived, packed, than [`Record::bytes`] says.
     packed_away: usize,
+    /// A state that has grown past this serves no further reader, so that a source judges its size again.
+    max_state_bytes: usize,
     /// Its part of `total`, which it pays for as long as anybody holds it.
     bytes: AtomicUsize,
     total: Arc<AtomicUsize>,
@@ -67,7 +69,13 @@ pub struct Lease {
 
 impl SliceHistory {
     /// `blank` is a view with no state, of the history and the catalog that the slice belongs to.
-    pub fn new(blank: &View, delivered: Delivered, total: Arc<AtomicUsize>) -> Self {
+    /// Its state may grow by `max_growth` bytes.
+    pub fn new(
+        blank: &View,
+        delivered: Delivered,
+        max_growth: usize,
+        total: Arc<AtomicUsize>,
+    ) -> Self {
         let (identity, at, mut index) = (blank.identity, delivered.at, blank.indexes.clone());
         let past = delivered.past.into_iter();
         let past = Vec::from_iter(past.map(|it| Event::new(&index, it.record, it.previous)));
@@ -85,6 +93,7 @@ impl SliceHistory {
         };
         history.prepend_events(delivered.floor, past.into_iter().map(Event::apart));
         let contents = Self {
+            max_state_bytes: history.draft().head.bytes().saturating_add(max_growth),
             history: Mutex::new(history),
             spares_previous: delivered.spares_previous,
             resume_point: delivered.resume_point,
@@ -101,6 +110,7 @@ impl SliceHistory {
         let history = self.history.lock();
         let own = history.draft();
         leads_on(window, own)
+            && !self.is_outgrown(own)
             && (want.spares_previous || !self.spares_previous)
             && want.after.is_none_or(|after| own.floor <= after)
     }
@@ -117,11 +127,12 @@ impl SliceHistory {
         self.weigh(history.draft());
     }
 
-    /// Its view at the revision of `window` or later, unless that does not lead on from it.
+    /// Its view at the revision of `window` or later, unless that does not lead on from it, or makes
+    /// it too large.
     fn caught_up(&self, window: &View, slice: &Slice, read: &Read) -> Option<View> {
         let mut history = self.history.lock();
         let (own, head) = (history.draft(), window.revision());
-        if !leads_on(window, own) {
+        if !leads_on(window, own) || self.is_outgrown(own) {
             return None;
         }
         let (after, has_state) = (own.revision(), own.has_state);
@@ -146,7 +157,11 @@ impl SliceHistory {
             history.publish();
             self.weigh(history.draft());
         }
-        Some(history.draft().clone())
+        (!self.is_outgrown(history.draft())).then(|| history.draft().clone())
+    }
+
+    fn is_outgrown(&self, own: &View) -> bool {
+        own.head.bytes() > self.max_state_bytes
     }
 
     fn weigh(&self, view: &View) {
@@ -182,7 +197,7 @@ impl Lease {
     }
 
     /// A view that is exact for `slice`, which is that of `read`, and at least as late as `window`.
-    /// It keeps this lease. `None` if the window has moved on too far.
+    /// It keeps this lease. `None` if the window has moved on too far, or the slice has grown too much.
     pub fn view(self, window: &View, slice: &Slice, read: &Read) -> Option<Arc<View>> {
         if !self.is_followed() {
             return None;

@@ -17,7 +17,7 @@ use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::tidemark::v1::{Block, ChangesRequest};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
-use tonic::Streaming;
+use tonic::{Code, Status, Streaming};
 
 use super::replaced::ReplacedVersions;
 use super::retry::Patience;
@@ -233,6 +233,11 @@ async fn check(
     }
 }
 
+/// Whether a cache upstream has used up its own attempts.
+fn has_given_up(failure: &anyhow::Error) -> bool {
+    failure.downcast_ref().map(Status::code) == Some(Code::Aborted)
+}
+
 struct Segment {
     after: Revision,
     through: Revision,
@@ -295,7 +300,9 @@ impl Segment {
                     self.plain_attempts = 0;
                     upstream.history.wait_until(is_next).await;
                 }
-                Err(failure) if self.plain_attempts == MAX_PLAIN_ATTEMPTS => {
+                Err(failure)
+                    if self.plain_attempts == MAX_PLAIN_ATTEMPTS || has_given_up(&failure) =>
+                {
                     let through = self.through.0;
                     tracing::warn!(through, "giving up on older events: {failure:#}");
                     return Err(GivenUp(self.through));

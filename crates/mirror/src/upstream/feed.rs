@@ -1,6 +1,7 @@
 //! The one ordered stream of changes that a mirror lives on, carried over from member to member.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{bail, ensure};
 use futures::stream::BoxStream;
@@ -184,7 +185,11 @@ impl Feed<'_> {
 
     async fn open(&mut self, with_previous: bool) -> anyhow::Result<Result<Link, Compacted>> {
         // Another member may be reachable at once, so an outage must not leave this patience long.
-        let usual = self.lag.patience.min(FEED_SILENCE * TRICKLE_FACTOR);
+        // But a member that answers probes is only hard to reach, as over a link that drops packets.
+        let usual = match self.upstream.members.is_answering(self.member) {
+            true => self.lag.patience,
+            false => self.lag.patience.min(FEED_SILENCE * TRICKLE_FACTOR),
+        };
         let allowed = usual + self.upstream.members.round_trip() * OPENING_ROUND_TRIPS;
         let patience = &mut self.opening;
         patience.silence = allowed;
@@ -240,6 +245,7 @@ impl Feed<'_> {
         }
         if opened.is_ok() {
             self.opening.reset(allowed);
+            self.upstream.proof.has_had_feed.store(true, Relaxed);
         }
         self.lag.reopen();
         opened
@@ -270,7 +276,10 @@ impl Feed<'_> {
                 }
             }
             // A member that is sending slices, or the fragments of a huge revision, is not silent.
-            if std::mem::replace(&mut activity, link.activity()) != activity {
+            // Nor is etcd while it builds a whole response, which a new watch would make it do again.
+            let is_building = matches!(link, Link::Watch(it) if it.is_etcd_sending_whole())
+                && members.is_answering(self.member);
+            if std::mem::replace(&mut activity, link.activity()) != activity || is_building {
                 self.lag.listen(Instant::now());
             }
             let heard = self.opening.arrivals.latest(began);

@@ -281,6 +281,21 @@ async fn an_edge_lends_nobody_its_rights() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_collection_that_has_outgrown_an_edge_is_passed_on() {
+    let mut cluster = Cluster::start(1, 1).await;
+    let store = cluster.stores[0].etcd();
+    store.put_pod("a", "n1").await;
+    cluster.add_edge(1, &["--slice-bytes=16MiB"]).start();
+    cluster.ready().await;
+    let edge = &cluster.caches[1];
+    assert_eq!(edge.http().names(PODS).await, ["a"]);
+    assert_eq!(edge.metric(PASSED_ON).await, 0.0);
+    load(&store).await;
+    assert_eq!(edge.http().names(PODS).await.len(), LOADED + 1);
+    assert_eq!(edge.metric(PASSED_ON).await, 1.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_edge_with_no_full_cache_says_why_it_cannot_answer() {
     let mut cluster = start(Cluster::builder().caches(0), 1, &[]).await;
     let alone = cluster.caches[0].http().get(PODS).await;

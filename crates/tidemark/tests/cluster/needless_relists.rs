@@ -1,9 +1,10 @@
 //! A client is told "too old" only if its own events cannot be had, whatever others have asked for.
 
-use std::ops::ControlFlow::Continue;
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
+use futures::FutureExt;
 use serde_json::Value;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
@@ -11,6 +12,7 @@ use tidemark_proto::etcdserverpb::{WatchCreateRequest, WatchRequest};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tonic::Status;
 use tonic::codec::CompressionEncoding;
+use tower::ServiceExt;
 
 use crate::harness::*;
 
@@ -426,7 +428,46 @@ async fn a_cache_that_follows_a_new_history_late_resumes_all_of_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_resume_gets_its_older_events_although_they_take_longer_than_the_window_lasts() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    let held = store.put_pod("a", "n1").await;
+    store.put_pod("b", "n1").await;
+    let was_asked = Arc::new(AtomicBool::new(false));
+    start_cache_behind(&mut cluster, &["--window-age=1s"], move |request| {
+        match request.uri().path().rsplit('/').next() {
+            Some("Changes") => {}
+            // The reader's slice would bring its past too.
+            Some("Follow") => return refuse(Status::unimplemented("")),
+            _ => return Continue(request),
+        }
+        let (store, is_first) = (store.clone(), !was_asked.swap(true, SeqCst));
+        let answer = async move {
+            if is_first {
+                store.put_pod("c", "n1").await;
+                store.put_pod("d", "n1").await;
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+            store.channel.oneshot(request).await.unwrap()
+        };
+        Break(answer.boxed())
+    })
+    .await;
+    cluster.ready().await;
+    assert_resumes(&cluster.caches[0], PODS, held, "b").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn older_events_are_fetched_again_after_the_attempts_for_one_client_have_failed() {
+    check_second_attempt_for_older_events(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chained_cache_does_not_take_failed_attempts_upstream_for_a_compaction() {
+    check_second_attempt_for_older_events(true).await;
+}
+
+async fn check_second_attempt_for_older_events(is_chained: bool) {
     let mut cluster = Cluster::start(1, 0).await;
     let store = cluster.stores[0].etcd();
     let held = store.put_pod("a", "n1").await;
@@ -442,8 +483,12 @@ async fn older_events_are_fetched_again_after_the_attempts_for_one_client_have_f
         }
     })
     .await;
-    let cache = &cluster.caches[0];
-    cache.ready().await;
+    cluster.ready().await;
+    if is_chained {
+        // With no room for a slice, a resume needs the past of all keys.
+        start_cache(&mut cluster, Some(0), &["--slice-bytes=1"]).await;
+    }
+    let cache = cluster.caches.last().unwrap();
     store.put_pod("c", "n1").await;
     cache.http().names(PODS).await;
     is_failing.store(true, SeqCst);

@@ -67,6 +67,34 @@ async fn readers_that_do_not_read_share_one_state_and_one_past() {
     assert_eq!(cache.metric("tidemark_cache_slice_joins_total").await, 2.0);
 }
 
+/// A refusal would make a fleet dial again, over the link that the feed needs.
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_wait_for_a_first_feed_that_is_slow_to_open() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    store.put_pod("a", "n1").await;
+    let is_open = Arc::new(AtomicBool::new(false));
+    let opens = is_open.clone();
+    start_cache_behind(&mut cluster, &[], move |request| {
+        match request.uri().path().ends_with("/Watch") && !opens.load(SeqCst) {
+            true => refuse(Status::unavailable("")),
+            false => Continue(request),
+        }
+    })
+    .await;
+    let cache = &cluster.caches[0];
+    cache.listening().await;
+    cache.http().names(PODS).await;
+    store.put_pod("b", "n1").await;
+    let open_late = async {
+        tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+        is_open.store(true, SeqCst);
+    };
+    let http = cache.http();
+    let (list, ()) = tokio::join!(http.get(PODS), open_late);
+    assert_eq!(list.status, 200, "{}", list.text());
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn members_that_decline_cost_no_agent_its_answer() {
     let mut cluster = Cluster::start(1, 0).await;

@@ -399,7 +399,9 @@ impl SliceStream {
                 self.slices.with(|table| table.put_back(&answered.ask));
                 return Err(failure);
             }
-            let contents = SliceHistory::new(&self.blank, answered.delivered, self.meter.clone());
+            let growth = max_bytes(&answered.ask.slice, self.upstream.settings.slice_limit(0));
+            let contents =
+                SliceHistory::new(&self.blank, answered.delivered, growth, self.meter.clone());
             self.upstream.metrics.slice_joins.inc();
             self.upstream.members.sources.lock().forgive(self.member);
             (self.slices).with(|table| table.joined(&answered.ask, contents, answered.since));

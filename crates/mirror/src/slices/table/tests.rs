@@ -72,7 +72,7 @@ impl Rig {
             past: Vec::new(),
             spares_previous: ask.want.spares_previous,
         };
-        let contents = SliceHistory::new(self.window.draft(), delivered, self.table.meter());
+        let contents = SliceHistory::new(self.window.draft(), delivered, 0, self.table.meter());
         let since = ask.follows.then_some(Revision(HEAD));
         self.table.joined(&ask, contents, since);
         ask

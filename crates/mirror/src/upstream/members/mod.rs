@@ -115,6 +115,11 @@ impl Members {
         &self.all[self.preferred.load(Relaxed)]
     }
 
+    /// Whether `member` gave the latest answer to a probe, and has failed none since.
+    pub fn is_answering(&self, member: &Member) -> bool {
+        member.position == self.preferred.load(Relaxed) && !member.is_failing.load(Relaxed)
+    }
+
     pub fn at(&self, position: usize) -> &Arc<Member> {
         &self.all[position]
     }
