@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tidemark_history::Revision;
-use tidemark_mirror::{Era, Mirror, Need};
+use tidemark_history::{KeyRange, Revision};
+use tidemark_mirror::{Era, Mirror, Need, View};
 use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::request_op::Request::RequestPut;
@@ -67,6 +67,12 @@ impl Standing {
 fn store_of(mirror: &Mirror) -> Result<KvClient<Channel>, Status> {
     let channel = mirror.probed_channel().map(KvClient::new);
     channel.ok_or_else(|| Status::unavailable("no member answers"))
+}
+
+fn has_objects(view: &View) -> bool {
+    let collections = view.indexes.catalog.collections().iter();
+    let mut keys = collections.map(|it| KeyRange::prefix(it.prefix.as_bytes()));
+    keys.any(|keys| !view.head.positions(&keys).is_empty())
 }
 
 impl Definitions {
@@ -162,6 +168,14 @@ impl HttpApi {
         }
         let first = (mirror.history()).wait_until(|view| view.indexes.era != Era::NONE);
         let started = first.await.revision().max(mirror.probed_revision());
+        // A cache that holds only other keys, for etcd's clients, need not ask the store every second.
+        if definitions.are_built_in() && !mirror.is_edge() {
+            tokio::select! {
+                biased;
+                () = definitions.wanted.notified() => {}
+                _ = mirror.history().wait_until(has_objects) => {}
+            }
+        }
         let (mut seen, mut standing) = (Sightings::default(), Standing::default());
         let mut has_warned = false;
         loop {

@@ -142,6 +142,26 @@ async fn a_cache_that_cannot_record_its_definition_resumes_nobody_from_before_it
     }
 }
 
+#[tokio::test]
+async fn a_cache_that_cannot_tell_the_others_of_its_definition_lists_nothing_by_it() {
+    let mut cluster = start_with_tasks().await;
+    let file = declare(&cluster, "new", "paths = { host = 'wish' }");
+    start_cache_behind(&mut cluster, &[&file], |request| {
+        match request.uri().path().ends_with("/Txn") {
+            true => refuse(Status::resource_exhausted("")),
+            false => Continue(request),
+        }
+    })
+    .await;
+    cluster.ready().await;
+    let http = cluster.caches[1].http();
+    assert_eq!(http.names(TASKS).await, ["one", "two"]);
+    for query in ["", "&watch=true&timeoutSeconds=1"] {
+        let answer = http.get(&format!("{TASKS}?{ON_N1}{query}")).await;
+        assert!(expect_status(&answer, 429).contains("cannot record"));
+    }
+}
+
 /// Starts a cache that can follow the store, but cannot read the record while the flag is set.
 async fn start_cache_kept_from_record(
     cluster: &mut Cluster,
