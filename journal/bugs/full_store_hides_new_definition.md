@@ -15,6 +15,7 @@ revision, or an earlier one, only after a list on its own connection.
 **Test** `a_cache_that_cannot_record_its_definition_resumes_nobody_from_before_its_start` in `crates/tidemark/tests/cluster/http_api/definitions.rs`.
 
 **Cost** Until the record can be written, those watchers list again instead of resuming. Caches with the recorded meaning do not hear of such a
-dispute.
+dispute, and would let a client resume from this cache's list. So it refuses the lists concerned meanwhile
+(`a_cache_that_cannot_tell_the_others_of_its_definition_lists_nothing_by_it`). Where the record says nothing of a name, it still serves them.
 
 **Tried and failed** Nothing.

@@ -16,4 +16,4 @@ In front of kube-apiserver, an empty list of metadata has `[]` where kube-apiser
 
 **Cost.** kube-apiserver answers those two reads.
 
-**Tried and failed.** Nothing was built for the rest. One schema cannot match both releases, and `null` could break a program that iterates over the `[]` of 0.4.0.
+**Tried and failed.** Nothing was built for the rest. One schema cannot match both releases. An object's JSON is made once and kept with the object, which outlives an upgrade of kube-apiserver, so a schema for each release would not be enough either. And `null` could break a program that iterates over the `[]` of 0.4.0.

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_history::Revision;
-use tidemark_kube::{CollectionId, Meaning, Status};
+use tidemark_kube::{CollectionId, Meaning, Status, Verb, WatchStart};
 use tidemark_mirror::{Era, Need};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
@@ -135,11 +135,26 @@ impl Call {
         if !definitions.is_used.load(Relaxed) {
             definitions.is_used.store(true, Relaxed);
         }
-        match definitions.are_known() {
-            true => Ok(()),
+        if !definitions.are_known() {
             // Boxed, because few reads get here and all would pay for its size.
-            false => Box::pin(self.wait_for_first_knowledge()).await,
+            Box::pin(self.wait_for_first_knowledge()).await?;
         }
+        // A resume is told that it is too old, whichever cache its client lists at next.
+        let is_resume = matches!(
+            self.read.verb,
+            Verb::Watch {
+                start: WatchStart::After(_),
+                ..
+            }
+        );
+        if self.validity()?.is_unheard && !is_resume {
+            return Err(self.retry_later(format!(
+                "the store has another definition of {}, and the cache cannot record its own: the store is full, or denies it the key {:?}",
+                self.read.collection().resource(),
+                String::from_utf8_lossy(&definitions.key),
+            )));
+        }
+        Ok(())
     }
 
     async fn wait_for_first_knowledge(&self) -> Result<(), Status> {
@@ -246,6 +261,7 @@ impl Call {
         let limits = knowledge.limits();
         for (position, validity) in limits.ok_or_else(|| self.retry_later(STILL_COMPARING))? {
             if own[*position].concerns(&self.read.selector) {
+                combined.is_unheard |= validity.is_unheard;
                 combined.since = combined.since.max(validity.since);
                 combined.doubtful_through =
                     combined.doubtful_through.max(validity.doubtful_through);

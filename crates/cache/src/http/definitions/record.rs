@@ -32,6 +32,8 @@ pub struct Validity {
     pub since: Revision,
     /// Up to here a revision may have come from a cache with another meaning, or from this one.
     pub doubtful_through: Revision,
+    /// The record has only other meanings, whose caches would go on from any revision of ours.
+    pub is_unheard: bool,
 }
 
 const EVERY_REVISION: Revision = Revision(i64::MAX);
@@ -90,7 +92,8 @@ impl Record {
 
     /// `started` is the cache's first revision, which counts if `own` could not be recorded.
     pub fn validity(&self, own: &Meaning, started: Revision) -> Validity {
-        let (since, doubtful_through) = match self.0.get(&own.name) {
+        let entry = self.0.get(&own.name);
+        let (since, doubtful_through) = match entry {
             None if own.is_built_in() => (0, Revision(0)),
             None => (0, started),
             Some(entry) if entry.meanings.keys().eq([&own.text]) => (entry.since, Revision(0)),
@@ -99,6 +102,7 @@ impl Record {
         Validity {
             since: Revision(since),
             doubtful_through,
+            is_unheard: entry.is_some_and(|it| !it.meanings.contains_key(&own.text)),
         }
     }
 }
