@@ -3,14 +3,17 @@
 //! Its client reads at its own pace, and may pause between messages for minutes. So a stream holds
 //! little memory, keeps no slot among the large reads, and is not taken for a stalled reader.
 
+use std::time::Duration;
+
 use prost::Message;
-use tidemark_history::View;
-use tidemark_kv::Cost;
+use tidemark_history::{Revision, View};
 use tidemark_kv::answer::KVS;
 use tidemark_kv::protobuf::{field_len, key_value_field_len, put_field, put_key_value_head};
 use tidemark_kv::query::{self, Selection};
+use tidemark_kv::{Cost, Error};
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
+use tokio::time::sleep;
 use tonic::Status;
 
 use super::read::{SMALL_KEYS, fresh_view, in_turn, range_request, select, upstream_for_read};
@@ -29,6 +32,9 @@ const MESSAGE_BYTES: usize = 128 << 10;
 const STREAM_BYTES: usize = 4 * MESSAGE_BYTES;
 /// A stream that a cache passes on also holds a connection, and that connection's receive window.
 const PASSED_ON_BYTES: usize = 10 << 20;
+/// How long a stream may go on once its revision has left the history.
+const TIME_PAST_HISTORY: Duration = Duration::from_secs(10);
+const HISTORY_POLL: Duration = Duration::from_secs(1);
 
 pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     let (request, keys) = range_request(&mut call).await?;
@@ -48,6 +54,10 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
         return pass_on(&call, &*upstream, request).await;
     }
     let is_ordered_by_hand = query::sorts(&request) || query::filters(&request);
+    let revision = match request.revision {
+        ..=0 => view.revision(),
+        past => Revision(past),
+    };
     let is_large = Cost::of_range(&view, &request).visits() > SMALL_KEYS;
     let choose = move |front: &Front<B>, view: &View<B::Indexes>| {
         origin.answer(front, &keys, request.revision, view.revision())?;
@@ -64,13 +74,27 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     };
     let (writer, response) = call.begin_response(MESSAGE_BYTES);
     let mut writer = writer.allowing_pauses();
+    let front = call.front.clone();
     threads::pool().spawn(async move {
-        let outcome = bulk::within_lifetime(send(&mut writer, summary, selection)).await;
+        let outcome = tokio::select! {
+            biased;
+            outcome = bulk::within_lifetime(send(&mut writer, summary, selection)) => outcome,
+            () = left_behind(&front, revision) => Err(Error::Compacted.into()),
+        };
         drop(slot);
         writer.finish(outcome).await;
         drop(memory);
     });
     Ok(response)
+}
+
+/// While the history reaches back to a stream's revision, it holds and counts every value that the
+/// stream keeps alive. After that nothing does, so the stream must end.
+async fn left_behind<B: Backend>(front: &Front<B>, revision: Revision) {
+    while front.view().floor <= revision {
+        sleep(HISTORY_POLL).await;
+    }
+    sleep(TIME_PAST_HISTORY).await;
 }
 
 async fn pass_on<B: Backend>(

@@ -133,6 +133,25 @@ async fn paused_range_streams_hold_up_no_other_list_and_can_be_read_on() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_paused_range_stream_does_not_keep_what_the_history_has_freed() {
+    let mut server = Server::at(1);
+    (0..3000).for_each(|key| _ = server.put(&key.to_string(), 1000));
+    let last = std::sync::Arc::downgrade(server.history.draft().head.get(b"999").unwrap());
+    let mut client = KvClient::new(server.connect("client"));
+    let paused = client.range_stream(everything()).await.unwrap();
+    server.put("999", 1);
+    let head = server.history.draft().revision();
+    server.history.trim(head);
+    server.history.publish();
+    assert!(last.upgrade().is_some());
+
+    sleep(Duration::from_secs(12)).await;
+    assert!(last.upgrade().is_none());
+    let refusal = merged(paused.into_inner()).await.unwrap_err();
+    assert!(Error::Compacted.is(&refusal), "{refusal}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_client_cannot_fill_the_memory_with_range_streams() {
     let mut server = Server::at(1);
     server.put("a", 1 << 20);
