@@ -88,6 +88,11 @@ fn server(text: &str) -> anyhow::Result<Server> {
 }
 
 pub fn run(options: Options) -> anyhow::Result<()> {
+    let grantees = [&options.admin, &options.writer, &options.reader];
+    ensure!(
+        !options.secrets || grantees.iter().any(|names| !names.is_empty()),
+        "--secrets would grant nothing: it applies only to --reader and --writer"
+    );
     let client = |role| {
         let roles = if options.secrets {
             vec![role, Role::Secrets]

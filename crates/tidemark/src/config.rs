@@ -3,6 +3,7 @@
 //! Both are turned into the flags that they stand for, so each setting is declared, documented and
 //! checked once, by clap.
 
+use std::any::TypeId;
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
@@ -154,16 +155,27 @@ fn take_switch_values(
 }
 
 /// If the flag takes a list, drops the spaces around its items and the empty items, as a script's
-/// last comma leaves one. Any other value stays as it is.
+/// last comma leaves one. If it takes a path, does what a shell would for `~/`.
 fn tidy(command: &Command, flag: &str, value: &str) -> String {
-    let is_list = |argument: &Arg| {
-        argument.get_long() == Some(flag) && argument.get_value_delimiter().is_some()
-    };
-    if !command.get_arguments().any(is_list) {
-        return value.to_owned();
+    let mut arguments = command.get_arguments();
+    match arguments.find(|argument| argument.get_long() == Some(flag)) {
+        Some(list) if list.get_value_delimiter().is_some() => {
+            let items = value.split(',').map(str::trim);
+            Vec::from_iter(items.filter(|item| !item.is_empty())).join(",")
+        }
+        Some(path) if path.get_value_parser().type_id() == TypeId::of::<PathBuf>() => {
+            in_home(value).unwrap_or_else(|| value.to_owned())
+        }
+        _ => value.to_owned(),
     }
-    let items = value.split(',').map(str::trim);
-    Vec::from_iter(items.filter(|item| !item.is_empty())).join(",")
+}
+
+fn in_home(path: &str) -> Option<String> {
+    // Earlier releases made a directory called `~`, and a member must not lose the data in it.
+    let rest = path
+        .strip_prefix("~/")
+        .filter(|_| !Path::new(path).exists())?;
+    Some(std::env::home_dir()?.join(rest).to_str()?.to_owned())
 }
 
 /// `None` if the command has no such flag.
@@ -302,6 +314,16 @@ mod tests {
         assert_eq!(
             added(bare, "cluster = 'b'", &[("endpoints", "a:1")]).unwrap(),
             "--endpoints=a:1 --cluster=b"
+        );
+    }
+
+    #[test]
+    fn a_tilde_is_the_home_directory_in_a_path_and_nowhere_else() {
+        let file = "[store]\nname = '~/a'\ndata-dir = '~/data'";
+        let data = std::env::home_dir().unwrap().join("data");
+        assert_eq!(
+            added("tidemark store", file, &[]).unwrap(),
+            format!("--name=~/a --data-dir={}", data.display())
         );
     }
 

@@ -41,6 +41,14 @@ async fn two_names_for_one_file_are_refused() {
 }
 
 #[tokio::test]
+async fn a_grant_of_secrets_to_nobody_is_refused() {
+    let pki = authority().await;
+    let command = certs(pki.path(), &["--node=a", "--secrets"]);
+    let error = Output::of(command).await.failure();
+    assert!(error.contains("would grant nothing"), "{error}");
+}
+
+#[tokio::test]
 async fn the_key_of_an_authority_is_never_replaced() {
     let pki = authority().await;
     let key = || fs::read(pki.path().join("ca.key")).unwrap();

@@ -147,6 +147,26 @@ async fn a_learner_votes_only_once_promoted() {
 }
 
 #[tokio::test]
+async fn a_learner_is_replaced_by_a_learner() {
+    let mut cluster = stores(1, &[]).await;
+    lay_out_newcomer(&mut cluster);
+    let [first, learner] = &cluster.stores[..] else {
+        unreachable!()
+    };
+    let (name, url) = (&learner.name[..], &learner.proxied_url[..]);
+    let add = ["member", "add", name, url, "--learner"];
+    cluster.cli(&add).await.success();
+    learner.start();
+    until_members_are(&cluster, &[(first, "voter"), (learner, "learner")]).await;
+    learner.wipe();
+    let replace = ["member", "replace", name, name, url];
+    cluster.cli(&replace).await.success();
+    // A member that is to vote is not ready before it does.
+    learner.restart().await;
+    until_members_are(&cluster, &[(first, "voter"), (learner, "learner")]).await;
+}
+
+#[tokio::test]
 async fn a_mistaken_change_is_refused_and_says_why() {
     let cluster = stores(1, &[]).await;
     let only = &cluster.stores[0];

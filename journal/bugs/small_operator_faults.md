@@ -1,0 +1,17 @@
+# Small faults of the operator's commands
+
+Status: fixed.
+
+**Found by** model testers of the operator's tools, as leads.
+
+| How it showed | Fix | Test in `crates/tidemark` |
+| --- | --- | --- |
+| `data-dir = "~/data"` in a settings file made a directory called `~` | `~/` in a path is the home directory. A directory that was made the old way is still used | `a_tilde_is_the_home_directory_in_a_path_and_nowhere_else` |
+| `certs --node h9 --secrets` succeeded and granted nothing | It is refused | `a_grant_of_secrets_to_nobody_is_refused` |
+| `member replace` gave a learner's successor a vote | It stays a learner, unless the old one never started, since a future voter is then listed alike | `a_learner_is_replaced_by_a_learner` |
+
+**Cause.** None of these inputs had been thought of.
+
+**Cost.** None.
+
+**Tried and failed.** A Txn that nests more than 50 levels is refused, with a message and with no effect, although the manual listed no such limit. It lists it now. The limit is the protobuf decoder's. Lifting it would let one request exhaust the stack, and would commit commands that members of 0.4.0 cannot read.
