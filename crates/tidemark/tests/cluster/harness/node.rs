@@ -42,8 +42,13 @@ pub struct Node {
 impl Node {
     /// Starts the process, without waiting for it to be ready.
     pub fn start(&self) {
+        self.start_under(&[]);
+    }
+
+    /// The same behind a launcher, as in [`Process::command_under`].
+    pub fn start_under(&self, launcher: &[&str]) {
         assert!(!self.is_running(), "{} is already running", self.name);
-        let mut command = Process::command(self.arguments.lock().iter());
+        let mut command = Process::command_under(launcher, self.arguments.lock().iter());
         for &(resource, limit) in self.limits.lock().iter() {
             Process::limit(&mut command, resource, limit);
         }

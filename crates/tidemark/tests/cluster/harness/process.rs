@@ -15,10 +15,21 @@ pub struct Process(Child);
 impl Process {
     /// The binary under test, killed if the thread that spawns it ends.
     pub fn command(arguments: impl IntoIterator<Item: AsRef<std::ffi::OsStr>>) -> Command {
+        Self::command_under(&[], arguments)
+    }
+
+    /// The same behind `launcher`, a command that ends by executing its last arguments.
+    pub fn command_under(
+        launcher: &[&str],
+        arguments: impl IntoIterator<Item: AsRef<std::ffi::OsStr>>,
+    ) -> Command {
         // Asking for that signal ourselves would take a fork, which copies the page tables of all the
         // tests' memory, and stalls every other test and its proxies meanwhile.
         let mut command = Command::new("setpriv");
-        command.args(["--pdeathsig", "KILL", env!("CARGO_BIN_EXE_tidemark")]);
+        command
+            .args(["--pdeathsig", "KILL"])
+            .args(launcher)
+            .arg(env!("CARGO_BIN_EXE_tidemark"));
         // Dozens of nodes run at once, and none needs a thread for every core.
         command
             .args(arguments)
